@@ -2,7 +2,6 @@
 
 import os
 import re
-import shlex
 import subprocess
 import sys
 import warnings
@@ -20,11 +19,8 @@ COMMAND = [sys.executable, "-P", "-m", "ranvier"]
 BAD_USAGE = 2
 UNFINISHED = 75
 INTERRUPTED = 130
-_IN_MS = ("duration", "window", "from", "to", "statistics_from", "change_at")
+_IN_MS = ("duration", "window", "from", "to", "statistics_from")
 _TIME = re.compile(r"[-+.\deE]+ *[* ] *[a-z]+")
-
-# `python -c` may be given a whole program.
-LONGEST_COMMAND = 10_000
 
 
 def location(place: str | os.PathLike[str]) -> str:
@@ -53,17 +49,6 @@ def _plain(option: str, value: object) -> object:
 def in_ms(value: Any) -> Any:
     """Convert a time to ms. Some options of that kind also take a word, or the place of a store."""
     return value if isinstance(value, str) and not _TIME.fullmatch(value) else plain(value, "ms")
-
-
-def caller() -> dict[str, str]:
-    """Return the options by which a store records our script or notebook, in the place of our command."""
-    notebook = os.environ.get("JPY_SESSION_NAME")
-    script = notebook or getattr(sys.modules["__main__"], "__file__", None)
-    is_ours = script and not Path(script).is_relative_to(sys.prefix)
-    words = ["jupyter", notebook] if notebook else [Path(sys.executable).name, *sys.orig_argv[1:]]
-    # A run's repository is the one that holds this file, which need not exist.
-    source = Path(script) if script and is_ours else Path("session")
-    return {"called_as": shlex.join(words)[:LONGEST_COMMAND], "called_from": str(source.absolute())}
 
 
 def tethered(command: list[str]) -> list[str]:

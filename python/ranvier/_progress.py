@@ -60,7 +60,7 @@ class Lines(Display):
     every_s = 10
 
     def is_news(self, event: dict[str, Any]) -> bool:
-        return event["event"] in ("epoch", "waiting", "warning")
+        return event["event"] in ("epoch", "waiting", "notice", "warning")
 
     def draw(self, share: float, text: str) -> None:
         self.say(text)
@@ -74,6 +74,9 @@ class Bar(Display):
         self._bar = tqdm(total=1.0, bar_format="{elapsed} {bar} {percentage:3.0f}%", dynamic_ncols=True)
         self._lines: list[tqdm[NoReturn]] = []
         self.draw(0, "starting")
+
+    def is_news(self, event: dict[str, Any]) -> bool:
+        return event["event"] in ("notice", "warning")
 
     def say(self, text: str) -> None:
         tqdm.write(text, sys.stderr)
@@ -100,6 +103,9 @@ class Cell(Display):
         self._handle = sys.modules["IPython.display"].display(
             _bundle(0, "starting"), raw=True, display_id=True
         )
+
+    def is_news(self, event: dict[str, Any]) -> bool:
+        return event["event"] in ("notice", "warning")
 
     def draw(self, share: float, text: str) -> None:
         self._handle.update(_bundle(share, text), raw=True)

@@ -15,7 +15,6 @@ from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
 from ranvier import _command, _process, _progress
-from ranvier._parents import note_launch
 from ranvier._temporary import TemporaryStore
 from ranvier.activity import Spikes
 from ranvier.errors import (
@@ -77,7 +76,7 @@ class Job:
         self._failure: dict[str, Any] | None = None
         self._summary: dict[str, Any] = {}
         self._other_lines: deque[str] = deque(maxlen=20)
-        self._accepted = self._is_noted = False
+        self._accepted = False
         self._over = threading.Event()
         self._ended_by_us = False
         self._process = (spare and spare.take(command)) or _process.start(command, background=background)
@@ -108,7 +107,6 @@ class Job:
         finally:
             display.close()
         self._raise_failure()
-        self._note_launch()
         run = self._run()
         run._log.refresh()
         run.summary = self._summary | run._totals() if run._is_passed() else self._summary
@@ -151,16 +149,6 @@ class Job:
         elif not self._ended_by_us:
             self.wait(progress=self.running)
 
-    def _wait_for_checks(self) -> None:
-        """Wait for a command that only makes its checks, and raise if a machine has not passed them."""
-        try:
-            self._over.wait()
-        except BaseException:
-            self.abort()
-            raise
-        if self._failure or self._process.returncode != 0 or not self._accepted:
-            self._raise_failure()
-
     def _attend(self, inputs: contextlib.ExitStack) -> None:
         """Keep the command's pipes empty, so that it never waits for Python."""
         try:
@@ -172,28 +160,17 @@ class Job:
             # By the time that the script asks for the results, another run may be in the store.
             if self._summary.get("finished"):
                 with contextlib.suppress(StoreError):
-                    self._note_launch()
+                    self._run()
         finally:
             self._over.set()
             atexit.unregister(self._end_before_its_store)
 
-    def _note_launch(self) -> None:
-        """Remember how far this has taken its run. If the store is away at first, `wait` does it."""
-        if not self._is_noted:
-            run = self._run()
-            note_launch(run, self._until(run), self._summary["committed_ms"])
-            self._is_noted = True
-
     def _run(self) -> Run:
-        """Return its results. They end with its duration, if the store had gone further already."""
+        """Return its results. They end with its duration, however far the store has come or goes."""
         if self._results is None:
             run = Run(self.store, self._summary.get("run_id"))
-            run._ending_at(self._until(run))
-            self._results = run if run._is_passed() else run._ending_at(None)
+            self._results = run._ending_at(run._clock.end_of(float(_command.in_ms(self._duration))))
         return self._results
-
-    def _until(self, run: Run) -> float:
-        return run._clock.end_of(float(_command.in_ms(self._duration)))
 
     def _end_before_its_store(self) -> None:
         """A temporary store is removed when Python ends, and the run would wait in vain to commit there."""
@@ -213,7 +190,7 @@ class Job:
                 case {"event": "failed"}:
                     self._failure = self._failure or told
                 case {"event": kind}:
-                    self._accepted |= kind in ("epoch", "checked")
+                    self._accepted |= kind == "epoch"
                     self._news.put(told)
                 case {"spike_digest": _}:
                     self._summary = self._summary if self._summary.get("finished") else told

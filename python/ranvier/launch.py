@@ -10,14 +10,13 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
-from ranvier import _command, _native
-from ranvier._parents import began_at, check_parent, start_of, time_meant
+from ranvier import _command, _native, _request
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._time_grid import on_grid
 from ranvier._tree import parse
 from ranvier._units import plain
-from ranvier.errors import NoRunError, RunError, StoreError, UsageError
+from ranvier.errors import RunError, StoreError, UsageError
 from ranvier.job import Job
 from ranvier.model import Model
 from ranvier.reading import Run
@@ -40,6 +39,9 @@ ADVICE = {
     }.items()
     for name in names.split()
 }
+
+# The options that say which run is wanted. All others say how to compute it.
+_OF_THE_REQUEST = "seed", "trial", "start_from", "change_at", "overwrite", "note"
 
 
 class Layout(TypedDict, total=False):
@@ -71,17 +73,18 @@ class Options(Layout, total=False):
     """What `run` and `start` take, beside a `Layout`.
 
     Attributes:
-        seed: With the model, this decides every synapse and every spike. The default is 1.
-        overwrite: Replace the run that is in the store, unless it is live. Other files there stay. A
-            `launcher` is then first used to check the new run on its machines, and `start` waits for that.
+        seed: With the model, this decides every synapse and every spike. The default is that of the run in
+            `start_from`, or of the run that gave the model, or else 1.
+        overwrite: If the store holds another run, retire it. `ranvier.restore` brings it back.
         note: What the run is for. The store keeps it, with who made the run, the script and its git commit.
-        trial: Repeats the same network with other drives, sources and noise. The default is 0.
+        trial: Repeats the same network with other drives, sources and noise. The default is that of
+            the run in `start_from`, or else 0.
         window: The simulated time between commits, in ms. By default there is one about every
             second of wall time, or less often if the store is slow.
-        start_from: Begin where this other run has come to. The trial, parameters, weights, stimulus and
-            recording may differ. A store that began from another run is refused.
-        change_at: The time that the store has come to, from which on it takes this model in the place of its
-            own. `Simulation` does this for you.
+        start_from: Begin from another run: a `Run` at its own time, `"STORE@MS"`, or a store at its one end.
+            The trial, parameters, weights, stimulus and recording may differ.
+        change_at: The time of the store's run from which on it takes this model in the place of its own.
+            `Simulation` does this for you.
         launcher: What starts the command on each machine, such as `["srun", "--ntasks-per-node=1"]`.
         transport: What carries the spikes.
         no_shared_memory: Use the transport even between the ranks of one machine.
@@ -119,7 +122,7 @@ class Options(Layout, total=False):
 
 
 def run(
-    model: Model | Place,
+    model: Model | Run | Place,
     out: Place | float | None = None,
     duration: float | None = None,
     *,
@@ -134,7 +137,7 @@ def run(
     Ctrl-C ends all processes, and keeps what is committed.
 
     Args:
-        model: Or the path of its file.
+        model: Or the path of its file, or a run to take it from.
         out: The store: a directory or an `s3://` URL. The default is a temporary one, below `TMPDIR`.
         duration: The end time, in ms. A later one extends a finished run.
         progress: Whether to show a bar; in a batch log, plain lines.
@@ -145,7 +148,7 @@ def run(
 
 
 def start(
-    model: Model | Place,
+    model: Model | Run | Place,
     out: Place | float | None = None,
     duration: float | None = None,
     **options: Unpack[Options],
@@ -155,15 +158,15 @@ def start(
 
 
 def _launch(
-    model: Model | Place,
+    model: Model | Run | Place,
     out: Place | float | None,
     duration: float | None,
     options: Options,
     *,
     background: bool,
     spare: Spare | None = None,
-    in_stages: bool = False,
     continued: Run | None = None,
+    may_be_empty: bool = False,
 ) -> Job:
     """Start the command. A stage of a `Simulation` after its first names the run that is `continued`."""
     _check_names(options, Options.__annotations__)
@@ -173,7 +176,9 @@ def _launch(
         out, duration = None, out
     if duration is None:
         raise UsageError("there is no duration; give the end time in ms, as in duration=1000")
-    launcher, parent_run = options.pop("launcher", None) or [], options.pop("start_from", None)
+    how: dict[str, Any] = dict(options)
+    what = {name: how.pop(name, None) for name in _OF_THE_REQUEST}
+    launcher, parent = how.pop("launcher", None) or [], what["start_from"]
     if isinstance(launcher, str):
         raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
     if launcher and not shutil.which(launcher[0]):
@@ -185,60 +190,37 @@ def _launch(
         out = new_store.path
     store = _command.location(out)
     temporary = TemporaryStore.holding(store)
-    parent = parent_run.store if isinstance(parent_run, Run) else parent_run and _command.location(parent_run)
-    duration = on_grid(duration, _checked_dt(model, [store, parent] if parent else [store]))
-    resumed = None if options.get("overwrite") else store
-    from_time = time_meant(parent_run, resumed, in_stages=in_stages)
-    if isinstance(parent_run, Run):
-        check_parent(parent_run, from_time, has_begun=began_at(resumed, from_time))
-    if isinstance(model, Model) and model._waiting:
-        model = model._for_run(plain(options.get("change_at") or start_of(parent_run, resumed), "ms"))
-    is_cleared_here = bool(launcher) and options.pop("overwrite", False)
-    if trace := options.get("trace"):
-        options["trace"] = _command.location(trace)
-    origin = {
-        "from": parent,
-        "from_id": parent_run._identity() if isinstance(parent_run, Run) else None,
-        "from_time": None if "change_at" in options else from_time,
-        "run_id": continued and continued._identity(),
-    }
-    flags = _command.flags({"out": store, "duration": duration, **origin, **options, **_command.caller()})
+    places = [_request.place_of(it) for it in (model, parent) if it and not isinstance(it, Model)]
+    duration = on_grid(duration, _checked_dt(model, [store, *places]))
+    if isinstance(model, Model):
+        if what["seed"] is None and not parent and what["change_at"] is None:
+            what["seed"] = model._seed
+        if model._waiting:
+            start = what["change_at"] or _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
+            model = model._for_run(plain(start, "ms"))
+    if trace := how.get("trace"):
+        how["trace"] = _command.location(trace)
     # Other machines must see the model file, and may not share this one's temporary folder.
     shared = Path.cwd() if "://" in store else Path(store)
     with contextlib.ExitStack() as inputs:
-        path = _model_file(model, inputs, shared if launcher else None)
+        named = (
+            _model_file(model, inputs, shared if launcher else None) if isinstance(model, Model) else model
+        )
         # Temporary stores must last until the command has read them.
-        read = model, TemporaryStore.holding(path), parent and TemporaryStore.holding(parent)
+        read = model, [TemporaryStore.holding(place) for place in places]
         inputs.callback(lambda: read)
-        command = [*_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
-        warnings = _clear_for(launcher, command, store) if is_cleared_here else []
-        command = [*launcher, *command]
-        job = Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
-    for warning in warnings:
-        job._news.put(warning)
-    return job
+        request = _request.spelt(
+            named, store, duration, continued=continued, may_be_empty=may_be_empty, **what
+        )
+        flags = [*_command.flags(how), "--json", "--progress=json"]
+        command = [*launcher, *_command.COMMAND, "run-request", request, *flags]
+        return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
 
 
-def _clear_for(launcher: Sequence[str], command: list[str], store: str) -> list[dict[str, Any]]:
-    """Remove the run in `store`, once `command` has passed its checks on the machines of its launcher.
-
-    A launcher starts many copies of the command, and the old run must be removed once, before any begins.
-    A fork is created at once, since its parent may be gone by then. This returns the warnings of that.
-    """
-
-    def carry_out(*words: str) -> list[dict[str, Any]]:
-        job = Job([*words], store, 0, contextlib.ExitStack(), background=False, temporary=None)
-        job._wait_for_checks()
-        news = [job._news.get() for _ in range(job._news.qsize())]
-        return [told for told in news if told["event"] == "warning"]
-
-    try:
-        Run(store)
-    except NoRunError:
-        pass
-    else:
-        carry_out(*launcher, *command, "--check-overwrite")
-    return carry_out(*command, "--check-overwrite", "--only-clear")
+def _state_of(run: Run) -> Run:
+    """Return a temporary run that holds only the state at which `run` ends. That is computed again."""
+    job = _launch(run, None, run._end, {"start_from": run}, background=False, may_be_empty=True)
+    return job.wait(progress=False)
 
 
 def plan(
@@ -279,9 +261,13 @@ def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> 
         raise UsageError(_native.suggest("option", name, list(valid)))
 
 
-def _checked_dt(model: Model | Place, stores: Sequence[str] = ()) -> float:
+def _checked_dt(model: Model | Run | Place, stores: Sequence[str] = ()) -> float:
     """Return `dt`, or raise what is wrong with a model file. It may name lists that only `stores` have."""
-    return model.dt if isinstance(model, Model) else _native.check_launch(model, list(stores))
+    return (
+        model.dt
+        if isinstance(model, Model | Run)
+        else _native.check_launch(_command.location(model), list(stores))
+    )
 
 
 def _model_file(model: Model | Place, inputs: contextlib.ExitStack, shared: Path | None = None) -> str:

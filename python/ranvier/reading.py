@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import os
 import time
 import warnings
@@ -45,9 +46,8 @@ _Trace: TypeAlias = tuple[str, str, list[int]]
 class Run:
     """The results in a store. Each call sees all that is committed by then.
 
-    One that a `Simulation` returned sees only as far as that stage, even if the store has gone further. So
-    does one for which `run` found a store that was past its `duration`. If another run replaces it in the
-    store, it goes on showing the retired one.
+    One that a launch returned ends with that launch, even if the store goes further, and `at` gives any other
+    time. If another run replaces it in the store, it goes on showing the retired one.
 
     Times are in ms. A range includes `stop` and leaves out `start`, so neighbouring ranges share no spike.
 
@@ -92,8 +92,21 @@ class Run:
         self._temporary = TemporaryStore.holding(self.store)
         # The time at which these results end, in ms, if that is not wherever the store has come to.
         self._end: float | None = None
-        # The duration of the launch that gave them, unless this process had taken the run further before.
-        self._launched_until: float | None = None
+
+    def at(self, time: float) -> Run:
+        """Return the same run as it was at a committed time, to read it or to give it as `start_from`.
+
+        If the state of that time was not kept, a fork or `weights` computes it again.
+        """
+        end = self._clock.end_of(self._clock.time(time))
+        if not self.start <= end <= self.committed:
+            raise UsageError(
+                f"the run has the times from {self.start:g} to {self.committed:g} ms, and not {end:g} ms; "
+                "give one of those"
+            )
+        earlier = copy.copy(self)._ending_at(end)
+        earlier.summary = {}
+        return earlier
 
     @property
     def model(self) -> Model:
@@ -307,7 +320,7 @@ class Run:
     def weights(
         self, source: Selection = None, target: Selection = None, *, projection: int | None = None
     ) -> Synapses:
-        """Read the plastic synapses with their weights at the last commit. Each takes 24 bytes.
+        """Read the plastic synapses with their weights at the end of these results. Each takes 24 bytes.
 
         They are ordered by projection, target, source and delay.
 
@@ -316,11 +329,12 @@ class Run:
             target: Only those onto these. Only their state is fetched.
             projection: Only those of the projection at this place in the model, from 0.
         """
-        self._check_state_is_kept()
-        synapses = Synapses(*self._weights(source, target, projection).synapses())
-        # The store may have gone further meanwhile, and would then have given later weights.
-        self._check_state_is_kept()
-        return synapses
+        if not self._is_passed():
+            synapses = Synapses(*self._weights(source, target, projection).synapses())
+            # The store may have gone further meanwhile, and would then have given later weights.
+            if not self._is_passed():
+                return synapses
+        return self._last_state.weights(source, target, projection=projection)
 
     def weight_traces(
         self, source: Selection = None, target: Selection = None, *, projection: int | None = None
@@ -341,9 +355,10 @@ class Run:
 
     def export_weights(self, path: str | os.PathLike[str], *, projection: int | None = None) -> None:
         """Write what `weights` gives as a Parquet table, at any size."""
-        self._check_state_is_kept()
+        if self._is_passed():
+            return self._last_state.export_weights(path, projection=projection)
         options = {"out": _command.location(path), "projection": projection, "no_later_than": self._end}
-        self._call("weights", [self.store, *_command.flags(options)])
+        return self._call("weights", [self.store, *_command.flags(options)])
 
     def follow(
         self,
@@ -459,15 +474,14 @@ class Run:
     def save(self, path: str | os.PathLike[str]) -> Run:
         """Copy the run to a new directory, and return it there. That keeps a temporary run.
 
-        Files of your own that lie in its store are not copied.
+        The copy has all that the store has of this run. Files of your own that lie there are not copied.
         """
         if "://" in self.store or "://" in os.fspath(path):
             raise UsageError("`save` copies between directories; for S3, use a tool such as `aws s3 sync`")
         if self.status()["state"] in ("running", "waiting"):
             raise UsageError("the run is live, so its copy would not be whole; wait for it, or stop it first")
-        self._check_state_is_kept()
         save_copy(self._log, Path(_command.location(path)))
-        saved = Run(path)
+        saved = Run(path)._ending_at(self._end)
         saved.summary = self.summary
         return saved
 
@@ -514,7 +528,6 @@ class Run:
     def _ending_at(self, time: float | None) -> Self:
         """Have these results end at this time, in ms, or else wherever the store has come to."""
         self._end = None if time is None else self._clock.ms(round(time / self.dt))
-        self._launched_until = None
         return self
 
     @property
@@ -540,15 +553,12 @@ class Run:
         known = self._log.results_through(self._step_limit) or totals
         return {name: known[name] for name in totals}
 
-    def _check_state_is_kept(self) -> None:
-        """Refuse results that the store has passed, since it has only the state of its last commit."""
-        if self._is_passed():
-            raise UsageError(
-                f"this run ended at {self._end:g} ms, but the store has come to {self.committed:g} "
-                "ms and keeps only the weights and state of that time; ask before it goes on, "
-                "with a new store or overwrite=True, or record weights for `weight_traces`, "
-                "or use `ranvier.open` for the latest state"
-            )
+    @cached_property
+    def _last_state(self) -> Run:
+        """A run that has the state at the end of these results, which the store has passed."""
+        from ranvier.launch import _state_of
+
+        return _state_of(self)
 
     def _weights(self, source: Selection, target: Selection, projection: int | None) -> _native.ChosenWeights:
         self._log.refresh()

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from ranvier import _command, launch
 from ranvier._assignments import Assignment
 from ranvier._clock import Clock
-from ranvier._parents import start_of
 from ranvier._process import Spare
+from ranvier._request import place_of, start_of
 from ranvier._temporary import TemporaryStore
 from ranvier._values import get_values, make_initial, names_of
 from ranvier.errors import DifferentRunError, ModelError, NoRunError, StoreError, UsageError
@@ -33,7 +33,8 @@ class Simulation:
             A model has one simulation, so this ends any that it had.
         out: The store. The default is a temporary one.
         progress: Whether each run shows a bar.
-        **options: Those of `ranvier.run`. With `overwrite`, the first run replaces what is in the store.
+        **options: Those of `ranvier.run`. With `overwrite`, the first stage that differs from what is in the
+            store retires that, and begins a new run.
 
     Attributes:
         start: The time at which it began, in ms. That is 0 unless it starts from another run.
@@ -50,7 +51,7 @@ class Simulation:
         parent = options.get("start_from")
         if parent and not isinstance(parent, Run):
             options["start_from"] = _command.location(parent)
-        self._parents_temporary = parent and TemporaryStore.holding(_place_of(parent))
+        self._parents_temporary = parent and TemporaryStore.holding(place_of(parent))
         if trace := options.get("trace"):
             options["trace"] = _command.location(trace)
         self._options, self._progress = options, progress
@@ -105,7 +106,7 @@ class Simulation:
         if self._results is not None:
             # The store has its own copy of a parent's state, so the parent may be gone by now.
             options.pop("start_from", None)
-            options |= {"overwrite": False, "change_at": self.time}
+            options |= {"change_at": self.time}
             self._check_store_is_ours(self._results)
         elif (start := self._start_now()) != self.start:
             raise UsageError(
@@ -122,14 +123,13 @@ class Simulation:
             options,
             background=False,
             spare=spare,
-            in_stages=True,
             continued=self._results,
         )
         # A script that has come back once will most likely come again.
         if self._results is not None:
             self._spare = Spare()
         try:
-            results = job.wait(progress=self._progress)._ending_at(until)
+            results = job.wait(progress=self._progress)
         except (StoreError, DifferentRunError):
             if self._results is not None:
                 self._check_store_is_ours(self._results)
@@ -159,8 +159,8 @@ class Simulation:
             )
 
     def _start_now(self) -> float:
-        resumed = None if self._options.get("overwrite") else self._store
-        return start_of(self._options.get("start_from"), resumed, in_stages=True)
+        overwrite = self._options.get("overwrite", False)
+        return start_of(self._options.get("start_from"), self._store, overwrite=overwrite)
 
     def _check_store_is_ours(self, results: Run) -> None:
         try:
@@ -170,7 +170,3 @@ class Simulation:
                 f"the run of this simulation has been overwritten or removed from {self._store}; "
                 "give each simulation its own store"
             ) from None
-
-
-def _place_of(run: Run | Place) -> str:
-    return run.store if isinstance(run, Run) else _command.location(run)

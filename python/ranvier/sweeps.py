@@ -14,14 +14,12 @@ from typing import Any
 
 import numpy as np
 
-from ranvier import _command, _native, _progress
+from ranvier import _command, _native, _progress, _request
 from ranvier._lists import Lists
-from ranvier._parents import check_parent, start_of, time_meant
 from ranvier._table import Table
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, parse, to_json
-from ranvier.catalog import list_runs
-from ranvier.errors import RanvierError, StoppedError, StoreError, UsageError
+from ranvier.errors import RanvierError, StoppedError, UsageError
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.rules import FromArrays
@@ -68,8 +66,8 @@ def sweep(
         trials: Each gives the same network other noise.
         measure: Gives more columns for each finished run.
         statistics_from: Add each population's `Run.statistics`, from this time on.
-        start_from: Begin every run where this one has come to.
-        overwrite: Replace the runs in the way that have another model or parent. Those that are right stay.
+        start_from: Begin every run from this one, as `run` does.
+        overwrite: Retire the runs in the way that have another model or parent. Those that are right stay.
         note: Kept with each run.
         threads: For each run. The default is few, so that many run at once, and 4 under Slurm.
         cores: That the runs share. The default is all.
@@ -84,13 +82,9 @@ def sweep(
     """
     if isinstance(slurm, str):
         raise UsageError(f"slurm is one string; give its words, as in {slurm.split()}")
-    from_time = time_meant(start_from)
-    if isinstance(start_from, Run):
-        check_parent(start_from, from_time, has_begun=start_from._is_passed() and _has_runs(out))
-    copy_of = model.store if isinstance(model, Run) else None
-    if isinstance(model, Run):
-        seeds, trials = [model.seed] if seeds is None else seeds, [model.trial] if trials is None else trials
-        model = model.model
+    # The command reads a run's model itself, since it must not retire that run.
+    origin = model if isinstance(model, Run) else None
+    model = model.model if isinstance(model, Run) else model
     points, vary = None if points is None else list(points), _axes(vary or {})
     all_points, out = _combinations(points, vary), _command.location(out)
     # Beside a `model`, the keys of a point are only labels. So the command has to vary the paths.
@@ -99,25 +93,14 @@ def sweep(
         paths = {path: values for path, values in vary.items() if path != "model"}
         all_points = _combinations(points, {name: vary[name] for name in vary.keys() - paths.keys()})
     options = {
-        "out": out,
-        "duration": duration,
         "seeds": _listed("seeds", seeds),
         "trials": _listed("trials", trials),
         "statistics_from": statistics_from,
-        "from": start_from.store
-        if isinstance(start_from, Run)
-        else start_from and _command.location(start_from),
-        "from_id": start_from._identity() if isinstance(start_from, Run) else None,
-        "from_time": from_time,
-        "copy_of": copy_of,
-        "overwrite": overwrite,
-        "note": note,
         "threads": threads,
         "cores": cores,
         "memory": memory,
         "slurm": slurm is not False,
         "detach": detach,
-        **_command.caller(),
     }
     if not callable(model):
         spelt = (model if isinstance(model, Model) else Model())._spelt
@@ -133,24 +116,26 @@ def sweep(
             if "://" in out
             else Path(out, ".sweep")
         )
-        shared = _write_models(model, all_points, Path(folder), Path(lists), start_from)
+        shared, seed = _write_models(model, all_points, Path(folder), Path(lists), start_from)
         if dt := model.dt if isinstance(model, Model) else _dt_of(shared):
-            options["duration"] = on_grid(duration, dt)
+            duration = on_grid(duration, dt)
         (file := Path(folder, "points.json")).write_text(to_json(all_points, dt), encoding="utf-8")
         design = [f"--points={file}", *(f"--vary={path}={to_json(it, dt)}" for path, it in paths.items())]
-        table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
+        request = _request.spelt(
+            origin or shared,
+            out,
+            duration,
+            start_from=start_from,
+            seed=None if start_from else seed,
+            overwrite=overwrite,
+            note=note,
+        )
+        table = _carry_out(["sweep-request", request, *design, *_command.flags(options), *sbatch], progress)
     parameters = {"seed", "trial", *paths, *(name for point in all_points for name in point)} - {"model"}
     for row in table:
         if measure and row["state"] == "finished":
             row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"])), row, parameters))
     return table
-
-
-def _has_runs(folder: str | os.PathLike[str]) -> bool:
-    try:
-        return bool(list_runs(folder))
-    except StoreError:
-        return False
 
 
 def _axes(vary: Mapping[str, Iterable[Any]]) -> dict[str, list[Any]]:
@@ -184,11 +169,13 @@ def _write_models(
     folder: Path,
     lists: Path,
     parent: Run | str | os.PathLike[str] | None,
-) -> str:
-    """Return where the command finds a model. If a function makes them, each point is given its own."""
+) -> tuple[str, int | None]:
+    """Return where the command finds a model, and its seed. A function gives each point its own."""
+    seeds = set()
 
     def save(model: Model, path: Path) -> None:
-        model._for_run(start_of(parent) if model._waiting else 0).save(path, lists=lists)
+        seeds.add(model._seed)
+        model._for_run(_request.start_of(parent) if model._waiting else 0).save(path, lists=lists)
 
     # A list of synapses cannot be spelt as an override, so such points get models of their own.
     if not callable(model) and any(isinstance(it, FromArrays) for point in points for it in point.values()):
@@ -200,9 +187,9 @@ def _write_models(
             if model._waiting and "model" not in point and any("initial" in path for path in point):
                 save(model.copy().set(point), own := folder / f"{number}.json")
                 point["model"] = str(own)
-        return str(folder / "model.json")
+        return str(folder / "model.json"), model._seed
     if not callable(model):
-        return _command.location(model)
+        return _command.location(model), None
     for number, point in enumerate(points):
         if not point or "model" in point:
             raise UsageError(
@@ -213,7 +200,7 @@ def _write_models(
         point |= {name: _label(value) for name, value in point.items() if isinstance(value, FromArrays)}
         point["model"] = str(folder / f"{number}.json")
         save(made, Path(point["model"]))
-    return str(points[0]["model"])
+    return str(points[0]["model"]), seeds.pop() if len(seeds) == 1 else None
 
 
 def _dt_of(model_file: str) -> float | None:

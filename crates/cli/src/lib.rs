@@ -57,8 +57,16 @@ fn dispatch(
     launched: Instant,
 ) -> Result<Exit> {
     match subcommand {
-        CliCommand::Run(args) => block_on(commands::run(*args, command, typed, launched)),
-        CliCommand::Sweep(args) => block_on(commands::sweep(*args, command, typed)),
+        CliCommand::Run(args) => {
+            let (request, how) = args.into_request(typed);
+            block_on(commands::run(request, how, command, launched))
+        }
+        CliCommand::RunRequest(args) => block_on(commands::run(args.request, args.how, command, launched)),
+        CliCommand::Sweep(args) => {
+            let (request, how) = args.into_request(typed);
+            block_on(commands::sweep(request, how, command))
+        }
+        CliCommand::SweepRequest(args) => block_on(commands::sweep(args.request, args.how, command)),
         CliCommand::List(args) => block_on(commands::list(args)),
         CliCommand::Diff(args) => block_on(commands::diff(args)),
         CliCommand::Note(args) => block_on(commands::set_note(args)),

@@ -42,7 +42,7 @@ mod timing;
 mod windows;
 
 pub use cost::CostSoFar;
-pub use driver::{PreparedFork, take_part};
+pub use driver::take_part;
 pub use epoch::{Epoch, EpochMetadata, Member};
 pub use heartbeat::sign_off;
 pub use hint::*;
@@ -52,6 +52,7 @@ pub use local_ranks::*;
 pub use outcome::*;
 pub use presence::{Presence, live_machine, live_machine_beyond, machines_present};
 pub use protocol::PARTS_IN_FLIGHT;
+pub use ranvier_request::Experiment;
 pub use rate_limit::check_rate_limit;
 pub use settings::*;
 pub use standstill::{Standstill, Waiter};

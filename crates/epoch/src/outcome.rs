@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
+use ranvier_request::Recomputation;
 use ranvier_store::{LogSummary, RunId, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,10 @@ pub enum Event {
     Waiting(String),
     /// The wait is over.
     Resumed,
+    /// This launch has retired the run that was in the store.
+    Retired,
+    /// Something that the user may like to know, and that is no trouble.
+    Notice(String),
     /// Something went wrong that the run deals with by itself.
     Warning(String),
 }
@@ -140,24 +145,16 @@ pub struct DeadEnd {
 /// Why a machine gave up. The store is intact, and the same command resumes once the cause is gone.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The store belongs to another experiment.
-    #[error("the store holds a different run: {}. Use another store for this one, or replace that run with --overwrite", .0.join("; "))]
-    Different(Vec<String>),
-    /// The parent run cannot be continued.
-    #[error("cannot start from {location}: {reason}")]
-    Parent {
-        /// The parent's store.
-        location: String,
-        /// What stands in the way.
-        reason: String,
-    },
-    /// The run cannot go on with this model.
-    #[error("cannot change the model at {time_ms} ms: {reason}")]
-    Change {
-        /// When the change was to take effect.
-        time_ms: f64,
-        /// What stands in the way.
-        reason: String,
+    /// The store holds another run, or the one that is asked for cannot begin.
+    #[error(transparent)]
+    Request(ranvier_request::Error),
+    /// The run begins from a state that the caller has to compute again first.
+    #[error("the state to begin with was not kept")]
+    NotKept {
+        /// Which state that is.
+        state: Box<Recomputation>,
+        /// The store's current run, which the new one is to retire.
+        replaces: Option<RunId>,
     },
     /// Steps have been committed that this machine's controller has not steered.
     #[error(
@@ -206,6 +203,15 @@ pub enum Error {
     /// The store failed in a way that waiting does not cure.
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl From<ranvier_request::Error> for Error {
+    fn from(error: ranvier_request::Error) -> Self {
+        match error {
+            ranvier_request::Error::Store(error) => Self::Store(error),
+            other => Self::Request(other),
+        }
+    }
 }
 
 impl Error {

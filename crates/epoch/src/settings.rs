@@ -4,54 +4,11 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ranvier_model::{Digest, Model, Network, Step};
+use ranvier_model::Step;
 use ranvier_plan::Plan;
-use ranvier_store::{LOG_CHECKPOINT_INTERVAL, PART_BYTES, Store};
+use ranvier_store::{LOG_CHECKPOINT_INTERVAL, PART_BYTES};
 
 use crate::{Timeouts, WindowLength};
-
-/// What decides the spikes. Every machine of a run, and every later launch, must bring the same.
-#[derive(Clone)]
-pub struct Experiment {
-    /// As the user gave it, with overrides applied.
-    pub model: Model,
-    /// The same, checked.
-    pub network: Arc<Network>,
-    /// Keys every random number.
-    pub seed: u64,
-    /// Also keys drives, sources and noise. It need not be that of the parent.
-    pub trial: u32,
-    /// The engine's numerics version.
-    pub numerics: u32,
-    /// A run whose last commit this one starts from. If the store holds a run, it must be its parent.
-    pub parent: Option<Parent>,
-    /// The model is for the steps after this one. If the store has come that far with another, the log is told.
-    pub change_at: Option<Step>,
-    /// Whether the launch is for the run in the store, whatever that began from and whichever models it has had before.
-    pub takes_any_past: bool,
-}
-
-/// Another run.
-#[derive(Clone)]
-pub struct Parent {
-    /// Its store.
-    pub store: Store,
-    /// Its path or URL, for the record.
-    pub location: String,
-    /// Which of its states is meant.
-    pub pin: ParentPin,
-}
-
-/// What a caller knows of a parent, which may go on or be replaced before the launch reads it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ParentPin {
-    /// The step at which the run has to begin.
-    pub step: Option<Step>,
-    /// The parent's [fingerprint](Store::fingerprint) through that step.
-    pub fingerprint: Option<Digest>,
-    /// If the model was taken from the parent, the fingerprint of the changes that it had by then.
-    pub changes: Option<Digest>,
-}
 
 /// How to run. None of it changes the spikes.
 #[derive(Clone, Debug)]

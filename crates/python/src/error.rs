@@ -13,6 +13,7 @@ mod raise {
     import_exception!(ranvier.errors, UsageError);
     import_exception!(ranvier.errors, StoreError);
     import_exception!(ranvier.errors, NoRunError);
+    import_exception!(ranvier.errors, DifferentRunError);
     import_exception!(ranvier.errors, DamagedStoreError);
     import_exception!(ranvier.errors, StoreUnavailableError);
 }
@@ -79,6 +80,17 @@ impl From<WeightsError> for PythonError {
             WeightsError::Store(error) => error.into(),
             WeightsError::Snapshot(_) => Self(raise::StoreError::new_err(error.to_string())),
             WeightsError::Build(error) => ranvier_run::Error::from(error).into(),
+        }
+    }
+}
+
+impl From<ranvier_request::Error> for PythonError {
+    fn from(error: ranvier_request::Error) -> Self {
+        match error {
+            ranvier_request::Error::Model(error) => error.into(),
+            ranvier_request::Error::Store(error) => error.into(),
+            ranvier_request::Error::Refused(message) => Self::usage(&message),
+            other => Self(raise::DifferentRunError::new_err(other.to_string())),
         }
     }
 }

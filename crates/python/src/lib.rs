@@ -10,6 +10,7 @@ mod log;
 mod model;
 mod ranges;
 mod records;
+mod request;
 mod space;
 mod statistics;
 mod time_grid;
@@ -36,6 +37,8 @@ mod native {
         check, check_launch, held_unit, ignored_keys, load, neuron_values, overridden, projections, scaled,
         suggest, synapses, text,
     };
+    #[pymodule_export]
+    use crate::request::{parse_name, start_ms};
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};
     #[pymodule_export]

@@ -26,11 +26,31 @@ pub enum Error {
     Store(#[from] StoreError),
     /// The run was given up.
     #[error(transparent)]
-    Run(#[from] ranvier_epoch::Error),
+    Run(ranvier_epoch::Error),
     /// An MPI job cannot replace what it has lost.
     #[error("{0}; that ends an MPI job, and the same command resumes")]
     Job(String),
     /// The operating system refused.
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl From<ranvier_request::Error> for Error {
+    fn from(error: ranvier_request::Error) -> Self {
+        match error {
+            ranvier_request::Error::Refused(message) => Self::Refused(message),
+            ranvier_request::Error::Model(error) => Self::Model(error),
+            ranvier_request::Error::Store(error) => Self::Store(error),
+            other => Self::Run(other.into()),
+        }
+    }
+}
+
+impl From<ranvier_epoch::Error> for Error {
+    fn from(error: ranvier_epoch::Error) -> Self {
+        match error {
+            ranvier_epoch::Error::Request(error) => error.into(),
+            other => Self::Run(other),
+        }
+    }
 }

@@ -33,9 +33,7 @@ pub use host::{
     command_runtime, cores, ignores_signal, memory_bytes, own_command, stop_with_parent, unix_ms, user,
 };
 pub use launch::{
-    CheckedLaunch, ClusterOptions, Intent, Invocation, Launch, Launcher, Origin, Overwrite, ProvenanceWriter,
-    Taken, has_begun_with, models_meant, note_origins, note_overwriting, note_stage, put_model_back,
-    refuse_if_time_is_in_doubt, this_job, time_meant,
+    CheckedLaunch, ClusterOptions, Launch, Launcher, ProvenanceWriter, recompute, resolve_caller,
 };
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;

@@ -60,7 +60,7 @@ impl Store {
         }
         let mut copy = StateCopy::new(header.id, parent, lineage);
         self.copy_remaining_parts(&mut copy).await?;
-        self.create_fork(header, &copy, || ()).await
+        self.create_fork(header, &copy).await
     }
 
     /// Makes the copy whole.
@@ -102,27 +102,28 @@ impl Store {
     }
 
     /// Adds to `header` what it says of the parent, once the `copy` is whole. After that the parent is no longer needed.
+    /// If the header has a parent already, the copy is of another fork of that parent, and only the state is replaced.
     pub async fn name_parent(&self, header: &mut RunHeader, copy: &StateCopy) -> Result<()> {
-        if let Some(original) = copy.lineage.state().filter(|_| header.parent.is_none()) {
+        if let Some(original) = copy.lineage.state() {
             let state = Parts {
                 author: Author::Fork(self.writer),
                 end: original.end,
                 shares: vec![copy.copied.clone()],
             };
-            header.parent = Some(ParentRun::new(&copy.parent, &copy.lineage, state).await?);
+            header.parent = Some(match header.parent.take() {
+                Some(origin) => ParentRun { state, ..origin },
+                None => {
+                    ParentRun::new(&copy.parent, &copy.lineage, copy.lineage.totals().digest, state).await?
+                }
+            });
         }
         Ok(())
     }
 
     /// The last step of [`Store::fork`], once the `copy` is whole.
-    pub async fn create_fork(
-        &self,
-        mut header: RunHeader,
-        copy: &StateCopy,
-        on_creation: impl FnOnce(),
-    ) -> Result<History> {
+    pub async fn create_fork(&self, mut header: RunHeader, copy: &StateCopy) -> Result<History> {
         self.name_parent(&mut header, copy).await?;
-        let history = self.create_run_noting(header, on_creation).await?;
+        let history = self.create_run(header).await?;
         if history.run() == copy.run {
             self.copy_missing_parts(copy).await?;
         }

@@ -105,6 +105,16 @@ impl Piece {
         self.state.iter_mut().flat_map(|section| &mut section.body.0)
     }
 
+    /// The same without any state, as a window needs it that is not the last.
+    pub fn without_state(self) -> Self {
+        Self { state: Vec::new(), ..self }
+    }
+
+    /// Only its state and what its neurons did, as a fork needs it.
+    pub fn only_state(self) -> Self {
+        Self { step: self.step, activity: self.activity, state: self.state, ..Self::default() }
+    }
+
     /// Adds another piece of the same window.
     pub fn merge(&mut self, other: Self) {
         self.step = self.step.max(other.step);

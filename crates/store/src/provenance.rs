@@ -30,13 +30,14 @@ pub struct LaunchRecord {
     pub job: Option<BatchJob>,
 }
 
-/// One start of a job's script.
+/// A job of Slurm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchJob {
     /// The job's number, which it keeps when it is requeued.
     pub id: u32,
-    /// How often it had been requeued.
-    pub restarts: u32,
+    /// How often it had been requeued. Only earlier releases have recorded that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restarts: Option<u32>,
 }
 
 /// What a git repository had checked out.

@@ -55,7 +55,7 @@ impl Store {
 
     /// The same, for a caller that has read nothing of that run yet.
     pub fn of_run(&self, run: RunId) -> Self {
-        self.clone().expecting(Some(run.into()))
+        Self { is_of_a_launch: false, ..self.clone() }.expecting(Some(run.into()))
     }
 
     /// The same store, in which `old` counts as absent while it is current. Creating a run retires it.

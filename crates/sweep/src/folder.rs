@@ -3,12 +3,13 @@
 //! Colleagues may be able to write there. So no link in it is followed, and what is read from it is checked.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 use ranvier_model::Model;
+use ranvier_request::{name_of_copy, read_plain_file};
 use ranvier_run::Error;
 use ranvier_store::backend::check_links_to;
 
@@ -64,27 +65,6 @@ impl WorkFolder {
     pub fn read(&self, name: &str) -> Option<String> {
         read_plain_file(&self.path(name)).ok()
     }
-}
-
-/// The model that a sweep has kept for its runs. It names its connection lists by their contents, and reads none.
-pub fn read_copy(path: &Path) -> Result<Model, Error> {
-    match read_plain_file(path) {
-        Ok(text) if path.ends_with(name_of_copy(&text)) => Ok(Model::from_json(&text)?),
-        _ => Err(Error::Refused(format!(
-            "the sweep's copy of the model, {}, is gone or was changed; give the sweep's command again",
-            path.display()
-        ))),
-    }
-}
-
-fn name_of_copy(text: &str) -> String {
-    format!("{}.json", &blake3::hash(text.as_bytes()).to_hex()[..32])
-}
-
-pub fn read_plain_file(path: &Path) -> io::Result<String> {
-    let mut bytes = Vec::new();
-    File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?.read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// Writes a file that appears whole or not at all.

@@ -14,47 +14,25 @@ mod stores;
 mod table;
 
 use std::ffi::OsString;
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use ranvier_epoch::Parent;
-use ranvier_model::{Model, Network, Seeds, Step};
-use ranvier_store::{ExpectedRun, RunId};
+use ranvier_model::{Model, Network, Seeds};
+use ranvier_request::RunRequest;
 use serde::Serialize;
 
 pub use self::design::{Design, PointParameters, SweepPoint};
 use self::folder::WorkFolder;
-pub use self::folder::read_copy;
 use self::packing::Threads;
 pub use self::slurm::SlurmOptions;
 pub use self::table::ResultTable;
 
 /// Everything that `ranvier sweep` is told.
 pub struct SweepRequest {
-    /// A model file or a store, for the points that name none of their own.
-    pub model: PathBuf,
-    /// Overrides for all runs, which come before those of a point.
-    pub set: Vec<String>,
-    /// Multiplies the model's size, after all overrides.
-    pub scale: Option<f64>,
+    /// What all runs share. Its store is the folder below which theirs are, its model is for the points that name none of
+    /// their own, and its overrides come before those of a point.
+    pub runs: RunRequest,
     /// What varies.
     pub design: Design,
-    /// The directory or `s3://` URL below which the stores are.
-    pub out: String,
-    /// The end time of every run.
-    pub duration_ms: f64,
-    /// The store of a run from which all begin.
-    pub parent: Option<String>,
-    /// The identity that this run has to have.
-    pub parent_id: Option<ExpectedRun>,
-    /// The store that the model was taken from, if its file is only a copy. That run is not replaced either.
-    pub copy_of: Option<String>,
-    /// The time of that run at which they begin, if that is not wherever it has come to.
-    pub parent_time_ms: Option<f64>,
-    /// Whether to remove the runs in the way, which have another model or parent.
-    pub overwrite: bool,
-    /// The note of every run.
-    pub note: Option<String>,
     /// The threads of each run. By default they are chosen.
     pub threads: Option<u32>,
     /// The cores that the runs share on this machine.
@@ -63,16 +41,12 @@ pub struct SweepRequest {
     pub memory_bytes: u64,
     /// What starts the `ranvier` command.
     pub command: Vec<OsString>,
-    /// More options for every `ranvier run`. None may change a spike.
-    pub options: Vec<String>,
 }
 
 /// A sweep that has been prepared: its runs, and the state of each.
 pub struct Sweep {
     request: SweepRequest,
     folder: WorkFolder,
-    /// The warm-up, pinned as it was when the sweep began.
-    parent: Option<Parent>,
     runs: Vec<SweepRun>,
 }
 
@@ -86,17 +60,12 @@ struct Variant {
 /// One point, with one seed and one trial.
 struct SweepRun {
     name: String,
-    store: String,
     parameters: PointParameters,
     seeds: Seeds,
-    /// The arguments of `ranvier run` that decide its results.
-    arguments: Vec<String>,
+    /// What its launch asks for.
+    request: RunRequest,
     /// `None` if its model is not valid.
     variant: Option<Arc<Variant>>,
-    /// The other run that is in its store, if it is to replace that.
-    overwrites: Option<RunId>,
-    /// The step that this had come to, if its log could be read.
-    overwrites_through: Option<Step>,
     threads: Threads,
     state: RunState,
 }
@@ -174,14 +143,12 @@ impl Sweep {
         (0..self.runs.len()).filter(|&index| self.runs[index].state == RunState::Unfinished)
     }
 
-    /// The whole command line of a run, but for how many threads it has.
-    fn command_of(&self, run: &SweepRun) -> Vec<OsString> {
-        let note = self.request.note.as_ref().map(|note| format!("--note={note}"));
-        let overwrite = run.overwrites.map(|other| format!("--overwrite-only={}", String::from(other)));
-        let through = run.overwrites_through.map(|step| format!("--overwrite-through={step}"));
-        let arguments = run.arguments.iter().chain(&self.request.options).chain(&note).chain(&overwrite);
-        let arguments = arguments.chain(&through).map(OsString::from);
-        self.request.command.iter().cloned().chain(["run".into()]).chain(arguments).collect()
+    /// The whole command line of a run, but for how many threads it has. It stops with the process `stop_with`.
+    fn command_of(&self, run: &SweepRun, stop_with: Option<i32>) -> Vec<OsString> {
+        let mut request = run.request.clone();
+        request.caller.stop_with = stop_with;
+        let request = serde_json::to_string(&request).expect("the paths of a sweep are text");
+        self.request.command.iter().cloned().chain(["run-request".into(), request.into()]).collect()
     }
 }
 

@@ -79,6 +79,11 @@ impl Sweep {
         mut on_event: impl FnMut(SweepEvent),
     ) -> Result<Option<Interrupt>, Error> {
         let ((reports, mut inbox), mut interrupts) = (unbounded_channel(), pin!(interrupts));
+        tokio::select! {
+            biased;
+            Some(interrupt) = interrupts.next() => return Ok(Some(interrupt)),
+            shared = self.share_first_state(&mut on_event) => shared?,
+        }
         let waiting = self.unfinished().collect();
         let mut scheduler =
             LocalScheduler { sweep: self, waiting, processes: BTreeMap::new(), reports, interrupt: None };
@@ -131,13 +136,12 @@ impl LocalScheduler<'_> {
     }
 
     fn launch(&mut self, index: usize, threads: u32) -> Result<(), Error> {
-        let words = self.sweep.command_of(&self.sweep.runs[index]);
+        let words = self.sweep.command_of(&self.sweep.runs[index], Some(std::process::id().cast_signed()));
         let (program, arguments) = words.split_at(self.sweep.request.command.len());
         let child = Command::from(ranvier_run::own_command(program)?)
             .args(arguments)
             .arg(format!("--threads={threads}"))
             .arg(format!("--memory={}", self.sweep.request.memory_of(threads)))
-            .arg(format!("--stop-with={}", std::process::id()))
             .arg("--progress=json")
             .stdin(Stdio::null())
             .stdout(Stdio::null())

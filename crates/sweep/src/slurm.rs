@@ -2,7 +2,7 @@
 //!
 //! The tasks need nothing of this process. A later sweep finds them in the work folder, and does not submit them again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt};
 use ranvier_epoch::Interrupt;
+use ranvier_request::RunRequest;
 use ranvier_run::Error;
 use serde::{Deserialize, Serialize};
 use tokio::process::Command;
@@ -48,8 +49,14 @@ impl SlurmOptions {
 struct Submission {
     /// As Slurm spells it: `JOB_INDEX`.
     task: String,
-    arguments: Vec<String>,
+    /// The cluster that has it, if `sbatch` has named one.
+    cluster: Option<String>,
+    /// What decides its results.
+    request: RunRequest,
 }
+
+/// A task, and its cluster.
+type Task = (String, Option<String>);
 
 impl Sweep {
     /// Returns once no task is left, or with the interrupt that ended the watching. The tasks then go on.
@@ -69,11 +76,11 @@ impl Sweep {
                 () = tokio::time::sleep((began.elapsed() / 20).clamp(POLL.start, POLL.end)) => {}
             }
             // A busy server often fails to answer. That says nothing of the tasks.
-            let Ok(queue) = queue().await else { continue };
+            let Ok(queue) = queue(tasks.values().map(|(_, cluster)| cluster)).await else { continue };
             for (&index, task) in &tasks {
                 let state = match queue.get(task) {
                     Some(state) => Ok(state.as_str()),
-                    None => Err(self.outcome_of(index, task).await),
+                    None => Err(self.outcome_of(index, &task.0).await),
                 };
                 let run = &mut self.runs[index];
                 match state {
@@ -106,22 +113,22 @@ impl Sweep {
         &mut self,
         options: &SlurmOptions,
         on_event: &mut impl FnMut(SweepEvent),
-    ) -> Result<BTreeMap<usize, String>, Error> {
+    ) -> Result<BTreeMap<usize, Task>, Error> {
         let record = self.folder.path(SUBMISSIONS);
         let mut submissions: BTreeMap<String, Submission> = self
             .folder
             .read(SUBMISSIONS)
             .and_then(|text| serde_json::from_str(&text).ok())
             .unwrap_or_default();
-        let queue = queue().await?;
-        submissions.retain(|_, submission| queue.contains_key(&submission.task));
+        let queue = queue(submissions.values().map(|it| &it.cluster)).await?;
+        submissions.retain(|_, it| queue.contains_key(&(it.task.clone(), it.cluster.clone())));
 
         let (mut tasks, mut missing) = (BTreeMap::new(), Vec::new());
         for index in self.unfinished().collect::<Vec<_>>() {
             let run = &mut self.runs[index];
-            match submissions.get(&run.store) {
-                Some(Submission { task, arguments }) if *arguments == run.arguments => {
-                    _ = tasks.insert(index, task.clone())
+            match submissions.get(&run.request.out) {
+                Some(Submission { task, cluster, request }) if *request == results_asked_by(&run.request) => {
+                    _ = tasks.insert(index, (task.clone(), cluster.clone()))
                 }
                 Some(Submission { task, .. }) => {
                     on_event(run.fail(format!(
@@ -132,14 +139,15 @@ impl Sweep {
             }
         }
         for array in missing.chunks(MOST_TASKS) {
-            let job = self.submit_array(array, options).await?;
+            let (job, cluster) = self.submit_array(array, options).await?;
             for (number, &index) in array.iter().enumerate() {
                 let (run, task) = (&self.runs[index], format!("{job}_{number}"));
+                let request = results_asked_by(&run.request);
                 submissions.insert(
-                    run.store.clone(),
-                    Submission { task: task.clone(), arguments: run.arguments.clone() },
+                    request.out.clone(),
+                    Submission { task: task.clone(), cluster: cluster.clone(), request },
                 );
-                tasks.insert(index, task);
+                tasks.insert(index, (task, cluster.clone()));
             }
             replace(&record, &serde_json::to_vec(&submissions).map_err(std::io::Error::from)?)?;
             on_event(SweepEvent::Submitted { job, runs: array.len() });
@@ -147,10 +155,14 @@ impl Sweep {
         Ok(tasks)
     }
 
-    /// Gives the job's number.
-    async fn submit_array(&self, array: &[usize], options: &SlurmOptions) -> Result<String, Error> {
+    /// Gives the job's number, and its cluster if `sbatch` names one.
+    async fn submit_array(
+        &self,
+        array: &[usize],
+        options: &SlurmOptions,
+    ) -> Result<(String, Option<String>), Error> {
         let case = |(number, &index): (usize, &usize)| {
-            format!("  {number}) run=({}) ;;\n", quoted(&self.command_of(&self.runs[index])))
+            format!("  {number}) run=({}) ;;\n", quoted(&self.command_of(&self.runs[index], None)))
         };
         let cases: String = array.iter().enumerate().map(case).collect();
         let logs = format!("logs={}\n", quoted(&[self.folder.path("").into()]));
@@ -173,7 +185,20 @@ impl Sweep {
         ]);
         sbatch.arg(format!("--array=0-{}", array.len() - 1));
         let answer = output_of(sbatch.arg(script.path())).await?;
-        Ok(answer.trim().split(';').next().unwrap_or_default().to_owned())
+        let mut words = answer.trim().split(';').map(str::to_owned);
+        Ok((words.next().unwrap_or_default(), words.next()))
+    }
+}
+
+/// A request without all that may differ between two launches of one run.
+fn results_asked_by(request: &RunRequest) -> RunRequest {
+    RunRequest {
+        sibling: None,
+        overwrite: false,
+        in_the_way: None,
+        note: None,
+        caller: Default::default(),
+        ..request.clone()
     }
 }
 
@@ -206,16 +231,22 @@ fn outcome(log: &str) -> TaskOutcome {
     }
 }
 
-/// The state of each of this user's tasks that has not ended.
-async fn queue() -> Result<HashMap<String, String>, Error> {
-    let listing =
-        output_of(Command::new("squeue").args(["--me", "--all", "--array", "--noheader", "--format=%i %T"]))
-            .await?;
-    Ok(listing
-        .lines()
-        .filter_map(|line| line.split_once(' '))
-        .map(|(task, state)| (task.into(), state.into()))
-        .collect())
+/// The state of each of this user's tasks that has not ended, on these `clusters`. `None` is the default one.
+async fn queue(clusters: impl Iterator<Item = &Option<String>>) -> Result<HashMap<Task, String>, Error> {
+    let mut states = HashMap::new();
+    for cluster in BTreeSet::from_iter(clusters) {
+        let mut squeue = Command::new("squeue");
+        squeue.args(["--me", "--all", "--array", "--noheader", "--format=%i %T"]);
+        squeue.args(cluster.iter().map(|name| format!("--clusters={name}")));
+        // A user's defaults, such as SQUEUE_PARTITION or SQUEUE_STATES, would hide tasks that are still there.
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_bytes().starts_with(b"SQUEUE_")) {
+            squeue.env_remove(name);
+        }
+        let listing = output_of(&mut squeue).await?;
+        let tasks = listing.lines().filter_map(|line| line.split_once(' '));
+        states.extend(tasks.map(|(task, state)| ((task.to_owned(), cluster.clone()), state.to_owned())));
+    }
+    Ok(states)
 }
 
 async fn output_of(command: &mut Command) -> Result<String, Error> {

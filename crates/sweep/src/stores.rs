@@ -3,76 +3,86 @@
 use std::path::Path;
 
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{Experiment, check_rate_limit};
-use ranvier_model::{Seeds, Step};
-use ranvier_run::Error;
-use ranvier_store::{Commit, LogSummary, RunHeader, RunId, Store};
+use ranvier_epoch::{Event, check_rate_limit};
+use ranvier_model::Step;
+use ranvier_request::{Choice, Experiment, Resumption};
+use ranvier_run::{Error, recompute};
+use ranvier_store::{Commit, LogSummary, Store};
 
 use crate::prepare::Sources;
 use crate::{RunState, Sweep, SweepEvent, SweepRun};
 
 impl Sweep {
-    /// The state of a run before anything is launched. A run that is in the way is only marked: the launch that
-    /// replaces it removes it, once that has passed its own checks.
+    /// The state of a run before anything is launched. If another run is in the way, its launch is told to retire that.
     pub(crate) async fn look_at(
         &self,
         run: &mut SweepRun,
         sources: &Sources,
         on_event: &mut impl FnMut(SweepEvent),
     ) -> Result<RunState, Error> {
-        let store = Store::open(&run.store)?;
-        if self.request.overwrite
-            && let Some(other) = self.run_with_other_seeds(run, &store).await
-        {
-            return mark_to_overwrite(run, other, &store, sources).await;
-        }
-        if self.request.overwrite
-            && let Ok(Some(headless)) = store.headless_run().await
-        {
-            return mark_to_overwrite(run, headless, &store, sources).await;
-        }
-        if self.request.overwrite
-            && let Some(other) = self.run_among_mixed_others(run, &store).await
-        {
-            return mark_to_overwrite(run, other, &store, sources).await;
-        }
-        // `ranvier run` waits for a store that is away, and says what is wrong with any other.
-        let Ok(Some(log)) = store.summary().await else { return Ok(RunState::Unfinished) };
-        match self.last_commit_of(run, &store, &log).await {
-            Err(Error::Run(ranvier_epoch::Error::Different(_))) if self.request.overwrite => {
-                mark_to_overwrite(run, log.run(), &store, sources).await
+        let (store, overwrite) = (Store::open(&run.request.out)?, self.request.runs.overwrite);
+        let Some((experiment, end)) = run.experiment()? else { return Ok(RunState::Unfinished) };
+        let log = match store.summary().await {
+            Ok(Some(log)) => log,
+            // A run that is made there while ours waits for its turn is not retired.
+            Ok(None) if !overwrite || store.runs().await?.retired.is_empty() => {
+                return Ok(RunState::Unfinished);
             }
-            Ok(Some(_)) => {
-                if let Some(warning) = self.offer_note(&store, &log).await {
-                    on_event(run.warning(warning));
-                }
-                Ok(RunState::Finished)
-            }
-            unfinished => unfinished.map(|_| RunState::Unfinished),
-        }
-    }
-
-    /// The run in `store`, if its header alone shows that it is another. That may be all that can be read of a run of
-    /// an older release, once its removal has been cut short.
-    async fn run_with_other_seeds(&self, run: &SweepRun, store: &Store) -> Option<RunId> {
-        let ((experiment, _), header) = (self.experiment(run)?, store.header().await.ok()??);
-        (!experiment.other_seeds(&header).is_empty()).then_some(header.id)
-    }
-
-    /// The run in `store`, if several have been copied over each other there, and none of them can be the one asked for.
-    async fn run_among_mixed_others(&self, run: &SweepRun, store: &Store) -> Option<RunId> {
-        let ((experiment, _), headers) = (self.experiment(run)?, store.mixed_headers().await.ok()?);
-        let is_another = |header: &RunHeader| {
-            !experiment.other_seeds(header).is_empty() || !experiment.other_model(header, None).is_empty()
+            // `ranvier run` waits for a store that is away, and says what is wrong with any other.
+            _ if !overwrite => return Ok(RunState::Unfinished),
+            _ => return mark_to_overwrite(run, &store, sources).await,
         };
-        let occupant = store.run_id().await.ok()??;
-        (headers.iter().any(|header| header.id == occupant) && headers.iter().all(is_another))
-            .then_some(occupant)
+        let Resumption { warnings, has_unasked_end } =
+            match (Experiment { overwrite, ..experiment }).choose(&store, Some(&log), end).await? {
+                Choice::Resume(resumption) => resumption,
+                _ => return mark_to_overwrite(run, &store, sources).await,
+            };
+        if self.last_commit_of(run, &store, &log).await?.is_none() {
+            return Ok(RunState::Unfinished);
+        }
+        // A finished run is not launched, so this does what its launch would.
+        if has_unasked_end {
+            _ = store.note_asked_end(log.run(), end).await;
+        }
+        let warnings = warnings.into_iter().filter(|_| log.committed() == end);
+        warnings
+            .chain(self.offer_note(&store, &log).await)
+            .for_each(|warning| on_event(run.warning(warning)));
+        Ok(RunState::Finished)
+    }
+
+    /// If the runs begin from a state that was not kept, this computes it once, and begins the first of them with it. The
+    /// others copy it from there.
+    pub(crate) async fn share_first_state(
+        &mut self,
+        on_event: &mut impl FnMut(SweepEvent),
+    ) -> Result<(), Error> {
+        let Some(run) =
+            self.unfinished().map(|index| &self.runs[index]).find(|run| run.request.parent.is_some())
+        else {
+            return Ok(());
+        };
+        let (store, Some((experiment, end))) = (Store::open(&run.request.out)?, run.experiment()?) else {
+            return Ok(());
+        };
+        // Whatever goes wrong here, the run's own launch meets it again, and says so.
+        let Ok(log) = store.summary().await else { return Ok(()) };
+        if let Ok(Choice::Recompute(state)) = experiment.choose(&store, log.as_ref(), end).await {
+            let tell = |event| {
+                if let Event::Warning(message) = event {
+                    on_event(run.warning(message));
+                }
+            };
+            _ = recompute(&store, &experiment, *state, log.map(|log| log.run()), tell).await;
+            let sibling = run.request.out.clone();
+            self.runs.iter_mut().for_each(|run| run.request.sibling = Some(sibling.clone()));
+        }
+        Ok(())
     }
 
     /// Whether the store is known to hold this run, up to the sweep's end.
     pub(crate) async fn is_in_its_store(&self, run: &SweepRun) -> bool {
-        let Ok(store) = Store::open(&run.store) else { return false };
+        let Ok(store) = Store::open(&run.request.out) else { return false };
         let Ok(Some(log)) = store.summary().await else { return false };
         matches!(self.last_commit_of(run, &store, &log).await, Ok(Some(_)))
     }
@@ -84,7 +94,7 @@ impl Sweep {
         store: &Store,
         log: &LogSummary,
     ) -> Result<Option<Commit>, Error> {
-        let Some((experiment, end)) = self.experiment(run) else { return Ok(None) };
+        let Some((experiment, end)) = run.experiment()? else { return Ok(None) };
         experiment.recognise(store, log, end).await?;
         if log.committed() <= end {
             check_rate_limit(store, log, &experiment.network, end).await?;
@@ -95,48 +105,42 @@ impl Sweep {
             None => Err(Error::Refused(format!(
                 "it has come to {} ms already, and has no totals for {} ms; give that longer duration, or another --out",
                 experiment.network.time_ms(log.committed()),
-                self.request.duration_ms
+                experiment.network.time_ms(end)
             ))),
         }
     }
 
     /// A finished run is not launched, and so would not get the sweep's note. This gives any warning.
     async fn offer_note(&self, store: &Store, log: &LogSummary) -> Option<String> {
-        let offered = store.offer_note(log.run(), self.request.note.as_ref()?).await;
+        let offered = store.offer_note(log.run(), self.request.runs.note.as_ref()?).await;
         offered.unwrap_or_else(|error| Some(format!("the store may lack the note: {error}")))
-    }
-
-    /// What a run's command asks for, and its last step.
-    fn experiment(&self, run: &SweepRun) -> Option<(Experiment, Step)> {
-        let (variant, Seeds { seed, trial }) = (run.variant.as_ref()?, run.seeds);
-        let experiment = Experiment {
-            model: variant.model.clone(),
-            network: variant.network.clone(),
-            seed,
-            trial,
-            numerics: NUMERICS_VERSION,
-            parent: self.parent.clone(),
-            change_at: None,
-            takes_any_past: false,
-        };
-        Some((experiment, variant.network.ceil_to_steps(self.request.duration_ms).max(1)))
     }
 }
 
-async fn mark_to_overwrite(
-    run: &mut SweepRun,
-    other: RunId,
-    store: &Store,
-    sources: &Sources,
-) -> Result<RunState, Error> {
+impl SweepRun {
+    /// What its launch asks for, and its last step. `None` if its model is not valid.
+    fn experiment(&self) -> Result<Option<(Experiment, Step)>, Error> {
+        let Some(variant) = &self.variant else { return Ok(None) };
+        let experiment = Experiment {
+            parent: self.request.parent()?,
+            overwrite: self.request.overwrite,
+            ..Experiment::new(variant.model.clone(), variant.network.clone(), self.seeds, NUMERICS_VERSION)
+        };
+        Ok(Some((
+            experiment,
+            variant.network.ceil_to_steps(self.request.duration_ms.unwrap_or_default()).max(1),
+        )))
+    }
+}
+
+async fn mark_to_overwrite(run: &mut SweepRun, store: &Store, sources: &Sources) -> Result<RunState, Error> {
     let problem = if sources.include(store) {
         "holds a model of this sweep; give a copy of that run as the model"
     } else if Path::new(&store.to_string()).is_symlink() {
         // The user did not name this store, and a colleague may have made the link.
         "is a link; delete the link"
     } else {
-        run.overwrites = Some(other);
-        run.overwrites_through = store.summary().await.ok().flatten().map(|log| log.committed());
+        (run.request.overwrite, run.request.in_the_way) = (true, store.run_id().await?);
         return Ok(RunState::Unfinished);
     };
     Err(Error::Refused(format!("{store} is not overwritten, since it {problem}, or give another --out")))

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 
 use ranvier_export::{AtomicFile, ExportError};
 use ranvier_model::Step;
+use ranvier_request::read_plain_file;
 use ranvier_run::{Error, Results};
 use ranvier_statistics::{Binning, NeuronGroup, Statistics};
 use ranvier_store::{LogSummary, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::folder::read_plain_file;
 use crate::{RunState, Sweep, SweepRun};
 
 const FINISHED: &str = "finished";
@@ -49,7 +49,7 @@ impl Sweep {
 
     /// The store is asked again whose run it holds, since days may have passed since that run finished.
     async fn results_of(&self, run: &SweepRun, statistics_from_ms: Option<f64>) -> Result<TableRow, Error> {
-        let store = Store::open(&run.store)?;
+        let store = Store::open(&run.request.out)?;
         let log = store.existing_summary().await?;
         let Some(last) = self.last_commit_of(run, &store, &log).await? else {
             return Err(Error::Refused(
@@ -146,7 +146,7 @@ fn set_aside(path: &Path) -> io::Result<PathBuf> {
     Ok(free)
 }
 
-fn row(SweepRun { parameters, seeds, state, store, .. }: &SweepRun, results: TableRow) -> TableRow {
+fn row(SweepRun { parameters, seeds, state, request, .. }: &SweepRun, results: TableRow) -> TableRow {
     let (state, error) = match state {
         RunState::Unfinished | RunState::Running(_) => ("unfinished", None),
         RunState::Finished => (FINISHED, None),
@@ -155,7 +155,7 @@ fn row(SweepRun { parameters, seeds, state, store, .. }: &SweepRun, results: Tab
     let mut row = parameters.clone();
     row.extend(entries(json!({ "seed": seeds.seed, "trial": seeds.trial, "state": state })));
     row.extend(results);
-    row.extend(entries(json!({ "store": store, "error": error })));
+    row.extend(entries(json!({ "store": request.out, "error": error })));
     row
 }
 

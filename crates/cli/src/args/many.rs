@@ -8,9 +8,10 @@ use ranvier_store::ExpectedRun;
 use serde_json::Value;
 
 use super::values::{age, axis, bytes, not_negative, positive, whole_numbers};
-use super::{ModelArgs, ProgressStyle, ProvenanceArgs};
+use super::{ModelArgs, ProgressStyle};
 
 #[derive(Debug, Args)]
+#[command(mut_arg("seeds", |seeds| seeds.conflicts_with("seed")))]
 pub struct SweepArgs {
     #[command(flatten)]
     pub model: ModelArgs,
@@ -20,6 +21,23 @@ pub struct SweepArgs {
     /// The end time of every run; a later one extends them
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub duration: f64,
+    /// Begin every run from this one, at its end or at a time; the trial, parameters, weights, stimulus and recording may differ
+    #[arg(long, value_name = "STORE[@MS]")]
+    pub from: Option<String>,
+    /// Retire the runs in the way that have another model or parent. Those that are right stay
+    // Off for the reasons at `RunArgs::overwrite`. Turn it on after editing the model or the warm-up.
+    #[arg(long)]
+    pub overwrite: bool,
+    /// What the runs are for. It is kept in each store, with who made the run, the command and the git commit
+    #[arg(long, value_name = "TEXT")]
+    pub note: Option<String>,
+    #[command(flatten)]
+    pub design: DesignArgs,
+}
+
+// What varies in a sweep, where it is computed, and how it is reported.
+#[derive(Debug, Args)]
+pub struct DesignArgs {
     /// Run each value: 1,2,5 or FIRST:LAST:STEP or a JSON list. Repeat it for every combination
     #[arg(long, value_name = "PATH=VALUES", value_parser = axis)]
     pub vary: Vec<(String, Vec<Value>)>,
@@ -27,28 +45,11 @@ pub struct SweepArgs {
     #[arg(long, value_name = "FILE")]
     pub points: Option<PathBuf>,
     /// Run each of these seeds, such as 1-10 or 1,4,9
-    #[arg(long, value_name = "LIST", value_parser = whole_numbers::<u64>, conflicts_with = "seed")]
+    #[arg(long, value_name = "LIST", value_parser = whole_numbers::<u64>)]
     pub seeds: Option<std::vec::Vec<u64>>,
     /// Run each of these trials
     #[arg(long, value_name = "LIST", value_parser = whole_numbers::<u32>)]
     pub trials: Option<std::vec::Vec<u32>>,
-    /// Begin every run where this one has come to; the trial, parameters, weights, stimulus and recording may differ
-    #[arg(long, value_name = "STORE")]
-    pub from: Option<String>,
-    /// The time of the run in --from at which they have to begin. Only a script gives this
-    #[arg(long, hide = true, requires = "from")]
-    pub from_time: Option<f64>,
-    /// The identity that it has to have
-    #[arg(long, hide = true, requires = "from")]
-    pub from_id: Option<ExpectedRun>,
-    /// The store whose model the file is a copy of
-    #[arg(long, hide = true)]
-    pub copy_of: Option<String>,
-    /// Replace the runs in the way that have another model or parent. Those that are right stay
-    // Computes only the runs that have changed; the time saved was not measured. It is off because it deletes
-    // results. Turn it on after editing the model or the warm-up (journal/bugs/another-runs-results.md).
-    #[arg(long)]
-    pub overwrite: bool,
     /// Add each population's rate, CV, Fano factor, correlation and spectral peak, from this time on
     #[arg(long, value_name = "MS", value_parser = not_negative)]
     pub statistics_from: Option<f64>,
@@ -62,8 +63,6 @@ pub struct SweepArgs {
     /// How to show progress, on stderr
     #[arg(long, value_enum, default_value_t)]
     pub progress: ProgressStyle,
-    #[command(flatten)]
-    pub provenance: ProvenanceArgs,
     #[command(flatten)]
     pub placement: SweepPlacementArgs,
 }

@@ -1,6 +1,7 @@
 //! The command line. Scripts rely on it.
 
 mod many;
+mod request;
 mod values;
 mod weights;
 
@@ -9,15 +10,18 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use ranvier_engine::SynapseMode;
-use ranvier_model::Digest;
 use ranvier_plan::{ExchangeMode, Pattern, Placement};
+use ranvier_request::RunRequest;
 use ranvier_statistics::Binning;
-use ranvier_store::{ExpectedRun, RunId};
+use ranvier_store::ExpectedRun;
 
-pub use self::many::{DiffArgs, FilterArgs, ListArgs, NoteArgs, PruneArgs, SweepArgs, SweepPlacementArgs};
-use self::values::{bytes, identity, not_negative, ports, positive, seconds};
+pub use self::many::{
+    DesignArgs, DiffArgs, FilterArgs, ListArgs, NoteArgs, PruneArgs, SweepArgs, SweepPlacementArgs,
+};
+use self::values::{bytes, not_negative, ports, positive, request, seconds};
 pub use self::weights::WeightsArgs;
 
 /// Simulates very large spiking networks on one machine or many. Times are in ms.
@@ -72,6 +76,12 @@ pub enum CliCommand {
     Report(WriteArgs),
     /// Print the JSON Schema of model files, with which editors complete and check them
     Schema,
+    /// `run` for a script or a sweep, which give their request as JSON
+    #[command(hide = true)]
+    RunRequest(Box<Requested<LaunchArgs>>),
+    /// `sweep` for a script, in the same way
+    #[command(hide = true)]
+    SweepRequest(Box<Requested<DesignArgs>>),
     /// Serve the `ranvier run` that started this process
     #[command(name = ranvier_run::WORKER_COMMAND, hide = true)]
     Worker,
@@ -80,12 +90,21 @@ pub enum CliCommand {
     DryRunWorker,
 }
 
+/// A request, and the options that say how to meet it.
+#[derive(Debug, Args)]
+pub struct Requested<How: Args> {
+    #[arg(value_parser = request)]
+    pub request: RunRequest,
+    #[command(flatten)]
+    pub how: How,
+}
+
 #[derive(Debug, Args)]
 pub struct ModelArgs {
-    /// A model file in JSON or TOML, or a store for the model of its run
+    /// A model file in JSON or TOML, or STORE or STORE@MS for the model of a run
     #[arg(value_name = "MODEL")]
     pub path: PathBuf,
-    /// With the model, this decides every synapse and every spike [default: 1, or that of the store given as MODEL]
+    /// With the model, this decides every synapse and every spike [default: that of the run that is named, or 1]
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,
     /// Override part of the model; names may hold wildcards. Can be repeated
@@ -130,29 +149,39 @@ pub struct RunArgs {
     #[command(flatten)]
     pub model: ModelArgs,
     /// A directory or an s3:// URL [default: a new directory, named after the model file]
-    #[arg(long, value_name = "STORE")]
+    #[arg(long, value_name = "STORE", value_parser = NonEmptyStringValueParser::new())]
     pub out: Option<String>,
-    /// Replace the run in the store, unless it is live. Other files there stay
-    // Saves removing the old run by hand; that gain was not measured. It is off because it deletes results,
-    // where the same command would resume them. Turn it on to try a changed model under the same name
-    // (journal/running-again.md).
+    /// If the store holds another run, retire it; `ranvier restore` brings it back
+    // Lets a changed model take the same name; there is no gain to measure. It is off because a mistyped store
+    // or option would then put a finished run aside. Turn it on in scripts that you edit and run again
+    // (journal/a-launch-names-its-inputs.md).
     #[arg(long, requires = "out")]
     pub overwrite: bool,
     /// The end time; a later one extends a finished run
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub duration: f64,
+    /// Repeat the same network with other drives, sources and noise [default: that of the run that is named, or 0]
+    #[arg(long, value_name = "N")]
+    pub trial: Option<u32>,
+    /// Begin from another run, at its end or at a time; the trial, parameters, weights, stimulus and recording may differ
+    #[arg(long, value_name = "STORE[@MS]")]
+    pub from: Option<String>,
+    /// Go on from this time of the store's run, with other parameters, weights, stimulus or assignments
+    #[arg(long, value_name = "MS", requires = "out", value_parser = positive)]
+    pub change_at: Option<f64>,
+    /// What the run is for. It is kept in the store, with who made the run, the command and the git commit
+    #[arg(long, value_name = "TEXT")]
+    pub note: Option<String>,
+    #[command(flatten)]
+    pub how: LaunchArgs,
+}
+
+// How a run is computed and reported. None of it changes a spike.
+#[derive(Debug, Args)]
+pub struct LaunchArgs {
     /// Simulated time between commits [default: about a second of wall time, or longer for a slow store]
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub window: Option<f64>,
-    /// Repeat the same network with other drives, sources and noise [default: 0, or that of the store given as MODEL]
-    #[arg(long, value_name = "N")]
-    pub trial: Option<u32>,
-    /// Begin where another run has come to; the trial, parameters, weights, stimulus and recording may differ
-    #[arg(long, value_name = "STORE")]
-    pub from: Option<String>,
-    /// Go on from this time, which the store has come to, with other parameters, weights, stimulus or assignments
-    #[arg(long, value_name = "MS", requires = "out", conflicts_with = "overwrite", value_parser = positive)]
-    pub change_at: Option<f64>,
     /// Print the summary as one JSON object, last on stdout
     // Gives scripts fields that stay the same, and no gain in speed was measured. It is off because people
     // read the text more easily. Turn it on when a program reads the output, as Python does
@@ -162,8 +191,6 @@ pub struct RunArgs {
     /// How to show progress, on stderr
     #[arg(long, value_enum, default_value_t)]
     pub progress: ProgressStyle,
-    #[command(flatten)]
-    pub provenance: ProvenanceArgs,
     #[command(flatten)]
     pub layout: LayoutArgs,
     /// Keep the first plan, however uneven the load turns out
@@ -189,69 +216,6 @@ pub struct RunArgs {
     pub no_shared_memory: bool,
     #[command(flatten)]
     pub cluster: ClusterArgs,
-    #[command(flatten)]
-    pub caller: CallerArgs,
-}
-
-/// What only a script or a sweep tells the runs that it starts.
-#[derive(Debug, Args)]
-pub struct CallerArgs {
-    /// The time of the run in --from at which this one has to begin
-    #[arg(long, hide = true, requires = "from")]
-    pub from_time: Option<f64>,
-    /// The fingerprint that the run in --from has to have
-    #[arg(long, hide = true, requires = "from_time")]
-    pub from_fingerprint: Option<Digest>,
-    /// The identity that the run in --from has to have
-    #[arg(long, hide = true, requires = "from")]
-    pub from_id: Option<ExpectedRun>,
-    /// The identity that the run to be changed has to have
-    #[arg(long, hide = true, requires = "change_at")]
-    pub run_id: Option<ExpectedRun>,
-    /// Replace the run in the store only if it has this identity
-    // Lets a sweep keep the runs that are right; the time saved was not measured. It is off because it
-    // deletes results, and `sweep --overwrite` turns it on (journal/bugs/another-runs-results.md).
-    #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"], value_parser = identity)]
-    pub overwrite_only: Option<RunId>,
-    /// And only if it has not gone beyond this step
-    #[arg(long, hide = true, requires = "overwrite_only")]
-    pub overwrite_through: Option<u32>,
-    /// Only make the checks that come before --overwrite removes a run
-    // Lets the launcher's machines refuse a new run while the old one is still there; there is no gain to
-    // measure. It is off because it simulates nothing. Python turns it on for `overwrite` with a `launcher`
-    // (journal/bugs/overwrite-deleted-and-then-refused.md).
-    #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
-    pub check_overwrite: bool,
-    /// Those checks have been made elsewhere: only remove the run
-    // The second step of `check_overwrite`, for a host that could not run the model itself. It is off because
-    // it skips the checks, so only Python turns it on, once they have passed. The same entry has it.
-    #[arg(long, hide = true, requires = "check_overwrite")]
-    pub only_clear: bool,
-    /// MODEL is a sweep's copy, whose connection lists this store has, unless their own files still hold them
-    #[arg(long, hide = true, value_name = "STORE")]
-    pub copy_with_lists_in: Option<String>,
-    /// Stop when the parent process, which has this id, ends
-    #[arg(long, hide = true, value_name = "PID")]
-    pub stop_with: Option<i32>,
-}
-
-#[derive(Clone, Debug, Args)]
-pub struct ProvenanceArgs {
-    /// What the run is for. It is kept in the store, with who made the run, the command and the git commit
-    #[arg(long, value_name = "TEXT")]
-    pub note: Option<String>,
-    /// The command of the script or the sweep that gives this one
-    #[arg(long, hide = true)]
-    pub called_as: Option<String>,
-    /// The file of that script, or that sweep's model
-    #[arg(long, hide = true)]
-    pub called_from: Option<PathBuf>,
-    /// What the git repository of that file held when the sweep began, as JSON
-    #[arg(long, hide = true)]
-    pub called_at: Option<String>,
-    /// The job of Slurm in which that sweep was given, as JSON
-    #[arg(long, hide = true)]
-    pub called_in: Option<String>,
 }
 
 #[derive(Debug, Args)]

@@ -3,11 +3,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ranvier_store::RunId;
+use ranvier_request::RunRequest;
 use serde_json::Value;
 
-pub fn identity(text: &str) -> Result<RunId, String> {
-    text.to_owned().try_into()
+pub fn request(json: &str) -> serde_json::Result<RunRequest> {
+    serde_json::from_str(json)
 }
 
 pub fn not_negative(text: &str) -> Result<f64, &'static str> {

@@ -8,7 +8,6 @@ mod interrupts;
 mod new_store;
 mod plan;
 mod positions;
-mod provenance;
 mod query;
 mod remove;
 mod restore;
@@ -45,18 +44,10 @@ use crate::output::note;
 pub use restore::restore;
 
 impl ModelArgs {
-    /// Loads the model. Overrides refer to the model as it is written, so they are applied before scaling. A connection
-    /// list whose file is gone is looked for in `stores`.
-    async fn load(&self, stores: &[&str]) -> Result<ModelSource> {
-        self.apply_to(ModelSource::open(&self.path, stores).await?)
-    }
-
-    fn apply_to(&self, mut source: ModelSource) -> Result<ModelSource> {
-        source.model.set_all(&self.set)?;
+    /// Loads the model, with its overrides.
+    async fn load(&self) -> Result<ModelSource> {
+        let source = ModelSource::open(&self.path, &[]).await?.edited(&self.set, self.scale)?;
         source.model.ignored_keys().iter().for_each(|warning| note(format_args!("warning: {warning}")));
-        if let Some(factor) = self.scale {
-            source.model = source.model.scaled(factor)?;
-        }
         Ok(source)
     }
 

@@ -12,7 +12,7 @@ use crate::exit::Exit;
 use crate::output::{count, machines_in_use, print_json, print_table, size};
 
 pub async fn plan(args: PlanArgs, command: Vec<OsString>) -> Result<Exit> {
-    let source = args.model.load(&[]).await?;
+    let source = args.model.load().await?;
     let (network, _downloads) = source.network().await?;
     let seed = args.model.seed(&source);
     let estimate = RunEstimate::new(

@@ -10,7 +10,7 @@ use crate::output::Csv;
 const PIECE: u32 = 1 << 16;
 
 pub async fn positions(args: ModelArgs) -> Result<Exit> {
-    let network = args.load(&[]).await?.model.check_populations()?;
+    let network = args.load().await?.model.check_populations()?;
     let placed = || network.populations.iter().filter_map(|it| Some((&it.neurons, it.positions.as_ref()?)));
     ensure!(placed().next().is_some(), "no population has positions; give one some in the model");
     let mut csv = Csv::new("neuron,index_in_population,x,y,z")?;

@@ -6,39 +6,29 @@ use std::pin::pin;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::StreamExt;
+use ranvier_request::RunRequest;
 use ranvier_sweep::{Design, PointParameters, ResultTable, SlurmOptions, Sweep, SweepPoint, SweepRequest};
 
 use super::interrupts::{exit_after, interrupts};
-use super::provenance::options_for_runs;
-use crate::args::{self, SweepPlacementArgs};
+use crate::args::{DesignArgs, SweepPlacementArgs};
 use crate::exit::Exit;
 use crate::output::{note, print_columns, print_json};
 use crate::progress::SweepProgress;
 
-pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsString]) -> Result<Exit> {
+pub async fn sweep(request: RunRequest, args: DesignArgs, command: Vec<OsString>) -> Result<Exit> {
     let mut interrupts = pin!(interrupts()?);
     let design = design(&args)?;
-    let has_time = args.statistics_from.is_none_or(|from_ms| from_ms < args.duration);
+    let has_time =
+        args.statistics_from.is_none_or(|from_ms| request.duration_ms.is_some_and(|end_ms| from_ms < end_ms));
     ensure!(has_time, "the statistics would begin after the end; give an earlier --statistics-from");
     let SweepPlacementArgs { threads, cores, memory, slurm, sbatch, detach } = args.placement;
     let is_table_named = args.table.is_some();
-    let csv =
-        args.table.or_else(|| (!args.out.contains("://")).then(|| Path::new(&args.out).join("results.csv")));
-    let invocation = args.provenance.invocation(typed, &args.model.path);
+    let csv = args
+        .table
+        .or_else(|| (!request.out.contains("://")).then(|| Path::new(&request.out).join("results.csv")));
     let request = SweepRequest {
-        options: options_for_runs(&invocation)?,
-        note: invocation.note,
-        model: args.model.path,
-        set: args.model.set,
-        scale: args.model.scale,
+        runs: RunRequest { caller: ranvier_run::resolve_caller(request.caller), ..request },
         design,
-        out: args.out,
-        duration_ms: args.duration,
-        copy_of: args.copy_of,
-        parent: args.from,
-        parent_id: args.from_id,
-        parent_time_ms: args.from_time,
-        overwrite: args.overwrite,
         threads: threads.or(slurm.then_some(SlurmOptions::DEFAULT_THREADS)),
         cores: cores.unwrap_or_else(ranvier_run::cores),
         memory_bytes: memory.unwrap_or_else(ranvier_run::memory_bytes),
@@ -93,10 +83,10 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
     Ok(Exit::Done)
 }
 
-fn design(args: &args::SweepArgs) -> Result<Design> {
+fn design(args: &DesignArgs) -> Result<Design> {
     let mut design = Design {
         points: args.points.as_deref().map(read_points).transpose()?.unwrap_or_default(),
-        seeds: args.seeds.clone().unwrap_or(Vec::from_iter(args.model.seed)),
+        seeds: args.seeds.clone().unwrap_or_default(),
         trials: args.trials.clone().unwrap_or_default(),
     };
     for (path, values) in &args.vary {

@@ -11,7 +11,7 @@ use crate::exit::Exit;
 use crate::output::Csv;
 
 pub async fn synapses(args: SynapsesArgs) -> Result<Exit> {
-    let source = args.model.load(&[]).await?;
+    let source = args.model.load().await?;
     if let Some(difference) = &source.other_wiring {
         return Err(
             Error::Refused(format!("{difference}; list its synapses with the release that made it")).into()

@@ -61,6 +61,9 @@ enum ProgressEvent<'a> {
         reason: &'a str,
     },
     Resumed,
+    Notice {
+        message: &'a str,
+    },
     Warning {
         message: &'a str,
     },
@@ -139,6 +142,8 @@ impl RunProgress {
                 tracker.report.waiting = None;
                 display.show(ProgressEvent::Resumed);
             }
+            Event::Retired => {}
+            Event::Notice(message) => display.show(ProgressEvent::Notice { message: &message }),
             Event::Warning(message) => display.show(ProgressEvent::Warning { message: &message }),
         }
         display.show(ProgressEvent::Progress(&tracker.report));
@@ -147,32 +152,39 @@ impl RunProgress {
     /// With `--progress json`, reports the kind of error that ends the run. The other styles leave that to the error
     /// message.
     pub fn fail(&mut self, error: &Error) {
-        let kind = match error {
-            Error::Model(_) | Error::Build(_) => "model",
-            Error::Refused(_) | Error::Run(RunError::TooLarge(_)) => "refused",
-            Error::Store(_) | Error::Run(RunError::Store(_)) => "store",
-            Error::Run(RunError::Different(_) | RunError::Parent { .. } | RunError::Change { .. }) => {
-                "different"
-            }
-            Error::Run(RunError::Runaway { .. }) => "runaway",
-            _ => "other",
-        };
-        self.display.show(ProgressEvent::Failed { kind, message: &error.to_string() });
+        self.display.fail(error);
     }
-}
 
-impl Display {
-    fn new(style: ProgressStyle) -> Self {
-        match style {
-            ProgressStyle::Auto if io::stderr().is_terminal() => Self::Bar(bar()),
-            ProgressStyle::Auto | ProgressStyle::Lines => Self::Lines { last: Instant::now() },
-            ProgressStyle::Json => Self::Json,
-            ProgressStyle::None => Self::Quiet,
-        }
+    /// The same for a launch that has no network yet.
+    pub fn fail_early(style: ProgressStyle, error: &Error) {
+        RunDisplay::early(style).fail(error);
+    }
+
+    /// Says what such a launch waits for.
+    pub fn wait_early(style: ProgressStyle, reason: &str) {
+        RunDisplay::early(style).show(ProgressEvent::Waiting { reason });
     }
 }
 
 impl RunDisplay {
+    /// One that draws no bar.
+    fn early(style: ProgressStyle) -> Self {
+        let style = if style == ProgressStyle::Json { Display::Json } else { Display::Quiet };
+        Self { printer: Printer::direct(), style }
+    }
+
+    fn fail(&mut self, error: &Error) {
+        let kind = match error {
+            Error::Model(_) | Error::Build(_) => "model",
+            Error::Refused(_) | Error::Run(RunError::TooLarge(_)) => "refused",
+            Error::Store(_) | Error::Run(RunError::Store(_)) => "store",
+            Error::Run(RunError::Request(_)) => "different",
+            Error::Run(RunError::Runaway { .. }) => "runaway",
+            _ => "other",
+        };
+        self.show(ProgressEvent::Failed { kind, message: &error.to_string() });
+    }
+
     fn show(&mut self, event: ProgressEvent) {
         use ProgressEvent::{Failed, Progress, Resumed, Waiting, Warning};
         let line = |text: String| Box::new(move || note(text));
@@ -203,6 +215,17 @@ impl RunDisplay {
     }
 }
 
+impl Display {
+    fn new(style: ProgressStyle) -> Self {
+        match style {
+            ProgressStyle::Auto if io::stderr().is_terminal() => Self::Bar(bar()),
+            ProgressStyle::Auto | ProgressStyle::Lines => Self::Lines { last: Instant::now() },
+            ProgressStyle::Json => Self::Json,
+            ProgressStyle::None => Self::Quiet,
+        }
+    }
+}
+
 impl Drop for Display {
     fn drop(&mut self) {
         if let Self::Bar(bar) = self {
@@ -229,7 +252,7 @@ impl ProgressEvent<'_> {
             Self::Waiting { reason } => format!("waiting {reason}"),
             Self::Resumed => "going on".to_owned(),
             Self::Warning { message } => format!("warning: {message}"),
-            Self::Failed { message, .. } => message.to_owned(),
+            Self::Notice { message } | Self::Failed { message, .. } => message.to_owned(),
         }
     }
 }

@@ -56,7 +56,7 @@ fn a_store_records_each_launch_that_it_accepts_and_a_note() {
 
     lab.stdout("note store second");
     assert_eq!(lab.status("store")["note"], "second");
-    lab.run("store", 20.0, "--overwrite");
+    lab.run("store", 20.0, "--seed 2 --overwrite");
     let status = lab.status("store");
     assert_eq!((status["launches"].as_array().unwrap().len(), &status["note"]), (1, &Value::Null));
     assert!(lab.refusal("note elsewhere text").contains("no run") && !lab.path("elsewhere").exists());
@@ -103,7 +103,8 @@ fn a_sparse_checkout_and_untracked_files_in_a_submodule_are_no_changes() {
     ];
     library.iter().chain(&own).for_each(|line| drop(git(&lab, line)));
     let is_modified = || {
-        lab.run("store", 1.0, "--overwrite");
+        _ = fs::remove_dir_all(lab.path("store"));
+        lab.run("store", 1.0, "");
         lab.status("store")["launches"][0]["git"]["modified"].as_bool().unwrap()
     };
     fs::write(lab.path("library/cache"), "").unwrap();
@@ -126,7 +127,8 @@ fn an_index_that_cannot_be_read_leaves_open_whether_there_are_changes() {
     ["init", "add model left-out", "commit -m first"].iter().for_each(|line| drop(git(&lab, line)));
     let expected = json!({"commit": git(&lab, "rev-parse HEAD"), "modified": null});
     let recorded = || {
-        lab.run("store", 1.0, "--overwrite");
+        _ = fs::remove_dir_all(lab.path("store"));
+        lab.run("store", 1.0, "");
         lab.status("store")["launches"][0]["git"].clone()
     };
     git(&lab, "update-index --split-index");

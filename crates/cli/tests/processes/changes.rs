@@ -112,10 +112,10 @@ fn a_change_tells_two_parents_apart_even_without_a_spike() {
         lab.run(store, 1.0, "");
         lab.run(store, 2.0, &format!("--change-at 1 --set populations.A.params.I_e={current}"));
     }
-    lab.run("fork", 3.0, "--from weak");
-    lab.run("fork", 4.0, "--from weak");
+    lab.run("fork", 3.0, "--from weak@2");
+    lab.run("fork", 4.0, "--from weak@2");
     assert!(
-        lab.refusal("run model --out fork --duration 5 --from strong")
+        lab.refusal("run model --out fork --duration 5 --from strong@2")
             .contains("is not the run that it began")
     );
 }
@@ -131,7 +131,7 @@ fn a_new_spike_in_the_past_is_reported_whichever_stage_it_falls_in() {
     let message =
         lab.refusal(&format!("run model --out store --duration 300 --change-at 200 {}", times("20")));
     assert!(message.contains("a new spike at 20 ms"), "{message}");
-    let fork = format!("run model --out fork --duration 300 --from store {}", times("20"));
+    let fork = format!("run model --out fork --duration 300 --from store@200 {}", times("20"));
     let said = String::from_utf8(lab.command(&fork).output().unwrap().stderr).unwrap();
     assert!(said.contains("a new spike at 20 ms"), "{said}");
     // The first stage did fire this one.

@@ -7,8 +7,6 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
 use ranvier_model::ListColumns;
-use ranvier_run::{ModelSource, clear_for};
-use ranvier_store::Store;
 
 use crate::hangs::is_opening_a_pipe;
 use crate::lab::{Lab, eventually, results};
@@ -54,7 +52,7 @@ fn a_moved_store_is_repaired_extended_and_forked_without_the_list() {
     fs::remove_file(first_file(&lab, "moved/spikes")).unwrap();
     assert_eq!(lab.json("verify moved --repair")["repaired"].as_array().unwrap().len(), 1);
     lab.run("moved", 60.0, "--seed 3 --ranks 2");
-    lab.run("child", 80.0, "--seed 3 --from moved");
+    lab.run("child", 80.0, "--seed 3 --from moved@60");
 
     // From here on there is no model file either, and each store gives the model and the seed.
     fs::remove_file(lab.path("model")).unwrap();
@@ -187,18 +185,12 @@ fn a_damaged_copy_is_named_never_used_and_replaced_from_the_original() {
 }
 
 #[test]
-fn a_list_that_only_the_overwritten_run_had_is_found_after_a_crash() {
+fn a_new_run_takes_a_list_that_only_the_run_which_it_retires_has() {
     let lab = lab_with_list();
-    let expected = lab.run("store", 20.0, "");
+    lab.run("store", 20.0, "");
+    let expected = lab.run("reference", 20.0, "--seed 2");
     fs::remove_file(lab.path(LIST)).unwrap();
-    // This is all that a launch has done if it dies just before it writes its first record.
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-        let location = lab.path("store").display().to_string();
-        let source = ModelSource::open(&lab.path("model"), &[&location]).await.unwrap();
-        let store = Store::open(&location).unwrap();
-        clear_for(&store, &source.model.check().unwrap(), source.relies_on(&store), None, None)
-            .await
-            .unwrap();
-    });
-    assert_eq!(results(&lab.run("store", 20.0, "--overwrite")), results(&expected));
+    assert_eq!(results(&lab.run("store", 20.0, "--seed 2 --overwrite")), results(&expected));
+    lab.stdout("remove store --retired");
+    lab.stdout("verify store");
 }

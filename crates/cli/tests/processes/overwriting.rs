@@ -1,95 +1,93 @@
-//! Replacing and removing runs, and runs that are given no store.
+//! `--overwrite` retires another run, and resumes its own.
 
 use std::fs;
-use std::net::TcpListener;
-use std::path::Path;
-use std::process::{Command, Stdio};
 
-use nix::sys::signal::{Signal, kill, killpg};
+use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
-use ranvier_run::{ModelSource, clear_for};
-use ranvier_store::Store;
+use serde_json::Value;
 
-use crate::lab::{ELSEWHERE, Job, Lab, eventually, results};
+use crate::lab::{Lab, eventually, results};
+use crate::removing::files;
 
-/// The files below a folder, in order and relative to it.
-fn files(folder: &Path) -> Vec<String> {
-    let mut found = Vec::new();
-    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
-        let name = entry.file_name().into_string().unwrap();
-        if entry.path().is_dir() {
-            found.extend(files(&entry.path()).iter().map(|file| format!("{name}/{file}")));
-        } else {
-            found.push(name);
-        }
+/// The same run, of which the launch has computed nothing.
+pub fn assert_is_resumed(again: &Value, first: &Value) {
+    assert_eq!((&again["run_id"], results(again)), (&first["run_id"], results(first)));
+    assert_eq!(again["simulated_ms"], 0.0);
+}
+
+fn assert_is_restored(lab: &Lab, first: &Value) {
+    lab.stdout("restore store");
+    assert_eq!(results(&lab.json("verify store")), results(first));
+}
+
+#[test]
+fn the_same_launch_computes_nothing_twice_also_after_its_run_was_retired() {
+    let lab = Lab::new();
+    let launch = |seed: u64| lab.run("store", 20.0, &format!("--seed {seed} --overwrite"));
+    let first = launch(1);
+    assert_is_resumed(&launch(1), &first);
+    let second = launch(2);
+    assert_eq!(results(&second), results(&lab.run("reference", 20.0, "--seed 2")));
+    assert!(lab.refusal("run model --out store --duration 20").contains("its seed is 2"));
+    for (seed, earlier) in [(1, &first), (2, &second), (1, &first)] {
+        assert_is_resumed(&launch(seed), earlier);
+        assert_eq!(results(&lab.json("verify store")), results(earlier));
     }
-    found.sort();
-    found
-}
-
-fn write_all(folder: &Path, names: &[&str]) {
-    for path in names.iter().map(|name| folder.join(name)) {
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, "{}").unwrap();
-    }
 }
 
 #[test]
-fn a_run_is_replaced_and_other_files_stay() {
+fn a_launch_says_what_it_has_retired() {
     let lab = Lab::new();
-    lab.run("store", 40.0, "--window 1");
-    let foreign = [
-        "connection-lists/my-own.parquet",
-        "log/notes",
-        "notices/read-me",
-        "report.html",
-        "secret~",
-        "spikes/epoch-1/notes.txt",
-        "state/saved/0000000010-0.part",
-    ];
-    write_all(&lab.path("store"), &foreign);
-    let replaced = lab.run("store", 20.0, "--seed 2 --overwrite");
-    assert_eq!(results(&replaced), results(&lab.run("reference", 20.0, "--seed 2 --overwrite")));
-    lab.stdout("verify store");
-
-    write_all(&lab.path("store"), &["log/1.json"]);
-    lab.stdout("remove store");
-    let mut expected = [&foreign[..], &["log/1.json", "probes/run-removed"]].concat();
-    expected.sort_unstable();
-    assert_eq!(files(&lab.path("store")), expected);
-    lab.stdout("remove reference");
-    assert_eq!(fs::read_dir(lab.path("reference")).unwrap().count(), 0);
+    let said = |seed: u64| {
+        let line = format!("run model --out store --duration 10 --threads 1 --overwrite --seed {seed}");
+        String::from_utf8(lab.command(&line).output().unwrap().stderr).unwrap()
+    };
+    let [first, second, same] = [1, 2, 2].map(said);
+    assert!(second.contains("`ranvier restore ") && second.contains("--retired"), "{second}");
+    assert!(!first.contains("retired") && !same.contains("retired"), "{first}{same}");
 }
 
 #[test]
-fn a_place_without_a_run_loses_nothing() {
+fn a_longer_launch_extends_the_run_and_a_shorter_one_is_a_run_of_its_own() {
     let lab = Lab::new();
-    let names = ["log/0000000000.json", "secret", "spikes/epoch-1/0000000010-0.part", "thesis.tex"];
-    write_all(&lab.path("place"), &names);
-    lab.refusal("run model --out place --duration 10 --overwrite");
-    lab.stdout("remove place --force");
-    assert_eq!(files(&lab.path("place")), names);
+    let launch = |duration_ms| lab.run("store", duration_ms, "--overwrite");
+    let (short, long) = (launch(20.0), launch(40.0));
+    assert_eq!((&long["run_id"], &long["simulated_ms"]), (&short["run_id"], &20.0.into()));
+    assert_is_resumed(&launch(20.0), &short);
+    let between = launch(30.0);
+    assert_eq!(results(&lab.json("verify store")), results(&lab.run("reference", 30.0, "")));
+    assert_is_resumed(&launch(40.0), &long);
+    assert_is_resumed(&launch(30.0), &between);
 }
 
 #[test]
-fn a_run_whose_first_record_is_torn_is_removed() {
+fn a_live_run_is_retired_with_all_that_it_has_committed() {
     let lab = Lab::new();
-    let store = lab.path("store");
-    for has_old_names in [false, true] {
-        lab.run("store", 10.0, "");
-        if has_old_names {
-            let copy = files(&store.join("headers")).remove(0);
-            let identity = copy.strip_suffix("0000000000.json").unwrap();
-            fs::remove_dir_all(store.join("headers")).unwrap();
-            for name in files(&store) {
-                fs::rename(store.join(&name), store.join(name.replace(identity, ""))).unwrap();
-            }
-        }
-        let first = store.join("log/0000000000.json");
-        fs::write(&first, &fs::read(&first).unwrap()[..100]).unwrap();
-        lab.stdout("remove store");
-        assert_eq!(files(&store), [""; 0]);
+    let mut job = lab.start_run("store", "--window 10");
+    lab.await_commit("store");
+    let committed_ms = lab.committed_ms("store");
+    let other = lab.run("store", 10.0, "--seed 2 --overwrite");
+    assert_eq!(job.exit_code(), Some(1));
+    assert_eq!(results(&lab.json("verify store")), results(&other));
+    lab.stdout("restore store");
+    assert!(lab.committed_ms("store") >= committed_ms);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn several_machines_that_overwrite_make_one_run() {
+    let lab = Lab::new();
+    let old = lab.run("store", 10.0, "--seed 2");
+    lab.run("warm", 30.0, "--window 30");
+    for parent in ["", "--from warm", "--from warm@12"] {
+        let options = "--machines 3 --min-machines 3 --address 127.0.0.1 --threads 1 --overwrite";
+        let line = format!("run model --out store --duration 50 {options} {parent}");
+        let machines = [0, 1, 2].map(|machine| lab.start(&line, &format!("summary{machine}")));
+        assert_eq!(machines.map(|mut job| job.exit_code()), [Some(0); 3], "{parent}");
+        let reference = lab.run("reference", 50.0, &format!("--overwrite {parent}"));
+        assert_eq!(results(&lab.json("verify store")), results(&reference));
+        assert_is_restored(&lab, &old);
     }
 }
 
@@ -99,245 +97,21 @@ fn a_launch_that_is_refused_keeps_the_old_run() {
     lab.run("store", 10.0, "");
     lab.run("warm", 10.0, "");
     lab.run("long", 20.0, "");
-    lab.run("damaged", 10.0, "");
-    fs::remove_dir_all(lab.path("damaged/state")).unwrap();
     let before = files(&lab.path("store"));
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let taken_port = format!("--ports {0}-{0}", listener.local_addr().unwrap().port());
     for (options, reason) in [
-        (&*taken_port, "--ports are free"),
         ("--set populations.A/E.params.tau_mm=10", "tau_m"),
         ("--scale 100000 --synapses stored --memory 8GiB", "memory"),
         ("--from ./store/", "the run to start from"),
         ("--from nowhere", "nowhere"),
-        ("--machines 2", "ranvier remove"),
         ("--from warm --seed 2", "its seed is 1, not 2"),
         ("--from warm --set projections.0.delay=3", "cannot continue"),
         ("--from long", "give a later one"),
-        ("--from damaged", "state/"),
+        ("--from warm@15", "from 0 to 10 ms"),
         ("--trace model/trace", "--trace"),
     ] {
         let message = lab.refusal(&format!("run model --out store --duration 20 --overwrite {options}"));
         assert!(message.contains(reason), "{options} gave: {message}");
         assert_eq!(files(&lab.path("store")), before);
-    }
-}
-
-#[test]
-fn a_live_or_paused_run_is_not_removed_but_a_killed_one_is() {
-    let lab = Lab::new();
-    let mut job = lab.start_run("store", "--window 10");
-    lab.await_commit("store");
-    let overwrite = "run model --out store --duration 10 --overwrite";
-    assert!(lab.refusal(overwrite).contains("is live"));
-    assert!(lab.refusal("remove store --force").contains("is live"));
-
-    job.signal_group(Signal::SIGSTOP);
-    eventually("an overdue heartbeat", || {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        lab.refusal(overwrite).contains("may only be paused")
-    });
-    job.signal_group(Signal::SIGCONT);
-    lab.await_commit("store");
-
-    job.signal_group(Signal::SIGKILL);
-    job.exit_code();
-    assert_eq!(lab.run("store", 10.0, "--overwrite")["committed_ms"], 10.0);
-}
-
-#[test]
-fn prune_does_not_announce_a_paused_run_that_it_would_keep() {
-    let lab = Lab::new();
-    let job = lab.start_run("runs/paused", "--window 10");
-    lab.await_commit("runs/paused");
-    job.pause();
-    eventually("an overdue heartbeat", || {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        let output = lab.command("prune runs --name *").output().unwrap();
-        assert_eq!(String::from_utf8_lossy(&output.stdout), "");
-        String::from_utf8_lossy(&output.stderr).contains("may only be paused")
-    });
-}
-
-#[test]
-fn a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped() {
-    // The second is the name of one that has been set aside.
-    for ending in ["", ".silent"] {
-        let lab = Lab::new();
-        let mut job = lab.start_run("store", "");
-        lab.await_commit("store");
-        job.pause();
-        let heartbeats: Vec<_> = fs::read_dir(lab.path("store/notices")).unwrap().collect();
-        for path in heartbeats.into_iter().map(|entry| entry.unwrap().path()) {
-            fs::remove_file(&path).unwrap();
-            fs::write(format!("{}{ending}", path.display()), "{").unwrap();
-        }
-        assert!(lab.refusal("remove store").contains("cannot be read"));
-        job.signal_group(Signal::SIGKILL);
-        job.exit_code();
-        lab.stdout("remove store --force");
-    }
-}
-
-#[test]
-fn a_run_on_another_host_whose_heartbeat_is_lost_is_removed_only_once_it_has_signed_off() {
-    let lab = Lab::new();
-    let mut job = lab.under(ELSEWHERE).start_run("store", "");
-    lab.await_commit("store");
-    job.pause();
-    fs::remove_dir_all(lab.path("store/notices")).unwrap();
-    assert!(lab.refusal("remove store").contains("has not signed off"));
-    assert!(lab.stdout("status store").contains("or else paused"));
-    job.signal_group(Signal::SIGCONT);
-    kill(job.workers()[0], Signal::SIGTERM).unwrap();
-    job.exit_code();
-    assert_eq!(lab.status("store")["unheard_machines"], serde_json::json!([]));
-    lab.stdout("remove store");
-    assert_eq!(files(&lab.path("store")), [""; 0]);
-}
-
-#[test]
-fn a_run_on_another_host_whose_writes_hang_is_seen_to_wait() {
-    let lab = Lab::new();
-    let job = lab.under(ELSEWHERE).start_run("store", "");
-    lab.await_commit("store");
-    let freezing =
-        "-fqq -o /dev/null -e trace=/rename,utimensat -e inject=/rename,utimensat:delay_enter=1000s -p";
-    let tracer = Job::of(Command::new("strace").args(freezing.split(' ')).arg(job.workers()[0].to_string()));
-    // It ends at once where only a parent may trace a process.
-    eventually("the reason", || {
-        let why = lab.status("store")["waiting"].to_string();
-        why.contains("is alive, but cannot write") || tracer.processes().is_empty()
-    });
-}
-
-#[test]
-fn a_copy_of_a_live_store_is_not_live() {
-    let lab = Lab::new();
-    let job = lab.start_run("store", "");
-    lab.await_commit("store");
-    job.pause();
-    let copied = Command::new("cp").arg("-r").args(["store", "copy"].map(|it| lab.path(it))).status();
-    assert!(copied.unwrap().success());
-    job.signal_group(Signal::SIGCONT);
-    eventually("its heartbeat to be old", || lab.status("copy")["state"] == "stopped");
-    lab.stdout("remove copy --force");
-    lab.await_commit("store");
-}
-
-#[test]
-fn a_run_on_this_host_is_live_whatever_has_become_of_its_heartbeat() {
-    let lab = Lab::new();
-    let _job = lab.start_run("store", "");
-    lab.await_commit("store");
-    for is_deleted in [true, false] {
-        let spoil = || {
-            for path in fs::read_dir(lab.path("store/notices")).unwrap().map(|entry| entry.unwrap().path()) {
-                _ = if is_deleted { fs::remove_file(path) } else { fs::write(path, "{") };
-            }
-        };
-        spoil();
-        assert_ne!(lab.status("store")["state"], "stopped");
-        spoil();
-        assert!(lab.refusal("run model --out store --duration 10 --overwrite").contains("is live"));
-    }
-}
-
-#[test]
-fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
-    let lab = Lab::new();
-    let mut job = lab.start_run("store", "--window 10");
-    lab.await_commit("store");
-    job.pause();
-    fs::rename(lab.path("store"), lab.path("earlier")).unwrap();
-    let next = lab.run("store", 20.0, "--seed 2");
-    job.signal_group(Signal::SIGCONT);
-    assert_eq!(job.exit_code(), Some(1));
-    assert_eq!(results(&lab.json("verify store")), results(&next));
-}
-
-/// Pauses a command at its first deletion in the store's `folder`, and meanwhile moves `backup` into the store's place.
-fn put_back_during(lab: &Lab, line: &str, folder: &str) {
-    let folder = lab.path("store").join(folder).canonicalize().unwrap();
-    let stopping = format!(
-        "strace -fqq -o trace -P {} -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1",
-        folder.display()
-    );
-    let job = Job::of(lab.wrapped(&stopping, line).stdout(Stdio::null()));
-    eventually("its stop", || {
-        fs::read_to_string(lab.path("trace")).is_ok_and(|it| it.contains("stopped by"))
-    });
-    fs::rename(lab.path("store"), lab.path("replaced")).unwrap();
-    fs::rename(lab.path("backup"), lab.path("store")).unwrap();
-    eventually("its end", || {
-        _ = killpg(job.pid(), Signal::SIGCONT);
-        job.processes().is_empty()
-    });
-}
-
-fn lab_with_a_backup() -> Lab {
-    let lab = Lab::new();
-    lab.run("store", 20.0, "--window 1");
-    let copied = Command::new("cp").arg("-r").args(["store", "backup"].map(|it| lab.path(it))).status();
-    assert!(copied.unwrap().success());
-    lab
-}
-
-#[test]
-fn a_paused_repair_deletes_nothing_of_a_backup_that_has_gone_another_way() {
-    let lab = lab_with_a_backup();
-    lab.run("store", 40.0, "--window 10");
-    let expected = lab.run("backup", 40.0, "--window 7");
-    put_back_during(&lab, "verify store --repair", "log-checkpoints");
-    assert_eq!(results(&lab.json("verify store")), results(&expected));
-}
-
-#[test]
-fn a_paused_removal_deletes_nothing_of_a_backup() {
-    let lab = lab_with_a_backup();
-    let expected = files(&lab.path("backup"));
-    put_back_during(&lab, "remove store", "headers");
-    assert_eq!(files(&lab.path("store")), expected);
-}
-
-#[test]
-fn a_launch_whose_store_is_deleted_says_that_its_run_is_gone() {
-    let lab = Lab::new();
-    let said = fs::File::create(lab.path("said")).unwrap();
-    let mut job = Job::of(lab.command("run model --out store --duration 1e8 --threads 1").stderr(said));
-    lab.await_commit("store");
-    eventually("the deletion", || fs::remove_dir_all(lab.path("store")).is_ok());
-    assert_eq!(job.exit_code(), Some(1));
-    assert!(fs::read_to_string(lab.path("said")).unwrap().contains("this run is gone"));
-}
-
-/// A pipe among the repository's files holds the record of the launch back.
-#[test]
-fn the_record_of_a_launch_is_not_written_where_its_store_has_been() {
-    let lab = Lab::new();
-    for folder in [".git/objects", ".git/refs"] {
-        fs::create_dir_all(lab.path(folder)).unwrap();
-    }
-    fs::write(lab.path(".git/HEAD"), "ref: refs/heads/main\n").unwrap();
-    mkfifo(&lab.path(".git/config"), Mode::S_IRWXU).unwrap();
-    let mut job = lab.start_run("store", "");
-    lab.await_commit("store");
-    fs::rename(lab.path("store"), lab.path("away")).unwrap();
-    fs::rename(lab.path(".git/config"), lab.path("pipe")).unwrap();
-    let _open = fs::File::options().read(true).write(true).open(lab.path("pipe")).unwrap();
-    assert_eq!(job.exit_code(), Some(1));
-    assert!(!lab.path("store").exists());
-}
-
-#[test]
-fn a_run_without_a_store_gets_a_new_one() {
-    let lab = Lab::new();
-    lab.refusal("run model --duration 10 --ranks 3 --ports 40000-40001");
-    assert!(lab.refusal("run model --duration 10 --machines 2").contains("--out"));
-    for seed in [1, 2] {
-        let summary = lab.json(&format!("run model --duration 10 --threads 1 --seed {seed}"));
-        assert_eq!(summary["store"], format!("model-run{seed}"));
-        assert_eq!(results(&lab.status(&format!("model-run{seed}"))), results(&summary));
     }
 }
 
@@ -358,129 +132,61 @@ fn a_signal_while_the_model_is_read_ends_the_launch_and_leaves_the_old_run() {
 }
 
 #[test]
-fn a_run_that_replaces_the_run_of_its_own_model_finds_that_model_after_a_crash() {
+fn a_fork_that_cannot_copy_its_state_leaves_the_old_run_current() {
     let lab = Lab::new();
-    lab.run("store", 10.0, "--seed 3");
-    lab.run("store", 20.0, "--seed 3 --change-at 10 --set populations.A/E.params.I_e=300");
-    let expected = lab.json("run store --out expected --duration 30 --threads 1");
-    // This is all that a launch has done if it dies just before it writes its first record.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async {
-        let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
-        let network = ModelSource::open(&lab.path("store"), &[]).await.unwrap().model.check().unwrap();
-        clear_for(&store, &network, true, None, None).await.unwrap();
-    });
-    assert!(lab.status("store").is_null());
-    let again = lab.json("run store --out store --duration 30 --threads 1 --overwrite");
-    assert_eq!(results(&again), results(&expected));
-    lab.stdout("remove store");
-    assert!(lab.refusal("run store --out store --duration 30").contains("there is no run"));
+    let old = lab.run("store", 10.0, "");
+    lab.run("damaged", 10.0, "");
+    fs::remove_dir_all(lab.path("damaged/state")).unwrap();
+    assert!(lab.refusal("run model --out store --duration 20 --overwrite --from damaged").contains("state/"));
+    assert_eq!(results(&lab.json("verify store")), results(&old));
 }
 
 #[test]
-fn a_run_that_takes_the_place_of_the_one_to_overwrite_after_the_checks_stays() {
+fn a_launch_that_cannot_start_its_ranks_loses_nothing() {
     let lab = Lab::new();
-    let in_the_way = lab.run("store", 10.0, "")["run_id"].as_str().unwrap().parse().unwrap();
-    let later = lab.run("store", 10.0, "--seed 2 --overwrite");
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async {
-        let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
-        let network = ModelSource::open(&lab.path("model"), &[]).await.unwrap().model.check().unwrap();
-        clear_for(&store, &network, false, Some(in_the_way), None).await.unwrap_err();
-    });
-    assert_eq!(results(&lab.json("verify store")), results(&later));
+    let old = lab.run("store", 10.0, "");
+    let launch = "run model --out store --duration 20 --threads 1 --overwrite --seed 2 --ranks 4";
+    let failed = lab.wrapped("prlimit --nofile=32", launch).output().unwrap();
+    assert!(String::from_utf8_lossy(&failed.stderr).contains("open files"), "{failed:?}");
+    assert_is_resumed(&lab.run("store", 10.0, "--overwrite"), &old);
 }
 
 #[test]
-fn a_launch_that_cannot_start_its_ranks_keeps_the_old_run() {
+fn a_run_whose_log_is_damaged_is_retired() {
     let lab = Lab::new();
-    lab.run("store", 10.0, "");
-    let before = files(&lab.path("store"));
-    for (limit, options, reason) in
-        [(60, "--ranks 32 --exchange group", "cannot start a rank"), (32, "--ranks 4", "open files")]
-    {
-        let launch = format!("run model --out store --duration 20 --threads 1 --overwrite {options}");
-        let failed = lab.wrapped(&format!("prlimit --nofile={limit}"), &launch).output().unwrap();
-        assert!(String::from_utf8_lossy(&failed.stderr).contains(reason), "{failed:?}");
-        assert_eq!(files(&lab.path("store")), before);
-    }
-}
-
-/// As with a policy on S3 that names one object, which no check beforehand can find.
-#[test]
-fn the_new_run_is_made_although_a_part_of_the_old_one_turns_out_to_be_protected() {
-    let lab = Lab::new();
-    lab.run("store", 10.0, "--seed 2");
-    let part = crate::lists::first_file(&lab, "store/state/epoch-1");
-    let name = part.file_name().unwrap().display();
-    let protecting =
-        format!("strace -fqq -o /dev/null -P {name} -e trace=unlinkat -e inject=unlinkat:error=EPERM");
-    for _ in 0..2 {
-        let line = "run model --out store --duration 5 --threads 1 --overwrite";
-        let output = lab.wrapped(&protecting, line).output().unwrap();
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() && said.contains("some of its files stay"), "{output:?}");
-    }
-    lab.finish_and_compare("store", "");
-}
-
-#[test]
-fn a_parent_that_is_removed_once_the_old_run_has_gone_is_not_missed() {
-    let lab = Lab::new();
-    lab.run("warm", 10.0, "");
-    lab.run("store", 10.0, "--seed 2");
-    let expected = lab.run("reference", 20.0, "--from warm");
-    // The launch stops when it has deleted the first record, and at some later deletions in that folder.
-    let log = lab.path("store/log").canonicalize().unwrap();
-    let stopping = format!(
-        "strace -fqq -o /dev/null -P {} -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1",
-        log.display()
-    );
-    let launch = "run model --out store --duration 20 --threads 1 --overwrite --from warm";
-    let mut job = Job::of(lab.wrapped(&stopping, launch).stdout(Stdio::null()));
-    eventually("the removal", || !log.join("0000000000.json").exists());
-    fs::remove_dir_all(lab.path("warm")).unwrap();
-    eventually("its end", || {
-        _ = killpg(job.pid(), Signal::SIGCONT);
-        job.processes().is_empty()
-    });
-    assert_eq!(job.exit_code(), Some(0));
+    let expected = lab.run("store", 30.0, "--window 10");
+    fs::remove_file(lab.of_run("store/log", "0000000002.json")).unwrap();
+    assert!(lab.refusal("run model --out store --duration 30").contains("is missing"));
+    lab.run("store", 30.0, "--overwrite");
     assert_eq!(results(&lab.json("verify store")), results(&expected));
 }
 
 #[test]
-fn a_model_that_was_kept_for_overwriting_does_not_stand_in_for_that_of_a_backup() {
+fn a_run_is_not_overwritten_by_an_edit_of_itself() {
     let lab = Lab::new();
-    let expected = lab.run("backup", 20.0, "");
-    let copy = |from: &str| {
-        let copied = Command::new("cp").arg("-r").args([lab.path(from), lab.path("store")]).status();
-        assert!(copied.unwrap().success());
-    };
-    copy("backup");
-    let live = lab.start_run("store", "--change-at 20 --set populations.*/E.params.I_e=900");
-    eventually("a commit", || lab.committed_ms("store") > 20.0);
-    let names =
-        || fs::read_dir(lab.path("store")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
-    lab.refusal("run store --out store --duration 20 --threads 1 --overwrite");
-    assert!(!names().any(|name| name.starts_with(".kept-model")));
-
-    live.signal_group(Signal::SIGKILL);
-    eventually("its end", || live.processes().is_empty());
-    lab.stdout("run store --out store --duration 20 --check-overwrite --only-clear");
-    copy("backup/.");
-    assert_eq!(results(&lab.json("run store --out again --duration 20 --threads 1")), results(&expected));
+    let first = lab.run("store", 10.0, "--seed 3");
+    for edit in ["--scale 2", "--set populations.A/E.params.I_e=300", "--seed 4", "--trial 1"] {
+        let message = lab.refusal(&format!("run store --out store --duration 10 --overwrite {edit}"));
+        assert!(message.contains("an edit of its own run"), "{message}");
+    }
+    assert_is_resumed(&lab.json("run store --out store --duration 10 --overwrite"), &first);
 }
 
 #[test]
-fn a_stopped_run_that_has_replaced_its_own_model_says_how_it_resumes() {
+fn a_launch_that_is_killed_while_it_computes_a_state_again_leaves_the_old_run_current() {
     let lab = Lab::new();
-    let old = lab.run("store", 1.0, "")["neurons"].clone();
-    let mut command = lab.command("run store --out store --overwrite --scale 2 --duration 1e8 --threads 1");
-    let mut job = Job::of(command.stderr(fs::File::create(lab.path("said")).unwrap()).stdout(Stdio::null()));
-    eventually("the new run", || lab.status("store")["neurons"].as_u64() > old.as_u64());
-    job.signal(Signal::SIGTERM);
-    assert_eq!(job.exit_code(), Some(75));
-    let said = fs::read_to_string(lab.path("said")).unwrap();
-    assert!(said.contains("if that is refused, leave out --set and --scale too"), "{said}");
-    lab.stdout(&format!("run store --out store --duration {} --threads 1", lab.committed_ms("store") + 1.0));
+    let mut long = lab.start_run("store", "--window 10");
+    eventually("some windows", || lab.committed_ms("store") >= 500.0);
+    long.signal(Signal::SIGTERM);
+    long.exit_code();
+    let old = lab.json("verify store");
+    let options = "--change-at 495 --set populations.A/E.params.I_e=300 --overwrite";
+    let parts = files(&lab.path("store/spikes")).len();
+    let mut job = lab.start_run("store", options);
+    eventually("a window of the new run", || files(&lab.path("store/spikes")).len() > parts);
+    job.signal_group(Signal::SIGKILL);
+    job.exit_code();
+    // It is either the old run or all of the new one's past.
+    let now = lab.json("verify store");
+    assert!(results(&now) == results(&old) || now["committed_ms"].as_f64() >= Some(495.0), "{now}");
 }

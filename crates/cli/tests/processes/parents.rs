@@ -56,8 +56,14 @@ fn a_warm_up_that_was_redone_differently_is_refused() {
     // The last one passes through the very state that the child began from.
     for (duration_ms, options) in [(40.0, OTHER_STIMULUS), (20.0, ""), (50.0, ""), (50.0, "--window 20")] {
         redo(&lab, "warm", duration_ms, options);
-        assert_refused(&lab, "warm", "warm is not the run that it began from");
+        let is_other = options == OTHER_STIMULUS;
+        assert_refused(
+            &lab,
+            "warm",
+            if is_other { "is not the run that it began from" } else { "is no end of the run" },
+        );
     }
+    assert_eq!(warnings(&lab, "--from warm@40"), "");
 }
 
 #[test]
@@ -103,10 +109,79 @@ fn a_fork_is_not_taken_for_a_run_from_time_0() {
 fn a_fork_begins_only_at_the_time_that_its_caller_means() {
     let lab = with_child();
     lab.run("warm", 50.0, "");
-    assert_eq!(warnings(&lab, "--from warm --from-time 40"), "");
-    assert_refused(&lab, "warm --from-time 50", "at 40 ms, not at 50 ms");
-    let message = lab.refusal("run model --out late --duration 60 --from warm --from-time 40");
-    assert!(message.contains("no longer has the state at 40 ms"), "{message}");
+    assert_eq!(warnings(&lab, "--from warm@40"), "");
+    assert_refused(&lab, "warm@50", "at 40 ms, not at 50 ms");
+}
+
+#[test]
+fn a_bare_parent_means_its_one_end() {
+    let lab = Lab::new();
+    let refusal =
+        |parent: &str| lab.refusal(&format!("run model --out child --duration 1e8 --from {parent}"));
+    for (store, ends_ms) in [("longer", [20.0, 40.0]), ("shorter", [40.0, 20.0])] {
+        ends_ms.into_iter().for_each(|end_ms| _ = lab.run(store, end_ms, ""));
+        let message = refusal(store);
+        assert!(message.contains("(20, 40 ms)") && message.contains(&format!("{store}@40")), "{message}");
+    }
+    let _live = lab.start_run("live", "--window 10");
+    lab.await_commit("live");
+    assert!(refusal("live").contains("let it finish"));
+    assert!(lab.status("child").is_null());
+    let fork = lab.run("child", 30.0, "--from live@10");
+    assert_eq!(results(&fork), results(&lab.run("other", 30.0, "--from longer@10")));
+}
+
+#[test]
+fn a_fork_from_a_state_that_was_not_kept_has_the_bits_of_one_made_at_that_time() {
+    for model in [include_str!("plastic.toml"), include_str!("short-term.toml")] {
+        let lab = Lab::with_model(model);
+        let change = "--set populations.I.params.I_e=100";
+        let fork = |store: String, parent: String| {
+            let line =
+                format!("run {parent} --from {parent} --out {store} --duration 90 --threads 1 --trial 2");
+            let output = lab.command(&line).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            let weights = lab.command(&format!("weights {store} --digest")).output().unwrap().stdout;
+            let said = String::from_utf8(output.stderr).unwrap();
+            (
+                lab.stdout(&format!("spikes {store}")),
+                weights,
+                said.lines().next().unwrap().contains("was not kept"),
+            )
+        };
+        lab.run("first", 10.0, "");
+        let stages = [(13.7, "--from first".to_owned()), (30.0, "--from first".to_owned())];
+        let stages =
+            stages.into_iter().chain([30.1, 40.0].map(|ms| (ms, format!("--change-at 30 {change}"))));
+        let in_time = Vec::from_iter(stages.map(|(ms, options)| {
+            lab.run("stepwise", ms, &options);
+            (ms, fork(format!("early{ms}"), format!("stepwise@{ms}")))
+        }));
+        lab.run("whole", 30.0, "--from first --window 20 --ranks 2");
+        lab.run("whole", 70.0, &format!("--change-at 30 --window 20 {change}"));
+        for (ms, (spikes, weights, is_computed)) in in_time {
+            assert!(!is_computed);
+            assert!(fork(format!("late{ms}"), format!("whole@{ms}")) == (spikes, weights, true), "{ms}");
+            // Either run is the parent of both forks.
+            let again = lab
+                .json(&format!("run whole@{ms} --from whole@{ms} --out early{ms} --duration 90 --trial 2"));
+            assert_eq!(again["simulated_ms"], 0.0);
+            lab.stdout(&format!("verify late{ms}"));
+        }
+        assert!(!fork("start".into(), "whole@10".into()).2);
+    }
+}
+
+#[test]
+fn a_fork_goes_on_with_its_parents_seed_and_trial_unless_told_otherwise() {
+    let lab = Lab::new();
+    lab.run("warm", 20.0, "--seed 5 --trial 3");
+    lab.run("whole", 40.0, "--seed 5 --trial 3");
+    lab.run("child", 40.0, "--from warm");
+    assert_eq!(lab.stdout("spikes child"), lab.stdout("spikes whole --from 20"));
+    assert_eq!(lab.run("other", 40.0, "--from warm --trial 0")["trial"], 0);
+    assert!(lab.refusal("run model --out other --duration 40 --from warm").contains("its trial is 0, not 3"));
+    assert_eq!(lab.run("child", 50.0, "--change-at 40")["trial"], 3);
 }
 
 #[test]

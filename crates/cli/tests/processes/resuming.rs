@@ -92,7 +92,7 @@ fn another_trial_is_another_run() {
     lab.run("warm-1", 0.1, "--trial 1");
     lab.run("warm-2", 0.1, "--trial 2");
     lab.run("fork", 10.0, "--from warm-1");
-    let refusal = lab.refusal("run model --out fork --duration 20 --from warm-2");
+    let refusal = lab.refusal("run model --out fork --duration 20 --from warm-2 --trial 1");
     assert!(refusal.contains("is not the run that it began from"), "{refusal}");
 }
 
@@ -166,9 +166,8 @@ fn a_launch_that_takes_its_model_from_a_run_goes_on_from_that_very_run_or_not_at
     let replace = format!("run model --out store --duration 20 --threads 1 --overwrite {stronger}");
     for (options, meanwhile, reason) in [
         ("--out store", "remove store", "this run is gone"),
-        ("--out store", &replace, "has been overwritten"),
-        ("--out fork --from store", "remove store", "cannot start from store"),
-        ("--out fork --from store", &replace, "has been overwritten"),
+        ("--out store", &replace, "retired"),
+        ("--out fork --from store@20", "remove store", "this run is gone"),
     ] {
         let lab = Lab::new();
         lab.run("store", 10.0, "");
@@ -187,6 +186,5 @@ fn a_fork_with_its_parents_model_does_not_take_the_state_of_a_later_model() {
     let change =
         "run model --out store --duration 20 --threads 1 --change-at 10 --set populations.A/E.params.I_e=300";
     let said = refusal_after(&lab, fork, change);
-    assert!(said.contains("its model has been changed") && lab.status("fork").is_null(), "{said}");
-    assert_eq!(lab.json(fork)["committed_ms"], 30.0);
+    assert!(said.contains("several ends") && lab.status("fork").is_null(), "{said}");
 }

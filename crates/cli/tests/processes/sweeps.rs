@@ -234,7 +234,7 @@ fn a_run_with_another_past_is_refused_or_overwritten_and_never_reported() {
         ("", &|lab| _ = lab.run("runs/seed=1", 100.0, "--from warm")),
         ("--from warm", &|lab| {
             lab.run("runs/seed=1", 100.0, "--from warm");
-            lab.run("warm", 60.0, &stronger);
+            lab.run("warm", 60.0, "--overwrite");
         }),
         ("", &|lab| {
             lab.run("runs/seed=1", 50.0, &stronger);
@@ -263,9 +263,11 @@ fn a_row_ends_with_the_sweep_however_far_its_run_has_gone() {
     assert_eq!(lab.json(&sweep(&format!("{line} --overwrite"))), first);
 
     lab.run("runs/seed=2", 200.0, "--seed 2 --window 200");
-    let (_, said) = with_failures(&lab, "--duration 100 --seed 2 --overwrite");
+    let (_, said) = with_failures(&lab, "--duration 100 --seed 2");
     assert!(said.contains("has no totals for 100 ms"), "{said}");
     assert_eq!([1, 2].map(|seed| lab.committed_ms(&format!("runs/seed={seed}"))), [200.0; 2]);
+    let shorter = lab.json(&sweep("--duration 100 --seed 2 --overwrite"));
+    assert_eq!(shorter["runs"][0]["spike_digest"], lab.run("alone", 100.0, "--seed 2")["spike_digest"]);
 }
 
 #[test]
@@ -286,7 +288,7 @@ fn a_sweep_removes_no_run_that_it_cannot_replace() {
 #[test]
 fn a_run_whose_turn_comes_late_has_the_warm_up_that_the_sweep_began_with_or_fails() {
     for (duration_ms, options, reason) in [
-        (60.0, String::new(), "no longer has the state at 50 ms"),
+        (60.0, String::new(), "computes it again"),
         (50.0, format!("--overwrite --set {CURRENT}=90"), "another run has taken its place"),
     ] {
         let lab = Lab::with_model(MODEL);
@@ -294,7 +296,12 @@ fn a_run_whose_turn_comes_late_has_the_warm_up_that_the_sweep_began_with_or_fail
         assert!(with_slurm(&lab, "--duration 100 --from warm").output().unwrap().status.success());
         lab.run("warm", duration_ms, &options);
         let said = run_queued_task(&lab);
-        assert!(said.contains(reason) && said.contains("exit code 1"), "{said}");
+        let code = format!("exit code {}", u8::from(!options.is_empty()));
+        assert!(said.contains(reason) && said.contains(&code), "{said}");
+        if options.is_empty() {
+            let alone = lab.run("alone", 100.0, "--from warm@50");
+            assert_eq!(lab.status("runs/seed=1")["spike_digest"], alone["spike_digest"]);
+        }
     }
 }
 
@@ -305,7 +312,7 @@ fn a_run_whose_turn_comes_late_has_the_model_that_a_store_had_when_the_sweep_beg
     fs::remove_file(lab.path("model")).unwrap();
     fs::rename(lab.path("first"), lab.path("model")).unwrap();
     assert!(with_slurm(&lab, "--duration 50").output().unwrap().status.success());
-    lab.run("model", 50.0, &format!("--overwrite --set {CURRENT}=90"));
+    lab.run("model", 60.0, &format!("--change-at 50 --set {CURRENT}=90"));
     run_queued_task(&lab);
     assert_eq!(lab.status("runs/seed=1")["spike_digest"], expected["spike_digest"]);
 }
@@ -484,36 +491,6 @@ fn a_task_whose_turn_comes_late_replaces_only_the_run_that_was_in_its_way() {
     assert_eq!(first["spike_digest"], lab.run("alone", 50.0, &format!("--set {CURRENT}=2"))["spike_digest"]);
 }
 
-/// A run of format 2 loses its records before its header, so a removal that is cut short leaves a log with gaps.
-#[test]
-fn a_run_whose_header_is_anothers_is_overwritten_whatever_is_left_of_its_log() {
-    let lab = Lab::with_model(MODEL);
-    for (store, seed) in [("runs/seed=1", 7), ("runs/seed=2", 2)] {
-        lab.run(store, 30.0, &format!("--seed {seed} --window 10"));
-        fs::remove_file(lab.of_run(&format!("{store}/log"), "0000000002.json")).unwrap();
-    }
-    let (table, _) = with_failures(&lab, "--duration 30 --seeds 1,2 --overwrite");
-    assert_eq!(table["runs"][0]["spike_digest"], lab.run("alone", 30.0, "")["spike_digest"]);
-    // This one may be the right run, and a backup would mend it.
-    assert!(table["runs"][1]["error"].as_str().unwrap().contains("is missing"), "{table}");
-}
-
-#[test]
-fn runs_that_were_copied_over_each_other_are_overwritten_unless_one_may_be_the_right_one() {
-    let lab = Lab::with_model(MODEL);
-    lab.run("other", 30.0, "--seed 7");
-    lab.run("runs/seed=1", 30.0, &format!("--set {CURRENT}=90"));
-    lab.run("runs/seed=2", 30.0, "--seed 2");
-    for store in ["runs/seed=1", "runs/seed=2"] {
-        let copy =
-            std::process::Command::new("cp").arg("-aT").args([lab.path("other"), lab.path(store)]).status();
-        assert!(copy.unwrap().success());
-    }
-    let (table, _) = with_failures(&lab, "--duration 30 --seeds 1,2 --overwrite");
-    assert_eq!(table["runs"][0]["spike_digest"], lab.run("alone", 30.0, "")["spike_digest"]);
-    assert!(table["runs"][1]["error"].as_str().unwrap().contains("copied over another"), "{table}");
-}
-
 #[test]
 fn a_sweep_replaces_its_own_note_and_never_one_that_was_written_by_hand() {
     let lab = Lab::with_model(MODEL);
@@ -534,13 +511,71 @@ fn a_sweep_replaces_its_own_note_and_never_one_that_was_written_by_hand() {
 }
 
 #[test]
-fn a_task_whose_turn_comes_late_spares_the_run_in_its_way_if_that_has_gone_further() {
+fn runs_whose_logs_are_damaged_are_retired_only_with_overwrite() {
+    let lab = Lab::with_model(MODEL);
+    for (store, seed) in [("runs/seed=1", 7), ("runs/seed=2", 2)] {
+        lab.run(store, 30.0, &format!("--seed {seed} --window 10"));
+        fs::remove_file(lab.of_run(&format!("{store}/log"), "0000000002.json")).unwrap();
+    }
+    assert_eq!(
+        column(&with_failures(&lab, "--duration 30 --seeds 1,2").0, "state"),
+        json!(["failed", "failed"])
+    );
+    let table = lab.json(&sweep("--duration 30 --seeds 1,2 --overwrite"));
+    assert_eq!(table["runs"][0]["spike_digest"], lab.run("alone", 30.0, "")["spike_digest"]);
+    assert!(lab.of_run("runs/seed=2/log", "0000000003.json").exists());
+}
+
+#[test]
+fn a_late_task_loses_nothing_of_the_run_in_its_way_although_that_has_gone_further() {
     let lab = Lab::with_model(MODEL);
     let version = |current, ms| format!("--duration {ms} --overwrite --set {CURRENT}={current}");
     lab.json(&sweep(&version(1, 20)));
     assert!(with_slurm(&lab, &version(2, 20)).output().unwrap().status.success());
-    lab.json(&sweep(&version(1, 40)));
-    let said = run_queued_task(&lab);
-    assert!(said.contains("a different run") && said.ends_with("exit code 1\n"), "{said}");
-    assert_eq!(lab.committed_ms("runs/seed=1"), 40.0);
+    let further = lab.json(&sweep(&version(1, 40)));
+    let launches = lab.status("runs/seed=1")["launches"].clone();
+    assert!(run_queued_task(&lab).ends_with("exit code 0\n"));
+    assert_eq!(lab.json(&sweep(&version(1, 40))), further);
+    assert_eq!(lab.status("runs/seed=1")["launches"], launches);
+}
+
+#[test]
+fn a_sweep_computes_a_state_that_was_not_kept_only_once() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("warm", 30.0, "--trial 4");
+    let expected = lab.run("alone", 100.0, &format!("--from warm --set {CURRENT}=50"));
+    lab.run("warm", 80.0, "--trial 4");
+    assert!(lab.refusal(&sweep("--duration 100 --from warm")).contains("several ends"));
+    for (values, computations) in [("0,20,40", 1), ("0,50", 0)] {
+        let line = sweep(&format!("--duration 100 --from warm@30 --vary {CURRENT}={values} --progress json"));
+        let said = String::from_utf8(lab.command(&line).output().unwrap().stderr).unwrap();
+        assert_eq!(said.lines().filter(|line| line.contains("was not kept")).count(), computations, "{said}");
+    }
+    assert_eq!(lab.status("runs/I_e=50_seed=1_trial=4")["spike_digest"], expected["spike_digest"]);
+}
+
+#[test]
+fn a_sweep_that_is_given_again_keeps_its_runs_although_their_origin_has_gone_on() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("warm", 30.0, "");
+    let line = "sweep warm --from warm --out runs --cores 2 --duration 100 --trials 1,2 --overwrite";
+    let first = lab.json(line);
+    lab.run("warm", 60.0, &format!("--change-at 30 --set {CURRENT}=90"));
+    assert_eq!(lab.json(line), first);
+    let grown = lab.command(&line.replace("1,2", "1-3")).output().unwrap();
+    assert!(String::from_utf8_lossy(&grown.stderr).contains("several ends"), "{grown:?}");
+}
+
+#[test]
+fn the_queue_is_asked_on_the_cluster_that_took_the_tasks_and_without_the_users_filters() {
+    let lab = Lab::with_model(MODEL);
+    let mut command = with_slurm(&lab, "--duration 10");
+    let squeue = r#"[ -z "$SQUEUE_PARTITION" ] && case "$*" in *--clusters=far*) echo 'CLUSTER: far'; echo 7_0 PENDING;; esac; true"#;
+    for (name, text) in [("squeue", squeue), ("sbatch", "echo >> submissions; echo '7;far'")] {
+        fs::write(lab.path("bin").join(name), format!("#!/bin/sh\n{text}\n")).unwrap();
+    }
+    for _ in 0..2 {
+        assert!(command.env("SQUEUE_PARTITION", "other").output().unwrap().status.success());
+    }
+    assert_eq!(fs::read_to_string(lab.path("submissions")).unwrap(), "\n");
 }

@@ -273,8 +273,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
 /// Tests that results which are added to `log` will be safe, and can be read.
 pub(super) async fn test_store(store: &Store, log: &LogSummary) -> Result<(), StoreError> {
     store.check_old_records(log).await?;
-    store.probe().await?;
-    store.keep_header(log.run()).await.map(drop)
+    store.probe().await
 }
 
 /// Whether trying again may help. Superseded state means that the log has moved on, which the next look at it will show.

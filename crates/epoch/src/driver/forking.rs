@@ -5,34 +5,7 @@ use std::time::Duration;
 use ranvier_store::{CopyProgress, History, LogSummary, RunHeader, RunId, StateCopy, Store, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, Parent};
-
 const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
-
-/// A fork gives up once it has lost so many copies to a parent that went on, and has tried for so long.
-const MOST_LOST_COPIES: u32 = 8;
-const LONGEST_CHASE: Duration = Duration::from_secs(60);
-
-/// A live parent deletes each state when it has committed the next, which may always be before we have all of it.
-#[derive(Default)]
-pub(super) struct Chase {
-    lost_copies: u32,
-    since: Option<Instant>,
-}
-
-impl Chase {
-    /// Counts a copy that was lost so, and fails if another is not worth trying.
-    pub fn lose_to(&mut self, parent: &Parent) -> Result<(), Error> {
-        self.lost_copies += 1;
-        let lasted = self.since.get_or_insert_with(Instant::now).elapsed();
-        if self.lost_copies < MOST_LOST_COPIES || lasted < LONGEST_CHASE {
-            return Ok(());
-        }
-        let reason = "it is live, and replaces its state faster than that can be copied; stop it until this run has \
-                      begun, or give it a longer --window";
-        Err(Error::Parent { location: parent.location.clone(), reason: reason.into() })
-    }
-}
 
 /// What a launch keeps of its fork from one try to the next.
 pub(super) struct Forking {
@@ -72,7 +45,6 @@ impl Forking {
         store: &Store,
         header: RunHeader,
         patience: Duration,
-        on_creation: impl FnOnce(),
     ) -> Result<History, StoreError> {
         while !self.copy.is_whole() {
             if store.run_id().await?.is_some() {
@@ -84,7 +56,7 @@ impl Forking {
                 store.copy_next_part(&mut self.copy).await?;
             }
         }
-        store.create_fork(header, &self.copy, on_creation).await
+        store.create_fork(header, &self.copy).await
     }
 
     fn is_behind(&mut self, rivals: Vec<CopyProgress>, patience: Duration) -> bool {

@@ -1,13 +1,10 @@
 //! A machine's event loop. It does all I/O for the [`Protocol`], and decides nothing.
 
 mod calls;
-mod compatibility;
-mod continuing;
 mod dead_end;
 mod forking;
 mod hints;
 mod opening;
-mod replacing;
 mod requests;
 mod secret;
 
@@ -23,7 +20,6 @@ use tokio::time::{Instant, timeout, timeout_at};
 use self::calls::{CallKind, PendingStoreCalls};
 use self::hints::Hints;
 use self::opening::{Opened, Opening};
-pub use self::replacing::PreparedFork;
 use self::requests::{LogTail, Requests, Response};
 use self::secret::SecretGuard;
 use crate::heartbeat::Heartbeat;

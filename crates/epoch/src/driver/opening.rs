@@ -1,20 +1,23 @@
-//! Before a machine takes part: creating the run, or joining the one that is in the store.
+//! Before a machine takes part: it carries out what [`Experiment::choose`] decides, until the store's current run is the one
+//! that it is launched for.
 
-use std::cell::{Cell, OnceCell};
+use std::borrow::Cow;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, try_join};
 use ranvier_model::SourceStage;
-use ranvier_store::{History, LogSummary, RunHeader, RunId, Store, StoreError};
+use ranvier_request::{Choice, KeptState, Resumption};
+use ranvier_store::{LogSummary, ModelChange, Record, RunHeader, RunId, Store, StoreError};
 use tokio::sync::{Mutex, Notify};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::calls::{may_pass, test_store, too_slow};
-use super::forking::{Chase, Forking};
+use super::forking::Forking;
 use crate::heartbeat::{Heartbeat, name_of, withdraw};
 use crate::intervals::Intervals;
-use crate::rate_limit::{RateLimit, check_rate_limit};
+use crate::rate_limit::{RateLimit, calmed_at, check_rate_limit};
 use crate::{Error, Event, Experiment, Host, Settings};
 
 /// A machine that takes longer than this to open the store says meanwhile that it is there.
@@ -35,11 +38,14 @@ pub(super) struct Opening<'a, S> {
     host: &'a Host<S>,
     /// The number that gives the run its identity, if this launch creates it.
     new_run: Cell<u64>,
-    /// Whether a run of that identity has had a header. Its removal may still be under way, so it is never made again.
-    has_created: Cell<bool>,
+    /// A launch begins or restores a run once at most, so two that ask for different ones cannot take turns for ever.
+    may_replace: Cell<bool>,
+    /// Whether it has tested the store.
+    is_tested: Cell<bool>,
+    /// What it has to say of a run that it has begun.
+    warnings: RefCell<Vec<String>>,
     /// The run in which it has posted a heartbeat.
     announced_in: Cell<Option<RunId>>,
-    contested_since: OnceCell<Instant>,
     forking: Mutex<Option<Forking>>,
 }
 
@@ -65,13 +71,14 @@ impl<'a, S> Opening<'a, S> {
         Self {
             store: store.without_retries(),
             patient_store: store,
-            contested_since: OnceCell::new(),
             forking: None.into(),
             experiment,
             settings,
             host,
             new_run: host.process.id.into(),
-            has_created: false.into(),
+            may_replace: (experiment.overwrite && !store.expects_a_run()).into(),
+            is_tested: false.into(),
+            warnings: RefCell::default(),
             announced_in: None.into(),
         }
     }
@@ -83,7 +90,6 @@ impl<'a, S> Opening<'a, S> {
 
     fn take_another_identity(&self) {
         self.new_run.set(self.new_run.get().wrapping_add(1 << 32));
-        self.has_created.set(false);
     }
 
     /// Waits for as long as the store is away. It writes nothing to a store that is refused, or that has nothing left
@@ -128,14 +134,8 @@ impl<'a, S> Opening<'a, S> {
     /// Posts the heartbeat, if the store holds a run of this experiment.
     async fn announce(&self, heartbeat: &mut Heartbeat) -> Result<(), StoreError> {
         let Self { store, experiment, host, .. } = self;
-        let is_ours = |it: &RunHeader| {
-            experiment.other_seeds(it).is_empty()
-                && (experiment.change_at.is_some()
-                    || experiment.takes_any_past
-                    || experiment.other_model(it, None).is_empty())
-        };
         if self.announced_in.get().is_none() {
-            self.announced_in.set(store.header().await?.filter(is_ours).map(|header| header.id));
+            self.announced_in.set(store.header().await?.filter(|it| experiment.may_be(it)).map(|it| it.id));
         }
         if let Some(run) = self.announced_in.get() {
             heartbeat.number += 1;
@@ -151,44 +151,33 @@ impl<'a, S> Opening<'a, S> {
         let mut time_limit = self.settings.timeouts.store + 2 * Duration::from_micros(listed_synapses);
         // A try must have time for one part of a parent's state. The next goes on from there.
         let longest = time_limit * if self.experiment.parent.is_some() { 256 } else { 8 };
-        let (mut pause, mut has_waited, mut read_so_far) = (Duration::from_millis(50), false, None);
-        let mut chase = Chase::default();
+        let (mut pause, mut has_waited) = (Duration::from_millis(50), false);
+        let (mut read_so_far, mut unreadable) = (None, None);
         loop {
-            let attempt = async {
-                self.store.read_summary(&mut read_so_far).await?;
-                let Some(log) = &read_so_far else { return self.create_run().await };
-                let outcome = self.join_run(log.clone()).await;
-                if matches!(&outcome, Err(Error::Store(error)) if error.is_full()) {
-                    _ = self.store.make_room(log).await;
-                }
-                outcome
-            };
-            let error = match timeout(time_limit, attempt).await {
-                Ok(Err(Error::Store(error @ StoreError::Superseded(_)))) if read_so_far.is_none() => {
-                    self.experiment.parent.iter().try_for_each(|parent| chase.lose_to(parent))?;
-                    error
-                }
-                Ok(Err(Error::Store(error))) if may_pass(&error) => error,
-                // A late deletion by an earlier removal can undo a creation. Nothing is lost while no epoch has begun.
-                Ok(Err(Error::Store(error @ StoreError::RunGone(_))))
-                    if read_so_far.as_ref().map_or(!self.store.expects_a_run(), |log| log.records() == 1) =>
-                {
-                    // An identity that has had a header once is never used again.
-                    self.take_another_identity();
-                    read_so_far = None;
-                    error
-                }
-                Ok(Ok(opened)) if has_waited => {
-                    on_event(Event::Resumed);
-                    return Ok(opened);
-                }
-                Ok(result) => return result,
-                Err(_) => {
-                    time_limit = (time_limit * 2).min(longest);
-                    too_slow()
-                }
-            };
-            if !std::mem::replace(&mut has_waited, true) {
+            let error =
+                match timeout(time_limit, self.try_once(&mut read_so_far, &mut unreadable, on_event)).await {
+                    Ok(Err(Error::Store(error))) if may_pass(&error) => Some(error),
+                    // Another launch has just replaced or removed what we were looking at, and we have computed nothing yet.
+                    Ok(Err(Error::Store(StoreError::RunGone(place) | StoreError::RunRetired(place))))
+                        if !self.store.expects_a_run() && place == self.store.to_string() =>
+                    {
+                        // The identity of a run that has been deleted is never used again.
+                        self.take_another_identity();
+                        read_so_far = None;
+                        None
+                    }
+                    Ok(Ok(opened)) if has_waited => {
+                        on_event(Event::Resumed);
+                        return Ok(opened);
+                    }
+                    Ok(result) => return result,
+                    Err(_) => {
+                        time_limit = (time_limit * 2).min(longest);
+                        Some(too_slow())
+                    }
+                };
+            if let Some(error) = error.filter(|_| !has_waited) {
+                has_waited = true;
                 on_event(Event::Waiting(format!("for the store: {error}")));
             }
             tokio::time::sleep(pause).await;
@@ -196,135 +185,165 @@ impl<'a, S> Opening<'a, S> {
         }
     }
 
-    /// Makes sure that a run which has not begun is the one that counts here. If two are in contest, the machines of one
-    /// may have found it alone, and be about to begin. So they are given a timeout for that, in which we look again.
-    async fn settle_on(&self, log: &LogSummary) -> Result<(), StoreError> {
-        if log.records() == 1 && self.store.keep_header(log.run()).await? {
-            let since = *self.contested_since.get_or_init(Instant::now);
-            if since.elapsed() < self.settings.timeouts.store || self.store.run_id().await? != Some(log.run())
-            {
-                return Err(StoreError::RunGone(self.store.to_string()));
+    /// `current` is what has been read of the current run's log, and `unreadable` a run whose log is damaged.
+    async fn try_once(
+        &self,
+        current: &mut Option<LogSummary>,
+        unreadable: &mut Option<RunId>,
+        on_event: &mut dyn FnMut(Event),
+    ) -> Result<Opened, Error> {
+        loop {
+            match self.next_step(current, *unreadable, on_event).await {
+                Ok(Some(opened)) => return Ok(opened),
+                Ok(None) => {}
+                // A run that cannot be read cannot be resumed either, but it can be retired.
+                Err(Error::Store(StoreError::DamagedLog { .. } | StoreError::LostLog { .. }))
+                    if self.may_replace.get()
+                        && unreadable.is_none()
+                        && let Some(run) = self.store.run_id().await? =>
+                {
+                    (*current, *unreadable) = (None, Some(run))
+                }
+                Err(error) => {
+                    if let (Error::Store(error), Some(log)) = (&error, &current)
+                        && error.is_full()
+                    {
+                        _ = self.store.make_room(log).await;
+                    }
+                    return Err(error);
+                }
             }
         }
-        self.store.check_drafts_are_safe(log).await
     }
 
-    async fn join_run(&self, mut log: LogSummary) -> Result<Opened, Error> {
-        let Self { store, experiment, settings, host, .. } = self;
-        let (network, records) = (&experiment.network, log.records());
-        let mut warnings = experiment.accept(store, &mut log, settings.until).await?;
-        if log.committed() > settings.until {
-            warnings.push(format!(
-                "the store already holds {} ms of this run, and keeps all of it although the duration is {} ms; \
-                 read only that part, or use another store",
-                network.time_ms(log.committed()),
-                network.time_ms(settings.until)
-            ));
+    /// Carries out one choice. `None` if another is to follow.
+    async fn next_step(
+        &self,
+        current: &mut Option<LogSummary>,
+        unreadable: Option<RunId>,
+        on_event: &mut dyn FnMut(Event),
+    ) -> Result<Option<Opened>, Error> {
+        let store = &self.store;
+        unreadable.map_or_else(|| store.clone(), |run| store.replacing(run)).read_summary(current).await?;
+        if current.is_none() && store.expects_a_run() {
+            return Err(StoreError::RunGone(store.to_string()).into());
         }
+        let replaces = current.as_ref().map(LogSummary::run).or(unreadable);
+        let mut experiment = Cow::Borrowed(self.experiment);
+        if experiment.overwrite && !self.may_replace.get() {
+            experiment.to_mut().overwrite = false;
+        }
+        let is_ours =
+            match (experiment.choose(store, current.as_ref(), self.settings.until).await?, &mut *current) {
+                (Choice::Resume(resumption), Some(log)) => {
+                    return self.join_run(log.clone(), resumption).await.map(Some);
+                }
+                (Choice::Change, Some(log)) => return self.offer_change(log).await.map(|()| None),
+                (Choice::Resume(_) | Choice::Change, None) => unreachable!("those are about the current run"),
+                (Choice::Recompute(state), _) => return Err(Error::NotKept { state, replaces }),
+                (Choice::Restore(run), _) => store.restore(run, replaces).await? == Some(run),
+                (Choice::Begin { state, warnings }, _) => {
+                    let is_ours = self.begin(state, replaces).await? == self.new_run();
+                    self.warnings.replace(warnings);
+                    is_ours
+                }
+            };
+        *current = None;
+        self.may_replace.set(false);
+        if is_ours && replaces.is_some() {
+            on_event(Event::Retired);
+        }
+        Ok(None)
+    }
+
+    async fn join_run(&self, log: LogSummary, resumption: Resumption) -> Result<Opened, Error> {
+        let Self { store, experiment, settings, host, .. } = self;
+        let network = &experiment.network;
+        let warnings = [self.warnings.borrow().clone(), resumption.warnings].concat();
         if log.committed() <= settings.until {
             check_rate_limit(store, &log, network, settings.until).await?;
         }
         if log.committed() >= settings.until {
-            return Ok(Opened {
-                log,
-                rate_limit: None,
-                secret: host.secret,
-                is_tested: false,
-                warnings,
-                past: Vec::new(),
-            });
+            // Whoever may only read a store still gets its results.
+            if resumption.has_unasked_end
+                && let Err(error) = store.note_asked_end(log.run(), settings.until).await
+                && error.is_transient()
+            {
+                return Err(error.into());
+            }
+            let (rate_limit, secret, past) = (None, host.secret, Vec::new());
+            return Ok(Opened { log, rate_limit, secret, is_tested: false, warnings, past });
         }
-        self.settle_on(&log).await?;
-        // The store has been tested if a change was offered to it.
-        let (was_tested, tests) = (log.records() > records, self.wave() == 0);
         let checks = async {
             store.check_log_is_complete(&log).await?;
-            let test = async { if tests && !was_tested { test_store(store, &log).await } else { Ok(()) } };
+            let test = async { if self.wave() == 0 { self.test_store(&log).await } else { Ok(()) } };
             try_join(test, store.secret(log.run(), host.secret)).await
         };
         let (((), secret), rate_limit) =
             try_join(checks, RateLimit::read(store, &log, network, settings)).await?;
+        if log.run() != self.new_run() || log.change().is_some() {
+            self.patient_store.keep_lists(log.run(), network).await?;
+        }
+        let past = store.source_stages(&log, log.model_since()).await?;
+        Ok(Opened { log, rate_limit, secret, is_tested: self.is_tested.get(), warnings, past })
+    }
+
+    async fn test_store(&self, log: &LogSummary) -> Result<(), StoreError> {
+        if !self.is_tested.get() {
+            test_store(&self.store, log).await?;
+            self.is_tested.set(true);
+        }
+        Ok(())
+    }
+
+    /// Offers our model to `log` for the steps after the committed one. Another launch may be quicker.
+    async fn offer_change(&self, log: &mut LogSummary) -> Result<(), Error> {
+        let (store, network) = (&self.store, &self.experiment.network);
+        store.check_log_is_complete(log).await?;
+        self.test_store(log).await?;
         self.patient_store.keep_lists(log.run(), network).await?;
-        let past = store.source_stages(&log, log.model_since()).await?;
-        Ok(Opened { log, rate_limit, secret, is_tested: tests || was_tested, warnings, past })
+        let change = store.next_change(log, self.experiment.header(log.run()).model, network).await?;
+        let change = ModelChange { calmed_at: calmed_at(store, log, network).await?, ..change };
+        Ok(store.append(log, Record::Change(change)).await.map(drop)?)
     }
 
-    async fn create_run(&self) -> Result<Opened, Error> {
-        let Self { store, experiment, settings, host, .. } = self;
-        if let Some(step) = experiment.change_at {
-            let reason = StoreError::NoRun(store.to_string()).to_string();
-            return Err(Error::Change { time_ms: experiment.network.time_ms(step), reason });
-        }
-        if store.expects_a_run() {
-            return Err(StoreError::RunGone(store.to_string()).into());
-        }
-        let parent = match &experiment.parent {
-            Some(parent) => Some((&parent.store, experiment.parent_log(parent, settings.until).await?)),
-            None => None,
-        };
-        if self.has_created.get() {
-            self.take_another_identity();
-        }
-        // A live parent's state may not last for as long as that takes, so it is not done for each copy.
-        if self.forking.lock().await.is_none() {
-            store.check_holds_no_results().await?;
+    /// Creates the run, unless another launch begins one first. Gives the one that is current then.
+    async fn begin(&self, state: Option<KeptState>, replaces: Option<RunId>) -> Result<RunId, StoreError> {
+        let store = &replaces.map_or_else(|| self.store.clone(), |run| self.store.replacing(run));
+        if !self.is_tested.get() {
             store.probe().await?;
+            self.is_tested.set(true);
         }
-        let created = self.create_with_copies(parent.as_ref()).await;
-        let mut log = match created {
-            Ok(history) => LogSummary::from(history),
+        let run = match self.create_with_copies(store, state).await {
+            Ok(run) => run,
             // Whoever creates the run first deletes the copies that the others are making.
-            Err(error) => store.summary().await?.ok_or(error)?,
+            Err(error) => store.run_id().await?.ok_or(error)?,
         };
-        // The answer to the creation may have been lost.
-        self.has_created.update(|has_created| has_created || log.run() == self.new_run());
-        self.settle_on(&log).await?;
-        // Leftovers only take room, so the run begins even if they cannot be deleted.
-        let (_, secret) = join(
-            store.remove_leftovers(log.run(), Some(&experiment.network)),
-            store.secret(log.run(), host.secret),
-        )
-        .await;
-        let secret = secret?;
-        // Another machine may have created the run first, with another model or another parent.
-        let mut warnings = experiment.accept(store, &mut log, settings.until).await?;
-        if let Some((parent, its_log)) = parent {
-            warnings.extend(experiment.unused_initial_values(&its_log));
-            // The fork has its state by now, so nothing that becomes of the parent may stop it.
-            warnings.extend(experiment.missed_event(parent, &its_log).await.unwrap_or_default());
-        }
-        // If this launch was paused, another run may have come and gone, and deleted our copies as leftovers.
-        if log.run() != self.new_run() || !store.has_lists(log.run(), &experiment.network).await? {
-            store.keep_lists(log.run(), &experiment.network).await?;
-        }
-        let rate_limit = RateLimit::read(store, &log, &experiment.network, settings).await?;
-        let past = store.source_stages(&log, log.model_since()).await?;
-        Ok(Opened { log, rate_limit, secret, is_tested: true, warnings, past })
+        // Garbage only takes room, so the run begins even if it cannot be deleted.
+        _ = store.collect_runs().await;
+        Ok(run)
     }
 
-    /// Creates the run, once the store has its lists and the state of any `parent`.
-    async fn create_with_copies(&self, parent: Option<&(&Store, LogSummary)>) -> Result<History, StoreError> {
-        let Self { store, patient_store, experiment, settings, .. } = self;
+    /// Creates the run, once the `store` has its lists and any `state`.
+    async fn create_with_copies(&self, store: &Store, state: Option<KeptState>) -> Result<RunId, StoreError> {
+        let Self { patient_store, experiment, settings, .. } = self;
         let mut forking = self.forking.lock().await;
-        if let Some((parent, its_log)) = parent
-            && let Some(forking) = forking.as_mut().filter(|it| !it.serves(self.new_run(), its_log))
+        if let Some(state) = &state
+            && let Some(forking) = forking.as_mut().filter(|it| !it.serves(self.new_run(), &state.log))
         {
-            // The parent has gone on, and the names of what was copied are not used again.
+            // The names of what was copied are not used again.
             self.take_another_identity();
             forking.abandon(store).await;
-            forking.begin_again(self.new_run(), parent, its_log);
+            forking.begin_again(self.new_run(), &state.store, &state.log);
         }
         let header = experiment.header(self.new_run());
         patient_store.keep_lists(header.id, &experiment.network).await?;
-        let on_creation = || self.has_created.set(true);
-        let Some((parent, its_log)) = parent else {
-            return store.create_run_noting(header, on_creation).await;
+        let Some(KeptState { store: parent, log, origin }) = state else {
+            return Ok(store.create_run(header).await?.run());
         };
         let is_alone = settings.machines == 1 && !settings.spare;
         let patience = if is_alone { Duration::ZERO } else { 2 * settings.timeouts.store };
-        forking
-            .get_or_insert_with(|| Forking::new(header.id, parent, its_log))
-            .finish(store, header, patience, on_creation)
-            .await
+        let forking = forking.get_or_insert_with(|| Forking::new(header.id, &parent, &log));
+        Ok(forking.finish(store, RunHeader { parent: origin, ..header }, patience).await?.run())
     }
 }

@@ -92,7 +92,7 @@ impl<'a> Protocol<'a> {
                 Record::Change(change) => {
                     let time_ms = self.known.network.time_ms(change.step);
                     let what = format!("another launch has just changed its model, at {time_ms} ms");
-                    return Err(Error::Different(vec![what]));
+                    return Err(ranvier_request::Error::Different(vec![what]).into());
                 }
                 Record::Repair(_) => self.membership.handle_repair(&mut self.known),
                 Record::Header(_) => {}

@@ -2,8 +2,10 @@
 
 use std::rc::Rc;
 
-use ranvier_epoch::{Experiment, Parent, ProcessState, Settings, State, machines_present, watched_status};
+use ranvier_epoch::{Error, Experiment, ProcessState, Settings, State, machines_present, watched_status};
 use ranvier_model::Step;
+use ranvier_request::Parent;
+use ranvier_store::RunId;
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
@@ -23,11 +25,12 @@ async fn warm_up(world: &Rc<World>) -> (Experiment, usize) {
 }
 
 fn fork_of(world: &World, parent: &Medium) -> Experiment {
-    let parent = Some(Parent { store: parent.store(0), location: "warm-up".into(), pin: Default::default() });
+    let parent = Some(Parent::new(parent.store(0), "warm-up".into()));
     Experiment { parent, ..world.experiment.clone() }
 }
 
-/// The parent is computed first. Then its store is played back, with another state every 2 s up to the step `last`.
+/// The parent is computed first. Then its store is played back, with another state every 2 s up to the step `last`. The
+/// fork is to begin with the first of them.
 async fn fork_of_a_live_run(world: &Rc<World>, settings: Settings, last: Step) -> Experiment {
     let mut moments = Vec::new();
     for until in (20..=last).step_by(20) {
@@ -38,7 +41,8 @@ async fn fork_of_a_live_run(world: &Rc<World>, settings: Settings, last: Step) -
     world.auditor.is_dismissed.set(true);
     world.medium.wipe();
     let elsewhere = Medium::new(0);
-    let fork = fork_of(world, &elsewhere);
+    let mut fork = fork_of(world, &elsewhere);
+    fork.parent.as_mut().unwrap().at_ms = Some(fork.network.time_ms(20));
     world.spawn(async move {
         for moment in moments {
             elsewhere.disk().visible = moment;
@@ -112,7 +116,7 @@ fn a_fork_of_a_live_run_begins_beside_a_copy_that_was_given_up() {
     // The copy is of a state that the parent has left behind, or of another parent that had come further.
     for (dead_step, limit) in [(10, 3 * SECOND), (5000, 25 * SECOND)] {
         scenario(CLUSTER, async |world| {
-            let fork = fork_of_a_live_run(world, settings(1), 600).await;
+            let fork = fork_of_a_live_run(world, settings(1), 20).await;
             let dead_copy = format!("state/fork-1/00000000000000a1-{dead_step:010}-0.part");
             world.medium.disk().visible.insert(dead_copy, Default::default());
             for host in ["fork0", "fork1"] {
@@ -124,24 +128,16 @@ fn a_fork_of_a_live_run_begins_beside_a_copy_that_was_given_up() {
 }
 
 #[test]
-fn a_fork_that_cannot_keep_up_with_its_parent_says_so_and_piles_up_no_copies() {
-    for overwrites in [false, true] {
-        scenario(CLUSTER, async |world| {
-            let fork = fork_of_a_live_run(world, Settings { part_bytes: 1, ..settings(3) }, 900).await;
-            world.medium.disk().weather.part_time = 3 * SECOND;
-            let said = if overwrites {
-                let (store, parent) = (world.medium.store(1), fork.parent.as_ref().unwrap());
-                fork.prepare_fork(&store, parent, 1, 1000).await.err().unwrap().to_string()
-            } else {
-                let settings = Settings { until: 1000, ..settings(1) };
-                let machine = Machine::launch(world, "fork".into(), 1, fork, settings);
-                assert!(world.within(80 * SECOND, || world.alive().is_empty()).await);
-                machine.result.take().unwrap().err().unwrap().to_string()
-            };
-            assert!(said.contains("faster than that can be copied"), "{said}");
-            assert!(copied(world) <= 1, "{}", copied(world));
-        });
-    }
+fn a_fork_whose_parent_goes_on_during_the_copy_has_that_state_computed_again() {
+    scenario(CLUSTER, async |world| {
+        let fork = fork_of_a_live_run(world, Settings { part_bytes: 1, ..settings(3) }, 900).await;
+        world.medium.disk().weather.part_time = 3 * SECOND;
+        let machine = Machine::launch(world, "fork".into(), 1, fork, Settings { until: 1000, ..settings(1) });
+        assert!(world.within(80 * SECOND, || world.alive().is_empty()).await);
+        let result = machine.result.take().unwrap();
+        assert!(matches!(&result, Err(Error::NotKept { state, .. }) if state.step == 20), "{result:?}");
+        assert!(copied(world) <= 1, "{}", copied(world));
+    });
 }
 
 #[test]
@@ -176,8 +172,11 @@ fn a_fork_is_live_from_the_moment_that_it_has_a_header() {
 fn a_run_that_nobody_has_begun_is_soon_known_to_be_stopped() {
     scenario(CLUSTER, async |world| {
         let ((fork, _), store) = (warm_up(world).await, world.medium.store(0));
-        let prepared = fork.prepare_fork(&store, fork.parent.as_ref().unwrap(), 1, 40).await.unwrap();
-        prepared.create(&store, &fork).await.unwrap();
+        let parent = &fork.parent.as_ref().unwrap().store;
+        store
+            .fork(fork.header(RunId::new(1)), parent, &parent.existing_summary().await.unwrap())
+            .await
+            .unwrap();
         let (began, clock) = (world.now(), || world.now().as_millis() as u64);
         let (seen, present) = tokio::join!(
             watched_status(&store, clock, |_| ProcessState::Unknown),

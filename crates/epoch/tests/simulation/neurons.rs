@@ -39,16 +39,8 @@ fn joined(rng: &mut Rng, joins: impl Fn(&mut Rng, bool) -> bool) -> Experiment {
     }
     let file = json!({"name": "hashes", "dt": 0.1, "populations": populations, "projections": projections});
     let model = Model::from_json(&file.to_string()).unwrap();
-    Experiment {
-        network: Arc::new(model.check().unwrap()),
-        model,
-        seed: 1,
-        trial: 0,
-        numerics: 1,
-        parent: None,
-        change_at: None,
-        takes_any_past: false,
-    }
+    let network = Arc::new(model.check().unwrap());
+    Experiment::new(model, network, 1.into(), 1)
 }
 
 /// The same network with other weights from the step after `change_at` on.

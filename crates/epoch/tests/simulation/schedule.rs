@@ -210,10 +210,10 @@ pub fn play_with(
 fn change_outcome(machine: &Machine) -> Option<&'static str> {
     let index = match (machine.result.borrow().as_ref()?, machine.experiment.change_at) {
         (Ok(outcome), Some(_)) if outcome.ending == Ending::Finished => 0,
-        (Err(Error::Different(_)), Some(_)) => 1,
+        (Err(Error::Request(ranvier_request::Error::Different(_))), Some(_)) => 1,
         (Err(error), None) if error.to_string().contains("has just changed its model") => 2,
         (Ok(outcome), None) if outcome.log.change().is_some() && outcome.cost.steps > 0 => 3,
-        (Err(Error::Different(_)), None) => 4,
+        (Err(Error::Request(ranvier_request::Error::Different(_))), None) => 4,
         _ => return None,
     };
     Some(CHANGE_OUTCOMES[index])
@@ -387,7 +387,7 @@ impl Story {
                 Some(Err(Error::TooLarge(_))) => {
                     machine.settings.machines < world.physics.machines_for_memory
                 }
-                Some(Err(Error::Different(_))) => !has_the_model,
+                Some(Err(Error::Request(ranvier_request::Error::Different(_)))) => !has_the_model,
                 Some(Err(_)) => false,
             };
             auditor.require(is_right, Promise::Progress, || {

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use ranvier_epoch::{Ending, Experiment, Interrupt, Parent, RankEvent, Settings, State, WindowLength};
+use ranvier_epoch::{Ending, Experiment, Interrupt, RankEvent, Settings, State, WindowLength};
 use ranvier_model::{Digest, Spike};
+use ranvier_request::Parent;
 use ranvier_store::Query;
 use tokio::time::sleep;
 
@@ -147,8 +148,7 @@ fn a_run_starts_from_the_state_of_another() {
         world.settle().await;
         let warm_up = Medium::new(0);
         warm_up.disk().visible = world.medium.wipe();
-        let parent =
-            Some(Parent { store: warm_up.store(0), location: "warm-up".into(), pin: Default::default() });
+        let parent = Some(Parent::new(warm_up.store(0), "warm-up".into()));
         let child = Experiment { parent, ..world.experiment.clone() };
 
         let refused =

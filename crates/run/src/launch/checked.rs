@@ -4,20 +4,21 @@ use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{
-    CostSoFar, Ending, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, sign_off, take_part,
-};
+use ranvier_epoch::{CostSoFar, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, sign_off};
+use ranvier_model::Network;
 use ranvier_plan::Carrier;
-use ranvier_store::{LatestModel, Store};
+use ranvier_store::{Downloads, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
+use super::recompute::take_part;
 use super::{Launch, secret};
 use crate::Error;
 use crate::control::{Setup, TraceFile};
@@ -25,7 +26,7 @@ use crate::host::{self, address};
 use crate::local_ranks::{ListCopies, MpiNode, RankProcesses};
 use crate::resources::Resources;
 
-/// What [`Launch::check`] gives. Only after those checks is a run removed to make room for another.
+/// What [`Launch::check`] gives. Nothing has been written yet.
 pub struct CheckedLaunch {
     pub(super) request: Launch,
     pub(super) node: Option<MpiNode>,
@@ -34,17 +35,18 @@ pub struct CheckedLaunch {
     pub(super) settings: Settings,
     pub(super) resources: Resources,
     pub(super) addresses: Vec<IpAddr>,
-    /// Whether the run in the store is to be removed.
-    pub(super) replaces: bool,
-    /// Whether the model, or a connection list whose file is gone, comes from the store.
-    pub(super) relies_on_store: bool,
-    /// The model as it was read, if it comes from the store, and the wording of the launch.
-    pub(super) own_model: Option<(String, LatestModel)>,
     /// What the user is told once the launch runs.
     pub(super) warnings: Vec<String>,
+    /// The network's connection lists can be read for as long as these are kept.
+    pub(super) downloads: Downloads,
 }
 
 impl CheckedLaunch {
+    /// The network that it simulates.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.experiment.network
+    }
+
     /// Runs until the end is committed or `interrupts` says to leave. No process is left when this returns, or when the
     /// future is dropped.
     pub async fn run(
@@ -72,13 +74,19 @@ impl CheckedLaunch {
         former_ids: &mut Vec<u64>,
     ) -> Result<Outcome, Error> {
         let mut setup = self.setup();
-        let Self { request, node, store, experiment, settings, addresses, relies_on_store, warnings, .. } =
-            self;
+        let Self {
+            request,
+            node,
+            store,
+            experiment,
+            settings,
+            addresses,
+            warnings,
+            downloads: _downloads,
+            ..
+        } = self;
         warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
         secret::renew_if_unfit(&store).await?;
-        // An outage of S3 is for the protocol to report, which can be stopped meanwhile.
-        let patience = if store.is_directory() { Duration::MAX } else { Duration::from_secs(2) };
-        _ = tokio::time::timeout(patience, store.forget_failed_removal()).await;
 
         let mut externals = node.map(|node| node.externals);
         let (lacking, lack) = watch::channel(None);
@@ -118,23 +126,19 @@ impl CheckedLaunch {
                 &mut on_event,
             );
             let taking_part = taking_part.inspect_err(|error| {
-                former_ids.extend(error.asks_to_join_again().then_some(host.process.id));
+                let joins_again = matches!(error, Error::Run(error) if error.asks_to_join_again());
+                former_ids.extend(joins_again.then_some(host.process.id));
                 cost_so_far.set(host.cost_so_far.get());
                 doubtful_joins.set(host.doubtful_joins.get());
             });
             let shared = tokio::select! {
                 outcome = taking_part => match outcome {
-                    Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
-                    Err(ranvier_epoch::Error::SecretRenewed) if can_rejoin => {
+                    Err(Error::Run(shared @ ranvier_epoch::Error::SharedAddress { .. })) => shared,
+                    Err(Error::Run(ranvier_epoch::Error::SecretRenewed)) if can_rejoin => {
                         on_event(Event::Warning("the run has got a new secret, so this machine joins it again".into()));
                         continue;
                     }
-                    Ok(outcome) if relies_on_store && outcome.ending == Ending::Finished => {
-                        // The log has the model now, and a copy that stays does no harm.
-                        _ = store.forget_model_kept_for(outcome.log.run()).await;
-                        return Ok(outcome);
-                    }
-                    outcome => return Ok(outcome?),
+                    outcome => return outcome,
                 },
                 error = missing_nodes_error(lack.clone(), settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),
             };
@@ -157,7 +161,7 @@ impl CheckedLaunch {
         Setup {
             network: experiment.network.clone(),
             lists_folder: store.lists_folder(),
-            seeds: request.seeds,
+            seeds: experiment.seeds(),
             numerics: NUMERICS_VERSION,
             resources: resources.clone(),
             ip: addresses[0],

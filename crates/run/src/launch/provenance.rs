@@ -1,11 +1,11 @@
 //! Records in the store who launched the run. This happens in the background, and neither delays the run nor makes it
 //! fail.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Event, Outcome};
-use ranvier_store::{BatchJob, GitState, LaunchRecord, RunId, Store, StoreError};
+use ranvier_request::{Caller, RunRequest};
+use ranvier_store::{BatchJob, LaunchRecord, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,25 +17,10 @@ use crate::host;
 /// the time counts from the signal.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// What the user did to launch a run.
-#[derive(Clone, Debug)]
-pub struct Invocation {
-    /// The command line, quoted for a shell.
-    pub command: String,
-    /// The script or the model file, whose git repository is recorded.
-    pub source: PathBuf,
-    /// What that repository held when a sweep took its model from there. Otherwise it is read now.
-    pub git: Option<Option<GitState>>,
-    /// The job of Slurm in which the command was given. That of a sweep counts, and not those of its tasks.
-    pub job: Option<BatchJob>,
-    /// Replaces the run's note, unless that was written by hand.
-    pub note: Option<String>,
-}
-
 /// Writes the provenance once the store has accepted the launch, so that one which is refused leaves no trace.
 pub struct ProvenanceWriter {
     store: Store,
-    invocation: Invocation,
+    note: Option<String>,
     /// The repository is read at once, since it may change while the launch waits for other machines.
     record: Option<JoinHandle<LaunchRecord>>,
     /// It gives any warning about the note.
@@ -44,10 +29,10 @@ pub struct ProvenanceWriter {
 
 impl ProvenanceWriter {
     /// Writes nothing yet. It shares the launch's handle, which knows a directory that is away from one that is yet to be made.
-    pub fn new(launch: &CheckedLaunch, invocation: Invocation) -> Self {
-        let described = invocation.clone();
-        let record = Some(tokio::task::spawn_blocking(move || described.record()));
-        Self { store: launch.store.clone(), invocation, record, writing: None }
+    pub fn new(launch: &CheckedLaunch) -> Self {
+        let RunRequest { caller, note, .. } = launch.request.request.clone();
+        let record = Some(tokio::task::spawn_blocking(move || record_of(caller)));
+        Self { store: launch.store.clone(), note, record, writing: None }
     }
 
     /// Call this with every event of the launch. The first epoch starts the writing.
@@ -56,7 +41,7 @@ impl ProvenanceWriter {
             && let Some(record) = self.record.take()
         {
             // The run outlasts an outage of its store, so this must too.
-            let (store, note) = (self.store.with_patience(|_| ()), self.invocation.note.take());
+            let (store, note) = (self.store.with_patience(|_| ()), self.note.take());
             self.writing = Some(tokio::spawn(async move {
                 let warning = write_note(&store, run, note).await?;
                 if let Ok(record) = record.await {
@@ -75,9 +60,7 @@ impl ProvenanceWriter {
                 (_, Some((Ending::Aborted, _))) => Ok(None),
                 (Some(writing), _) => writing.await.unwrap_or(Ok(None)),
                 // There was no epoch, since the run was finished already.
-                (None, Some((Ending::Finished, run))) => {
-                    write_note(&self.store, run, self.invocation.note).await
-                }
+                (None, Some((Ending::Finished, run))) => write_note(&self.store, run, self.note).await,
                 (None, _) => Ok(None),
             }
         };
@@ -97,27 +80,27 @@ async fn write_note(store: &Store, run: RunId, note: Option<String>) -> Result<O
     }
 }
 
-impl Invocation {
-    /// The state of the source's repository, or else of the working directory's.
-    pub fn git_state(&self) -> Option<GitState> {
-        self.git.clone().unwrap_or_else(|| {
-            let directory = std::env::current_dir().unwrap_or_default();
-            directory.join(&self.source).parent().and_then(git_state).or_else(|| git_state(&directory))
-        })
-    }
+/// The same caller with the job that this process is a part of, and with what its source's repository holds now, or else
+/// the working directory's.
+pub fn resolve_caller(caller: Caller) -> Caller {
+    let directory = std::env::current_dir().unwrap_or_default();
+    let git_of =
+        |source| directory.join(source).parent().and_then(git_state).or_else(|| git_state(&directory));
+    let job = caller.job.or_else(|| Some(BatchJob { id: host::number_in("SLURM_JOB_ID")?, restarts: None }));
+    Caller { git: caller.source.map_or(caller.git, git_of), source: None, job, ..caller }
+}
 
-    fn record(self) -> LaunchRecord {
-        let directory = std::env::current_dir().unwrap_or_default();
-        LaunchRecord {
-            user: host::user(),
-            host: host::name(),
-            unix_ms: host::unix_ms(),
-            git: self.git_state(),
-            command: self.command,
-            directory: directory.display().to_string(),
-            version: env!("CARGO_PKG_VERSION").into(),
-            job: self.job,
-        }
+fn record_of(caller: Caller) -> LaunchRecord {
+    let (unix_ms, Caller { command, git, job, .. }) = (host::unix_ms(), resolve_caller(caller));
+    LaunchRecord {
+        user: host::user(),
+        host: host::name(),
+        unix_ms,
+        git,
+        command,
+        directory: std::env::current_dir().unwrap_or_default().display().to_string(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        job,
     }
 }
 
@@ -128,16 +111,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_write_that_hangs_does_not_prolong_a_slow_stop() {
         for (stop_s, total_s) in [(1, 10), (24, 24)] {
-            let invocation = Invocation {
-                command: String::new(),
-                source: PathBuf::new(),
-                git: None,
-                job: None,
-                note: None,
-            };
             let writing = Some(tokio::spawn(std::future::pending()));
             let writer =
-                ProvenanceWriter { store: Store::open("unused").unwrap(), invocation, record: None, writing };
+                ProvenanceWriter { store: Store::open("unused").unwrap(), note: None, record: None, writing };
             let stopped = Instant::now();
             tokio::time::sleep(Duration::from_secs(stop_s)).await;
             assert!(writer.finish(None, Some(stopped)).await.is_err());

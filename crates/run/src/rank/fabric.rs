@@ -55,7 +55,7 @@ pub trait Fabric {
 }
 
 /// Whether the system lets a rank have links over TCP to so many `peers`.
-pub fn check_open_files(peers: usize) -> Result<(), String> {
+fn check_open_files(peers: usize) -> Result<(), String> {
     let (needed, limit) = (peers as u64 + OTHER_FILES, host::open_file_limit());
     if needed > limit {
         return Err(format!(

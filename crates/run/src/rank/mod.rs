@@ -25,7 +25,6 @@ use tokio::time::Interval;
 
 pub use self::context::RankContext;
 pub use self::epochs::serve;
-pub use self::fabric::check_open_files;
 #[cfg(feature = "mpi")]
 pub use self::fabric::{Fabric, Links};
 use self::outbox::{EncodedPieces, Outbox};

@@ -4,16 +4,15 @@ mod removal;
 mod repair;
 mod replay;
 mod retired;
-mod source;
 mod status;
 mod summary;
 mod wiring;
 
-pub use removal::{SilentMachines, clear_for, is_same_place, refuse_if_in_use, remove_runs};
+pub use ranvier_request::{ModelSource, other_numerics, other_wiring};
+pub use removal::{SilentMachines, refuse_if_in_use, remove_runs};
 pub use repair::repair;
 pub use replay::Replay;
 pub use retired::{RetiredReport, restore, retired_runs, run_to_restore, tidy};
-pub use source::{ModelSource, other_numerics, other_wiring};
 pub use status::{MachineStatus, StatusReport, is_finished, is_over};
 pub(crate) use summary::mib;
 pub use summary::{Results, RunSummary};

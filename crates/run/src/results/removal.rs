@@ -1,7 +1,6 @@
 //! Removing the runs from a store, unless a machine may still write there.
 
 use ranvier_epoch::{Presence, live_machine, machines_present};
-use ranvier_model::Network;
 use ranvier_store::{RunId, Store, StoreError};
 
 use crate::{Error, host};
@@ -33,17 +32,6 @@ pub async fn remove_runs(
         refuse_if_in_use(store, run, silent).await?;
     }
     Ok(store.remove_runs(current).await?)
-}
-
-/// Removes the runs in a store, so that another can take their place.
-pub async fn clear_for(
-    store: &Store,
-    _: &Network,
-    _: bool,
-    only: Option<RunId>,
-    _: Option<RunId>,
-) -> Result<(), Error> {
-    remove_runs(store, only, SilentMachines::MayReturn).await.map(drop)
 }
 
 /// Fails unless all machines of the run are known to have ended.
@@ -84,9 +72,4 @@ pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines)
         ),
     };
     Err(Error::Refused(format!("{doubt} ended, give the command `ranvier remove {store} --force`")))
-}
-
-/// Whether two stores are one, however they were named.
-pub fn is_same_place(a: &Store, b: &Store) -> bool {
-    host::real_place(&a.to_string()) == host::real_place(&b.to_string())
 }

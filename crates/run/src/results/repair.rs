@@ -6,8 +6,8 @@ use ranvier_model::Step;
 use ranvier_store::{Commit, LOG_CHECKPOINT_INTERVAL, PartContent, Store, Verification};
 
 use super::replay::Replay;
-use super::source::ModelSource;
 use crate::Error;
+use ranvier_request::ModelSource;
 
 /// Replaces the damaged windows of `verification`, on all cores of this process, and its damaged connection lists
 /// from the files that they came from. The checkpoints of the log are made anew in any case.

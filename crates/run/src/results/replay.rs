@@ -8,10 +8,10 @@ use ranvier_engine::{BuildError, CpuEngine, Engine};
 use ranvier_model::{Network, NeuronId, Step};
 use ranvier_store::{Downloads, History, ModelChange, Piece, RankOutput, SavedState, StateReader, Store};
 
-use super::source::{ModelSource, other_numerics};
 use crate::Error;
 use crate::rank::Recorder;
 use crate::resources::{LayoutRequest, Resources, part_bytes, piece_bytes};
+use ranvier_request::{ModelSource, other_numerics};
 
 /// The number of steps between two checks of whether the recorded spikes fill a piece.
 const STRIDE: Step = 100;

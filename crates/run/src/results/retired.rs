@@ -8,8 +8,8 @@ use ranvier_store::{Kept, LogSummary, RetiredRun, RunId, Store, StoreError};
 use serde::Serialize;
 
 use super::repair::repair;
-use super::source::other_numerics;
 use crate::{Error, host};
+use ranvier_request::other_numerics;
 
 /// So many of the latest retired runs stay whole.
 const KEPT_WHOLE: usize = 2;

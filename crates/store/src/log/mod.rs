@@ -18,10 +18,8 @@ pub use chain::Bookmark;
 pub use checkpoint::LOG_CHECKPOINT_INTERVAL;
 pub(crate) use checkpoint::Restored;
 pub use history::History;
-pub use lineage::ParentMatch;
 pub use past_rates::PastRates;
 pub use record::*;
-pub use reuse::LatestModel;
 pub(crate) use search::CommitCursor;
 pub use summary::{LogFold, LogSummary};
 

@@ -161,8 +161,6 @@ pub struct ParentRun {
     /// The same, of what its models mean and not of how they are written. Only the release that made it need agree.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub meaning: Option<Digest>,
-    /// The step at which it was to end. Older stores lack it, as do forks of a run without a commit.
-    pub until: Option<Step>,
     /// What still keeps the neurons of its `refractory_source`s dead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub past_rates: Vec<super::PastRates>,

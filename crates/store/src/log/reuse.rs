@@ -3,48 +3,7 @@
 use ranvier_model::Step;
 use serde_json::Value;
 
-use super::{History, ModelChange, RunHeader};
-use crate::{Result, RunId, Store};
-
-/// What a log says of the latest model of its run.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct LatestModel {
-    /// The run's header, which has its seeds and its first model.
-    pub header: RunHeader,
-    /// The latest change, if there was one.
-    pub change: Option<ModelChange>,
-}
-
-impl LatestModel {
-    /// The run whose model it is.
-    pub fn run(&self) -> Option<RunId> {
-        Some(self.header.id)
-    }
-}
-
-impl Store {
-    /// The latest model of the run as it goes on.
-    pub async fn latest_model(&self) -> Result<LatestModel> {
-        let log = self.existing_summary().await?;
-        Ok(LatestModel { header: log.header().clone(), change: log.change().cloned() })
-    }
-
-    /// The same [for a new run](History::model_for_new_runs).
-    pub async fn model_for_new_runs(&self) -> Result<LatestModel> {
-        let log = self.existing_summary().await?;
-        let (mut header, mut change) = (log.header().clone(), log.change().cloned());
-        let mut history = History::new(header.clone());
-        match &mut change {
-            None => header.model = history.model_for_new_runs(Step::MAX),
-            Some(change) if change.has_assignments() => {
-                self.read_through(&mut history, log.records()).await?;
-                change.model = history.model_for_new_runs(Step::MAX);
-            }
-            Some(_) => {}
-        }
-        Ok(LatestModel { header, change })
-    }
-}
+use super::{History, ModelChange};
 
 impl History {
     /// The latest model from before the step `end`, without the assignments that are for `this_run_only`, or that came
@@ -70,6 +29,15 @@ impl History {
                 }
             }
         }
+        let projections = model.get_mut("projections").and_then(Value::as_array_mut).into_iter().flatten();
+        for projection in projections.filter_map(Value::as_object_mut) {
+            if let Some(Value::Array(own)) = projection.get_mut("assignments") {
+                own.retain(|it| it["this_run_only"] != true);
+                if own.is_empty() {
+                    projection.shift_remove("assignments");
+                }
+            }
+        }
         model
     }
 }
@@ -77,7 +45,8 @@ impl History {
 impl ModelChange {
     /// Without any, its model is the one for new runs, and the log need not be read.
     pub fn has_assignments(&self) -> bool {
-        assignments(&self.model).next().is_some()
+        let mut projections = self.model["projections"].as_array().into_iter().flatten();
+        assignments(&self.model).next().is_some() || projections.any(|it| it.get("assignments").is_some())
     }
 }
 

@@ -83,18 +83,17 @@ async fn a_fork_from_before_fingerprints_knows_its_parent_by_its_spikes() {
     let fields = recorded.as_object_mut().unwrap();
     // Forks that exist hold such values, so a change would make them refuse their parents.
     assert_eq!(fields.remove("fingerprint").unwrap(), "dec55f2ec1308f729c588f32d1505e25");
-    fields.remove("until").unwrap();
     let recorded: ParentRun = serde_json::from_value(recorded).unwrap();
 
-    assert_eq!(recorded.compare(&parent, &lineage).await, Ok(ParentMatch::Same));
+    assert_eq!(recorded.is_run(&parent, &lineage).await, Ok(true));
     script.commit(&parent, &mut lineage, 1, 1).await;
-    assert_eq!(recorded.compare(&parent, &lineage).await, Ok(ParentMatch::Advanced));
+    assert_eq!(recorded.is_run(&parent, &lineage).await, Ok(true));
     let stranger = Script::new(&[1000], 2, 0.001).run(&other, 2).await;
-    assert_eq!(recorded.compare(&other, &stranger).await, Ok(ParentMatch::Different));
+    assert_eq!(recorded.is_run(&other, &stranger).await, Ok(false));
 }
 
 #[tokio::test]
-async fn a_parent_is_told_from_runs_that_differ_only_in_their_seed_or_their_end() {
+async fn a_parent_is_known_by_its_history_however_far_it_has_come() {
     let script = Script::small();
     let run = async |seed, until, windows| {
         let (folder, store) = temporary();
@@ -112,16 +111,12 @@ async fn a_parent_is_told_from_runs_that_differ_only_in_their_seed_or_their_end(
     let (_folder, parent, lineage) = run(1, 3 * WINDOW, 2).await;
     let (_folder, child, child_history) = fork(&parent, &lineage).await;
     let recorded = child_history.header().parent.as_ref().unwrap();
-    for (seed, until, windows, expected) in [
-        (1, 3, 2, ParentMatch::Same),
-        (1, 3, 3, ParentMatch::Advanced),
-        (1, 3, 1, ParentMatch::Different),
-        (1, 4, 3, ParentMatch::Different),
-        (2, 3, 2, ParentMatch::Different),
-    ] {
+    for (seed, until, windows, expected) in
+        [(1, 3, 2, true), (1, 3, 3, true), (1, 3, 1, true), (1, 4, 3, true), (2, 3, 2, false)]
+    {
         let (_folder, store, history) = run(seed, until * WINDOW, windows).await;
         assert_eq!(
-            recorded.compare(&store, &history).await,
+            recorded.is_run(&store, &history).await,
             Ok(expected),
             "seed {seed}, {windows} of {until} windows"
         );
@@ -129,8 +124,5 @@ async fn a_parent_is_told_from_runs_that_differ_only_in_their_seed_or_their_end(
 
     // A fork can be a parent before it has committed anything.
     let (.., grandchild) = fork(&child, &child_history).await;
-    assert_eq!(
-        grandchild.header().parent.as_ref().unwrap().compare(&child, &child_history).await,
-        Ok(ParentMatch::Same)
-    );
+    assert_eq!(grandchild.header().parent.as_ref().unwrap().is_run(&child, &child_history).await, Ok(true));
 }

@@ -1,0 +1,322 @@
+//! Removing runs, and runs that are given no store.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use nix::sys::signal::{Signal, kill, killpg};
+use nix::sys::stat::Mode;
+use nix::unistd::mkfifo;
+
+use crate::lab::{ELSEWHERE, Job, Lab, eventually, results};
+
+/// The files below a folder, in order and relative to it.
+pub fn files(folder: &Path) -> Vec<String> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        if entry.path().is_dir() {
+            found.extend(files(&entry.path()).iter().map(|file| format!("{name}/{file}")));
+        } else {
+            found.push(name);
+        }
+    }
+    found.sort();
+    found
+}
+
+fn write_all(folder: &Path, names: &[&str]) {
+    for path in names.iter().map(|name| folder.join(name)) {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "{}").unwrap();
+    }
+}
+
+#[test]
+fn a_run_is_replaced_and_other_files_stay() {
+    let lab = Lab::new();
+    lab.run("store", 40.0, "--window 1");
+    let foreign = [
+        "connection-lists/my-own.parquet",
+        "log/notes",
+        "notices/read-me",
+        "report.html",
+        "secret~",
+        "spikes/epoch-1/notes.txt",
+        "state/saved/0000000010-0.part",
+    ];
+    write_all(&lab.path("store"), &foreign);
+    let replaced = lab.run("store", 20.0, "--seed 2 --overwrite");
+    assert_eq!(results(&replaced), results(&lab.run("reference", 20.0, "--seed 2 --overwrite")));
+    lab.stdout("verify store");
+
+    write_all(&lab.path("store"), &["log/1.json"]);
+    lab.stdout("remove store");
+    let mut expected = [&foreign[..], &["log/1.json", "probes/run-removed"]].concat();
+    expected.sort_unstable();
+    assert_eq!(files(&lab.path("store")), expected);
+    lab.stdout("remove reference");
+    assert_eq!(fs::read_dir(lab.path("reference")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_place_without_a_run_loses_nothing() {
+    let lab = Lab::new();
+    let names = ["log/0000000000.json", "secret", "spikes/epoch-1/0000000010-0.part", "thesis.tex"];
+    write_all(&lab.path("place"), &names);
+    lab.refusal("run model --out place --duration 10 --overwrite");
+    lab.stdout("remove place --force");
+    assert_eq!(files(&lab.path("place")), names);
+}
+
+#[test]
+fn a_run_whose_first_record_is_torn_is_removed() {
+    let lab = Lab::new();
+    let store = lab.path("store");
+    for has_old_names in [false, true] {
+        lab.run("store", 10.0, "");
+        if has_old_names {
+            let copy = files(&store.join("headers")).remove(0);
+            let identity = copy.strip_suffix("0000000000.json").unwrap();
+            fs::remove_dir_all(store.join("headers")).unwrap();
+            for name in files(&store) {
+                fs::rename(store.join(&name), store.join(name.replace(identity, ""))).unwrap();
+            }
+        }
+        let first = store.join("log/0000000000.json");
+        fs::write(&first, &fs::read(&first).unwrap()[..100]).unwrap();
+        lab.stdout("remove store");
+        assert_eq!(files(&store), [""; 0]);
+    }
+}
+
+#[test]
+fn a_live_or_paused_run_is_not_removed_but_a_killed_one_is() {
+    let lab = Lab::new();
+    let mut job = lab.start_run("store", "--window 10");
+    lab.await_commit("store");
+    assert!(lab.refusal("remove store").contains("is live"));
+    assert!(lab.refusal("remove store --force").contains("is live"));
+
+    job.signal_group(Signal::SIGSTOP);
+    eventually("an overdue heartbeat", || {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        lab.refusal("remove store").contains("may only be paused")
+    });
+    job.signal_group(Signal::SIGCONT);
+    lab.await_commit("store");
+
+    job.signal_group(Signal::SIGKILL);
+    job.exit_code();
+    lab.stdout("remove store");
+    assert!(lab.status("store").is_null());
+}
+
+#[test]
+fn prune_does_not_announce_a_paused_run_that_it_would_keep() {
+    let lab = Lab::new();
+    let job = lab.start_run("runs/paused", "--window 10");
+    lab.await_commit("runs/paused");
+    job.pause();
+    eventually("an overdue heartbeat", || {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let output = lab.command("prune runs --name *").output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout), "");
+        String::from_utf8_lossy(&output.stderr).contains("may only be paused")
+    });
+}
+
+#[test]
+fn a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped() {
+    // The second is the name of one that has been set aside.
+    for ending in ["", ".silent"] {
+        let lab = Lab::new();
+        let mut job = lab.start_run("store", "");
+        lab.await_commit("store");
+        job.pause();
+        let heartbeats: Vec<_> = fs::read_dir(lab.path("store/notices")).unwrap().collect();
+        for path in heartbeats.into_iter().map(|entry| entry.unwrap().path()) {
+            fs::remove_file(&path).unwrap();
+            fs::write(format!("{}{ending}", path.display()), "{").unwrap();
+        }
+        assert!(lab.refusal("remove store").contains("cannot be read"));
+        job.signal_group(Signal::SIGKILL);
+        job.exit_code();
+        lab.stdout("remove store --force");
+    }
+}
+
+#[test]
+fn a_run_on_another_host_whose_heartbeat_is_lost_is_removed_only_once_it_has_signed_off() {
+    let lab = Lab::new();
+    let mut job = lab.under(ELSEWHERE).start_run("store", "");
+    lab.await_commit("store");
+    job.pause();
+    fs::remove_dir_all(lab.path("store/notices")).unwrap();
+    assert!(lab.refusal("remove store").contains("has not signed off"));
+    assert!(lab.stdout("status store").contains("or else paused"));
+    job.signal_group(Signal::SIGCONT);
+    kill(job.workers()[0], Signal::SIGTERM).unwrap();
+    job.exit_code();
+    assert_eq!(lab.status("store")["unheard_machines"], serde_json::json!([]));
+    lab.stdout("remove store");
+    assert_eq!(files(&lab.path("store")), [""; 0]);
+}
+
+#[test]
+fn a_run_on_another_host_whose_writes_hang_is_seen_to_wait() {
+    let lab = Lab::new();
+    let job = lab.under(ELSEWHERE).start_run("store", "");
+    lab.await_commit("store");
+    let freezing =
+        "-fqq -o /dev/null -e trace=/rename,utimensat -e inject=/rename,utimensat:delay_enter=1000s -p";
+    let tracer = Job::of(Command::new("strace").args(freezing.split(' ')).arg(job.workers()[0].to_string()));
+    // It ends at once where only a parent may trace a process.
+    eventually("the reason", || {
+        let why = lab.status("store")["waiting"].to_string();
+        why.contains("is alive, but cannot write") || tracer.processes().is_empty()
+    });
+}
+
+#[test]
+fn a_copy_of_a_live_store_is_not_live() {
+    let lab = Lab::new();
+    let job = lab.start_run("store", "");
+    lab.await_commit("store");
+    job.pause();
+    let copied = Command::new("cp").arg("-r").args(["store", "copy"].map(|it| lab.path(it))).status();
+    assert!(copied.unwrap().success());
+    job.signal_group(Signal::SIGCONT);
+    eventually("its heartbeat to be old", || lab.status("copy")["state"] == "stopped");
+    lab.stdout("remove copy --force");
+    lab.await_commit("store");
+}
+
+#[test]
+fn a_run_on_this_host_is_live_whatever_has_become_of_its_heartbeat() {
+    let lab = Lab::new();
+    let _job = lab.start_run("store", "");
+    lab.await_commit("store");
+    for is_deleted in [true, false] {
+        let spoil = || {
+            for path in fs::read_dir(lab.path("store/notices")).unwrap().map(|entry| entry.unwrap().path()) {
+                _ = if is_deleted { fs::remove_file(path) } else { fs::write(path, "{") };
+            }
+        };
+        spoil();
+        assert_ne!(lab.status("store")["state"], "stopped");
+        spoil();
+        assert!(lab.refusal("remove store").contains("is live"));
+    }
+}
+
+#[test]
+fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
+    let lab = Lab::new();
+    let mut job = lab.start_run("store", "--window 10");
+    lab.await_commit("store");
+    job.pause();
+    fs::rename(lab.path("store"), lab.path("earlier")).unwrap();
+    let next = lab.run("store", 20.0, "--seed 2");
+    job.signal_group(Signal::SIGCONT);
+    assert_eq!(job.exit_code(), Some(1));
+    assert_eq!(results(&lab.json("verify store")), results(&next));
+}
+
+/// Pauses a command at its first deletion in the store's `folder`, and meanwhile moves `backup` into the store's place.
+fn put_back_during(lab: &Lab, line: &str, folder: &str) {
+    let folder = lab.path("store").join(folder).canonicalize().unwrap();
+    let stopping = format!(
+        "strace -fqq -o trace -P {} -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1",
+        folder.display()
+    );
+    let job = Job::of(lab.wrapped(&stopping, line).stdout(Stdio::null()));
+    eventually("its stop", || {
+        fs::read_to_string(lab.path("trace")).is_ok_and(|it| it.contains("stopped by"))
+    });
+    fs::rename(lab.path("store"), lab.path("replaced")).unwrap();
+    fs::rename(lab.path("backup"), lab.path("store")).unwrap();
+    eventually("its end", || {
+        _ = killpg(job.pid(), Signal::SIGCONT);
+        job.processes().is_empty()
+    });
+}
+
+fn lab_with_a_backup() -> Lab {
+    let lab = Lab::new();
+    lab.run("store", 20.0, "--window 1");
+    let copied = Command::new("cp").arg("-r").args(["store", "backup"].map(|it| lab.path(it))).status();
+    assert!(copied.unwrap().success());
+    lab
+}
+
+#[test]
+fn a_paused_repair_deletes_nothing_of_a_backup_that_has_gone_another_way() {
+    let lab = lab_with_a_backup();
+    lab.run("store", 40.0, "--window 10");
+    let expected = lab.run("backup", 40.0, "--window 7");
+    put_back_during(&lab, "verify store --repair", "log-checkpoints");
+    assert_eq!(results(&lab.json("verify store")), results(&expected));
+}
+
+#[test]
+fn a_paused_removal_deletes_nothing_of_a_backup() {
+    let lab = lab_with_a_backup();
+    let expected = files(&lab.path("backup"));
+    put_back_during(&lab, "remove store", "headers");
+    assert_eq!(files(&lab.path("store")), expected);
+}
+
+#[test]
+fn a_launch_whose_store_is_deleted_says_that_its_run_is_gone() {
+    let lab = Lab::new();
+    let said = fs::File::create(lab.path("said")).unwrap();
+    let mut job = Job::of(lab.command("run model --out store --duration 1e8 --threads 1").stderr(said));
+    lab.await_commit("store");
+    eventually("the deletion", || fs::remove_dir_all(lab.path("store")).is_ok());
+    assert_eq!(job.exit_code(), Some(1));
+    assert!(fs::read_to_string(lab.path("said")).unwrap().contains("this run is gone"));
+}
+
+/// A pipe among the repository's files holds the record of the launch back.
+#[test]
+fn the_record_of_a_launch_is_not_written_where_its_store_has_been() {
+    let lab = Lab::new();
+    for folder in [".git/objects", ".git/refs"] {
+        fs::create_dir_all(lab.path(folder)).unwrap();
+    }
+    fs::write(lab.path(".git/HEAD"), "ref: refs/heads/main\n").unwrap();
+    mkfifo(&lab.path(".git/config"), Mode::S_IRWXU).unwrap();
+    let mut job = lab.start_run("store", "");
+    lab.await_commit("store");
+    fs::rename(lab.path("store"), lab.path("away")).unwrap();
+    fs::rename(lab.path(".git/config"), lab.path("pipe")).unwrap();
+    let _open = fs::File::options().read(true).write(true).open(lab.path("pipe")).unwrap();
+    assert_eq!(job.exit_code(), Some(1));
+    assert!(!lab.path("store").exists());
+}
+
+#[test]
+fn a_run_without_a_store_gets_a_new_one() {
+    let lab = Lab::new();
+    lab.refusal("run model --duration 10 --ranks 3 --ports 40000-40001");
+    assert!(lab.refusal("run model --duration 10 --machines 2").contains("--out"));
+    for seed in [1, 2] {
+        let summary = lab.json(&format!("run model --duration 10 --threads 1 --seed {seed}"));
+        assert_eq!(summary["store"], format!("model-run{seed}"));
+        assert_eq!(results(&lab.status(&format!("model-run{seed}"))), results(&summary));
+    }
+}
+
+#[test]
+fn the_record_of_a_launch_is_written_again_after_an_error() {
+    let lab = Lab::new();
+    // The first time that a thread writes to this folder, it fails.
+    let folder = lab.path("").canonicalize().unwrap().join("store/provenance");
+    let failing = format!(
+        "strace -f -o trace -P {} -e trace=linkat -e inject=linkat:error=EIO:when=1",
+        folder.display()
+    );
+    let _job = lab.under(&failing).start_run("store", "");
+    eventually("the record", || lab.status("store")["launches"].as_array().is_some_and(|it| it.len() == 1));
+}

@@ -1,0 +1,24 @@
+//! What a script has to know of a request before it launches it.
+
+use std::ffi::OsString;
+
+use pyo3::prelude::*;
+use ranvier_request::{RunName, RunRequest};
+
+use crate::error::{PythonError, Result};
+use crate::waiting::wait;
+
+/// The place and the time in `STORE` or `STORE@MS`.
+#[pyfunction]
+pub fn parse_name(text: OsString) -> (OsString, Option<f64>) {
+    let RunName { location, at_ms, .. } = RunName::parse(text);
+    (location.into(), at_ms)
+}
+
+/// The time at which the run of a request begins, or has begun.
+#[pyfunction]
+pub fn start_ms(py: Python, request: &str) -> Result<f64> {
+    let request: RunRequest =
+        serde_json::from_str(request).map_err(|it| PythonError::usage(&it.to_string()))?;
+    wait(py, async || Ok(request.start_ms().await?))
+}

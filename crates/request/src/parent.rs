@@ -1,0 +1,195 @@
+//! The run from which a fork starts: which of its times is meant, and where the state of that time is.
+
+use std::path::Path;
+
+use ranvier_model::{Digest, Step};
+use ranvier_store::{LogSummary, ParentRun, RunHeader, Store, StoreError};
+
+use crate::source::{committed_step, step_at};
+use crate::{Error, RunName};
+
+/// So many of a parent's ends are listed in a message.
+const LISTED_ENDS: usize = 8;
+
+/// The run that a request names as its parent.
+#[derive(Clone)]
+pub struct Parent {
+    /// Its store.
+    pub store: Store,
+    /// Its path or URL, for messages.
+    pub location: String,
+    /// The time that is meant. Without one, a new fork begins at the parent's one end, and one that exists stays where
+    /// it began.
+    pub at_ms: Option<f64>,
+    /// The [fingerprint](Store::fingerprint) that it must have through that time.
+    pub fingerprint: Option<Digest>,
+    /// Another fork, which may have begun with the same state. Then that state need not be computed again.
+    pub sibling: Option<Store>,
+}
+
+/// A state that a new fork can copy: the one that `log` has committed in `store`.
+#[derive(Clone)]
+pub struct KeptState {
+    /// The store of the parent, or of a sibling.
+    pub store: Store,
+    /// Its log, as far as that state.
+    pub log: LogSummary,
+    /// What a sibling says of the parent.
+    pub origin: Option<ParentRun>,
+}
+
+impl Parent {
+    /// Reads nothing yet.
+    pub fn named(name: &RunName) -> Result<Self, Error> {
+        let (store, location) = (name.open()?, name.location.display().to_string());
+        Ok(Self { at_ms: name.at_ms, fingerprint: name.fingerprint, ..Self::new(store, location) })
+    }
+
+    /// The run in `store`, at its one end.
+    pub fn new(store: Store, location: String) -> Self {
+        Self { store, location, at_ms: None, fingerprint: None, sibling: None }
+    }
+
+    /// Its log, and the step at which a new fork begins.
+    pub async fn start(&self) -> Result<(LogSummary, Step), Error> {
+        let log = self.store.existing_summary().await?;
+        let step = match self.at_ms {
+            Some(ms) => committed_step(&self.store, &log, ms)?,
+            None => self.one_end(&log).await?,
+        };
+        if step == 0 {
+            return Err(self.refusal("it has no state at 0 ms; give a later time, or no parent".into()));
+        }
+        self.refuse_if_replaced(&log, step).await?;
+        Ok((log, step))
+    }
+
+    /// A script that is run again finds its parent further on than it was, so "wherever it has come to" would not name
+    /// the same state twice. The end that launches have asked for does, as long as there is only one.
+    async fn one_end(&self, log: &LogSummary) -> Result<Step, Error> {
+        let (ends, location) = (Vec::from_iter(self.store.asked_ends(log).await?), &self.location);
+        let ms = |step| log.header().time_grid().ms(step);
+        Err(self.refusal(match ends[..] {
+            [end] if end <= log.committed() => return Ok(end),
+            [] if log.state().is_some() => return Ok(log.committed()),
+            _ if log.state().is_none() => "it holds no committed window".into(),
+            [end] => format!(
+                "it has come to {} of its {} ms; let it finish, or name a time, as in {location}@{0}",
+                ms(log.committed()),
+                ms(end)
+            ),
+            _ => {
+                let mut times = Vec::from_iter(ends.iter().map(|&end| ms(end).to_string()));
+                if times.len() > LISTED_ENDS {
+                    times.splice(LISTED_ENDS / 2..times.len() - LISTED_ENDS / 2, ["...".to_owned()]);
+                }
+                let latest = ends.iter().rfind(|&&end| end <= log.committed()).map_or(log.committed(), |&end| end);
+                format!(
+                    "launches have asked for several ends of it ({} ms); name the time that you mean, as in {location}@{}",
+                    times.join(", "),
+                    ms(latest)
+                )
+            }
+        }))
+    }
+
+    /// Where the state of the parent's `log` at `step` is. `None` if it has to be computed again.
+    pub(crate) async fn kept_state(&self, log: &LogSummary, step: Step) -> Result<Option<KeptState>, Error> {
+        let kept = |store: &Store, log, origin| Ok(Some(KeptState { store: store.clone(), log, origin }));
+        if step == log.header().start() {
+            return kept(&self.store, LogSummary::new(log.header().clone()), None);
+        }
+        if step == log.committed() && is_whole(&self.store, log).await? {
+            return kept(&self.store, log.clone(), None);
+        }
+        if let Some(sibling) = &self.sibling
+            && let Ok(Some(header)) = sibling.header().await
+            && let Some(origin) = header.parent.clone().filter(|it| it.state.end == step)
+            && origin.fingerprint == Some(self.store.fingerprint(log, step).await?)
+        {
+            return kept(sibling, LogSummary::new(header), Some(origin));
+        }
+        Ok(None)
+    }
+
+    /// Gives [`Error::Different`] unless this is the `recorded` parent of the `fork`. Otherwise it may give a warning.
+    pub(crate) async fn recognise(
+        &self,
+        fork: &RunHeader,
+        recorded: &ParentRun,
+    ) -> Result<Option<String>, Error> {
+        let (step, ms, location) = (recorded.state.end, |step| fork.time_grid().ms(step), &self.location);
+        let origin = format!("{} at {} ms", recorded.location, ms(step));
+        let differs = |difference| Err(Error::Different(vec![difference]));
+        if let Some(asked_ms) = self.at_ms.filter(|&ms| step_at(fork, ms) != step) {
+            return differs(format!("it began from {origin}, not at {asked_ms} ms"));
+        }
+        if self.fingerprint.is_some() && self.fingerprint == recorded.fingerprint {
+            return Ok(None);
+        }
+        let Some(log) = self.remaining_log().await? else {
+            // A fork has its own copy of the state, so the same command resumes it after the parent is deleted.
+            if self.fingerprint.is_none() && self.is_where(recorded) {
+                return Ok(Some(format!(
+                    "this run began from {origin}, and that run is no longer there to compare with"
+                )));
+            }
+            // A loss of records is the better reason to give.
+            self.store.summary().await?;
+            return Err(self.refusal(StoreError::NoRun(self.store.to_string()).to_string()));
+        };
+        self.refuse_if_replaced(&log, step).await?;
+        if !recorded.is_run(&self.store, &log).await? {
+            return differs(format!(
+                "the one now in {location} is not the run that it began from, which was in {origin}"
+            ));
+        }
+        if self.at_ms.is_some() {
+            return Ok(None);
+        }
+        if !self.store.is_asked_end(&log, step).await? {
+            return differs(format!(
+                "it began from {origin}, which is no end of the run now in {location}; to go on with it, name {location}@{}",
+                ms(step)
+            ));
+        }
+        Ok((log.committed() > step).then(|| {
+            format!(
+                "this run began from {origin}, although that run has since gone on to {} ms",
+                ms(log.committed())
+            )
+        }))
+    }
+
+    /// Whether this is the place from which a fork began.
+    pub fn is_where(&self, recorded: &ParentRun) -> bool {
+        Path::new(&self.store.to_string()) == Path::new(&recorded.location)
+    }
+
+    /// Its log, unless it has been deleted in whole or in part. A scratch file system purges a warm-up first.
+    pub(crate) async fn remaining_log(&self) -> Result<Option<LogSummary>, StoreError> {
+        match self.store.summary().await {
+            Err(StoreError::LostLog { .. } | StoreError::DamagedLog { .. }) => Ok(None),
+            Err(StoreError::RunGone(_)) if self.store.run_id().await?.is_none() => Ok(None),
+            log => log,
+        }
+    }
+
+    async fn refuse_if_replaced(&self, log: &LogSummary, step: Step) -> Result<(), Error> {
+        match self.fingerprint {
+            Some(pinned) if pinned != self.store.fingerprint(log, step).await? => {
+                Err(self.refusal("another run has taken its place since this one was asked for".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn refusal(&self, reason: String) -> Error {
+        Error::Parent { location: self.location.clone(), reason }
+    }
+}
+
+/// A retired run may have been trimmed to its log.
+async fn is_whole(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
+    Ok(store.runs().await?.retired.iter().all(|run| run.id != log.run() || run.is_whole()))
+}

@@ -1,0 +1,295 @@
+//! All that a launch asks for, as the command line, a script or a sweep says it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ranvier_engine::NUMERICS_VERSION;
+use ranvier_model::{Digest, Seeds, Step};
+use ranvier_store::{BatchJob, Downloads, GitState, RunHeader, RunId, Store, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::experiment::stored_model;
+use crate::source::step_at;
+use crate::{Error, Experiment, ModelSource, Parent, RunName, is_same_place, read_copy};
+
+/// Which run a launch wants. How it is computed is not said here, since that changes no spike.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RunRequest {
+    /// A model file, or a run.
+    pub model: RunName,
+    /// If the file is a sweep's copy of a model, the store that has its connection lists, unless their own files do.
+    pub lists_in: Option<String>,
+    /// `PATH=VALUE` overrides.
+    pub set: Vec<String>,
+    /// Multiplies the model's size, after the overrides.
+    pub scale: Option<f64>,
+    /// The default is the seed of the run that gives the model, or else of the one that is continued, or else 1.
+    pub seed: Option<u64>,
+    /// The default is the trial of the run that is continued, or else of the one that gives the model, or else 0.
+    pub trial: Option<u32>,
+    /// The run to start from.
+    pub parent: Option<RunName>,
+    /// The store of another fork, which may have begun with the same state of that run.
+    pub sibling: Option<String>,
+    /// The store: a directory or an `s3://` URL.
+    pub out: String,
+    /// The time through which the store's current run stays as it is. The model is for what comes after.
+    pub change_at_ms: Option<f64>,
+    /// The run that a script has taken to that time, as an [`ExpectedRun`](ranvier_store::ExpectedRun).
+    pub run_id: Option<String>,
+    /// The end time, which is rounded up to the grid. Without one, the run has no end.
+    pub duration_ms: Option<f64>,
+    /// Whether a fork may end where it begins. Then it only holds its parent's state, as a reader of old weights needs it.
+    pub may_be_empty: bool,
+    /// Whether another run in the store may be retired.
+    pub overwrite: bool,
+    /// The only run that may be retired. A sweep names the one that was in the way, since its task may come much later.
+    pub in_the_way: Option<RunId>,
+    /// Replaces the run's note, unless that was written by hand.
+    pub note: Option<String>,
+    /// Who asks.
+    pub caller: Caller,
+}
+
+/// What the user did to launch a run. The store records it, and no result depends on it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Caller {
+    /// The command line, quoted for a shell.
+    pub command: String,
+    /// The script or the model file, whose git repository is recorded. A sweep gives `git` in its place.
+    pub source: Option<PathBuf>,
+    /// What the repository held when a sweep began.
+    pub git: Option<GitState>,
+    /// The job of Slurm in which a sweep was given. Without it, that of the launch is recorded.
+    pub job: Option<BatchJob>,
+    /// The launch stops when its parent process, which has this id, ends.
+    pub stop_with: Option<i32>,
+}
+
+/// A request whose model has been read and checked.
+pub struct ResolvedRequest {
+    /// The history that it asks for.
+    pub experiment: Experiment,
+    /// Its store. If the model is that of the run there, this handle means that very run.
+    pub store: Store,
+    /// For the user.
+    pub warnings: Vec<String>,
+    /// The network's connection lists can be read for as long as these are kept.
+    pub downloads: Downloads,
+}
+
+impl RunRequest {
+    /// Reads the model, and fills in the defaults.
+    pub async fn resolve(&self) -> Result<ResolvedRequest, Error> {
+        let out = Store::open(&self.out)?;
+        let (source, mut warnings) = self.source(&out).await?;
+        let (network, downloads) = source.network().await?;
+        let mut parent = self.parent()?;
+        // The model and the state are of one run, even if another takes its place meanwhile.
+        if let Some((parent, origin)) = parent.as_mut().zip(source.lists_in.as_ref())
+            && source.is_run_in(&parent.store)
+            && !parent.store.expects_a_run()
+        {
+            parent.store = origin.clone();
+        }
+        let seeds = self.seeds(&source, parent.as_ref()).await?;
+        let change_at = self.change_at_ms.map(|ms| network.whole_steps("--change-at", ms)).transpose()?;
+        if change_at.zip(self.duration_ms).is_some_and(|(step, ms)| step >= network.ceil_to_steps(ms)) {
+            return Err(Error::Refused(
+                "--duration is an end time, so give a later one than --change-at".into(),
+            ));
+        }
+        warnings.extend(source.model.ignored_keys().iter().map(ToString::to_string));
+        if seeds.trial != 0 && !network.has_noise() {
+            warnings.push(
+                "the model has no drive, random source or noise, so all its trials are the same; \
+                 add one of those, or change --seed for another network"
+                    .into(),
+            );
+        }
+        let is_own = source.is_run_in(&out);
+        if !is_own && !parent.as_ref().is_some_and(|it| source.is_run_in(&it.store)) {
+            warnings.extend(source.caveats());
+        }
+        let may_retire_own = self.overwrite && (change_at.is_some() || source.other_numerics.is_some());
+        let own = source.lists_in.clone().filter(|_| is_own);
+        let experiment = Experiment {
+            parent,
+            change_at,
+            past: self.past(change_at, own.clone()).await?,
+            takes_any_past: is_own && change_at.is_none(),
+            may_be_empty: self.may_be_empty,
+            overwrite: self.overwrite
+                && (self.in_the_way.is_none() || self.in_the_way == out.run_id().await?),
+            ..Experiment::new(source.model, Arc::new(network), seeds, NUMERICS_VERSION)
+        };
+        Ok(ResolvedRequest {
+            experiment,
+            store: own.filter(|_| !may_retire_own).unwrap_or(out),
+            warnings,
+            downloads,
+        })
+    }
+
+    /// The run to start from.
+    pub fn parent(&self) -> Result<Option<Parent>, Error> {
+        let Some(name) = &self.parent else { return Ok(None) };
+        Ok(Some(Parent {
+            sibling: self.sibling.as_deref().map(Store::open).transpose()?,
+            ..Parent::named(name)?
+        }))
+    }
+
+    /// The time at which the run begins or has begun, as far as that can be said without its model.
+    pub async fn start_ms(&self) -> Result<f64, Error> {
+        let Some(parent) = self.parent()? else { return Ok(0.0) };
+        let refusal = match parent.start().await {
+            Ok((log, step)) => return Ok(log.header().time_grid().ms(step)),
+            Err(refusal) => refusal,
+        };
+        for fork in self.existing_runs().await? {
+            if let Some(recorded) = &fork.parent
+                && parent.recognise(&fork, recorded).await.is_ok()
+            {
+                return Ok(fork.time_grid().ms(fork.start()));
+            }
+        }
+        Err(refusal)
+    }
+
+    /// The seed and the trial, where `source` has given the model.
+    pub async fn seeds(&self, source: &ModelSource, parent: Option<&Parent>) -> Result<Seeds, Error> {
+        if let (Some(seed), Some(trial)) = (self.seed, self.trial) {
+            return Ok(Seeds { seed, trial });
+        }
+        let mut continued = None;
+        if let Some(parent) = parent {
+            continued = seeds_in(&parent.store).await?;
+        }
+        // A fork outlives its parent, and then only the fork knows.
+        if continued.is_none() && (parent.is_some() || self.change_at_ms.is_some()) {
+            continued = seeds_in(&Store::open(&self.out)?).await?;
+        }
+        // A run's model is that run's network, so it keeps its seed.
+        let seed = self.seed.or(source.seeds.or(continued).map(|it| it.seed)).unwrap_or(1);
+        let trial = self.trial.or(continued.or(source.seeds).map(|it| it.trial)).unwrap_or(0);
+        Ok(Seeds { seed, trial })
+    }
+
+    /// The fingerprint through `change_at` of the run that a script goes on with, or whose `own` model is changed.
+    async fn past(&self, change_at: Option<Step>, own: Option<Store>) -> Result<Option<Digest>, Error> {
+        let name =
+            RunName { location: self.out.clone().into(), run_id: self.run_id.clone(), ..RunName::default() };
+        let store = if self.run_id.is_some() { Some(name.open()?) } else { own };
+        let Some((step, store)) = change_at.zip(store) else { return Ok(None) };
+        Ok(Some(store.fingerprint(&store.existing_summary().await?, step).await?))
+    }
+
+    /// The model with its overrides, and warnings about where it came from.
+    async fn source(&self, out: &Store) -> Result<(ModelSource, Vec<String>), Error> {
+        if let Some(store) = &self.lists_in {
+            let copy = ModelSource::of_file(read_copy(&self.model.location)?, Some(Store::open(store)?));
+            return Ok((copy.edited(&self.set, self.scale)?, Vec::new()));
+        }
+        if self.model.is_store() && is_same_place(&self.model.open()?, out) {
+            return Ok((self.own_source(out).await?, Vec::new()));
+        }
+        let parent = self.parent.as_ref().map(|parent| parent.location.to_string_lossy());
+        let stores = Vec::from_iter([self.out.as_str()].into_iter().chain(parent.as_deref()));
+        let source = ModelSource::named(&self.model, &stores).await?;
+        let copied = source.lists_in.as_ref().filter(|_| source.seeds.is_none());
+        let copied = copied
+            .map(|store| format!("a connection list of the model is gone, so the copy in {store} is used"));
+        let (source, warning) =
+            self.earlier_model(&source).await?.map_or((source, copied), |(it, why)| (it, Some(why)));
+        Ok((source.edited(&self.set, self.scale)?, Vec::from_iter(warning)))
+    }
+
+    /// The model of the very run that is to go on, with the variables that were set between its stages.
+    async fn own_source(&self, out: &Store) -> Result<ModelSource, Error> {
+        let log = out.existing_summary().await?;
+        let at_ms = self.model.at_ms.or(self.change_at_ms).or(self.duration_ms);
+        let step = at_ms.map_or(Step::MAX, |ms| step_at(log.header(), ms));
+        let change = out.change_in_force(&log, step).await?;
+        let own = ModelSource::of_run(&out.of_run(log.run()), log.header(), change.as_ref())?;
+        let edited = own.clone().edited(&self.set, self.scale)?;
+        if self.overwrite && self.change_at_ms.is_none() {
+            let Seeds { seed, trial } = log.header().seeds();
+            let has_other_seeds =
+                self.seed.is_some_and(|it| it != seed) || self.trial.is_some_and(|it| it != trial);
+            let is_another_time = self.model.at_ms.is_some() && change.as_ref() != log.change();
+            if has_other_seeds || is_another_time || !own.model.differences(&edited.model).is_empty() {
+                return Err(Error::Refused(format!(
+                    "{out} cannot be overwritten by an edit of its own run, since the same command would then edit the \
+                     new run again; give another --out, or the model's file"
+                )));
+            }
+            if let Some(older) = &own.other_numerics
+                && (log.change().is_some() || log.header().parent.is_some())
+            {
+                return Err(Error::Refused(format!(
+                    "{older}; to compute it anew, repeat the launches that made it, with --overwrite"
+                )));
+            }
+        }
+        Ok(edited)
+    }
+
+    /// A bare `STORE` gives its `latest` model. But like a fork, a run that was made of an earlier one stays with that. Then
+    /// this gives that model, without our overrides, and a warning.
+    pub async fn earlier_model(&self, latest: &ModelSource) -> Result<Option<(ModelSource, String)>, Error> {
+        let store =
+            latest.lists_in.as_ref().filter(|_| self.model.at_ms.is_none() && latest.changed_at_ms.is_some());
+        let Some(store) = store.filter(|_| self.change_at_ms.is_none()) else { return Ok(None) };
+        let existing =
+            Vec::from_iter(self.existing_runs().await?.iter().filter_map(|it| stored_model(it, None).ok()));
+        let was_run = |source: &ModelSource| {
+            let edited = source.clone().edited(&self.set, self.scale);
+            edited.is_ok_and(|ours| existing.iter().any(|theirs| theirs.differences(&ours.model).is_empty()))
+        };
+        if existing.is_empty() || was_run(latest) {
+            return Ok(None);
+        }
+        let history = store.existing_history().await?;
+        for change in history.changes().iter().rev() {
+            let earlier = ModelSource::of_history(store, &history, change.step)?;
+            if was_run(&earlier) {
+                let [then_ms, now_ms] =
+                    [change.step, history.committed()].map(|it| history.header().time_grid().ms(it));
+                let warning = format!(
+                    "this run has the model of {store}@{then_ms}, although that run has since been changed; for its latest \
+                     model, name {store}@{now_ms}"
+                );
+                return Ok(Some((earlier, warning)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The headers of the runs in the store that this request could resume, as far as they can be read.
+    pub async fn existing_runs(&self) -> Result<Vec<RunHeader>, StoreError> {
+        let store = Store::open(&self.out)?;
+        let Some(runs) = unless_unreadable(store.runs().await)? else { return Ok(Vec::new()) };
+        let retired = runs.retired.iter().filter(|run| self.overwrite && run.is_whole()).map(|run| run.id);
+        let mut headers = Vec::new();
+        for run in runs.current.into_iter().chain(retired) {
+            headers.extend(unless_unreadable(store.of_run(run).header().await)?.flatten());
+        }
+        Ok(headers)
+    }
+}
+
+/// The seed and the trial of the run in a store, if there is one.
+async fn seeds_in(store: &Store) -> Result<Option<Seeds>, StoreError> {
+    Ok(unless_unreadable(store.header().await)?.flatten().map(|header| header.seeds()))
+}
+
+/// What is wrong with a store for good is left to the launch, which says it or retires that run.
+fn unless_unreadable<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match read {
+        Err(error) if error.is_transient() => Err(error),
+        read => Ok(read.ok()),
+    }
+}

@@ -1,0 +1,238 @@
+//! Beginning a run from a state that was not kept. One machine computes that state again, and writes it for the new run,
+//! which becomes the store's current one only when it is complete.
+
+use std::io;
+use std::pin::pin;
+
+use futures::channel::oneshot;
+use futures::future::{Either, OptionFuture, select};
+use futures::{Stream, StreamExt, stream};
+use ranvier_epoch::{Ending, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome, Settings};
+use ranvier_model::{Continuation, Step};
+use ranvier_request::{ModelSource, Recomputation};
+use ranvier_store::{
+    Author, Commit, EpochRecord, History, LogSummary, ModelChange, PART_BYTES, ParentRun, Parts, Piece,
+    RankOutput, Record, RunHeader, RunId, Share, ShareBuilder, StateCopy, Store,
+};
+use tokio::runtime::Handle;
+
+use crate::{Error, Replay, tidy};
+
+/// As [`ranvier_epoch::take_part`], with the work that the protocol leaves to its caller: computing a state again, and
+/// trimming the store's retired runs.
+pub(super) async fn take_part(
+    store: &Store,
+    experiment: &Experiment,
+    settings: &Settings,
+    host: &Host<impl HintSocket>,
+    ranks: &mut impl LocalRanks,
+    interrupts: impl Stream<Item = Interrupt>,
+    mut on_event: impl FnMut(Event),
+) -> Result<Outcome, Error> {
+    let (mut interrupts, mut tidying) = (pin!(interrupts.chain(stream::pending())), None);
+    let mut tidy_on_retirement = |event| match event {
+        Event::Retired => {
+            let store = store.clone();
+            tidying = Some(aside(async move || tidy(&store).await.ok().flatten()));
+        }
+        other => on_event(other),
+    };
+    let outcome = loop {
+        let events = &mut tidy_on_retirement;
+        let (state, replaces) =
+            match ranvier_epoch::take_part(store, experiment, settings, host, ranks, &mut interrupts, events)
+                .await
+            {
+                Err(ranvier_epoch::Error::NotKept { state, replaces }) => (state, replaces),
+                outcome => break outcome?,
+            };
+        tokio::select! {
+            biased;
+            Some(interrupt) = interrupts.next() => {
+                let ending = if interrupt == Interrupt::Stop { Ending::Stopped } else { Ending::Aborted };
+                return Err(ranvier_epoch::Error::Interrupted(ending).into());
+            }
+            begun = recompute(store, experiment, *state, replaces, &mut tidy_on_retirement) => begun?,
+        }
+    };
+    if outcome.ending == Ending::Finished {
+        tokio::select! {
+            _ = interrupts.next() => {}
+            sizes = OptionFuture::from(tidying) => if let Some(sizes) = sizes {
+                let retired = format!("the run that was in {store} is retired, and `ranvier restore {store}` brings it back");
+                on_event(Event::Notice(Vec::from_iter([retired].into_iter().chain(sizes)).join("; ")));
+            },
+        }
+    }
+    Ok(outcome)
+}
+
+/// Begins the run of `experiment` in `store` from a `state` that was not kept, in the place of the run that it `replaces`.
+/// Another launch may be quicker.
+pub async fn recompute(
+    store: &Store,
+    experiment: &Experiment,
+    state: Recomputation,
+    replaces: Option<RunId>,
+    mut on_event: impl FnMut(Event),
+) -> Result<(), Error> {
+    let Recomputation { store: old, step, continuation, warnings } = state;
+    let [old, patient] = [&old, store].map(|store| store.with_patience(|_| ()));
+    let history = old.existing_history().await?;
+    let [start_ms, time_ms] = [history.header().start(), step].map(|step| experiment.network.time_ms(step));
+    on_event(Event::Warning(format!(
+        "the state of {old} at {time_ms} ms was not kept, so this machine first computes it again from {start_ms} ms"
+    )));
+    warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
+    patient.probe().await?;
+    let run = RunId::new(getrandom::u64().map_err(io::Error::from)?);
+    let new = NewRun { store: patient.clone(), run, replaces, old, history, step };
+    let experiment = experiment.clone();
+    let begun = aside(async move || match continuation {
+        Continuation::Fork => new.fork(&experiment).await,
+        Continuation::Change => new.branch(&experiment).await,
+    });
+    let begun = begun.await;
+    match patient.run_id().await? {
+        // Whoever begins a run first deletes what the others have written.
+        current if current == replaces => begun,
+        current => Ok(if current == Some(run) && replaces.is_some() {
+            on_event(Event::Retired)
+        }),
+    }
+}
+
+/// A run that is made from the `history` of an `old` one through `step`.
+struct NewRun {
+    store: Store,
+    run: RunId,
+    replaces: Option<RunId>,
+    old: Store,
+    history: History,
+    step: Step,
+}
+
+impl NewRun {
+    /// Begins a fork at the step.
+    async fn fork(self, experiment: &Experiment) -> Result<(), Error> {
+        let Self { store, run, history, step, .. } = &self;
+        let mut replay = self.replay().await?;
+        let window =
+            history.commits().iter().find(|commit| commit.end() >= *step).expect("the step is committed");
+        let author = Author::Fork(getrandom::u64().map_err(io::Error::from)?);
+        let share = self.save(&mut replay, window, author, Piece::only_state, None).await?;
+        let before =
+            history.commit_ending(window.start).map(|commit| commit.totals.digest).unwrap_or_default();
+        let state = Parts { author, end: *step, shares: vec![share.state] };
+        let parent = ParentRun::new(&self.old, history, before + share.activity.digest, state).await?;
+        store.keep_lists(*run, &experiment.network).await?;
+        let store = self.replaces.map_or_else(|| store.clone(), |old| store.replacing(old));
+        store.create_run(RunHeader { parent: Some(parent), ..experiment.header(*run) }).await?;
+        Ok(())
+    }
+
+    /// Begins a run that has the old one's windows through the step, so that it can be changed there.
+    async fn branch(self, experiment: &Experiment) -> Result<(), Error> {
+        let Self { store, run, old, history, step, .. } = &self;
+        let (mut replay, mut header) =
+            (self.replay().await?, RunHeader { id: *run, ..history.header().clone() });
+        let mut first_state = StateCopy::new(*run, old, &LogSummary::new(history.header().clone()));
+        store.copy_remaining_parts(&mut first_state).await?;
+        store.name_parent(&mut header, &first_state).await?;
+        self.keep_lists(None).await?;
+        let (draft, mut log) = store.draft_run(header).await?;
+        let (mut changes, mut epoch) = (history.changes().iter().peekable(), None);
+        for window in history.commits().iter().take_while(|commit| commit.start < *step) {
+            if let Some(change) = changes.next_if(|change| change.step == window.start) {
+                self.keep_lists(Some(change)).await?;
+                _ = draft.append(&mut log, Record::Change(change.clone())).await?;
+            }
+            let record = &history.epochs()[window.computing_epoch() as usize - 1];
+            if epoch.replace(record.number) != Some(record.number) {
+                let record = EpochRecord {
+                    number: log.epoch_count() + 1,
+                    start: window.start,
+                    until: record.until.min(*step),
+                    handover: None,
+                    change: log.change_record(),
+                    ..record.clone()
+                };
+                _ = draft.append(&mut log, Record::Epoch(record)).await?;
+            }
+            let mut inputs = old.inputs_of(window).await?;
+            inputs.retain(|input| input.step < *step);
+            let inputs = RankOutput { inputs, ..RankOutput::default() }.encode(&experiment.network);
+            let (author, is_last) = (Author::Epoch(log.epoch_count()), window.end() >= *step);
+            let keep = |piece: Piece| if is_last { piece } else { piece.without_state() };
+            let share = self.save(&mut replay, window, author, keep, Some(inputs)).await?;
+            // The epoch keeps its members for the record, and the first of them stands for this machine.
+            let empty = |member| Share {
+                end: share.end,
+                ..ShareBuilder::new(*run, author, member, window.start, PART_BYTES).finish().0
+            };
+            let shares =
+                Vec::from_iter([share.clone()].into_iter().chain((1..record.members.len()).map(empty)));
+            let commit =
+                log.next_commit(&shares, window.timing.clone()).map_err(ranvier_store::StoreError::from)?;
+            _ = draft.append(&mut log, Record::Commit(commit)).await?;
+        }
+        store.restore(*run, self.replaces).await?;
+        Ok(())
+    }
+
+    async fn replay(&self) -> Result<Replay, Error> {
+        Replay::open(&self.old, &self.history).await.map_err(|error| match error {
+            Error::Refused(why) => Error::Refused(format!(
+                "the state cannot be computed again on this machine: {why}. Run the model to that time in a store of its own"
+            )),
+            other => other,
+        })
+    }
+
+    /// Computes a `window` of the old run as far as the step, and saves what there is to `keep` of it, with any `more`.
+    async fn save(
+        &self,
+        replay: &mut Replay,
+        window: &Commit,
+        author: Author,
+        keep: impl Fn(Piece) -> Piece,
+        more: Option<Piece>,
+    ) -> Result<Share, Error> {
+        let (end, mut fault) = (window.end().min(self.step), None);
+        let pieces = replay.window_through(end).await?;
+        let pieces = pieces.map_while(|piece| piece.map_err(|error| fault = Some(error)).ok());
+        let builder = ShareBuilder::new(self.run, author, 0, window.start, PART_BYTES);
+        let share = self.store.save(builder, pieces.map(keep).chain(more)).await?;
+        fault.map_or(Ok(()), Err)?;
+        if end == window.end() {
+            self.history.check_recomputed(end, &share.activity).map_err(ranvier_store::StoreError::from)?;
+        }
+        Ok(share)
+    }
+
+    /// Copies the connection lists of the old run's first model, or of a `change`.
+    async fn keep_lists(&self, change: Option<&ModelChange>) -> Result<(), Error> {
+        if !change.map_or(&self.history.header().lists, |change| &change.lists).is_empty() {
+            let (network, _downloads) =
+                ModelSource::of_run(&self.old, self.history.header(), change)?.network().await?;
+            self.store.keep_lists(self.run, &network).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Starts `work` on a thread of its own, so that signals are heard however long it computes. If the future is dropped, the
+/// work ends at its next `await`.
+fn aside<T: Send + 'static>(work: impl AsyncFnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
+    let (runtime, (is_wanted, is_dropped)) = (Handle::current(), oneshot::channel::<()>());
+    let done =
+        tokio::task::spawn_blocking(move || match runtime.block_on(select(pin!(work()), is_dropped)) {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        });
+    async move {
+        let _is_wanted = is_wanted;
+        let result = done.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        result.expect("the work is still wanted")
+    }
+}
