@@ -52,8 +52,10 @@ def run(folder: Path, model: Json, duration_ms: float, *options: object) -> Path
 def cut_short(store: Path, copy: Path, records: int) -> Path:
     """The store as it was when its log had only so many records."""
     shutil.copytree(store, copy)
-    for record in sorted((copy / "log").iterdir())[records:]:
+    for record in sorted((copy / "log").iterdir())[records - 1 :]:
         record.unlink()
+    for parts in ("spikes", "state") if records == 1 else ():
+        shutil.rmtree(copy / parts)
     return copy
 
 

@@ -241,8 +241,9 @@ def with_timings(store: Path, copy: Path, change: Callable[[Json], object]) -> P
         body = json.loads(path.read_text())["body"]
         if commit := body["record"].get("commit"):
             change(commit["timing"])
-            text = json.dumps(body)
-            path.write_text(f'{{"crc32":"{zlib.crc32(text.encode()):08x}","body":{text}}}\n')
+        # The checksums of the records before it no longer hold.
+        text = json.dumps(body | {"follows": {}})
+        path.write_text(f'{{"crc32":"{zlib.crc32(text.encode()):08x}","body":{text}}}\n')
     return copy
 
 

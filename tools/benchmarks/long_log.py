@@ -60,12 +60,19 @@ def make(folder: Path, count: int) -> None:
     """Make a store with about `count` records."""
     run(folder, count - count // RECORDS_AN_EPOCH)
     shutil.rmtree(folder / "log-checkpoints", ignore_errors=True)
-    records = [json.loads(path.read_bytes())["body"]["record"] for path in sorted(folder.glob("log/*.json"))]
+    paths = [*folder.glob("headers/*.json"), *sorted(folder.glob("log/*.json"))]
+    records = [json.loads(path.read_bytes())["body"]["record"] for path in paths]
+    follows: dict[int, int] = {}
     for number, record in enumerate(troubled(folder, records)):
-        body = json.dumps({"format": 3, "number": number, "writer": "0", "record": record})
-        sealed = f'{{"crc32":"{zlib.crc32(body.encode()):08x}","body":{body}}}\n'
-        prefix = f"{records[0]['genesis']['id']}-" if number else ""
-        (folder / f"log/{prefix}{number:010}.json").write_text(sealed)
+        if number == 0:
+            continue
+        body = json.dumps(
+            {"format": 4, "number": number, "writer": "0", "follows": follows, "record": record}
+        )
+        crc32 = zlib.crc32(body.encode())
+        sealed = f'{{"crc32":"{crc32:08x}","body":{body}}}\n'
+        (folder / f"log/{records[0]['genesis']['id']}-{number:010}.json").write_text(sealed)
+        follows = {it: follows[it] for it in follows if it + (it & -it) > number} | {number: crc32}
 
 
 def upload(folder: Path, store: str) -> None:

@@ -19,7 +19,8 @@ class Reference:
     """A run in one process, with the same model and seed, that records all its spikes."""
 
     def __init__(self, ranvier: str, store: Path, record: Path) -> None:
-        log = [json.loads(path.read_text())["body"]["record"] for path in sorted(store.glob("log/*.json"))]
+        paths = [*store.glob("headers/*.json"), *sorted(store.glob("log/*.json"))]
+        log = [json.loads(path.read_text())["body"]["record"] for path in paths]
         self.dt_ms: float = log[0]["genesis"]["dt_ms"]
         self.slices = of_kind(load(record), "slice")
         self._totals = {0: (0, 0)}

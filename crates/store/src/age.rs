@@ -15,7 +15,7 @@ const BEFORE_ANY_RUN_UNIX_MS: u64 = 1_704_067_200_000;
 impl Store {
     /// Whether one clock dates all its objects. If not, nothing in it tells an old run from one whose clocks were behind.
     pub async fn has_own_clock(&self) -> Result<bool> {
-        Ok(self.backend.has_one_clock().await?)
+        Ok(self.backend.file_system().has_one_clock().await?)
     }
 
     /// The time since the last record of `log` was written, or a part of its last state if that seems later. On a file
@@ -42,7 +42,7 @@ impl Store {
         let key = format!("{PROBES}/{:016x}", self.writer);
         match self.backend.overwrite(&key, Bytes::new()).await {
             Err(full @ BackendError::Full(_)) => {
-                return Ok(self.backend.date_folder(LOG).await?.ok_or(full)?);
+                return Ok(self.backend.file_system().date_folder(LOG).await?.ok_or(full)?);
             }
             written => written?,
         }

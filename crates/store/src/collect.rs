@@ -62,7 +62,7 @@ impl Store {
         let committing = log.last_commit().map_or(0, Commit::computing_epoch);
         for name in self.backend.list(STATE).await? {
             if matches!(name.parse(), Ok(Author::Epoch(number)) if number + 1 < committing) {
-                self.backend.remove_empty_folder(&format!("{STATE}/{name}")).await;
+                self.backend.file_system().remove_empty_folder(&format!("{STATE}/{name}")).await;
             }
         }
         Ok(())

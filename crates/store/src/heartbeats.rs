@@ -18,7 +18,7 @@ impl Store {
         let key = run.key(HEARTBEATS, machine);
         let outcome = self.backend.overwrite(&key, seal(heartbeat)).await;
         if outcome.is_err() {
-            self.backend.touch(&key).await;
+            self.backend.file_system().touch(&key).await;
         }
         Ok(outcome?)
     }
@@ -50,7 +50,7 @@ impl Store {
 
     /// A number that changes whenever a machine has tried to write its heartbeat, if the medium tells.
     pub async fn heartbeat_touches(&self, run: RunId, machine: &str) -> Result<Option<u64>> {
-        Ok(self.backend.touches(&run.key(HEARTBEATS, machine)).await?)
+        Ok(self.backend.file_system().touches(&run.key(HEARTBEATS, machine)).await?)
     }
 
     /// Returns once a live machine can show that it lives, so that silence means something. A frozen file system holds

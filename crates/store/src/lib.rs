@@ -40,7 +40,7 @@ mod store;
 mod trial;
 mod verify;
 
-pub use backend::{Access, Backend, BackendError, Creation};
+pub use backend::{Access, Backend, BackendError, Creation, FileSystem};
 pub use collect::EndedEpochs;
 pub use error::{LogViolation, Result, StoreError};
 pub use finding::FoundStores;

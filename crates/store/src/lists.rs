@@ -78,11 +78,11 @@ impl Store {
     /// The folder of the copies, which have the [names](RunId::list_name) that their run gives them. `None` unless the
     /// store is a directory.
     pub fn lists_folder(&self) -> Option<PathBuf> {
-        self.backend.local_path(LISTS)
+        self.backend.file_system().local_path(LISTS)
     }
 
     fn list_path(&self, run: RunId, id: &ListId) -> Option<PathBuf> {
-        self.backend.local_path(&list_key(run, id))
+        self.backend.file_system().local_path(&list_key(run, id))
     }
 
     /// Points each list of `network` to a file that holds it, as [`Store::fetch_list`] finds one. The files last as long
@@ -139,7 +139,7 @@ impl Store {
         let key = list_key(run, id);
         match self.plain_file(&key).await? {
             Some(copy) => match holds(&copy, id) {
-                Err(_) if self.backend.has_bad_sector(&key).await => Ok(false),
+                Err(_) if self.backend.file_system().has_bad_sector(&key).await => Ok(false),
                 outcome => outcome,
             },
             None => {
@@ -150,7 +150,7 @@ impl Store {
 
     /// The path of an object in a directory, once the backend has seen that it is no link, and no pipe to wait on.
     async fn plain_file(&self, key: &str) -> Result<Option<PathBuf>> {
-        let Some(path) = self.backend.local_path(key) else { return Ok(None) };
+        let Some(path) = self.backend.file_system().local_path(key) else { return Ok(None) };
         self.backend.get_range(key, 0..1).await?;
         Ok(Some(path))
     }

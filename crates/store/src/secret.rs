@@ -30,7 +30,7 @@ impl Store {
     /// medium does not tell.
     pub async fn secret_access(&self, run: RunId) -> Result<Option<(Access, u64)>> {
         let key = run.name(SECRET);
-        Ok(match self.backend.access(&key).await? {
+        Ok(match self.backend.file_system().access(&key).await? {
             Some((Access::ForWriters, version)) => Some((self.access_to_twins(&key).await?, version)),
             other => other,
         })
@@ -40,7 +40,7 @@ impl Store {
     async fn access_to_twins(&self, key: &str) -> Result<Access> {
         for name in self.backend.list("").await?.iter().filter(|name| *name != key && target_of(name) == key)
         {
-            let fault = match self.backend.access(name).await {
+            let fault = match self.backend.file_system().access(name).await {
                 Ok(Some((open @ Access::OpenToReaders, _))) => open,
                 // An unfinished write has no stamp yet.
                 Ok(Some((changed @ Access::Changed, _))) if name.ends_with(SUCCESSOR_MARK) => changed,
@@ -71,14 +71,14 @@ impl Store {
                 .map_err(|error| BackendError::Permanent(format!("cannot make a secret: {error}")))?;
             self.backend.create(&successor, fresh.to_vec().into()).await?;
             // Another machine may have found it unfit already.
-            let Some((access, _)) = self.backend.access(&successor).await? else { continue };
+            let Some((access, _)) = self.backend.file_system().access(&successor).await? else { continue };
             if access != Access::OpenToReaders && [access, fault] != [Access::Changed; 2] {
                 return Ok(self.backend.put(&key, vec![self.durable_secret(&successor).await?]).await?);
             }
             is_any_open |= access == Access::OpenToReaders;
             self.backend.delete(&successor).await?;
         }
-        if is_any_open && self.backend.begins_closed(&key).await? {
+        if is_any_open && self.backend.file_system().begins_closed(&key).await? {
             let why = format!("each new secret in {self} is opened to readers; end the `chmod` that does so");
             return Err(BackendError::Transient(why).into());
         }

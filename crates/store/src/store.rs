@@ -78,7 +78,7 @@ impl Store {
     /// must take it for an outage, which it may be.
     pub fn past_bad_sectors(&self) -> Self {
         Self {
-            backend: self.backend.past_bad_sectors().unwrap_or_else(|| self.backend.clone()),
+            backend: self.backend.file_system().past_bad_sectors().unwrap_or_else(|| self.backend.clone()),
             ..self.clone()
         }
     }
@@ -91,7 +91,7 @@ impl Store {
 
     /// Whether the store is in a file system, and not on S3.
     pub fn is_directory(&self) -> bool {
-        self.backend.local_path("").is_some()
+        self.backend.file_system().local_path("").is_some()
     }
 
     /// Checks, before a run, that the place is a store or empty, takes writes, and creates atomically.

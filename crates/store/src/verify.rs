@@ -74,7 +74,7 @@ impl Store {
             Err(_) => Vec::new(),
         };
         for (key, why) in faults {
-            if self.backend.has_bad_sector(key).await {
+            if self.backend.file_system().has_bad_sector(key).await {
                 *why = "cannot be read, for an input/output error".into();
             }
         }
@@ -142,7 +142,7 @@ impl Store {
             match self.read_checkpoint(&header, records).await? {
                 Restored::Summary(summary) => restored.push(summary),
                 Restored::Unusable(why) => unusable.push(format!("{} {why}", checkpoint_key(run, records))),
-                Restored::Deleted => {}
+                Restored::Deleted | Restored::Old => {}
             }
         }
         let listed = self.listed_records(run, 1).await?;

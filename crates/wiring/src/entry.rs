@@ -10,8 +10,8 @@ use ranvier_model::Projection;
 use ranvier_random::Value;
 
 use crate::constants::MOST_NEURONS;
+use crate::old::inverse_cdf_of;
 use crate::scale::FixedPointScale;
-use crate::tails::weight_inverse_cdf;
 
 /// The bits of an entry that are its target.
 pub const TARGET_MASK: u32 = MOST_NEURONS - 1;
@@ -79,7 +79,7 @@ impl ComputedWeights {
 
 /// Gives the weight of an entry, as a count on a `scale`. An engine's kernels have to give the same.
 pub fn weight_counts(projection: &Projection, scale: FixedPointScale) -> impl Fn(u32) -> i64 + use<> {
-    let (weight, inverse_cdf) = (projection.weight, weight_inverse_cdf(&projection.weight, scale));
+    let (weight, inverse_cdf) = (projection.weight, inverse_cdf_of(projection, scale));
     let counts_a_unit = ComputedWeights::of(projection).map(|weights| weights.counts_a_unit(scale));
     move |entry| match (weight, counts_a_unit) {
         (_, Some(counts_a_unit)) => ComputedWeights::count(entry, counts_a_unit),

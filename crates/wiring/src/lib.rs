@@ -17,6 +17,7 @@ mod drawn;
 mod entry;
 mod listed;
 mod listing;
+mod old;
 mod row_index;
 mod scale;
 mod spatial;
@@ -31,6 +32,7 @@ pub use drawn::{Executor, Request, RowLengths, TargetRule, Task, Tile, TileScrat
 pub use entry::{ComputedWeights, TARGET_MASK};
 pub use listed::listed_synapses;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};
+pub use old::{KNOWN_WIRINGS, wire_as_in};
 use ranvier_model::{ConnectionList, Degree, Network, Projection, Rule, SpatialRule};
 pub use row_index::RowIndex;
 pub use scale::{FixedPointScale, coarsest_quantum, fixed_point_scale, incoming};

@@ -18,12 +18,11 @@ from .launch import Launch
 from .media import Ceph, Disk
 from .processes import now, shell
 
-HEADER = "log/0000000000.json"
 Heal = Callable[[], object]
 
 
 def record_key(log: list[Entry], number: int) -> str:
-    return f"log/{log[0]['id']}-{number:010}.json" if number and "id" in log[0] else f"log/{number:010}.json"
+    return f"{'log' if number else 'headers'}/{log[0]['id']}-{number:010}.json"
 
 
 def part_keys(kind: str, parts: Entry) -> list[str]:
@@ -108,11 +107,24 @@ class Lab:
     def sources(self, hosts: Iterable[str]) -> str:
         return "ip saddr { " + ", ".join(self.addresses.get(host, host) for host in hosts) + " }"
 
+    def current_run(self) -> str | None:
+        """The identity of the current run, by the last record of the store's run log."""
+        origin, number, run = "", 1, None
+        while data := self.medium.get(self.store, f"run-log/{origin}{number:010}.json"):
+            sealed = json.loads(data)
+            origin, number, run = (
+                origin or f"{sealed['crc32']}-",
+                number + 1,
+                sealed["body"]["runs"]["current"],
+            )
+        return run
+
     def refresh(self) -> int | None:
         """Reads on in the log. Gives the committed step, or None if the store does not answer."""
         with self.lock:
             try:
-                while data := self.medium.get(self.store, record_key(self.log, len(self.log))):
+                header = self.log[:1] or [{"id": self.current_run()}]
+                while data := self.medium.get(self.store, record_key(header, len(self.log))):
                     ((kind, body),) = json.loads(data)["body"]["record"].items()
                     self.log.append({"kind": kind, "t": now(), "bytes": data, **body})
                     if kind == "epoch":

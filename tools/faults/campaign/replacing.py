@@ -10,7 +10,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from . import networks
-from .lab import HEADER, Lab, part_keys
+from .lab import Lab, part_keys
 from .launch import Launch
 from .media import GATEWAYS
 from .oracle import Oracle, begins, run_calmly, same, table
@@ -167,9 +167,7 @@ class Replacement:
         lab = self.lab
         if self.how != "removed":
             first = SlowClient(lab, "remove", "--force")
-            wait_for(
-                lambda: not lab.medium.get(lab.store, HEADER) or first.process.poll() is not None, 30, 0.002
-            )
+            wait_for(lambda: not lab.current_run() or first.process.poll() is not None, 30, 0.002)
             time.sleep(self.draw.choice([0, 0.03, 0.3]))
             if self.how == "removal_killed":
                 first.signal(SIGKILL)

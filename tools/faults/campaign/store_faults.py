@@ -10,7 +10,7 @@ from stat import S_IROTH
 
 from tools.faults.record import Entry
 
-from .lab import HEADER, part_keys
+from .lab import part_keys
 from .machine_faults import blackout, kill, kill_many, pause
 from .media import Ceph, Disk
 from .processes import false_clock, now, ranvier, send, shell, wait_for
@@ -205,6 +205,6 @@ def force(run: Scenario) -> None:
         lab.begin(f"{words[0]}_beside_a_live_run", skew_s=skew_s)
         done = ranvier(*words, env=false_clock() | {"FAKETIME": f"{skew_s:+d}", "NO_FAKE_STAT": "1"})
         lab.trace(f"  {words[0]} exits with {done.returncode}: {done.stdout} {done.stderr}")
-        if lab.medium.get(lab.store, HEADER) is None or (words[0] == "remove" and done.returncode != 1):
+        if lab.current_run() is None or (words[0] == "remove" and done.returncode != 1):
             lab.complain("M2", f"{words} with a skew of {skew_s} s took a live run")
             raise RuntimeError("the run is gone")

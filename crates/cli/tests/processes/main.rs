@@ -21,6 +21,7 @@ mod memory;
 mod moving;
 #[cfg(feature = "mpi")]
 mod mpi;
+
 mod overwriting;
 mod pace;
 mod parents;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
-use ranvier_store::{Access, Author, Backend, BackendError, Creation, RunId, Store};
+use ranvier_store::{Access, Author, Backend, BackendError, Creation, FileSystem, RunId, Store};
 
 use crate::world::Bug;
 
@@ -439,6 +439,10 @@ impl Backend for Client {
         self.write(key, Write::Create(bytes)).await
     }
 
+    fn file_system(&self) -> &dyn FileSystem {
+        self
+    }
+
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
         self.write(key, Write::Overwrite(bytes)).await.map(drop)
     }
@@ -447,52 +451,8 @@ impl Backend for Client {
         self.write(key, Write::Delete).await.map(drop)
     }
 
-    fn local_path(&self, key: &str) -> Option<PathBuf> {
-        self.medium.disk().is_directory.then(|| key.into())
-    }
-
-    /// The first secret is that of the first machine, which is all zeros.
-    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        let disk = self.medium.disk();
-        Ok(disk.rights.as_ref().zip(disk.visible.get(key)).map(|(rights, secret)| {
-            let version = u64::from_le_bytes(*secret.first_chunk().unwrap());
-            (if version == 0 { rights.of_first } else { rights.of_successors }, version)
-        }))
-    }
-
-    async fn begins_closed(&self, _key: &str) -> Result<bool, BackendError> {
-        Ok(self.medium.disk().rights.as_ref().is_some_and(|rights| rights.are_kept))
-    }
-
-    async fn touch(&self, key: &str) {
-        let mut disk = self.medium.disk();
-        if !disk.weather.is_away && !disk.weather.cut_off.contains(&self.id) {
-            *disk.touches.entry(key.to_owned()).or_default() += 1;
-        }
-    }
-
-    async fn touches(&self, key: &str) -> Result<Option<u64>, BackendError> {
-        Ok(Some(self.medium.disk().touches.get(key).copied().unwrap_or_default()))
-    }
-
     async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
         self.read(|disk| disk.sync(key)).await
-    }
-
-    /// A folder goes with its last object, so that too is a deletion in the folder above it.
-    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
-        let prefix = format!("{folder}/");
-        self.read(|Disk { visible, synced, .. }| {
-            synced.retain(|key, _| match key.strip_prefix(&prefix).map(|rest| rest.split_once('/')) {
-                None => true,
-                Some(None) => visible.contains_key(key),
-                Some(Some((below, _))) => {
-                    let below = format!("{prefix}{below}/");
-                    visible.range(below.clone()..).next().is_some_and(|(key, _)| key.starts_with(&below))
-                }
-            })
-        })
-        .await
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
@@ -530,6 +490,53 @@ impl Backend for Client {
                 inside.filter_map(|rest| rest.split('/').next()).map(String::from).collect();
             names.dedup();
             names
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl FileSystem for Client {
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        self.medium.disk().is_directory.then(|| key.into())
+    }
+
+    /// The first secret is that of the first machine, which is all zeros.
+    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
+        let disk = self.medium.disk();
+        Ok(disk.rights.as_ref().zip(disk.visible.get(key)).map(|(rights, secret)| {
+            let version = u64::from_le_bytes(*secret.first_chunk().unwrap());
+            (if version == 0 { rights.of_first } else { rights.of_successors }, version)
+        }))
+    }
+
+    async fn begins_closed(&self, _key: &str) -> Result<bool, BackendError> {
+        Ok(self.medium.disk().rights.as_ref().is_some_and(|rights| rights.are_kept))
+    }
+
+    async fn touch(&self, key: &str) {
+        let mut disk = self.medium.disk();
+        if !disk.weather.is_away && !disk.weather.cut_off.contains(&self.id) {
+            *disk.touches.entry(key.to_owned()).or_default() += 1;
+        }
+    }
+
+    async fn touches(&self, key: &str) -> Result<Option<u64>, BackendError> {
+        Ok(Some(self.medium.disk().touches.get(key).copied().unwrap_or_default()))
+    }
+
+    /// A folder goes with its last object, so that too is a deletion in the folder above it.
+    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
+        let prefix = format!("{folder}/");
+        self.read(|Disk { visible, synced, .. }| {
+            synced.retain(|key, _| match key.strip_prefix(&prefix).map(|rest| rest.split_once('/')) {
+                None => true,
+                Some(None) => visible.contains_key(key),
+                Some(Some((below, _))) => {
+                    let below = format!("{prefix}{below}/");
+                    visible.range(below.clone()..).next().is_some_and(|(key, _)| key.starts_with(&below))
+                }
+            })
         })
         .await
     }

@@ -1,16 +1,18 @@
 //! The little that a store asks of its medium.
 
 mod directory;
+mod file_system;
 mod patient;
 mod s3;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::{fmt, fs, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use directory::{Directory, check_links_to, follow_links_to};
+pub use file_system::{Access, FileSystem};
 pub(crate) use patient::Patient;
 pub use s3::S3;
 
@@ -42,22 +44,6 @@ pub trait Backend: fmt::Display + Send + Sync {
         self.put(key, vec![bytes.into()]).await
     }
 
-    /// The file that is this object, if the medium is a file system. It need not exist.
-    fn local_path(&self, _key: &str) -> Option<PathBuf> {
-        None
-    }
-
-    /// Who may read an object, and a number that tells it from any that had its key before. `None` if it is not there, or
-    /// the medium does not tell.
-    async fn access(&self, _key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        Ok(None)
-    }
-
-    /// Whether an object with this key would begin closed to mere readers, as far as the medium tells.
-    async fn begins_closed(&self, _key: &str) -> Result<bool, BackendError> {
-        Ok(false)
-    }
-
     /// A handle on the same medium for a caller that tries failed calls again itself, if that makes a difference.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
         None
@@ -73,40 +59,11 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(None)
     }
 
-    /// Has the medium give a folder the present date, which takes no room, and returns that. `None` if it cannot.
-    async fn date_folder(&self, _folder: &str) -> Result<Option<u64>, BackendError> {
-        Ok(None)
-    }
-
-    /// Whether one clock dates all objects. Otherwise each writer may date its own.
-    async fn has_one_clock(&self) -> Result<bool, BackendError> {
-        Ok(true)
-    }
-
-    /// Shows others that the writer of an object lives, in a way that takes no room, if the medium has one.
-    async fn touch(&self, _key: &str) {}
-
-    /// A number that changes whenever an object is [touched](Self::touch), or while its replacement is held up. `None` if the medium does not tell.
-    async fn touches(&self, _key: &str) -> Result<Option<u64>, BackendError> {
-        Ok(None)
-    }
-
-    /// Fails if a run in this place may be another one than the user means to remove, or if the medium can tell that not
-    /// all of its `keys` may be deleted.
-    async fn check_removal(&self, _keys: &[String]) -> Result<(), BackendError> {
-        Ok(())
-    }
-
     /// Replaces an object cheaply. A power cut may undo or garble the write.
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
 
     /// Makes sure that an object which someone is creating, and which we have seen, outlives a power cut.
     async fn make_durable(&self, key: &str) -> Result<(), BackendError>;
-
-    /// Makes all deletions so far in a folder outlive a power cut, whoever has made them. The folder need not exist.
-    async fn make_deletions_durable(&self, _folder: &str) -> Result<(), BackendError> {
-        Ok(())
-    }
 
     /// Reads an object, if it exists.
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError>;
@@ -118,16 +75,6 @@ pub trait Backend: fmt::Display + Send + Sync {
 
     /// Reads a range that is not empty. Gives fewer bytes if the object ends sooner.
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError>;
-
-    /// Whether the medium still finds an object, but says that it has lost some of its contents. That is no outage.
-    async fn has_bad_sector(&self, _key: &str) -> bool {
-        false
-    }
-
-    /// A handle on the same medium that reads such an object as one zero byte. `None` if the medium has none.
-    fn past_bad_sectors(&self) -> Option<Arc<dyn Backend>> {
-        None
-    }
 
     /// The bare names of the objects and folders directly in `folder` (`""` is the root), in any order.
     /// An unfinished write may show as its name, `~` and a suffix.
@@ -164,8 +111,10 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Removes an object or an unfinished write, if it exists. A power cut may bring it back.
     async fn delete(&self, key: &str) -> Result<(), BackendError>;
 
-    /// Removes a folder if it is empty and may be removed. In most media a folder goes with its last object.
-    async fn remove_empty_folder(&self, _folder: &str) {}
+    /// What else the medium can do, if it is a file system.
+    fn file_system(&self) -> &dyn FileSystem {
+        &file_system::Absent
+    }
 }
 
 /// The outcome of [`Backend::create`].
@@ -175,19 +124,6 @@ pub enum Creation {
     Created,
     /// The key was taken, perhaps by an earlier try of our own.
     Exists,
-}
-
-/// Who may read an object: see [`Backend::access`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    /// This user, and nobody who may not write the store.
-    ForWriters,
-    /// The same now, but its rights have been changed, so that it may have been open in between.
-    Changed,
-    /// Also someone who may not write the store.
-    OpenToReaders,
-    /// Not this user.
-    ClosedToUs,
 }
 
 /// A failed call, which may all the same have taken effect, or do so later.

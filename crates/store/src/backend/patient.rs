@@ -1,6 +1,6 @@
 //! A medium whose calls never fail for the moment, since they wait.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fmt, ops::Range, sync::Arc};
@@ -8,7 +8,7 @@ use std::{fmt, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{Access, Backend, BackendError, Creation, FileCheck};
+use super::{Backend, BackendError, Creation, FileCheck, FileSystem};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -61,32 +61,12 @@ impl Backend for Patient {
         self.insist(|| self.medium.upload(key, file, check)).await
     }
 
-    async fn access(&self, key: &str) -> Outcome<Option<(Access, u64)>> {
-        self.insist(|| self.medium.access(key)).await
-    }
-
-    async fn begins_closed(&self, key: &str) -> Outcome<bool> {
-        self.insist(|| self.medium.begins_closed(key)).await
-    }
-
     async fn modified_unix_ms(&self, key: &str) -> Outcome<Option<u64>> {
         self.insist(|| self.medium.modified_unix_ms(key)).await
     }
 
-    async fn date_folder(&self, folder: &str) -> Outcome<Option<u64>> {
-        self.insist(|| self.medium.date_folder(folder)).await
-    }
-
-    async fn has_one_clock(&self) -> Outcome<bool> {
-        self.insist(|| self.medium.has_one_clock()).await
-    }
-
-    async fn touches(&self, key: &str) -> Outcome<Option<u64>> {
-        self.insist(|| self.medium.touches(key)).await
-    }
-
-    async fn check_removal(&self, keys: &[String]) -> Outcome<()> {
-        self.insist(|| self.medium.check_removal(keys)).await
+    fn file_system(&self) -> &dyn FileSystem {
+        self.medium.file_system()
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Outcome<()> {
@@ -95,10 +75,6 @@ impl Backend for Patient {
 
     async fn make_durable(&self, key: &str) -> Outcome<()> {
         self.insist(|| self.medium.make_durable(key)).await
-    }
-
-    async fn make_deletions_durable(&self, folder: &str) -> Outcome<()> {
-        self.insist(|| self.medium.make_deletions_durable(folder)).await
     }
 
     async fn get(&self, key: &str) -> Outcome<Option<Bytes>> {
@@ -111,10 +87,6 @@ impl Backend for Patient {
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Outcome<Option<Bytes>> {
         self.insist(|| self.medium.get_range(key, range.clone())).await
-    }
-
-    async fn has_bad_sector(&self, key: &str) -> bool {
-        self.medium.has_bad_sector(key).await
     }
 
     async fn list(&self, folder: &str) -> Outcome<Vec<String>> {
@@ -139,18 +111,6 @@ impl Backend for Patient {
 
     async fn delete(&self, key: &str) -> Outcome<()> {
         self.insist(|| self.medium.delete(key)).await
-    }
-
-    async fn touch(&self, key: &str) {
-        self.medium.touch(key).await
-    }
-
-    async fn remove_empty_folder(&self, folder: &str) {
-        self.medium.remove_empty_folder(folder).await
-    }
-
-    fn local_path(&self, key: &str) -> Option<PathBuf> {
-        self.medium.local_path(key)
     }
 
     fn unix_ms(&self) -> Option<u64> {

@@ -50,6 +50,8 @@ pub(crate) enum Restored {
     /// The text says why, and completes a sentence that begins with the checkpoint's key.
     Unusable(String),
     Deleted,
+    /// It is of an earlier format. Only reading all of such a log shows that it is one history.
+    Old,
 }
 
 impl Store {
@@ -146,7 +148,7 @@ impl Store {
             for records in self.list_checkpoints(header.id).await? {
                 match self.read_checkpoint(header, records).await? {
                     Restored::Summary(log) => return Ok(Some(*log)),
-                    Restored::Unusable(_) => {}
+                    Restored::Unusable(_) | Restored::Old => {}
                     Restored::Deleted => are_replaced = true,
                 }
             }
@@ -173,9 +175,8 @@ impl Store {
             return Ok(Restored::Deleted);
         };
         let checkpoint = match unseal::<LogCheckpoint>(&bytes) {
-            Ok(checkpoint)
-                if (1..=FORMAT_VERSION).contains(&checkpoint.format) && checkpoint.records == records =>
-            {
+            Ok(checkpoint) if (1..FORMAT_VERSION).contains(&checkpoint.format) => return Ok(Restored::Old),
+            Ok(checkpoint) if (checkpoint.format, checkpoint.records) == (FORMAT_VERSION, records) => {
                 checkpoint
             }
             Ok(_) => return unusable("has another format, or the wrong name"),

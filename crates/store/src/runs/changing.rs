@@ -21,7 +21,7 @@ impl Store {
     pub async fn create_run(&self, header: RunHeader) -> Result<History> {
         let (run, key, bytes) = (header.id, header_key(header.id), self.encode_header(header));
         if self.run_id().await?.is_none() {
-            self.backend.put(&key, vec![bytes.clone()]).await?;
+            self.backend.put(&key, vec![bytes]).await?;
             let begin = |runs: &mut Runs| {
                 if runs.current.is_none_or(|it| Some(it) == self.replaced) && !runs.has(run) {
                     // After a whole removal, only this handle still knows that the run has been here.
@@ -32,12 +32,8 @@ impl Store {
                 }
                 Ok(())
             };
-            let runs = self.change_runs(begin).await?;
-            if !runs.has(run) {
+            if !self.change_runs(begin).await?.has(run) {
                 _ = self.backend.delete(&key).await;
-            } else if !self.exists(&key).await? {
-                // A whole removal has come and gone between the header and the record.
-                self.backend.put(&key, vec![bytes]).await?;
             }
         }
         self.history().await?.ok_or_else(|| self.gone())

@@ -110,6 +110,13 @@ impl Store {
                 runs.retired.retain(|run| run.id != id);
             }
         }
+        // A launch that has lost its place deletes its header, and its record can still come late to an empty run log.
+        if let Some(run) = runs.current.filter(|run| !found.contains(run))
+            && try_join(self.exists(&header_key(run)), self.exists(&record_key(run, 1))).await?
+                == (false, false)
+        {
+            runs.current = None;
+        }
         let unknown: Vec<_> = found.into_iter().filter(|&run| !runs.knows(run)).collect();
         self.take_in(&mut runs, &unknown, old).await?;
         let mut seen = self.seen();
@@ -178,7 +185,9 @@ impl Store {
             Result::<_>::Ok((if second { 2 } else { u8::from(first) }, run))
         };
         let mut found = try_join_all(unknown.iter().map(progress)).await?;
-        found.retain(|&(records, run)| records > 0 || Some(run) == old);
+        // A late deletion by an earlier removal may have taken the record by which this handle knows its run.
+        let ours = self.seen().current;
+        found.retain(|&(records, run)| records > 0 || [old, ours].contains(&Some(run)));
         if found.is_empty() {
             return Ok(());
         }

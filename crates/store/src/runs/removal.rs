@@ -37,7 +37,7 @@ impl Store {
             // Otherwise a power cut could bring back some of a run, after the record of its deletion has gone.
             let folders = self.folders_of_runs().await?;
             let syncs: Vec<_> =
-                folders.iter().map(|(it, _)| self.backend.make_deletions_durable(it)).collect();
+                folders.iter().map(|(it, _)| self.backend.file_system().make_deletions_durable(it)).collect();
             stream::iter(syncs).buffered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
             self.delete_run_log(records).await?;
         }
@@ -59,8 +59,8 @@ impl Store {
         for key in keys {
             self.backend.delete(&key).await?;
         }
-        self.backend.make_deletions_durable(RUN_LOG).await?;
-        self.backend.remove_empty_folder(RUN_LOG).await;
+        self.backend.file_system().make_deletions_durable(RUN_LOG).await?;
+        self.backend.file_system().remove_empty_folder(RUN_LOG).await;
         Ok(())
     }
 
@@ -96,7 +96,10 @@ impl Store {
             Vec::from_iter(objects.keys().copied().chain(seen.all().filter(|&it| Some(it) != spared)));
         let Some(&any) = doomed.first() else { return Ok(false) };
         // A run that cannot be deleted must not be declared so. S3 tells only by trying, also a name that is not there.
-        self.backend.check_removal(&Vec::from_iter(objects.values().flatten().cloned())).await?;
+        self.backend
+            .file_system()
+            .check_removal(&Vec::from_iter(objects.values().flatten().cloned()))
+            .await?;
         self.backend.delete(&format!("{}.none", header_key(any))).await?;
         let delete = |runs: &mut Runs| {
             if runs.current.is_some() && runs.current != seen.current {
@@ -115,11 +118,7 @@ impl Store {
             Err(full) if full.is_full() => {
                 self.sweep(objects, &Runs { deleted: doomed.iter().copied().collect(), ..Runs::default() })
                     .await?;
-                match self.change_runs(delete).await {
-                    Err(full) if full.is_full() && spared.is_none() => self.remove_run_log().await?,
-                    Err(error) if !error.is_full() => return Err(error),
-                    _ => {}
-                }
+                self.change_runs(delete).await.err().filter(|error| !error.is_full()).map_or(Ok(()), Err)?;
             }
             outcome => {
                 outcome?;
@@ -148,7 +147,7 @@ impl Store {
         for folder in
             folders.iter().map(|(it, _)| it.as_str()).filter(|it| !it.is_empty()).chain(PART_FOLDERS)
         {
-            self.backend.remove_empty_folder(folder).await;
+            self.backend.file_system().remove_empty_folder(folder).await;
         }
         Ok(())
     }

@@ -159,7 +159,7 @@ async fn a_checkpoint_that_is_spoilt_or_from_another_log_is_passed_over() {
         assert_eq!((verdict.damage, verdict.unusable_checkpoints.len()), (vec![], 1));
     }
 
-    // The first format is still read.
+    // One of an earlier format is passed over too, and is no fault.
     fs::write(path, forge(&sound, "format", json!(1))).unwrap();
     assert_eq!(store.existing_summary().await.unwrap(), *history);
     assert!(store.verify().await.unwrap().unusable_checkpoints.is_empty());

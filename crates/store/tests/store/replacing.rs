@@ -1,7 +1,6 @@
 //! A process is paused before each of its calls on the store in turn, and its run is replaced meanwhile.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fmt, ops::Range};
 
@@ -75,6 +74,10 @@ impl Backend for Gate {
         self.medium.create(key, bytes).await
     }
 
+    fn file_system(&self) -> &dyn FileSystem {
+        self.medium.file_system()
+    }
+
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
         let _turn = self.pass().await;
         self.medium.overwrite(key, bytes).await
@@ -83,11 +86,6 @@ impl Backend for Gate {
     async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
         let _turn = self.pass().await;
         self.medium.make_durable(key).await
-    }
-
-    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
-        let _turn = self.pass().await;
-        self.medium.make_deletions_durable(folder).await
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
@@ -108,15 +106,6 @@ impl Backend for Gate {
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         let _turn = self.pass().await;
         self.medium.delete(key).await
-    }
-
-    fn local_path(&self, key: &str) -> Option<PathBuf> {
-        self.medium.local_path(key)
-    }
-
-    async fn remove_empty_folder(&self, folder: &str) {
-        let _turn = self.pass().await;
-        self.medium.remove_empty_folder(folder).await
     }
 }
 

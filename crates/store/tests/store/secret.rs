@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use ranvier_store::backend::Directory;
-use ranvier_store::{Access, Backend, Store};
+use ranvier_store::{Access, FileSystem, Store};
 
 use crate::fixture::RUN;
 use crate::tap::Tap;

@@ -9,7 +9,7 @@ use std::{fmt, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ranvier_store::backend::{Directory, FileCheck};
+use ranvier_store::backend::{Directory, FileCheck, FileSystem};
 use ranvier_store::{Access, Backend, BackendError, Creation, Store};
 
 use crate::fixture::record_key;
@@ -99,10 +99,6 @@ impl Backend for Tap {
         self.put(key, vec![bytes.into()]).await
     }
 
-    fn local_path(&self, key: &str) -> Option<PathBuf> {
-        self.directory.local_path(key).filter(|_| self.dials().shows_paths)
-    }
-
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
         if self.dials().ignore_condition {
             return self.put(key, vec![bytes]).await.map(|()| Creation::Created);
@@ -120,8 +116,8 @@ impl Backend for Tap {
         }
     }
 
-    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        self.directory.access(key).await
+    fn file_system(&self) -> &dyn FileSystem {
+        self
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
@@ -130,7 +126,10 @@ impl Backend for Tap {
 
     async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
         self.dials().made_durable.insert(key.into());
-        self.dials().written_records.iter_mut().for_each(|written| *written += 1);
+        self.dials()
+            .written_records
+            .iter_mut()
+            .for_each(|written| *written += usize::from(key.starts_with("log/")));
         self.directory.make_durable(key).await
     }
 
@@ -184,6 +183,17 @@ fn write_at_a_later_date(path: &Path, bytes: &[u8]) {
     let before = date();
     while date() == before {
         fs::write(path, bytes).unwrap();
+    }
+}
+
+#[async_trait]
+impl FileSystem for Tap {
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        self.directory.local_path(key).filter(|_| self.dials().shows_paths)
+    }
+
+    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
+        self.directory.access(key).await
     }
 }
 

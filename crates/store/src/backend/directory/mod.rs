@@ -6,6 +6,7 @@
 mod acl;
 mod beacon;
 mod container;
+mod file_system;
 mod folder;
 mod root;
 mod sharing;
@@ -13,7 +14,7 @@ mod stamp;
 mod temp_file;
 mod way;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -27,33 +28,24 @@ use std::{fmt, path};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::select;
-use nix::errno::Errno;
-use nix::sys::stat::futimens;
-use nix::sys::time::TimeSpec;
 
 use self::folder::Folder;
 use self::root::{PATIENCE, Root, VANISHED};
-use self::sharing::{Readers, is_open_to_readers, share};
+use self::sharing::{Readers, share};
 use self::temp_file::TempFile;
 use self::way::{Intent, Way};
 pub use self::way::{check_links_to, follow_links_to};
-use super::{Access, Backend, BackendError, Creation, FileCheck};
+use super::{Backend, BackendError, Creation, FileCheck, FileSystem};
 use crate::layout::is_secret;
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
-
-/// What a read gives for a bad sector, and for a file system's own checksum or structure that is wrong.
-const LOSSES: [Errno; 3] = [Errno::EIO, Errno::EBADMSG, Errno::EUCLEAN];
 
 const HAS_FAILED: &str = "its file system has turned read-only after an error, and may show what the disk never got; \
                           have it checked and mounted again";
 
 /// A text is read in pieces of this size, so that a hole in it ends the read.
 const TEXT_PIECE_BYTES: u64 = 64 << 10;
-
-/// A `chmod` may find one new file in the microseconds before its maker looks at it, but not so many in a row.
-const LOOKS_AT_NEW_FILES: usize = 16;
 
 /// A directory, which is made at the first write.
 #[derive(Clone, Debug)]
@@ -247,45 +239,9 @@ impl Backend for Directory {
         .await
     }
 
-    fn local_path(&self, key: &str) -> Option<PathBuf> {
-        Some(self.root.join(key))
-    }
-
     /// That caller is a launch. It waits for a directory that is moved away and back.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
         Some(Arc::new(Self { patience: PATIENCE, ..self.clone() }))
-    }
-
-    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        let look = |this: &Self, names: &[&str]| {
-            let (folder, name) = this.locate(names)?;
-            // In this order, a file that is replaced meanwhile does not pass its fault on to its successor.
-            let version = folder.version_of(name)?;
-            let access = match folder.open_file(name) {
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => Access::ClosedToUs,
-                Err(error) => return Err(error),
-                Ok(file) if is_open_to_readers(&file, this.open_folder(&[])?.as_file())? => {
-                    Access::OpenToReaders
-                }
-                Ok(file) if stamp::is_broken(&file)? => Access::Changed,
-                Ok(_) => Access::ForWriters,
-            };
-            Ok((access, version))
-        };
-        self.at("read", key, move |this, names| if_found(look(this, names))).await
-    }
-
-    async fn begins_closed(&self, key: &str) -> Result<bool, BackendError> {
-        self.at("write", key, |this, names| {
-            let root = this.open_root()?;
-            for _ in 0..LOOKS_AT_NEW_FILES {
-                if !is_open_to_readers(this.temp_file(names)?.as_file(), root.as_file())? {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        })
-        .await
     }
 
     async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {
@@ -295,56 +251,8 @@ impl Backend for Directory {
         Ok(self.at("read", key, modified).await?.map(unix_ms))
     }
 
-    async fn date_folder(&self, folder: &str) -> Result<Option<u64>, BackendError> {
-        let date = |this: &Self, names: &[&str]| {
-            let folder = this.open_folder(names)?;
-            futimens(folder.as_file(), &TimeSpec::UTIME_NOW, &TimeSpec::UTIME_NOW)?;
-            folder.as_file().metadata()?.modified()
-        };
-        Ok(Some(unix_ms(self.at("touch", folder, date).await?)))
-    }
-
-    async fn has_one_clock(&self) -> Result<bool, BackendError> {
-        self.at("read", "", |this, _| Ok(this.open_root()?.has_one_clock())).await
-    }
-
-    /// Setting the time of the last access also moves the time of the last change, which no mere read does.
-    async fn touch(&self, key: &str) {
-        let touch = |this: &Self, names: &[&str]| {
-            Ok(futimens(this.open_file(names)?, &TimeSpec::UTIME_NOW, &TimeSpec::UTIME_OMIT)?)
-        };
-        _ = self.at("touch", key, touch).await;
-    }
-
-    async fn touches(&self, key: &str) -> Result<Option<u64>, BackendError> {
-        let count = |file: File| {
-            let status = file.metadata()?;
-            Ok((status.ctime().cast_unsigned() << 32)
-                ^ status.ctime_nsec().cast_unsigned()
-                ^ beacon::seen_in(&file))
-        };
-        self.at("read", key, move |this, names| if_found(this.open_file(names).and_then(count))).await
-    }
-
-    async fn check_removal(&self, keys: &[String]) -> Result<(), BackendError> {
-        let check = |this: &Self, _: &[&str]| match if_found(this.open_root())? {
-            Some(root) => this.way.check(&root, &this.root, Intent::Replacing),
-            None => Ok(()),
-        };
-        self.at("remove", "", check).await?;
-        // The top counts even if it holds no key, as in a copy without the secret. The next run has to write there.
-        let mut folders = BTreeMap::from([("", Vec::<String>::new())]);
-        for key in keys {
-            let (folder, name) = key.rsplit_once('/').unwrap_or(("", key));
-            folders.entry(folder).or_default().push(name.into());
-        }
-        for (folder, files) in folders {
-            let check = move |this: &Self, names: &[&str]| {
-                if_found(this.open_folder(names).and_then(|it| it.check_right_to_delete(&files)))
-            };
-            self.at("remove the run, which is left as it was, from", folder, check).await?;
-        }
-        Ok(())
+    fn file_system(&self) -> &dyn FileSystem {
+        self
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
@@ -373,11 +281,6 @@ impl Backend for Directory {
         .await
     }
 
-    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
-        let sync = |this: &Self, names: &[&str]| if_found(this.open_folder(names).and_then(|it| it.sync()));
-        self.at("sync", folder, sync).await.map(drop)
-    }
-
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
         self.get_range(key, 0..u64::MAX).await
     }
@@ -388,19 +291,6 @@ impl Backend for Directory {
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
         self.read_with(key, |file| read(file, range)).await
-    }
-
-    async fn has_bad_sector(&self, key: &str) -> bool {
-        let read_all = |this: &Self, names: &[&str]| {
-            let outcome = io::copy(&mut this.open_file(names)?, &mut io::sink());
-            Ok(outcome
-                .is_err_and(|error| LOSSES.iter().any(|&loss| error.raw_os_error() == Some(loss as i32))))
-        };
-        self.at("read", key, read_all).await == Ok(true)
-    }
-
-    fn past_bad_sectors(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { reads_past_bad_sectors: true, ..self.clone() }))
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
@@ -427,12 +317,6 @@ impl Backend for Directory {
             if_found(folder.and_then(|folder| folder.remove_file(name))).map(drop)
         })
         .await
-    }
-
-    async fn remove_empty_folder(&self, folder: &str) {
-        let remove =
-            |this: &Self, names: &[&str]| this.locate(names).and_then(|(it, name)| it.remove_folder(name));
-        _ = self.at("remove", folder, remove).await;
     }
 }
 

@@ -1,0 +1,98 @@
+//! Real stores of the formats 1 to 3. `old_stores/make.sh` has made them, and has noted what their releases read.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::lab::*;
+
+/// A lab that has the stores `parent` and `fork` of this format.
+fn lab_with(format: u32) -> Lab {
+    let (lab, stores) = (Lab::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/old_stores"));
+    let copy = Command::new("cp")
+        .arg("-r")
+        .arg(stores.join(format!("format-{format}/.")))
+        .arg(lab.path(""))
+        .status();
+    assert!(copy.unwrap().success());
+    lab
+}
+
+fn assert_reads_as_its_release_did(lab: &Lab, format: u32) {
+    let expected = fs::read_to_string(lab.path("expected.txt")).unwrap();
+    let commands = Vec::from_iter(expected.split("$ ").filter_map(|it| it.split_once('\n')));
+    assert!(commands.len() >= 4);
+    for (line, output) in commands {
+        assert_eq!(lab.stdout(line), output, "`{line}` of format {format}");
+    }
+}
+
+#[test]
+fn an_old_store_opens_whole() {
+    for format in 1..=3 {
+        let lab = lab_with(format);
+        assert_reads_as_its_release_did(&lab, format);
+        for store in ["parent", "fork"] {
+            assert_eq!(lab.json(&format!("verify {store}"))["damaged"], serde_json::json!([]));
+            assert_eq!(lab.status(store)["state"], "finished");
+            for line in ["statistics _", "export _ _.parquet", "export _ _.nwb", "report _ _.html"] {
+                lab.stdout(&line.replace('_', store));
+            }
+        }
+        assert_eq!(lab.status("parent")["note"].is_string(), format > 1);
+        assert_eq!(lab.json("list .")["runs"].as_array().unwrap().len(), 2);
+        lab.stdout("diff parent fork");
+    }
+}
+
+/// This release cannot compute it again, so it must not be trimmed however many runs follow.
+#[test]
+fn an_old_run_is_retired_whole_and_restored() {
+    for format in 1..=3 {
+        let lab = lab_with(format);
+        for store in ["parent", "fork"] {
+            for seed in 1..=4 {
+                lab.run(store, 2.0, &format!("--overwrite --seed {seed}"));
+            }
+            let status = lab.status(store);
+            let retired = status["retired"].as_array().unwrap();
+            assert_eq!(
+                Vec::from_iter(retired.iter().map(|run| run["whole"] == true)),
+                [true, true, false, true]
+            );
+            lab.stdout(&format!("restore {store} {}", retired[3]["run"].as_str().unwrap()));
+            lab.stdout(&format!("remove {store} --retired"));
+            lab.stdout(&format!("verify {store}"));
+        }
+        assert_reads_as_its_release_did(&lab, format);
+    }
+}
+
+#[test]
+fn an_old_run_is_removed_to_its_last_file_whether_it_is_current_or_retired() {
+    for format in 1..=3 {
+        let lab = lab_with(format);
+        lab.stdout("remove fork");
+        assert_eq!(fs::read_dir(lab.path("fork")).unwrap().count(), 0, "format {format}");
+
+        let new = lab.run("parent", 2.0, "--overwrite");
+        lab.stdout("remove parent --retired");
+        let files =
+            Command::new("find").arg(lab.path("parent")).args(["-type", "f"]).output().unwrap().stdout;
+        for file in String::from_utf8(files).unwrap().lines() {
+            assert!(file.contains(new["run_id"].as_str().unwrap()) || file.contains("run-log"), "{file}");
+        }
+    }
+}
+
+#[test]
+fn either_header_of_format_3_stands_in_for_the_other() {
+    for lost in ["headers", "log"] {
+        let lab = lab_with(3);
+        let is_header = |path: &std::path::PathBuf| path.to_string_lossy().ends_with("0000000000.json");
+        let mut paths =
+            fs::read_dir(lab.path("parent").join(lost)).unwrap().map(|entry| entry.unwrap().path());
+        fs::write(paths.find(is_header).unwrap(), "?").unwrap();
+        assert_reads_as_its_release_did(&lab, 3);
+    }
+}

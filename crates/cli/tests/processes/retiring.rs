@@ -1,0 +1,144 @@
+//! Retired runs: listing, trimming, restoring and freeing them.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::lab::{Lab, results};
+use crate::removing::files;
+
+fn retired(lab: &Lab, field: &str) -> Vec<Value> {
+    lab.status("store")["retired"].as_array().unwrap().iter().map(|run| run[field].clone()).collect()
+}
+
+fn overwrite_with(lab: &Lab, seeds: impl IntoIterator<Item = u32>) {
+    for seed in seeds {
+        lab.run("store", 20.0, &format!("--overwrite --seed {seed}"));
+    }
+}
+
+fn bytes_of(lab: &Lab, run: &Value) -> u64 {
+    let names = files(&lab.path("store")).into_iter().filter(|name| name.contains(run.as_str().unwrap()));
+    names.map(|name| lab.path("store").join(name).metadata().unwrap().len()).sum()
+}
+
+#[test]
+fn status_lists_the_retired_runs_and_restore_brings_back_the_latest_or_the_one_that_is_named() {
+    let lab = Lab::new();
+    let first = lab.run("store", 20.0, "");
+    assert!(lab.refusal("restore store").contains("no retired run"));
+    overwrite_with(&lab, 2..=3);
+    assert_eq!(retired(&lab, "seed"), [2, 1]);
+    assert_eq!(retired(&lab, "bytes"), Vec::from_iter(retired(&lab, "run").iter().map(|it| bytes_of(&lab, it))));
+    let name = first["run_id"].as_str().unwrap();
+    assert!(lab.stdout("status store").contains(name));
+
+    lab.stdout("restore store");
+    assert_eq!((lab.status("store")["seed"].clone(), retired(&lab, "seed")), (json!(2), vec![json!(3), json!(1)]));
+    assert!(lab.refusal("restore store nothing").contains("no run nothing"));
+    for _ in 0..2 {
+        assert_eq!(lab.stdout(&format!("restore store {}", &name[..6])).trim(), name);
+    }
+    assert_eq!(results(&lab.json("verify store")), results(&first));
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn an_older_run_keeps_only_its_log_from_which_it_is_restored_with_its_changes_and_without_its_parent() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    lab.run("store", 30.0, "--from warm --window 5 --ranks 2");
+    let run = lab.run("store", 50.0, "--from warm --change-at 30 --set projections.0.weight=20")["run_id"].clone();
+    let (spikes, whole_bytes) = (lab.stdout("spikes store"), bytes_of(&lab, &run));
+    lab.stdout("remove warm");
+    overwrite_with(&lab, 2..=4);
+    assert_eq!(retired(&lab, "whole"), [true, true, false]);
+    assert!(bytes_of(&lab, &run) < whole_bytes);
+    let name = run.as_str().unwrap();
+    assert!(!files(&lab.path("store/spikes")).iter().any(|file| file.contains(name)));
+
+    lab.stdout(&format!("restore store {name}"));
+    assert!(lab.stdout("spikes store") == spikes);
+    lab.stdout("verify store");
+    assert_eq!(retired(&lab, "whole"), [true, true, false]);
+}
+
+#[test]
+fn a_restore_that_is_killed_changes_nothing_and_is_given_again() {
+    let lab = Lab::new();
+    let first = lab.run("store", 20.0, "--window 5");
+    overwrite_with(&lab, 2..=4);
+    let (line, log) = (format!("restore store {}", first["run_id"].as_str().unwrap()), lab.path("store/log"));
+    let log = log.canonicalize().unwrap();
+    let killing = format!("strace -fqq -o /dev/null -P {} -e trace=linkat -e inject=linkat:signal=KILL", log.display());
+    assert!(!lab.wrapped(&killing, &line).output().unwrap().status.success());
+    assert_eq!(lab.json("verify store")["seed"], 4);
+    lab.stdout(&line);
+    assert_eq!(results(&lab.json("verify store")), results(&first));
+}
+
+#[test]
+fn a_fork_whose_first_state_is_damaged_stays_whole() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    lab.run("store", 20.0, "--from warm");
+    let first_state = files(&lab.path("store")).into_iter().find(|file| file.contains("fork-")).unwrap();
+    fs::write(lab.path("store").join(first_state), "?").unwrap();
+    overwrite_with(&lab, 2..=5);
+    assert_eq!(retired(&lab, "whole"), [true, true, false, true]);
+}
+
+#[test]
+fn a_restore_stops_a_live_run_which_keeps_what_it_has_committed() {
+    let lab = Lab::new();
+    lab.run("store", 20.0, "--seed 2");
+    let mut job = lab.start_run("store", "--overwrite --window 10");
+    crate::lab::eventually("its commit", || lab.status("store")["seed"] == 1 && lab.committed_ms("store") > 0.0);
+    let committed_ms = lab.committed_ms("store");
+    lab.stdout("restore store");
+    assert_eq!(job.exit_code(), Some(1));
+    lab.stdout("restore store");
+    assert!(lab.committed_ms("store") >= committed_ms);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn the_retired_runs_are_freed_alone_or_with_the_current_one() {
+    let lab = Lab::new();
+    overwrite_with(&lab, 1..=4);
+    let (runs, before) = (retired(&lab, "run"), lab.json("verify store"));
+    lab.stdout("remove store --retired");
+    assert_eq!(runs.iter().map(|run| bytes_of(&lab, run)).sum::<u64>(), 0);
+    assert_eq!((retired(&lab, "run"), lab.json("verify store")), (Vec::new(), before));
+
+    overwrite_with(&lab, [5]);
+    lab.stdout("remove store");
+    assert_eq!(fs::read_dir(lab.path("store")).unwrap().count(), 0);
+}
+
+#[test]
+fn prune_keeps_a_store_whose_retired_run_has_a_note() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "--note precious");
+    overwrite_with(&lab, [2]);
+    lab.stdout("prune . --name store --delete");
+    assert_eq!(retired(&lab, "note"), ["precious"]);
+    lab.stdout("prune . --name store --note * --delete");
+    assert!(!lab.path("store").exists());
+}
+
+#[test]
+fn a_damaged_run_log_is_named_and_loses_no_run() {
+    let lab = Lab::new();
+    let first = lab.run("store", 10.0, "");
+    overwrite_with(&lab, [2]);
+    fs::write(lab.of_run("store/run-log", "0000000002.json"), "{").unwrap();
+    for line in ["status store", "run model --out store --duration 10 --overwrite --seed 3"] {
+        assert!(lab.refusal(line).contains("delete the folder `run-log`"), "{line}");
+    }
+    fs::remove_dir_all(lab.path("store/run-log")).unwrap();
+    let name = first["run_id"].as_str().unwrap();
+    assert!(lab.refusal("status store").contains(name));
+    lab.stdout(&format!("restore store {name}"));
+    assert_eq!((results(&lab.status("store")), retired(&lab, "seed")), (results(&first), vec![json!(2)]));
+}

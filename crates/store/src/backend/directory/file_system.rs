@@ -1,0 +1,140 @@
+//! What a directory can do that a bucket cannot.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use nix::errno::Errno;
+use nix::sys::stat::futimens;
+use nix::sys::time::TimeSpec;
+
+use super::sharing::is_open_to_readers;
+use super::way::Intent;
+use super::{Directory, beacon, if_found, stamp, unix_ms};
+use crate::backend::{Access, Backend, BackendError, FileSystem};
+
+/// What a read gives for a bad sector, and for a file system's own checksum or structure that is wrong.
+const LOSSES: [Errno; 3] = [Errno::EIO, Errno::EBADMSG, Errno::EUCLEAN];
+
+/// A `chmod` may find one new file in the microseconds before its maker looks at it, but not so many in a row.
+const LOOKS_AT_NEW_FILES: usize = 16;
+
+#[async_trait]
+impl FileSystem for Directory {
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        Some(self.root.join(key))
+    }
+
+    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
+        let look = |this: &Self, names: &[&str]| {
+            let (folder, name) = this.locate(names)?;
+            // In this order, a file that is replaced meanwhile does not pass its fault on to its successor.
+            let version = folder.version_of(name)?;
+            let access = match folder.open_file(name) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => Access::ClosedToUs,
+                Err(error) => return Err(error),
+                Ok(file) if is_open_to_readers(&file, this.open_folder(&[])?.as_file())? => {
+                    Access::OpenToReaders
+                }
+                Ok(file) if stamp::is_broken(&file)? => Access::Changed,
+                Ok(_) => Access::ForWriters,
+            };
+            Ok((access, version))
+        };
+        self.at("read", key, move |this, names| if_found(look(this, names))).await
+    }
+
+    async fn begins_closed(&self, key: &str) -> Result<bool, BackendError> {
+        self.at("write", key, |this, names| {
+            let root = this.open_root()?;
+            for _ in 0..LOOKS_AT_NEW_FILES {
+                if !is_open_to_readers(this.temp_file(names)?.as_file(), root.as_file())? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+        .await
+    }
+
+    /// Setting the time of the last access also moves the time of the last change, which no mere read does.
+    async fn touch(&self, key: &str) {
+        let touch = |this: &Self, names: &[&str]| {
+            Ok(futimens(this.open_file(names)?, &TimeSpec::UTIME_NOW, &TimeSpec::UTIME_OMIT)?)
+        };
+        _ = self.at("touch", key, touch).await;
+    }
+
+    async fn touches(&self, key: &str) -> Result<Option<u64>, BackendError> {
+        let count = |file: File| {
+            let status = file.metadata()?;
+            Ok((status.ctime().cast_unsigned() << 32)
+                ^ status.ctime_nsec().cast_unsigned()
+                ^ beacon::seen_in(&file))
+        };
+        self.at("read", key, move |this, names| if_found(this.open_file(names).and_then(count))).await
+    }
+
+    async fn has_one_clock(&self) -> Result<bool, BackendError> {
+        self.at("read", "", |this, _| Ok(this.open_root()?.has_one_clock())).await
+    }
+
+    async fn date_folder(&self, folder: &str) -> Result<Option<u64>, BackendError> {
+        let date = |this: &Self, names: &[&str]| {
+            let folder = this.open_folder(names)?;
+            futimens(folder.as_file(), &TimeSpec::UTIME_NOW, &TimeSpec::UTIME_NOW)?;
+            folder.as_file().metadata()?.modified()
+        };
+        Ok(Some(unix_ms(self.at("touch", folder, date).await?)))
+    }
+
+    async fn has_bad_sector(&self, key: &str) -> bool {
+        let read_all = |this: &Self, names: &[&str]| {
+            let outcome = io::copy(&mut this.open_file(names)?, &mut io::sink());
+            Ok(outcome
+                .is_err_and(|error| LOSSES.iter().any(|&loss| error.raw_os_error() == Some(loss as i32))))
+        };
+        self.at("read", key, read_all).await == Ok(true)
+    }
+
+    fn past_bad_sectors(&self) -> Option<Arc<dyn Backend>> {
+        (!self.reads_past_bad_sectors)
+            .then(|| Arc::new(Self { reads_past_bad_sectors: true, ..self.clone() }) as _)
+    }
+
+    async fn check_removal(&self, keys: &[String]) -> Result<(), BackendError> {
+        let check = |this: &Self, _: &[&str]| match if_found(this.open_root())? {
+            Some(root) => this.way.check(&root, &this.root, Intent::Replacing),
+            None => Ok(()),
+        };
+        self.at("remove", "", check).await?;
+        // The top counts even if it holds no key, as in a copy without the secret. The next run has to write there.
+        let mut folders = BTreeMap::from([("", Vec::<String>::new())]);
+        for key in keys {
+            let (folder, name) = key.rsplit_once('/').unwrap_or(("", key));
+            folders.entry(folder).or_default().push(name.into());
+        }
+        for (folder, files) in folders {
+            let check = move |this: &Self, names: &[&str]| {
+                if_found(this.open_folder(names).and_then(|it| it.check_right_to_delete(&files)))
+            };
+            self.at("remove the run, which is left as it was, from", folder, check).await?;
+        }
+        Ok(())
+    }
+
+    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
+        let sync = |this: &Self, names: &[&str]| if_found(this.open_folder(names).and_then(|it| it.sync()));
+        self.at("sync", folder, sync).await.map(drop)
+    }
+
+    async fn remove_empty_folder(&self, folder: &str) {
+        let remove =
+            |this: &Self, names: &[&str]| this.locate(names).and_then(|(it, name)| it.remove_folder(name));
+        _ = self.at("remove", folder, remove).await;
+    }
+}

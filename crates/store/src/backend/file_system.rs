@@ -1,0 +1,87 @@
+//! What only a file system has: paths, folders, rights, and deletions that a power cut can undo.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+
+use super::{Backend, BackendError};
+
+/// Each call's default is the answer of a medium that is no file system.
+#[async_trait]
+pub trait FileSystem: Send + Sync {
+    /// The file that is this object, if the medium is a file system. It need not exist.
+    fn local_path(&self, _key: &str) -> Option<PathBuf> {
+        None
+    }
+
+    /// Who may read an object, and a number that tells it from any that had its key before. `None` if it is not there, or
+    /// the medium does not tell.
+    async fn access(&self, _key: &str) -> Result<Option<(Access, u64)>, BackendError> {
+        Ok(None)
+    }
+
+    /// Whether an object with this key would begin closed to mere readers, as far as the medium tells.
+    async fn begins_closed(&self, _key: &str) -> Result<bool, BackendError> {
+        Ok(false)
+    }
+
+    /// Shows others that the writer of an object lives, in a way that takes no room, if the medium has one.
+    async fn touch(&self, _key: &str) {}
+
+    /// A number that changes whenever an object is [touched](Self::touch), or while its replacement is held up. `None` if the medium does not tell.
+    async fn touches(&self, _key: &str) -> Result<Option<u64>, BackendError> {
+        Ok(None)
+    }
+
+    /// Whether one clock dates all objects. Otherwise each writer may date its own.
+    async fn has_one_clock(&self) -> Result<bool, BackendError> {
+        Ok(true)
+    }
+
+    /// Has the medium give a folder the present date, which takes no room, and returns that. `None` if it cannot.
+    async fn date_folder(&self, _folder: &str) -> Result<Option<u64>, BackendError> {
+        Ok(None)
+    }
+
+    /// Whether the medium still finds an object, but says that it has lost some of its contents. That is no outage.
+    async fn has_bad_sector(&self, _key: &str) -> bool {
+        false
+    }
+
+    /// A handle on the same medium that reads such an object as one zero byte. `None` if the medium has none.
+    fn past_bad_sectors(&self) -> Option<Arc<dyn Backend>> {
+        None
+    }
+
+    /// Fails if a run in this place may be another one than the user means to remove, or if the medium can tell that not
+    /// all of its `keys` may be deleted.
+    async fn check_removal(&self, _keys: &[String]) -> Result<(), BackendError> {
+        Ok(())
+    }
+
+    /// Makes all deletions so far in a folder outlive a power cut, whoever has made them. The folder need not exist.
+    async fn make_deletions_durable(&self, _folder: &str) -> Result<(), BackendError> {
+        Ok(())
+    }
+
+    /// Removes a folder if it is empty and may be removed. In most media a folder goes with its last object.
+    async fn remove_empty_folder(&self, _folder: &str) {}
+}
+
+pub(super) struct Absent;
+
+impl FileSystem for Absent {}
+
+/// Who may read an object: see [`FileSystem::access`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// This user, and nobody who may not write the store.
+    ForWriters,
+    /// The same now, but its rights have been changed, so that it may have been open in between.
+    Changed,
+    /// Also someone who may not write the store.
+    OpenToReaders,
+    /// Not this user.
+    ClosedToUs,
+}
