@@ -57,7 +57,7 @@ def start_of(parent: RunOrPlace | None, store: str | None = None, *, overwrite: 
 def spelt(
     model: RunOrPlace,
     out: str,
-    duration: float,
+    duration: float | None,
     *,
     start_from: RunOrPlace | None = None,
     change_at: float | None = None,
@@ -72,7 +72,7 @@ def spelt(
     request = {
         "model": name_of(model),
         "out": out,
-        "duration_ms": _time("duration", duration),
+        "duration_ms": None if duration is None else _time("duration", duration),
         "parent": name_of(start_from) if start_from else None,
         "change_at_ms": None if change_at is None else _time("change_at", change_at),
         "run_id": continued and continued._identity(),

@@ -4,39 +4,21 @@ from __future__ import annotations
 
 import atexit
 import contextlib
-import json
 import os
 import queue
 import signal
 import threading
 import time
-from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
 from ranvier import _command, _process, _progress
+from ranvier._output import Output
 from ranvier._temporary import TemporaryStore
 from ranvier.activity import Spikes
-from ranvier.errors import (
-    DifferentRunError,
-    ModelError,
-    RanvierError,
-    RunawayError,
-    RunError,
-    StoppedError,
-    StoreError,
-    UsageError,
-)
+from ranvier.errors import StoreError
 from ranvier.population import Selection
 from ranvier.reading import POLL_S, Run
-
-FAILURES: dict[str, type[RanvierError]] = {
-    "model": ModelError,
-    "refused": UsageError,
-    "store": StoreError,
-    "different": DifferentRunError,
-    "runaway": RunawayError,
-}
 
 # A launcher may only report on the first signal, as srun does.
 ESCALATION = (signal.SIGINT, 0.5), (signal.SIGINT, 5), (signal.SIGTERM, 10), (signal.SIGKILL, None)
@@ -72,10 +54,7 @@ class Job:
         # has a session, and with it a group, of its own. One in the foreground stays where Ctrl-Z pauses it.
         self._background = background
         self._news: queue.SimpleQueue[dict[str, Any]] = queue.SimpleQueue()
-        self._progress: dict[str, Any] | None = None
-        self._failure: dict[str, Any] | None = None
-        self._summary: dict[str, Any] = {}
-        self._other_lines: deque[str] = deque(maxlen=20)
+        self._output = Output()
         self._accepted = False
         self._over = threading.Event()
         self._ended_by_us = False
@@ -100,7 +79,7 @@ class Job:
                 over = self._over.wait(POLL_S)
                 while not self._news.empty():
                     display.show(self._news.get())
-                display.stand(self._progress)
+                display.stand(self._output.progress)
         except BaseException:
             self.abort()
             raise
@@ -109,7 +88,7 @@ class Job:
         self._raise_failure()
         run = self._run()
         run._log.refresh()
-        run.summary = self._summary | run._totals() if run._is_passed() else self._summary
+        run.summary = self._output.summary | run._totals() if run._is_passed() else self._output.summary
         return run
 
     def follow(self, populations: Selection = None, start: float | None = None) -> Iterator[Spikes]:
@@ -117,7 +96,7 @@ class Job:
         # Before an epoch the store may be empty, or hold some other run that is about to be refused.
         while self.running and not self._accepted:
             time.sleep(POLL_S)
-        if self._accepted or self._summary.get("finished"):
+        if self._accepted or self._output.summary.get("finished"):
             yield from self._run().follow(populations, start, until=self._over.is_set)
         self._raise_failure()
 
@@ -158,7 +137,7 @@ class Job:
                 self._read(process.stderr)
                 printed.join()
             # By the time that the script asks for the results, another run may be in the store.
-            if self._summary.get("finished"):
+            if self._output.summary.get("finished"):
                 with contextlib.suppress(StoreError):
                     self._run()
         finally:
@@ -168,7 +147,7 @@ class Job:
     def _run(self) -> Run:
         """Return its results. They end with its duration, however far the store has come or goes."""
         if self._results is None:
-            run = Run(self.store, self._summary.get("run_id"))
+            run = Run(self.store, self._output.summary.get("run_id"))
             self._results = run._ending_at(run._clock.end_of(float(_command.in_ms(self._duration))))
         return self._results
 
@@ -178,37 +157,11 @@ class Job:
             self.abort()
 
     def _read(self, lines: Iterable[str] | None) -> None:
-        for line in lines or ():
-            # A launcher may put the machine's name first.
-            try:
-                told = json.loads(line[line.index('{"') :])
-            except ValueError:
-                told = {}
-            match told:
-                case {"event": "progress"}:
-                    self._progress = told
-                case {"event": "failed"}:
-                    self._failure = self._failure or told
-                case {"event": kind}:
-                    self._accepted |= kind == "epoch"
-                    self._news.put(told)
-                case {"spike_digest": _}:
-                    self._summary = self._summary if self._summary.get("finished") else told
-                case _ if line.startswith("warning: ") or ": warning: " in line:
-                    self._news.put({"event": "warning", "text": line[line.index("warning: ") :].rstrip()})
-                case _:
-                    self._other_lines.append(line)
+        for event in filter(None, map(self._output.take, lines or ())):
+            self._accepted |= event["event"] == "epoch"
+            self._news.put(event)
 
     def _raise_failure(self) -> None:
         # A run outlives a machine, although its launcher then reports a failure.
-        if self._summary.get("finished"):
-            return
-        if self._failure:
-            kind = FAILURES.get(self._failure["kind"], RunError)
-            raise kind(_command.as_keywords(self._failure["message"]))
-        if self._summary:
-            committed = self._summary["committed_ms"]
-            raise StoppedError(f"stopped with {committed:g} ms committed; the same call resumes")
-        if self._process.returncode in (_command.UNFINISHED, _command.INTERRUPTED):
-            raise StoppedError("stopped before the store could be read; the same call resumes")
-        raise _command.complaint(self._process.returncode, "".join(self._other_lines), RunError)
+        if not self._output.summary.get("finished"):
+            raise self._output.failure(self._process.returncode)

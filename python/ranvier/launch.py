@@ -169,22 +169,14 @@ def _launch(
     may_be_empty: bool = False,
 ) -> Job:
     """Start the command. A stage of a `Simulation` after its first names the run that is `continued`."""
-    _check_names(options, Options.__annotations__)
     if out is not None and not isinstance(out, str | os.PathLike):
         if duration is not None:
             raise UsageError(f"out={out!r} is no store; give a directory or an s3:// URL, or leave it out")
         out, duration = None, out
     if duration is None:
         raise UsageError("there is no duration; give the end time in ms, as in duration=1000")
-    how: dict[str, Any] = dict(options)
-    what = {name: how.pop(name, None) for name in _OF_THE_REQUEST}
-    launcher, parent = how.pop("launcher", None) or [], what["start_from"]
-    if isinstance(launcher, str):
-        raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
-    if launcher and not shutil.which(launcher[0]):
-        raise UsageError(f'cannot start "{launcher[0]}": there is no such program')
-    if out is None and (launcher or options.get("machines", 1) > 1 or options.get("spare")):
-        raise UsageError("several machines meet through their store; give one that they all see as `out`")
+    what, how, launcher = _sorted_out(options, out)
+    parent = what["start_from"]
     if out is None:
         new_store = TemporaryStore()
         out = new_store.path
@@ -198,14 +190,8 @@ def _launch(
         if model._waiting:
             start = what["change_at"] or _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
             model = model._for_run(plain(start, "ms"))
-    if trace := how.get("trace"):
-        how["trace"] = _command.location(trace)
-    # Other machines must see the model file, and may not share this one's temporary folder.
-    shared = Path.cwd() if "://" in store else Path(store)
     with contextlib.ExitStack() as inputs:
-        named = (
-            _model_file(model, inputs, shared if launcher else None) if isinstance(model, Model) else model
-        )
+        named = _model_file(model, inputs, store if launcher else None) if isinstance(model, Model) else model
         # Temporary stores must last until the command has read them.
         read = model, [TemporaryStore.holding(place) for place in places]
         inputs.callback(lambda: read)
@@ -215,6 +201,23 @@ def _launch(
         flags = [*_command.flags(how), "--json", "--progress=json"]
         command = [*launcher, *_command.COMMAND, "run-request", request, *flags]
         return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
+
+
+def _sorted_out(options: Options, out: Place | None) -> tuple[dict[str, Any], dict[str, Any], list[str]]:
+    """Check the options, and return those of the request, those of the command, and the launcher."""
+    _check_names(options, Options.__annotations__)
+    how: dict[str, Any] = dict(options)
+    what = {name: how.pop(name, None) for name in _OF_THE_REQUEST}
+    launcher = how.pop("launcher", None) or []
+    if isinstance(launcher, str):
+        raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
+    if launcher and not shutil.which(launcher[0]):
+        raise UsageError(f'cannot start "{launcher[0]}": there is no such program')
+    if out is None and (launcher or options.get("machines", 1) > 1 or options.get("spare")):
+        raise UsageError("several machines meet through their store; give one that they all see as `out`")
+    if trace := how.get("trace"):
+        how["trace"] = _command.location(trace)
+    return what, how, list(launcher)
 
 
 def _state_of(run: Run) -> Run:
@@ -270,22 +273,40 @@ def _checked_dt(model: Model | Run | Place, stores: Sequence[str] = ()) -> float
     )
 
 
-def _model_file(model: Model | Place, inputs: contextlib.ExitStack, shared: Path | None = None) -> str:
-    """Return the path of a model file that lasts as long as `inputs`.
-
-    A `Model` is written below the folder `shared`, or else to the system's temporary folder.
-    """
+def _model_file(model: Model | Place, inputs: contextlib.ExitStack, shared_store: str | None = None) -> str:
+    """Return the path of a model file that lasts as long as `inputs`."""
     if not isinstance(model, Model):
         return _command.location(model)
-    try:
+    return str(_write_model(model, _inputs_folder(inputs, shared_store) / "model.json"))
+
+
+def _inputs_folder(inputs: contextlib.ExitStack, shared_store: str | None) -> Path:
+    """Make a folder that lasts as long as `inputs`.
+
+    Machines that meet through a `shared_store` must see it, and may not share this one's temporary folder.
+    """
+    shared = shared_store and (Path.cwd() if "://" in shared_store else Path(shared_store))
+    with _writing():
         if shared:
             inputs.enter_context(_folder_unless_unused(shared))
-        folder = inputs.enter_context(tempfile.TemporaryDirectory(prefix=".ranvier-inputs-", dir=shared))
-        path = Path(folder, "model.json")
+        # Unlike a `TemporaryDirectory`, it is not removed at exit while a simulation is still committing.
+        folder = tempfile.mkdtemp(prefix=".ranvier-inputs-", dir=shared or None)
+    inputs.callback(shutil.rmtree, folder, ignore_errors=True)
+    return Path(folder)
+
+
+def _write_model(model: Model, path: Path) -> Path:
+    with _writing():
         path.write_text(model._to_json(path.parent), encoding="utf-8")
+    return path
+
+
+@contextlib.contextmanager
+def _writing() -> Iterator[None]:
+    try:
+        yield
     except OSError as error:
         raise StoreError(f"cannot write {error.filename}: {error.strerror}; choose another place") from None
-    return str(path)
 
 
 @contextlib.contextmanager

@@ -4,13 +4,29 @@
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, StdoutLock, Write};
+use std::sync::{Mutex, PoisonError};
 
-use ranvier_run::Results;
+use ranvier_run::{LinePrinter, Results};
 use serde::Serialize;
+
+/// While this process serves a script's launch, its notes and its JSON go to that script.
+static SCRIPT: Mutex<Option<LinePrinter>> = Mutex::new(None);
+
+pub fn redirect(to: Option<LinePrinter>) {
+    *SCRIPT.lock().unwrap_or_else(PoisonError::into_inner) = to;
+}
+
+/// The script that gets what is printed, if there is one.
+pub fn script() -> Option<LinePrinter> {
+    SCRIPT.lock().unwrap_or_else(PoisonError::into_inner).clone()
+}
 
 /// A line on stderr, written whole so that those of several machines do not mix.
 pub fn note(line: impl Display) {
-    io::stderr().write_all(format!("{}\n", printable(line)).as_bytes()).ok();
+    match script() {
+        Some(script) => script.print(printable(line)),
+        None => _ = io::stderr().write_all(format!("{}\n", printable(line)).as_bytes()),
+    }
 }
 
 /// Spells out the characters that a terminal would obey, but for line breaks. JSON stays JSON, and keeps its meaning.
@@ -26,7 +42,12 @@ pub fn printable(text: impl Display) -> String {
 }
 
 pub fn print_json(object: &impl Serialize) -> io::Result<()> {
-    writeln!(io::stdout(), "{}", printable(serde_json::to_string(object)?))
+    let line = printable(serde_json::to_string(object)?);
+    match script() {
+        Some(script) => script.print(line),
+        None => writeln!(io::stdout(), "{line}")?,
+    }
+    Ok(())
 }
 
 /// Labelled lines for people.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ranvier_model::Step;
 use ranvier_plan::Plan;
 use ranvier_store::{LOG_CHECKPOINT_INTERVAL, PART_BYTES};
+use serde::{Deserialize, Serialize};
 
 use crate::{Timeouts, WindowLength};
 
@@ -87,7 +88,7 @@ pub trait HandoverMemory: Debug + Send + Sync {
 }
 
 /// A request from outside to leave before the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Interrupt {
     /// Commit the window in progress, then leave: SIGTERM and SIGUSR1.
     Stop,

@@ -12,7 +12,7 @@ use crate::heartbeat::{Heartbeat, Shelf, name_of, read_shelf, run_size};
 use crate::intervals::Intervals;
 use crate::presence::{SignOfLife, Watch};
 use crate::roll::{RollCall, missing_machines};
-use crate::{Epoch, EpochMetadata, Process, ProcessState};
+use crate::{Epoch, EpochMetadata, OPEN_END, Process, ProcessState};
 
 /// What `ranvier status` shows.
 #[derive(Clone, Debug)]
@@ -246,7 +246,7 @@ pub async fn status(
 }
 
 fn lacks_longer_launch(epoch: Option<&Epoch>, log: &LogSummary) -> bool {
-    epoch.is_some_and(|epoch| epoch.run_until() > log.committed())
+    epoch.is_some_and(|epoch| epoch.run_until() > log.committed() && epoch.until != OPEN_END)
 }
 
 /// A machine whose clock is behind writes heartbeats that seem old, but its file server dates them anew.

@@ -166,14 +166,17 @@ impl Exchange {
     }
 
     /// Sends and forwards all spikes through `step` without waiting for the channels' periods. If every rank does this once
-    /// it has published that step, all come to [lack](Self::lacking) none of them.
-    pub fn flush(&mut self, step: Step) {
-        self.flushed = step;
+    /// it has published that step, all come to [lack](Self::lacking) none of them. Says whether `step` is new.
+    pub fn flush(&mut self, step: Step) -> bool {
+        if std::mem::replace(&mut self.flushed, step) == step {
+            return false;
+        }
         for (place, outlet) in self.outlets.iter_mut().enumerate() {
             if outlet.hurry(step, &self.sources) {
                 self.ready.push_back(place);
             }
         }
+        true
     }
 
     /// A peer from whom the engine's spikes through the step of the last [`flush`](Self::flush) have yet to come.
@@ -259,10 +262,10 @@ impl Exchange {
         self.periods.iter().map(|&period| multiple_after(self.published(), period)).min().unwrap_or(Step::MAX)
     }
 
-    /// The peer that holds this rank up, if it has reached its horizon or the limit of its pace.
+    /// The peer that holds this rank up, if it has reached its horizon or the limit of its pace, or has flushed.
     pub fn waiting_for(&self) -> Option<Rank> {
         let sender = self.tightest().filter(|&(horizon, _)| horizon <= self.published());
-        sender.map(|(_, peer)| peer).or_else(|| self.pace.waiting_for())
+        sender.map(|(_, peer)| peer).or_else(|| self.pace.waiting_for()).or_else(|| self.lacking())
     }
 
     /// Whether it sends to this rank or receives from it.

@@ -2,6 +2,7 @@
 
 use pyo3::PyErr;
 use ranvier_model::{ErrorKind, ModelError, PathKey};
+use ranvier_run::ControlError;
 use ranvier_store::StoreError;
 use ranvier_weights::WeightsError;
 
@@ -17,6 +18,13 @@ mod raise {
     import_exception!(ranvier.errors, DamagedStoreError);
     import_exception!(ranvier.errors, StoreUnavailableError);
 }
+
+pyo3::create_exception!(
+    ranvier._native,
+    LaunchFailed,
+    pyo3::exceptions::PyException,
+    "The machines have printed why. Its argument is their exit code, or `None` if they are gone without one."
+);
 
 pub type Result<T> = std::result::Result<T, PythonError>;
 
@@ -103,6 +111,20 @@ impl From<ranvier_run::Error> for PythonError {
             ranvier_run::Error::Refused(message) => Self(raise::UsageError::new_err(message)),
             ranvier_run::Error::Io(error) => Self(error.into()),
             other => Self(raise::ModelError::new_err(other.to_string())),
+        }
+    }
+}
+
+impl From<ControlError> for PythonError {
+    fn from(error: ControlError) -> Self {
+        match error {
+            ControlError::Launch(exit) => Self(LaunchFailed::new_err((exit,))),
+            ControlError::MachinesGone => Self(LaunchFailed::new_err((None::<u8>,))),
+            ControlError::Script(error) => Self(*error.downcast().expect("the script is Python's")),
+            ControlError::Different(_) | ControlError::Other(ranvier_run::Error::Run(_)) => Self(
+                raise::DifferentRunError::new_err(error.to_string().replace("--overwrite", "overwrite=True")),
+            ),
+            ControlError::Other(error) => error.into(),
         }
     }
 }

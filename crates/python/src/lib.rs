@@ -3,6 +3,7 @@
 //! Nothing here simulates. Python starts the command for that, so both fronts take one path.
 //! `python/ranvier/_native.pyi` gives the types of all that is exported.
 
+mod controller;
 mod edits;
 mod error;
 mod lists;
@@ -27,7 +28,11 @@ mod native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
+    use crate::controller::Controller;
+    #[pymodule_export]
     use crate::edits::{Answer, Edit, Query, values_at_start};
+    #[pymodule_export]
+    use crate::error::LaunchFailed;
     #[pymodule_export]
     use crate::lists::{check_list, fetch_list, write_list};
     #[pymodule_export]

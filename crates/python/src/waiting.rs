@@ -31,7 +31,8 @@ pub fn wait<T: Send>(py: Python, work: impl AsyncFnOnce() -> Result<T> + Send) -
     })
 }
 
-async fn interruption<T>() -> Result<T> {
+/// Ends with the exception that a signal handler has raised.
+pub async fn interruption<T>() -> Result<T> {
     loop {
         tokio::time::sleep(SIGNALS_EVERY).await;
         check_signals()?;

@@ -64,7 +64,9 @@ impl Experiment {
             other => other?,
         };
         let has = as_it_is.as_ref().and(current).map(|log| log.committed().min(until));
+        // Only its controller could tell whether a retired run has the inputs of an open-ended launch.
         if self.overwrite
+            && until != Step::MAX
             && has != Some(until)
             && let Some(run) = self.retired_run_beyond(store, current, has, until).await?
         {
@@ -83,7 +85,12 @@ impl Experiment {
     /// Gives [`Error::Different`] unless the run of `log` can be resumed or changed.
     async fn go_on_with(&self, store: &Store, log: &LogSummary, until: Step) -> Result<Choice, Error> {
         let (ms, committed) = (|step| self.network.time_ms(step), log.committed());
-        if self.change_at == Some(committed) && !self.other_model(log.header(), log.change()).is_empty() {
+        if self.unwanted == Some(log.run()) {
+            return Err(Error::Different(vec!["it was given other inputs".into()]));
+        }
+        if self.change_at == Some(committed)
+            && !self.other_model_after(store, log, committed).await?.is_empty()
+        {
             self.recognise_past(store, log).await?;
             self.refuse_change(store, log, committed).await?;
             return Ok(Choice::Change);

@@ -16,7 +16,7 @@ impl Experiment {
         step: Step,
         continuation: Continuation,
     ) -> Result<Option<String>, Error> {
-        let change = store.change_in_force(log, step).await?;
+        let change = store.model_in_force(log, step).await?;
         let compared = stored_model(log.header(), change.as_ref()).and_then(|earlier| {
             let relisted = self.model.may_continue(&earlier, continuation)?;
             Ok((earlier, relisted))
@@ -92,7 +92,7 @@ impl Experiment {
 /// The network that computed `step`, and the step after which it took over. The first one stands for all that came
 /// before a fork, too.
 async fn network_in_force(store: &Store, log: &LogSummary, step: Step) -> Result<(Network, Step), Error> {
-    let change = store.change_in_force(log, step).await?.filter(|change| change.step < step);
+    let change = store.model_in_force(log, step).await?.filter(|change| change.step < step);
     let model = stored_model(log.header(), change.as_ref()).map_err(cannot_compare)?;
     Ok((model.check_populations().map_err(cannot_compare)?, change.map_or(0, |change| change.step)))
 }

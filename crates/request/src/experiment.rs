@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ranvier_model::{Digest, Model, ModelError, Network, Seeds, Step};
+use ranvier_model::{Continuation, Digest, Model, ModelError, Network, Seeds, Step};
 use ranvier_store::{LogSummary, ModelChange, RunHeader, RunId, Store};
 
 use crate::{Error, Parent};
@@ -32,6 +32,8 @@ pub struct Experiment {
     pub may_be_empty: bool,
     /// Whether another run in the store may be retired.
     pub overwrite: bool,
+    /// A run that counts as another, whatever its log says.
+    pub unwanted: Option<RunId>,
 }
 
 impl Experiment {
@@ -49,6 +51,7 @@ impl Experiment {
             takes_any_past: false,
             may_be_empty: false,
             overwrite: false,
+            unwanted: None,
         }
     }
 
@@ -148,14 +151,50 @@ impl Experiment {
         Err(Error::Different(vec![difference]))
     }
 
+    /// What tells our model from the one that the run has for the step after `step`, before any inputs at `step`.
+    pub async fn other_model_after(
+        &self,
+        store: &Store,
+        log: &LogSummary,
+        step: Step,
+    ) -> Result<Vec<String>, Error> {
+        let change = match store.change_in_force(log, step + 1).await? {
+            Some(change) if change.step == step => Some(change),
+            _ => store.model_in_force(log, step).await?,
+        };
+        Ok(self.other_model(log.header(), change.as_ref()))
+    }
+
+    /// Whether the run of `log` began with the seeds, the parent and the circuit that ours would.
+    pub async fn has_first_state_of(&self, store: &Store, log: &LogSummary) -> Result<bool, Error> {
+        let has_circuit = stored_model(log.header(), None)
+            .is_ok_and(|theirs| self.model.may_continue(&theirs, Continuation::Fork).is_ok());
+        match self.recognise_past(store, log).await {
+            Err(Error::Store(error)) if error.is_transient() => Err(error.into()),
+            past => Ok(past.is_ok() && has_circuit && self.other_numerics(log.header()).is_none()),
+        }
+    }
+
     /// What tells our model from the latest other one that has computed, or would compute, one of our steps.
     async fn other_models(&self, store: &Store, log: &LogSummary, until: Step) -> Result<Vec<String>, Error> {
         let since = if self.takes_any_past { until } else { log.header().start() };
         let since = self.change_at.map_or(since, |step| step.max(log.header().start()));
         let ms = |step| self.network.time_ms(step);
+        if until == Step::MAX {
+            // What comes later is for the controller to compare, which alone knows its inputs.
+            return self.other_model_after(store, log, since.min(log.committed())).await;
+        } else if let Some(step) = store.first_edit(log, since..until).await? {
+            return Ok(vec![format!(
+                "a script gave it inputs at {} ms; to go on with that run as it is, name its store as the model",
+                ms(step)
+            )]);
+        }
         let mut end = until;
         loop {
-            let change = store.change_in_force(log, end).await?;
+            let mut change = store.change_in_force(log, end).await?;
+            if change.as_ref().is_none_or(|change| change.step < since) {
+                change = store.model_in_force(log, since).await?;
+            }
             let mut found = self.other_model(log.header(), change.as_ref());
             let changed_at = change.map(|change| change.step);
             if found.is_empty() {

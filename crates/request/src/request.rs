@@ -46,6 +46,8 @@ pub struct RunRequest {
     pub overwrite: bool,
     /// The only run that may be retired. A sweep names the one that was in the way, since its task may come much later.
     pub in_the_way: Option<RunId>,
+    /// A run that a script has found not to be its own, although it has this model. It is retired if it is the current one.
+    pub replaces: Option<RunId>,
     /// Replaces the run's note, unless that was written by hand.
     pub note: Option<String>,
     /// Who asks.
@@ -121,8 +123,10 @@ impl RunRequest {
             past: self.past(change_at, own.clone()).await?,
             takes_any_past: is_own && change_at.is_none(),
             may_be_empty: self.may_be_empty,
-            overwrite: self.overwrite
-                && (self.in_the_way.is_none() || self.in_the_way == out.run_id().await?),
+            overwrite: (self.overwrite
+                && (self.in_the_way.is_none() || self.in_the_way == out.run_id().await?))
+                || (self.replaces.is_some() && self.replaces == out.run_id().await?),
+            unwanted: self.replaces,
             ..Experiment::new(source.model, Arc::new(network), seeds, NUMERICS_VERSION)
         };
         Ok(ResolvedRequest {
@@ -212,7 +216,7 @@ impl RunRequest {
         let log = out.existing_summary().await?;
         let at_ms = self.model.at_ms.or(self.change_at_ms).or(self.duration_ms);
         let step = at_ms.map_or(Step::MAX, |ms| step_at(log.header(), ms));
-        let change = out.change_in_force(&log, step).await?;
+        let change = out.model_in_force(&log, step).await?;
         let own = ModelSource::of_run(&out.of_run(log.run()), log.header(), change.as_ref())?;
         let edited = own.clone().edited(&self.set, self.scale)?;
         if self.overwrite && self.change_at_ms.is_none() {

@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! forecast     what a run would need, without running it
+//! live         a simulation that stays alive: a script's controller, and the machines that serve it
 //! launch       one machine of a run: it starts the ranks, and follows the epoch protocol
 //! results      status, summary, repair and removal of the run in a store
 //! mpi          a rank in a process that an MPI launcher started
@@ -19,6 +20,7 @@ mod error;
 mod forecast;
 mod host;
 mod launch;
+mod live;
 mod local_ranks;
 #[cfg_attr(not(feature = "mpi"), path = "mpi/absent.rs")]
 mod mpi;
@@ -26,15 +28,16 @@ mod rank;
 mod resources;
 mod results;
 
-pub use control::WORKER_COMMAND;
+pub use control::{Invitation, WORKER_COMMAND};
 pub use error::Error;
 pub use forecast::*;
 pub use host::{
     command_runtime, cores, ignores_signal, memory_bytes, own_command, stop_with_parent, unix_ms, user,
 };
 pub use launch::{
-    CheckedLaunch, ClusterOptions, Launch, Launcher, ProvenanceWriter, recompute, resolve_caller,
+    CheckedLaunch, ClusterOptions, Launch, Launcher, ProvenanceWriter, Resident, recompute, resolve_caller,
 };
+pub use live::*;
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;
 pub use resources::LayoutRequest;

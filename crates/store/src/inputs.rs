@@ -5,19 +5,19 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ranvier_model::{Digest, Step};
+use ranvier_model::{Change, Digest, Edit, Edited, Editor, Model, ModelError, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::INPUTS;
-use crate::part::{Section, SectionFilter, SectionKind, malformed};
-use crate::{Commit, LogSummary, Result, Store};
+use crate::part::{Section, SectionFilter, SectionKind, damaged, malformed};
+use crate::{Commit, LogSummary, ModelChange, Result, Store};
 
-/// What a controller did while the run stood at one step. The store does not interpret the bytes.
+/// What a controller did while the run stood at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {
     /// The last step that had been taken. The edits act from the next one on.
     pub step: Step,
-    /// Edits of the model, in their order.
+    /// [`Edit`]s of the model, in their order. Each can be made in place.
     pub edits: Vec<Bytes>,
     /// What the controller was told, each after a digest of its question. No result depends on these: they only spare a
     /// script that is run again the work of computing them.
@@ -34,6 +34,19 @@ impl Input {
     pub fn bytes(&self) -> usize {
         let contents = self.edits.iter().chain(self.answers.iter().map(|(_, answer)| answer));
         size_of::<Self>() + contents.map(|bytes| size_of::<(Digest, Bytes)>() + bytes.len()).sum::<usize>()
+    }
+
+    /// Makes its edits, and gives what they change.
+    pub fn apply_to(&self, editor: &mut Editor) -> Result<Vec<Change>> {
+        editor.forget_before(self.step);
+        let apply = |edit: &Bytes| match Edit::from_bytes(edit).map(|edit| editor.apply(&edit, self.step)) {
+            Some(Ok(Edited::InPlace(change))) => Ok(change),
+            _ => Err(damaged(
+                INPUTS,
+                format!("have an edit at step {} that this release cannot make", self.step),
+            )),
+        };
+        self.edits.iter().map(apply).collect()
     }
 
     /// `None` if it has no edits.
@@ -108,6 +121,14 @@ impl Store {
         Ok(found)
     }
 
+    /// The first of these `steps` at which a committed edit was given.
+    pub async fn first_edit(&self, log: &LogSummary, steps: Range<Step>) -> Result<Option<Step>> {
+        if let Some(first) = log.edits().map(|all| all.first).filter(|first| steps.contains(first)) {
+            return Ok(Some(first));
+        }
+        Ok(self.edits(log, steps).await?.first().map(|input| input.step))
+    }
+
     /// The committed edits that act on any step through `step`.
     pub async fn edits_through(&self, log: &LogSummary, step: Step) -> Result<Option<EditSummary>> {
         if log.edits().is_none_or(|all| all.last < step) {
@@ -118,6 +139,34 @@ impl Store {
         let within = self.edits(log, commit.start..step).await?;
         let earlier = earlier.and_then(|earlier| earlier.edits);
         Ok(EditSummary::of_all(within.iter().map(Input::edit_summary).chain([earlier])))
+    }
+
+    /// The model that has computed `step`, or would compute it: that of the [change in force](Self::change_in_force), with
+    /// the edits since. It is given as a change at the last of those. `None` if it is the model of the header.
+    ///
+    /// Variables that were set and spikes that were given are left out once they are past. This reads all those edits.
+    pub async fn model_in_force(&self, log: &LogSummary, step: Step) -> Result<Option<ModelChange>> {
+        let (change, header) = (self.change_in_force(log, step).await?, log.header());
+        let since = change.as_ref().map_or(header.start(), |change| change.step);
+        let inputs = self.edits(log, since..step).await?;
+        let Some(last) = inputs.last().map(|input| input.step) else { return Ok(change) };
+        let change = change.unwrap_or_else(|| ModelChange {
+            step: since,
+            model: header.model.clone(),
+            lists: header.lists.clone(),
+            fingerprint: Digest::default(),
+            dead_through: None,
+            calmed_at: None,
+        });
+        let unfit =
+            |error: ModelError| damaged(INPUTS, format!("are for a model that cannot be read: {error}"));
+        let model = Model::from_tree(change.model).map_err(unfit)?;
+        let network = model.check_for_reading().map_err(unfit)?;
+        let mut editor = Editor::new(model, network);
+        inputs.iter().try_for_each(|input| input.apply_to(&mut editor).map(drop))?;
+        editor.forget_before(step.min(log.committed()));
+        let model = serde_json::from_str(&editor.model().to_json()).expect("a model's JSON is valid");
+        Ok(Some(ModelChange { step: last, model, ..change }))
     }
 }
 

@@ -82,6 +82,12 @@ pub enum CliCommand {
     /// `sweep` for a script, in the same way
     #[command(hide = true)]
     SweepRequest(Box<Requested<DesignArgs>>),
+    /// Carry out a script's launches, and keep the ranks in between
+    #[command(hide = true)]
+    Serve {
+        /// The file that says where the script listens
+        invitation: PathBuf,
+    },
     /// Serve the `ranvier run` that started this process
     #[command(name = ranvier_run::WORKER_COMMAND, hide = true)]
     Worker,

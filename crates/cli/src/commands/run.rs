@@ -10,7 +10,8 @@ use ranvier_epoch::{Ending, Event, Interrupt, Outcome};
 use ranvier_model::Step;
 use ranvier_request::RunRequest;
 use ranvier_run::{
-    CheckedLaunch, Launch, Launcher, LayoutRequest, MpiJob, MpiNode, ProvenanceWriter, Results, RunSummary,
+    CheckedLaunch, Launch, Launcher, LayoutRequest, MpiJob, MpiNode, ProvenanceWriter, Resident, Results,
+    RunSummary,
 };
 use ranvier_store::{RunId, Store};
 use serde::Serialize;
@@ -19,7 +20,9 @@ use super::interrupts::{aside, exit_after, interrupts, last_words};
 use super::new_store::NewStore;
 use crate::args::{ClusterArgs, LaunchArgs, ProgressStyle, TransportChoice};
 use crate::exit::Exit;
-use crate::output::{count, machines_in_use, note, print_json, print_table, results_table, size, too_few};
+use crate::output::{
+    count, machines_in_use, note, print_json, print_table, results_table, script, size, too_few,
+};
 use crate::progress::RunProgress;
 
 pub async fn run(
@@ -29,12 +32,34 @@ pub async fn run(
     launched: Instant,
 ) -> Result<Exit> {
     // MPI ranks catch signals too, and ignore them.
-    let mut interrupts = pin!(interrupts()?);
+    let interrupts = interrupts()?;
     if let Some(pid) = request.caller.stop_with
         && !ranvier_run::stop_with_parent(pid)?
     {
         return Ok(Exit::Unfinished);
     }
+    Ok(launch(request, args, command, launched, interrupts, None).await?.exit.unwrap_or(Exit::Done))
+}
+
+/// How a process's part in a launch has ended.
+#[derive(Default)]
+pub struct Ended {
+    /// `None` for a rank of an MPI job that is not also its node's machine.
+    pub exit: Option<Exit>,
+    pub run: Option<RunId>,
+    pub was_mpi: bool,
+}
+
+/// Carries out a request, with the ranks of a `resident` machine if it is for a script that keeps them.
+pub async fn launch(
+    request: RunRequest,
+    args: LaunchArgs,
+    command: Vec<OsString>,
+    launched: Instant,
+    interrupts: impl Stream<Item = Interrupt>,
+    resident: Option<Resident<'_>>,
+) -> Result<Ended> {
+    let mut interrupts = pin!(interrupts);
     let launcher = Launcher::detect();
     let is_mpirun = launcher.is_some_and(|launcher| !launcher.is_srun);
     let (job, started_by) =
@@ -47,7 +72,7 @@ pub async fn run(
             let (job, node) = MpiJob::join(tasks, &purpose, args.cluster.timeout)?;
             (Some(job), node.map(StartedBy::Mpi))
         };
-    let mut exit = Exit::Done;
+    let mut ended = Ended { was_mpi: job.is_some(), ..Ended::default() };
     if let Some(started_by) = started_by {
         let machine = tokio::select! {
             biased;
@@ -55,16 +80,17 @@ pub async fn run(
             Some(interrupt) = interrupts.next() => {
                 let print = || note("stopped before the run began; the same command starts it");
                 last_words(print, vec![(interrupt, tokio::time::Instant::now())], interrupts).await;
-                return Ok(exit_after(interrupt));
+                return Ok(Ended { exit: Some(exit_after(interrupt)), ..ended });
             }
-            machine = prepare(request, args, started_by, command, launched) => machine?,
+            machine = prepare(request, args, started_by, command, launched, resident.as_ref()) => machine?,
         };
-        exit = take_part(machine, interrupts).await?;
+        let (exit, run) = take_part(machine, resident, interrupts).await?;
+        (ended.exit, ended.run) = (Some(exit), run);
     }
     if let Some(job) = job {
         aside(async || job.leave()).await?;
     }
-    Ok(exit)
+    Ok(ended)
 }
 
 /// How this machine was started: by itself or by a launcher over TCP, or as a node of an MPI job.
@@ -105,8 +131,10 @@ async fn prepare(
     started_by: StartedBy,
     command: Vec<OsString>,
     launched: Instant,
+    resident: Option<&Resident<'_>>,
 ) -> Result<Machine> {
     let mut layout: LayoutRequest = args.layout.into();
+    resident.into_iter().for_each(|resident| resident.shape(&mut layout));
     let (is_reporter, node) = match started_by {
         StartedBy::Tcp(None) => (true, None),
         StartedBy::Tcp(Some(launcher)) => {
@@ -144,7 +172,8 @@ async fn prepare(
         command,
         launched,
     };
-    let style = if is_reporter { args.progress } else { ProgressStyle::None };
+    // A script hears each machine apart, and has to hear of the run even if the first is lost.
+    let style = if is_reporter || resident.is_some() { args.progress } else { ProgressStyle::None };
     let on_wait = move |error| RunProgress::wait_early(style, &format!("for the store: {error}"));
     let launch = aside(async move || launch.check(node, on_wait).await).await;
     let launch = launch.inspect_err(|error| RunProgress::fail_early(style, error))?;
@@ -153,7 +182,11 @@ async fn prepare(
     Ok(Machine { launch, store, is_reporter, is_watched, progress, how_to_resume, until, json, _new_store })
 }
 
-async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) -> Result<Exit> {
+async fn take_part(
+    machine: Machine,
+    resident: Option<Resident<'_>>,
+    interrupts: impl Stream<Item = Interrupt>,
+) -> Result<(Exit, Option<RunId>)> {
     let Machine { launch, store, is_reporter, is_watched, mut progress, how_to_resume, until, json, .. } =
         machine;
     let mut provenance = is_reporter.then(|| ProvenanceWriter::new(&launch));
@@ -163,7 +196,14 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
     };
     let (mut interrupts, mut signals) = (pin!(interrupts), Vec::new());
     let noted = interrupts.as_mut().inspect(|&it| signals.push((it, tokio::time::Instant::now())));
-    let outcome = launch.run(noted, on_event).await;
+    let is_reporter = is_reporter || resident.is_some();
+    let outcome = launch.run(resident, noted, on_event).await;
+    let run = outcome.as_ref().ok().map(|outcome| outcome.log.run());
+    if let (Err(ranvier_run::Error::Run(ranvier_epoch::Error::Overtaken)), Some(script)) =
+        (&outcome, script())
+    {
+        script.overtaken();
+    }
     let stopped = signals.first().map(|&(_, at)| at);
     if let Some(writer) = provenance
         && let Err(warning) = writer.finish(outcome.as_ref().ok(), stopped).await
@@ -182,7 +222,7 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
     let print = move || report(outcome, progress, is_reporter, &how_to_resume, json, store);
     let printed = if is_watched { Some(print()) } else { last_words(print, signals, interrupts).await };
     // Exit code 0 promises a summary.
-    Ok(if printed.transpose()?.is_none() && exit == Exit::Done { Exit::Failed } else { exit })
+    Ok((if printed.transpose()?.is_none() && exit == Exit::Done { Exit::Failed } else { exit }, run))
 }
 
 /// A stage of a script that is run again shows the results of that stage, however far the store has come since.

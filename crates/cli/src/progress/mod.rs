@@ -146,7 +146,10 @@ impl RunProgress {
             Event::Notice(message) => display.show(ProgressEvent::Notice { message: &message }),
             Event::Warning(message) => display.show(ProgressEvent::Warning { message: &message }),
         }
-        display.show(ProgressEvent::Progress(&tracker.report));
+        // A script that steers its run knows how far that is, and may not listen for hours.
+        if tracker.report.until_ms.is_finite() {
+            display.show(ProgressEvent::Progress(&tracker.report));
+        }
     }
 
     /// With `--progress json`, reports the kind of error that ends the run. The other styles leave that to the error

@@ -11,8 +11,8 @@ use crate::Command;
 
 /// What the changes of [`Instruction`]s are applied to.
 pub trait EditedModel: Clone {
-    /// Makes one change, which was given while the run stood at `step`.
-    fn apply(&mut self, change: &Bytes, step: Step);
+    /// Makes one change.
+    fn apply(&mut self, change: &Bytes);
 
     /// What a rank needs to build it.
     fn encode(&self) -> Bytes;
@@ -87,11 +87,22 @@ impl<M: EditedModel> Steering<M> {
         }
     }
 
+    /// Takes back all steps after `step`, none of which may be committed. The ranks may have begun them, so they are told
+    /// nothing more in this epoch.
+    pub fn take_back_to(&mut self, step: Step) {
+        self.stop_waiting();
+        self.uncommitted.retain(|instruction| instruction.step <= step);
+        for taken in self.uncommitted.iter_mut().filter(|instruction| instruction.until > step) {
+            (taken.until, taken.input) = (step, None);
+        }
+        (self.step, self.machines, self.commands) = (step, Vec::new(), VecDeque::new());
+    }
+
     /// The replies to the last instruction, once all ranks of one epoch have given theirs.
     pub fn take_replies(&mut self) -> Option<Replies> {
         let epoch = self.epoch.filter(|epoch| self.replies.len() == epoch.working_ranks)?;
-        let last = self.uncommitted.back()?;
-        let (since, mut answers) = (last.step.max(epoch.start), vec![Vec::new(); last.queries.len()]);
+        let &Instruction { step, ref queries, .. } = self.uncommitted.back()?;
+        let (since, mut answers) = (step.max(epoch.start), vec![Vec::new(); queries.len()]);
         let mut spikes = Vec::new();
         for reply in mem::take(&mut self.replies) {
             spikes.extend(reply.spikes);
@@ -99,6 +110,10 @@ impl<M: EditedModel> Steering<M> {
         }
         // This kind of sort merges the runs that are in order already.
         spikes.sort();
+        if since > step.max(self.committed) {
+            // If the handover there fails, no window may end by itself before the next instruction.
+            self.give(Instruction::ending_window(self.step));
+        }
         self.stop_waiting();
         Some(Replies { since, spikes, answers })
     }
@@ -108,18 +123,22 @@ impl<M: EditedModel> Steering<M> {
         self.commands.pop_front()
     }
 
-    /// Tells a `machine` all that its ranks need in a new epoch. Gives `false` if that starts beyond the instructions, so
-    /// that somebody else must have taken the run further.
+    /// Tells a `machine` all that its ranks need in a new epoch. Gives `false` if that starts where the instructions cannot
+    /// have led, so that somebody else must have been at the run.
     #[must_use]
     pub fn handle_joined(&mut self, machine: usize, joined: Joined) -> bool {
         let Joined { epoch, start, .. } = joined;
-        if start > self.step {
-            return false;
-        } else if start < self.committed || self.epoch.is_some_and(|latest| latest.epoch > epoch) {
+        if self
+            .epoch
+            .is_some_and(|latest| latest.epoch > epoch || (latest.epoch == epoch && start < self.committed))
+        {
             return true;
+        } else if !(self.committed..=self.step).contains(&start) {
+            return false;
         } else if self.epoch.is_none_or(|latest| latest.epoch < epoch) {
             (self.epoch, self.machines, self.replies) = (Some(joined), Vec::new(), Vec::new());
         }
+        self.handle_commit(joined.committed);
         let (mut model, mut instructions) = (self.model.clone(), self.uncommitted.clone());
         skip_to(start, &mut model, &mut instructions);
         let recipient = (machine, joined.saves_inputs);
@@ -169,7 +188,7 @@ impl<M: EditedModel> Steering<M> {
 /// Moves into the `model` what the `instructions` do before `step`, and leaves what ranks that start there have to do.
 fn skip_to(step: Step, model: &mut impl EditedModel, instructions: &mut VecDeque<Instruction>) {
     for begun in instructions.iter_mut().take_while(|instruction| instruction.step < step) {
-        mem::take(&mut begun.changes).iter().for_each(|change| model.apply(change, begun.step));
+        mem::take(&mut begun.changes).iter().for_each(|change| model.apply(change));
         (begun.input, begun.ends_window) = (None, false);
     }
     while instructions.pop_front_if(|it| it.step < step && it.until <= step && it.reply.is_none()).is_some() {

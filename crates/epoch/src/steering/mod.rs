@@ -19,12 +19,12 @@ mod queue;
 
 use bytes::Bytes;
 use ranvier_model::{Spike, Step};
-use ranvier_store::Input;
+use ranvier_store::{Appended, Input, LogSummary, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 pub use self::controller::{EditedModel, Replies, Steering};
 pub use self::queue::InstructionQueue;
-use crate::Assignment;
+use crate::{Assignment, Epoch, EpochMetadata};
 
 /// The last step of a run that goes as far as its controller lets it.
 pub const OPEN_END: Step = Step::MAX;
@@ -57,6 +57,13 @@ pub struct Instruction {
     pub reply: Option<u64>,
 }
 
+impl Instruction {
+    /// Has the steps through `step` committed, at which the ranks stand.
+    pub fn ending_window(step: Step) -> Self {
+        Self { step, ends_window: true, until: step, ..Self::default() }
+    }
+}
+
 /// One rank's reply to an [`Instruction`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
@@ -73,10 +80,14 @@ pub struct Reply {
 /// A machine's word to the controller that its ranks have begun an epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Joined {
+    /// The run that it belongs to.
+    pub run: RunId,
     /// The epoch's number.
     pub epoch: u64,
     /// The step after which it computes.
     pub start: Step,
+    /// The step that is committed. Whoever committed it may have been lost before it could say so.
+    pub committed: Step,
     /// How many ranks take steps in it, on all machines.
     pub working_ranks: usize,
     /// Whether this machine has some of them. Otherwise it only hands its neurons over.
@@ -88,15 +99,38 @@ pub struct Joined {
 impl Joined {
     /// For a whole machine's `assignment`. `None` unless that is steered.
     pub fn of(assignment: &Assignment) -> Option<Self> {
-        let Assignment { epoch, start, until, ref working, ref ranks, .. } = *assignment;
+        let Assignment { run, epoch, start, committed, until, ref working, ref ranks, .. } = *assignment;
         (until == OPEN_END).then(|| Self {
+            run,
             epoch,
             start,
+            committed,
             working_ranks: working.iter().map(ExactSizeIterator::len).sum(),
             works: working.contains(ranks),
             saves_inputs: working.first() == Some(ranks),
         })
     }
+}
+
+/// Says in the log that an open-ended run has its end at the committed `step`, so that it counts as finished. Its machines
+/// should have left. A run that has gone further, or has an end already, stays as it is.
+pub async fn close_open_run(store: &Store, step: Step) -> Result<(), StoreError> {
+    let closing = |log: &LogSummary| {
+        log.epoch().filter(|last| last.until == OPEN_END && log.committed() == step).map(Epoch::of)
+    };
+    let mut log = store.existing_summary().await?;
+    while let Some(last) = closing(&log).transpose()? {
+        let (reason, number) = ("its script has ended".into(), last.number + 1);
+        let metadata =
+            EpochMetadata { reason, plan: None, relieved: Vec::new(), longest_until: None, ..last.metadata };
+        let end =
+            Epoch { number, start: step, handover: None, until: step, members: Vec::new(), metadata, ..last };
+        let record = end.record(&log);
+        if store.append(&mut log, record).await? == Appended::Lost {
+            store.refresh(&mut log).await?;
+        }
+    }
+    Ok(())
 }
 
 impl Steer {

@@ -70,11 +70,6 @@ impl InstructionQueue {
         self.unsaved.drain(..self.unsaved.partition_point(|input| input.step < step)).collect()
     }
 
-    /// The memory of the inputs that [`take_inputs`](Self::take_inputs) would give, if that is at least `bytes`.
-    pub fn has_inputs_of(&self, bytes: usize, step: Step) -> bool {
-        self.unsaved.iter().take_while(|input| input.step < step).map(Input::bytes).sum::<usize>() >= bytes
-    }
-
     /// The step that the rank may not pass for now.
     pub(crate) fn permitted(&self) -> Step {
         self.permitted

@@ -28,7 +28,8 @@ pub enum Promise {
 pub struct Auditor {
     network: Arc<Network>,
     until: Step,
-    reference: Reference,
+    /// That of the network, unless another is [expected](Self::expect) before the first step.
+    reference: OnceCell<Reference>,
     /// Takes its place once the log has a change of the model.
     changed_reference: OnceCell<Reference>,
     medium: Medium,
@@ -50,7 +51,7 @@ impl Auditor {
         Self {
             network: network.clone(),
             until,
-            reference: Reference::new(network, None, until),
+            reference: OnceCell::new(),
             changed_reference: OnceCell::new(),
             medium,
             acknowledged: Cell::new(0),
@@ -60,6 +61,19 @@ impl Auditor {
             is_dismissed: Cell::new(false),
             breaches: RefCell::default(),
         }
+    }
+
+    pub fn expect(&self, reference: Reference) {
+        assert!(self.reference.set(reference).is_ok(), "the run has begun");
+    }
+
+    /// Those of the steps in `(start, end]`, if the model is not changed.
+    pub fn expected_spikes(&self, start: Step, end: Step) -> &[Spike] {
+        self.reference().spikes(start, end)
+    }
+
+    fn reference(&self) -> &Reference {
+        self.reference.get_or_init(|| Reference::new(&self.network, None, self.until))
     }
 
     pub fn require(&self, holds: bool, promise: Promise, otherwise: impl FnOnce() -> String) {
@@ -74,7 +88,7 @@ impl Auditor {
         self.furthest.set(self.furthest.get().max(neurons.step));
         // A rank of the launch before a change may go on with its own model, as long as none of that is committed.
         let reference = match self.changed_reference.get() {
-            _ if Arc::ptr_eq(&neurons.network, &self.network) => &self.reference,
+            _ if Arc::ptr_eq(&neurons.network, &self.network) => self.reference(),
             Some(changed) => changed,
             None => self.reference_of(&block_on(self.medium.after_the_worst().existing_summary()).unwrap()),
         };
@@ -117,7 +131,7 @@ impl Auditor {
     }
 
     fn reference_of(&self, log: &LogSummary) -> &Reference {
-        let Some(change) = log.change() else { return &self.reference };
+        let Some(change) = log.change() else { return self.reference() };
         self.changed_reference.get_or_init(|| {
             let changed = Model::from_tree(change.model.clone()).unwrap().check().unwrap();
             Reference::new(&self.network, Some((change.step, Arc::new(changed))), self.until)
@@ -135,7 +149,7 @@ impl Auditor {
     fn was_read(&self, batch: &Batch<Spike>) {
         let (from, through) = (self.read.replace(batch.through), batch.through);
         self.told(through);
-        let reference = self.changed_reference.get().unwrap_or(&self.reference);
+        let reference = self.changed_reference.get().unwrap_or(self.reference());
         let is_right = from < through && batch.events == reference.spikes(from, through);
         self.require(is_right, Promise::ReadersInOrder, || {
             format!("a reader got wrong spikes after step {from}")

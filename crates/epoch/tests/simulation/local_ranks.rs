@@ -7,8 +7,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use ranvier_epoch::{
-    Assignment, Command, DeadEnd, Listeners, Origin, PhaseTimes, Position, RankEvent, RankPiece,
-    WindowTracker,
+    Assignment, Command, DeadEnd, Listeners, OPEN_END, Origin, PhaseTimes, Position, RankEvent, RankPiece,
+    Reply, WindowTracker,
 };
 use ranvier_exchange::{Exchange, Migration, pace_neighbours};
 use ranvier_model::{NeuronId, Spike, Step};
@@ -17,7 +17,8 @@ use ranvier_store::{RankOutput, SavedState};
 use tokio::time::Instant;
 
 use crate::machines::{Fate, Machine};
-use crate::neurons::Neurons;
+use crate::neurons::{Neurons, edited, word};
+use crate::steering::Word;
 use crate::world::{Bug, World};
 
 pub struct Frame {
@@ -69,6 +70,10 @@ struct SimulatedRank {
     /// The frames with the neurons that it hands over, until they are sent.
     leaving: Vec<(Rank, Bytes)>,
     has_begun: bool,
+    /// Whether a controller has yet to say what the model is.
+    awaits_model: bool,
+    /// The spikes through this step belong in no reply that is still to come.
+    replied_through: Step,
     windows: WindowTracker,
     position: Option<Position>,
     receivers: BTreeSet<Rank>,
@@ -98,7 +103,40 @@ impl SimulatedRank {
     fn take_spikes(&mut self) -> RankOutput {
         let after = std::mem::replace(&mut self.streamed_through, self.neurons.step);
         let spikes = self.fired.iter().filter(|spike| spike.step > after).copied().collect();
-        RankOutput { step: self.neurons.step, spikes, ..RankOutput::default() }
+        let inputs = self.windows.instructions.as_mut().map(|queue| queue.take_inputs(self.neurons.step));
+        RankOutput {
+            step: self.neurons.step,
+            spikes,
+            inputs: inputs.unwrap_or_default(),
+            ..RankOutput::default()
+        }
+    }
+
+    fn hear_others(&mut self) {
+        let mut heard = Vec::new();
+        self.exchange.take_received(&mut heard);
+        self.neurons.hear(&heard);
+    }
+
+    fn follow_instructions(&mut self, world: &World, epoch: u64) {
+        let (step, Some(queue)) = (self.neurons.step, &mut self.windows.instructions) else { return };
+        loop {
+            self.neurons.bias = queue.begin_next().iter().flatten().fold(self.neurons.bias, edited);
+            let Some(due) = queue.due(step) else { return };
+            if !due.queries.is_empty() {
+                self.exchange.flush(step);
+                if self.exchange.lacking().is_some() && world.bug != Some(Bug::AnswerOnPartialInput) {
+                    return;
+                }
+            }
+            let answers =
+                due.queries.iter().map(|_| self.neurons.read().to_le_bytes().to_vec().into()).collect();
+            let after = std::mem::replace(&mut self.replied_through, step);
+            if let Some(number) = queue.finish() {
+                let spikes = self.fired.iter().filter(|spike| spike.step > after).copied().collect();
+                world.script.tell(Word::Reply(Reply { epoch, number, spikes, answers }));
+            }
+        }
     }
 }
 
@@ -130,6 +168,8 @@ impl RunningRanks {
                 migration: Migration::new(moves.senders),
                 leaving: Vec::new(),
                 has_begun: false,
+                awaits_model: assignment.until == OPEN_END,
+                replied_through: *start,
                 windows: assignment.tracker(before.as_ref().map(|it| &it.windows)),
                 position: None,
                 fired: Vec::new(),
@@ -167,7 +207,7 @@ impl RunningRanks {
         }
     }
 
-    pub fn obey(&mut self, machine: &Machine, command: Command) {
+    pub fn obey(&mut self, machine: &Machine, mut command: Command) {
         for worker in &mut self.ranks {
             match command.clone().unless_for(&mut worker.windows, worker.neurons.step) {
                 Some(Command::Load(state)) => {
@@ -176,6 +216,9 @@ impl RunningRanks {
                 }
                 Some(Command::Start) => self.is_loading = false,
                 _ => {}
+            }
+            if let Command::Steer { steer, .. } = &mut command {
+                *steer = steer.without_input();
             }
         }
     }
@@ -213,7 +256,11 @@ impl RunningRanks {
         let mut workers = std::mem::take(&mut self.ranks);
         for worker in workers.iter_mut().filter(|worker| !worker.is_broken) {
             worker.idle_ticks += 1;
-            if worker.migration.waiting_for().is_none() {
+            if let Some(model) = worker.windows.instructions.as_mut().and_then(|queue| queue.model.take()) {
+                let bias = if world.bug == Some(Bug::ForgetEdits) { 0 } else { word(&model) };
+                (worker.neurons.bias, worker.awaits_model) = (bias, false);
+            }
+            if worker.migration.waiting_for().is_none() && !worker.awaits_model {
                 self.step(world, machine, worker);
             }
             self.send(world, machine, worker);
@@ -253,9 +300,7 @@ impl RunningRanks {
             worker.neurons.hear(&worker.fired);
             worker.exchange.publish(self.assignment.start, &worker.fired);
         }
-        let mut heard = Vec::new();
-        worker.exchange.take_received(&mut heard);
-        worker.neurons.hear(&heard);
+        worker.hear_others();
         let is_impatient = world.bug == Some(Bug::StepOnPartialInput) && worker.idle_ticks > 21;
         let until =
             worker.exchange.horizon().saturating_add(is_impatient.into()).min(worker.neurons.step + 3);
@@ -268,6 +313,7 @@ impl RunningRanks {
                     && self.assignment.start == 0
                     && self.assignment.epoch <= 2));
         loop {
+            worker.follow_instructions(world, self.assignment.epoch);
             let step = worker.neurons.step;
             worker.position = worker.windows.poll_position(step, Instant::now()).or(worker.position);
             let ends_here = worker.windows.ends_at(step);

@@ -15,8 +15,8 @@ use futures::future::{BoxFuture, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use futures::task::AtomicWaker;
 use ranvier_epoch::{
-    Command, Error, Event, Experiment, HandoverMemory, Host, Interrupt, LocalRanks, Outcome, Probe, Process,
-    RankEvent, RankPiece, Settings, Survey,
+    Command, Error, Event, Experiment, HandoverMemory, Host, Interrupt, Joined, LocalRanks, Outcome, Probe,
+    Process, RankEvent, RankPiece, Settings, Survey,
 };
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Memory, Plan};
@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::datagrams::{DatagramQueue, Socket, address_of};
 use crate::local_ranks::{Frame, RunningRanks, listeners, machine_at};
+use crate::steering::Word;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,6 +191,13 @@ impl Machine {
         self.report(RankEvent::Lost { reason: "rank 0 was killed".into() });
     }
 
+    /// A controller's command, which does not pass through the protocol.
+    pub fn steer(&self, command: Command) {
+        if let Some(running) = &mut *self.running.borrow_mut() {
+            running.obey(self, command);
+        }
+    }
+
     pub fn report(&self, report: RankEvent) {
         _ = self.reports.unbounded_send(report);
     }
@@ -295,11 +303,15 @@ impl LocalRanks for Ranks {
                 if assignment.addresses[assignment.ranks.start as usize].port()
                     != self.machine.restarts.get() => {}
             Command::Begin(assignment) => {
+                if let Some(joined) = Joined::of(&assignment) {
+                    self.world.script.tell(Word::Joined(self.machine.index, joined));
+                }
                 *running = Some(RunningRanks::begin(&self.world, &self.machine, *assignment, running.take()))
             }
             Command::Halt => *running = None,
             command => {
-                if matches!(command, Command::Committed(_)) {
+                if let Command::Committed(step) = command {
+                    self.world.script.tell(Word::Committed(step));
                     self.machine.losses_before_commit.set(self.losses_reported);
                 }
                 running.as_mut().into_iter().for_each(|running| running.obey(&self.machine, command.clone()));

@@ -23,6 +23,7 @@ mod schedule;
 mod secret;
 mod seeded;
 mod standalone;
+mod steering;
 mod stops;
 mod upkeep;
 mod windows;

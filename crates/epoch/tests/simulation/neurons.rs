@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use ranvier_epoch::Experiment;
 use ranvier_model::{ElementType, Model, Network, NeuronId, NeuronStates, Spike, StateColumn, Step, Value};
@@ -60,6 +61,8 @@ pub struct Neurons {
     pub network: Arc<Network>,
     pub step: Step,
     pub states: BTreeMap<NeuronId, u64>,
+    /// A parameter that a script can edit. It is not saved.
+    pub bias: u64,
     heard: BTreeMap<Step, Vec<NeuronId>>,
 }
 
@@ -67,7 +70,7 @@ impl Neurons {
     /// In their state at time 0. At any other step they must be loaded.
     pub fn new(network: &Arc<Network>, owned: &[Range<NeuronId>], step: Step) -> Self {
         let states = owned.iter().cloned().flatten().map(|neuron| (neuron, u64::from(neuron))).collect();
-        Self { network: network.clone(), step, states, heard: BTreeMap::new() }
+        Self { network: network.clone(), step, states, bias: 0, heard: BTreeMap::new() }
     }
 
     /// Takes the states of those neurons that are its own, and says how many those are.
@@ -100,13 +103,27 @@ impl Neurons {
         }
         let mut fired = Vec::new();
         for (&neuron, state) in &mut self.states {
-            *state = hash(*state ^ inputs[self.network.population_of(neuron)]);
+            *state = hash(*state ^ self.bias ^ inputs[self.network.population_of(neuron)]);
             if state.is_multiple_of(5) {
                 fired.push(Spike { step: self.step, neuron });
             }
         }
         self.hear(&fired);
         fired
+    }
+
+    /// A sum over its neurons, which depends on the bias and on the spikes that their sources have fired in this very step.
+    pub fn read(&self) -> u64 {
+        let (network, latest) = (&self.network, self.heard.get(&self.step).into_iter().flatten());
+        let feeds = |source, target| {
+            let ends = (network.population_of(source), network.population_of(target));
+            network.projections.iter().any(|projection| (projection.source, projection.target) == ends)
+        };
+        let of_neuron = |(&neuron, &state): (&NeuronId, &u64)| {
+            let sources = latest.clone().filter(|&&source| feeds(source, neuron));
+            hash(sources.fold(state ^ self.bias, |sum, &source| sum ^ hash(source.into())))
+        };
+        self.states.iter().map(of_neuron).fold(0, u64::wrapping_add)
     }
 
     pub fn saved(&self, owned: &[Range<NeuronId>], ballast_bytes: usize) -> Vec<NeuronStates> {
@@ -129,6 +146,15 @@ fn hash(word: u64) -> u64 {
     Rng::with_seed(word).u64(..)
 }
 
+pub fn word(bytes: &Bytes) -> u64 {
+    u64::from_le_bytes(bytes[..].try_into().unwrap())
+}
+
+/// What a `change` makes of a bias. Making it twice gives another.
+pub fn edited(bias: u64, change: &Bytes) -> u64 {
+    hash(bias ^ word(change))
+}
+
 /// The run as one undisturbed process computes it, without plan, exchange or store.
 pub struct Reference {
     spikes: Vec<Spike>,
@@ -141,15 +167,25 @@ impl Reference {
     pub fn new(network: &Arc<Network>, change: Option<(Step, Arc<Network>)>, until: Step) -> Self {
         let all: Vec<_> = network.populations.iter().map(|population| population.neurons.clone()).collect();
         let mut neurons = Neurons::new(network, &all, 0);
-        let mut reference = Self { spikes: Vec::new(), states: vec![neurons.states.clone()] };
-        while neurons.step < until {
-            if let Some((_, changed)) = change.as_ref().filter(|(step, _)| *step == neurons.step) {
-                neurons.network = changed.clone();
-            }
-            reference.spikes.extend(neurons.take_step());
-            reference.states.push(neurons.states.clone());
+        let mut reference = Self::at_start(&neurons);
+        if let Some((step, changed)) = change {
+            reference.extend(&mut neurons, step.min(until));
+            neurons.network = changed;
         }
+        reference.extend(&mut neurons, until);
         reference
+    }
+
+    pub fn at_start(neurons: &Neurons) -> Self {
+        Self { spikes: Vec::new(), states: vec![neurons.states.clone()] }
+    }
+
+    /// Has all `neurons` take the steps through `until`.
+    pub fn extend(&mut self, neurons: &mut Neurons, until: Step) {
+        while neurons.step < until {
+            self.spikes.extend(neurons.take_step());
+            self.states.push(neurons.states.clone());
+        }
     }
 
     /// Those of the steps in `(start, end]`.

@@ -152,6 +152,24 @@ pub fn play_with(
     bug: Option<Bug>,
     prelude: impl AsyncFnOnce(&mut Story),
 ) -> Aftermath<Option<Coverage>> {
+    play_story(machines, seed, bug, async |mut story, earlier_run| {
+        prelude(&mut story).await;
+        let world = story.world.clone();
+        let mut coverage = story.tell((CHANGES..REPLACEMENTS).contains(&seed)).await;
+        if let Some(earlier_run) = earlier_run {
+            coverage.features.extend(earlier_run.demand_its_end(&world).await);
+        }
+        coverage
+    })
+}
+
+/// Draws a world and the settings of a launch, and leaves it to `tell` what happens to them.
+pub fn play_story<T>(
+    machines: RangeInclusive<usize>,
+    seed: u64,
+    bug: Option<Bug>,
+    tell: impl AsyncFnOnce(Story, Option<EarlierRun>) -> T,
+) -> Aftermath<Option<T>> {
     let mut rng = Rng::with_seed(!seed);
     let ms = Duration::from_millis;
     let (machines, timeout_ms) = (rng.usize(machines), rng.u64(500..1500));
@@ -177,7 +195,6 @@ pub fn play_with(
         log_checkpoint_interval: 1 + seed % 5,
         ..Settings::new(physics.until, WindowLength::fixed(rng.u32(4..20)))
     };
-    let changes_model = (CHANGES..REPLACEMENTS).contains(&seed);
     if seed >= BY_CLOCK && !(seed >= CHANGES && seed % 2 == 1) {
         let steps = settings.window.steps.filter(|_| rng.u8(..4) == 0);
         settings.window = WindowLength { steps, time: Some(ms(rng.u64(50..600))) };
@@ -196,14 +213,9 @@ pub fn play_with(
             earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
         }
         let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());
-        let mut story =
+        let story =
             Story { world: world.clone(), rng, settings, changed: None, reader, remedies, cuts_last: false };
-        prelude(&mut story).await;
-        let mut coverage = story.tell(changes_model).await;
-        if let Some(earlier_run) = earlier_run {
-            coverage.features.extend(earlier_run.demand_its_end(world).await);
-        }
-        coverage
+        tell(story, earlier_run).await
     })
 }
 
@@ -273,26 +285,9 @@ impl Story {
                 self.strike(faults[faults.len() - 1]);
             }
         }
-        for remedy in std::mem::take(&mut self.remedies) {
-            remedy.await.unwrap();
-        }
-
-        world.trace("the faults are over".into());
+        self.await_remedies().await;
         let change = self.await_change().await;
-        let is_staying = |machine: &&Rc<Machine>| {
-            let Settings { until, machines, spare, .. } = machine.settings;
-            let is_alike = (until, machines) == (self.settings.until, self.settings.machines) && !spare;
-            let has_the_model = machine.experiment.change_at == change;
-            is_alike
-                && has_the_model
-                && !machine.is_unfit.get()
-                && !machine.is_interrupted.get()
-                && !may_give_up(machine)
-        };
-        for _ in world.alive().iter().filter(is_staying).count()..needed {
-            let experiment = self.changed.clone().filter(|_| change.is_some());
-            self.launch_with(None, experiment, self.settings.clone());
-        }
+        self.replace_lost_machines(change);
         self.demand_progress(change).await;
         let events =
             world.machines.borrow().iter().flat_map(|machine| machine.events.take()).collect::<Vec<_>>();
@@ -306,6 +301,32 @@ impl Story {
             reasons: events.into_iter().filter_map(reason).collect(),
             read_a_checkpoint,
             features,
+        }
+    }
+
+    pub async fn await_remedies(&mut self) {
+        for remedy in std::mem::take(&mut self.remedies) {
+            remedy.await.unwrap();
+        }
+        self.world.trace("the faults are over".into());
+    }
+
+    /// Launches as many as the run needs. The log changes the model at the step `change`, if that is given.
+    pub fn replace_lost_machines(&mut self, change: Option<Step>) {
+        let needed = self.settings.min_machines.max(self.world.physics.machines_for_memory);
+        let is_staying = |machine: &&Rc<Machine>| {
+            let Settings { until, machines, spare, .. } = machine.settings;
+            let is_alike = (until, machines) == (self.settings.until, self.settings.machines) && !spare;
+            let has_the_model = machine.experiment.change_at == change;
+            is_alike
+                && has_the_model
+                && !machine.is_unfit.get()
+                && !machine.is_interrupted.get()
+                && !may_give_up(machine)
+        };
+        for _ in self.world.alive().iter().filter(is_staying).count()..needed {
+            let experiment = self.changed.clone().filter(|_| change.is_some());
+            self.launch_with(None, experiment, self.settings.clone());
         }
     }
 

@@ -20,6 +20,7 @@ use crate::datagrams::HintFaults;
 use crate::machines::Machine;
 use crate::medium::Medium;
 use crate::neurons::experiment;
+use crate::steering::ScriptInbox;
 
 /// Planted beneath the real code, to show that the checks can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +43,10 @@ pub enum Bug {
     KeepOldModel,
     /// All runs in a place give their objects the same names.
     SharedNames,
+    /// Steered ranks begin each epoch with the model of the launch.
+    ForgetEdits,
+    /// They answer a query without waiting for the spikes of the last steps.
+    AnswerOnPartialInput,
 }
 
 /// What the protocol has no say in.
@@ -80,6 +85,7 @@ pub struct World {
     pub ballast_bytes: Cell<usize>,
     /// What a machine that is launched now remembers of earlier secrets.
     pub doubtful_joins: Cell<u32>,
+    pub script: ScriptInbox,
     began: Instant,
     trace: RefCell<Vec<String>>,
 }
@@ -160,6 +166,7 @@ impl World {
             dead_end: Cell::default(),
             ballast_bytes: Cell::default(),
             doubtful_joins: Cell::default(),
+            script: ScriptInbox::default(),
             began,
             trace,
         })

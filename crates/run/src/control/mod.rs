@@ -1,5 +1,6 @@
 //! What a process and its parent say to each other: first a [`Setup`], then [`FromParent`] down and [`Message`]s up.
 
+mod controller;
 mod heartbeat;
 mod stream;
 mod trace;
@@ -17,6 +18,7 @@ use ranvier_model::Network;
 use ranvier_model::Seeds;
 use serde::{Deserialize, Serialize};
 
+pub use self::controller::*;
 pub use self::heartbeat::*;
 use self::stream::StreamMessage;
 pub use self::stream::{MessageReader, MessageWriter, SignOfLife};
@@ -26,9 +28,11 @@ use crate::resources::Resources;
 /// The argument that must lead the launch's command to [`work`](crate::work).
 pub const WORKER_COMMAND: &str = "worker";
 
-/// What stays the same for as long as a process lives.
+/// What stays the same throughout a launch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
+    /// Grows from each launch that a process serves to the next.
+    pub launch: u64,
     pub network: Arc<Network>,
     /// Where a store in a directory has its copies of the connection lists.
     pub lists_folder: Option<PathBuf>,
@@ -52,14 +56,41 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// What the ranks' numbers of this launch's epochs count from.
+    pub fn first_epoch(&self) -> u64 {
+        self.launch << 32
+    }
+
+    /// The number in the log of what ranks call `epoch`. `None` if that is of another launch.
+    pub fn epoch_of_run(&self, epoch: u64) -> Option<u64> {
+        (epoch >> 32 == self.launch).then(|| epoch - self.first_epoch())
+    }
+
+    /// Whether processes that were started with this setup can take on the `next`.
+    pub fn can_go_on_with(&self, next: &Self) -> bool {
+        let of_processes =
+            |it: &Self| (it.ip, it.ports.clone(), it.shared_memory, it.timeout, it.slots.clone());
+        self.launch < next.launch && of_processes(self) == of_processes(next)
+    }
+
     /// The network for a rank to build, which reads its lists whenever it does. A run in a directory has copies before
     /// its first epoch begins, and nobody edits or deletes those as they may the originals.
-    pub fn network_of(&self, Assignment { run, past, .. }: &Assignment) -> Arc<Network> {
+    ///
+    /// A network that a controller has `edited` has the same lists, but its host may have them in other places.
+    pub fn network_of(
+        &self,
+        Assignment { run, past, .. }: &Assignment,
+        edited: Option<Network>,
+    ) -> Arc<Network> {
         let folder = self.lists_folder.as_ref().filter(|_| self.network.lists().next().is_some());
-        if folder.is_none() && past.is_empty() {
+        if folder.is_none() && past.is_empty() && edited.is_none() {
             return self.network.clone();
         }
-        let mut network = Network { past: past.clone(), ..Network::clone(&self.network) };
+        let mut network =
+            Network { past: past.clone(), ..edited.unwrap_or_else(|| Network::clone(&self.network)) };
+        for (list, own) in network.lists_mut().zip(self.network.lists()) {
+            list.clone_from(own);
+        }
         if let Some(folder) = folder {
             network.lists_mut().for_each(|list| list.copy = Some(folder.join(run.list_name(&list.id))));
         }
@@ -75,6 +106,8 @@ pub const PIECES_IN_FLIGHT: usize = 2;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromParent {
     Command(Command),
+    /// For the epochs that begin from now on.
+    Setup(Box<Setup>),
     /// The parent has passed on one of the pieces that it was sent.
     PieceTaken,
     /// The parent is alive.
@@ -121,6 +154,9 @@ impl StreamMessage for Message {
 pub trait RankGroup {
     /// Never blocks.
     fn command(&mut self, command: Command);
+
+    /// Has the ranks begin their next epochs with another launch's setup. They keep their engines. Never blocks.
+    fn prepare(&mut self, setup: Setup);
 
     /// Waits for the next message. It is a piece only if the caller `has_room`. Dropping the future loses nothing.
     async fn next_message(&mut self, has_room: bool) -> Message;

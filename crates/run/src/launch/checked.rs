@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{CostSoFar, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, sign_off};
+use ranvier_epoch::{
+    CostSoFar, Ending, Event, Experiment, Host, Interrupt, OPEN_END, Outcome, Settings, Timeouts, sign_off,
+};
 use ranvier_model::Network;
 use ranvier_plan::Carrier;
 use ranvier_store::{Downloads, Store};
@@ -19,11 +21,11 @@ use tokio::time::{Instant, timeout_at};
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
 use super::recompute::take_part;
-use super::{Launch, secret};
+use super::{Launch, Resident, secret};
 use crate::Error;
 use crate::control::{Setup, TraceFile};
 use crate::host::{self, address};
-use crate::local_ranks::{ListCopies, MpiNode, RankProcesses};
+use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
 
 /// What [`Launch::check`] gives. Nothing has been written yet.
@@ -47,17 +49,30 @@ impl CheckedLaunch {
         &self.experiment.network
     }
 
-    /// Runs until the end is committed or `interrupts` says to leave. No process is left when this returns, or when the
-    /// future is dropped.
+    /// Runs until the end is committed or `interrupts` says to leave. No process is left when this returns, except the
+    /// ranks of a `resident` machine that has finished.
     pub async fn run(
-        self,
+        mut self,
+        resident: Option<Resident<'_>>,
         interrupts: impl Stream<Item = Interrupt>,
         on_event: impl FnMut(Event),
     ) -> Result<Outcome, Error> {
         let (store, mut former_ids) = (self.store.clone(), Vec::new());
         let (grace, mut stop_deadline) = (self.settings.grace, None);
         let interrupts = interrupts.inspect(|_| _ = stop_deadline.get_or_insert(Instant::now() + grace));
-        let outcome = self.join_until_the_end(interrupts, on_event, &mut former_ids).await;
+        if self.settings.until == OPEN_END && resident.is_none() {
+            return Err(Error::Refused("there is no duration; give the end time".into()));
+        }
+        resident.iter().for_each(|resident| resident.adjust(&mut self.settings));
+        let setup = self.setup(resident.as_ref().map_or(0, |resident| resident.launch));
+        let stays = resident.is_some() && self.settings.carrier == Carrier::Tcp;
+        let mut own_ranks = RankProcesses::default();
+        let ranks = resident.map_or(&mut own_ranks, |resident| resident.ranks);
+        let outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids).await;
+        // Ranks that have not finished would go on computing.
+        if !(stays && outcome.as_ref().is_ok_and(|outcome| outcome.ending == Ending::Finished)) {
+            ranks.dismiss();
+        }
         let deadline = stop_deadline.into_iter().fold(Instant::now() + Duration::from_secs(3), Ord::min);
         for id in former_ids {
             let signing_off = async { sign_off(&store, store.run_id().await.ok()??, id).await.ok() };
@@ -69,11 +84,12 @@ impl CheckedLaunch {
     /// Each time it is a new machine. The heartbeats of the former ones are still there, set aside.
     async fn join_until_the_end(
         self,
+        ranks: &mut RankProcesses,
+        mut setup: Setup,
         interrupts: impl Stream<Item = Interrupt>,
         mut on_event: impl FnMut(Event),
         former_ids: &mut Vec<u64>,
     ) -> Result<Outcome, Error> {
-        let mut setup = self.setup();
         let Self {
             request,
             node,
@@ -115,7 +131,8 @@ impl CheckedLaunch {
                 .get()
                 .map_or_else(|| store.clone(), |it| store.clone().expecting(Some(it.run.into())));
             let lists = ListCopies::new(&store, &setup.network);
-            let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace, lists)?;
+            let mut local_ranks =
+                ranks.launch(RankLaunch { setup: setup.clone(), trace, lists }, externals.take())?;
             let taking_part = take_part(
                 &store,
                 &experiment,
@@ -156,9 +173,10 @@ impl CheckedLaunch {
     }
 
     /// What the ranks are told when they start.
-    pub(super) fn setup(&self) -> Setup {
+    fn setup(&self, launch: u64) -> Setup {
         let Self { request, store, experiment, settings, resources, addresses, .. } = self;
         Setup {
+            launch,
             network: experiment.network.clone(),
             lists_folder: store.lists_folder(),
             seeds: experiment.seeds(),

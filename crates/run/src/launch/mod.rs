@@ -8,6 +8,7 @@ mod launcher;
 mod mpi_node;
 mod provenance;
 mod recompute;
+mod resident;
 mod secret;
 
 use std::ffi::OsString;
@@ -16,7 +17,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ranvier_epoch::{Settings, Timeouts, WindowLength};
+use ranvier_epoch::{OPEN_END, Settings, Timeouts, WindowLength};
 use ranvier_model::{Network, Step};
 use ranvier_plan::Carrier;
 use ranvier_request::{ResolvedRequest, RunRequest};
@@ -27,6 +28,7 @@ pub use self::cluster::ClusterOptions;
 pub use self::launcher::Launcher;
 pub use self::provenance::{ProvenanceWriter, resolve_caller};
 pub use self::recompute::recompute;
+pub use self::resident::Resident;
 use crate::Error;
 use crate::control::TraceFile;
 use crate::host::address;
@@ -80,7 +82,10 @@ impl Launch {
             settings.timeouts = Timeouts::all(settings.timeouts.store);
         }
         let longest_window = settings.window.steps.unwrap_or(Step::MAX).min(settings.until);
-        let resources = Resources::new(&network, &self.layout, longest_window, settings.until)?;
+        // Nobody knows how long a script will go on, and it is not refused for what that might take.
+        let end =
+            if settings.until == OPEN_END { experiment.change_at.unwrap_or(0) + 1 } else { settings.until };
+        let resources = Resources::new(&network, &self.layout, longest_window, end)?;
         network.index_lists()?;
         settings.part_bytes = part_bytes(&resources.machine);
         settings.handover_memory =
@@ -134,7 +139,7 @@ impl Launch {
             )));
         }
         let window = WindowLength::new(network, self.window_ms);
-        let until = self.request.duration_ms.map_or(Ok(Step::MAX), |ms| end_step(network, ms))?;
+        let until = self.request.duration_ms.map_or(Ok(OPEN_END), |ms| end_step(network, ms))?;
         let defaults = Settings::new(until, window);
         Ok(Settings {
             machines,

@@ -86,6 +86,11 @@ impl Child {
         self.commands.send(FromParent::Command(command)).ok();
     }
 
+    /// Gives it the setup of another launch.
+    pub fn prepare(&self, setup: Setup) {
+        self.commands.send(FromParent::Setup(Box::new(setup))).ok();
+    }
+
     /// Lets it send another piece.
     pub fn acknowledge_piece(&self) {
         self.commands.send(FromParent::PieceTaken).ok();

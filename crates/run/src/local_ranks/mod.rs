@@ -10,6 +10,7 @@ mod list_copies;
 mod node;
 mod planning;
 mod probe;
+mod supervisor;
 mod tree;
 mod worker;
 
@@ -22,32 +23,47 @@ use futures::future::{BoxFuture, Fuse, LocalBoxFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use ranvier_epoch::{Command, LocalRanks, Probe, Process, RankEvent, Survey};
-use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
+use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 #[cfg(feature = "mpi")]
 pub use self::external::serve_as_external_rank;
-pub use self::hangs::HangDetector;
 pub use self::list_copies::ListCopies;
 pub use self::node::{ExternalRank, MpiNode};
 use self::planning::MachineSurvey;
-use self::tree::ProcessTree;
+pub use self::supervisor::RankLaunch;
+use self::supervisor::{EventQueues, Order, Supervisor};
 pub use self::worker::work;
-use crate::control::{Message, RankGroup, Setup, TraceFile};
-use crate::{Error, host};
+use crate::control::{Invitation, Setup};
+use crate::host;
 
-/// Dropping this ends all the processes, and waits for that.
+/// A machine's ranks, for any number of launches in turn. Dropping this ends all the processes, and waits for that.
+#[derive(Default)]
 pub struct RankProcesses {
+    /// If the ranks serve a controller.
+    invitation: Option<Invitation>,
+    running: Option<RunningRanks>,
+}
+
+struct RunningRanks {
+    /// Of the latest launch.
+    setup: Setup,
+    are_external: bool,
+    orders: UnboundedSender<Order>,
+    /// This field is dropped last, so that the thread is joined after `orders` has closed.
+    _supervisor: Joined,
+}
+
+/// Those ranks during one launch.
+pub struct LaunchedRanks<'a> {
     survey: Arc<MachineSurvey>,
-    commands: UnboundedSender<Command>,
+    orders: &'a UnboundedSender<Order>,
     events: UnboundedReceiver<RankEvent>,
-    /// The events that are pieces. The supervisor takes the next from the ranks only once this has room.
+    /// The events that are pieces.
     pieces: Receiver<RankEvent>,
     /// The probe that is under way, if any.
     probing: Fuse<BoxFuture<'static, RankEvent>>,
     /// Each gives an event if it is refused.
     knocks: FuturesUnordered<BoxFuture<'static, Option<RankEvent>>>,
-    /// This field is dropped last, so that the thread is joined after `commands` has closed.
-    _supervisor: Joined,
 }
 
 struct Joined(Option<thread::JoinHandle<()>>);
@@ -59,21 +75,59 @@ impl Drop for Joined {
 }
 
 impl RankProcesses {
-    /// Returns at once, while the processes start. Given `externals`, it starts none, now or later.
-    pub fn start(
-        setup: Setup,
+    /// For ranks that take a controller's instructions whenever a launch is open-ended.
+    pub fn serving(invitation: Invitation) -> Self {
+        Self { invitation: Some(invitation), running: None }
+    }
+
+    /// Returns at once. It keeps the processes of an earlier launch, with their synapses, if they can do this one, and
+    /// otherwise starts new ones. Given `externals`, it starts none, now or later.
+    pub(crate) fn launch(
+        &mut self,
+        launch: RankLaunch,
         externals: Option<Vec<ExternalRank>>,
-        trace: Option<TraceFile>,
-        lists: Option<ListCopies>,
+    ) -> io::Result<LaunchedRanks<'_>> {
+        let ((event_queue, events), (piece_queue, pieces)) = (unbounded_channel(), channel(1));
+        let (setup, queues) =
+            (launch.setup.clone(), EventQueues { events: event_queue, pieces: piece_queue });
+        self.running.take_if(|it| it.orders.is_closed() || !it.setup.can_go_on_with(&setup));
+        let running = match &mut self.running {
+            Some(running) => {
+                running.setup = setup;
+                running.orders.send(Order::Launch(Box::new(launch), queues)).ok();
+                running
+            }
+            none => none.insert(RunningRanks::start(launch, externals, self.invitation.clone(), queues)?),
+        };
+        let Setup { network, resources, ip, .. } = running.setup.clone();
+        Ok(LaunchedRanks {
+            survey: Arc::new(MachineSurvey { network, resources, ip: (!running.are_external).then_some(ip) }),
+            orders: &running.orders,
+            events,
+            pieces,
+            probing: Fuse::terminated(),
+            knocks: FuturesUnordered::new(),
+        })
+    }
+
+    /// Ends the processes. The next launch starts others.
+    pub fn dismiss(&mut self) {
+        self.running = None;
+    }
+}
+
+impl RunningRanks {
+    fn start(
+        launch: RankLaunch,
+        externals: Option<Vec<ExternalRank>>,
+        invitation: Option<Invitation>,
+        queues: EventQueues,
     ) -> io::Result<Self> {
-        if externals.is_none() {
+        let (setup, are_external) = (launch.setup.clone(), externals.is_some());
+        if !are_external {
             host::keep_no_freed_output();
         }
-        let (commands, command_queue) = unbounded_channel();
-        let (event_queue, events) = unbounded_channel();
-        let (piece_queue, pieces) = channel(1);
-        let (network, resources) = (setup.network.clone(), setup.resources.clone());
-        let ip = externals.is_none().then_some(setup.ip);
+        let (orders, order_queue) = unbounded_channel();
         // The kernel kills the children when the thread that started them ends, so they are started by a thread of
         // their own.
         let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
@@ -81,125 +135,19 @@ impl RankProcesses {
             // A runtime that was made outside would panic when it is dropped, if this thread cannot be started.
             match worker::runtime() {
                 Ok(runtime) => {
-                    _ = runtime.block_on(supervise(
-                        setup,
-                        externals,
-                        trace,
-                        lists,
-                        command_queue,
-                        &event_queue,
-                        &piece_queue,
-                    ))
+                    _ = runtime.block_on(Supervisor::run(launch, externals, invitation, order_queue, queues))
                 }
-                Err(error) => _ = event_queue.send(worker::cannot_start(&error)),
+                Err(error) => _ = queues.events.send(worker::cannot_start(&error)),
             }
         });
         let supervisor = supervisor.map_err(|_| io::Error::other(host::NO_THREAD))?;
-        Ok(Self {
-            survey: Arc::new(MachineSurvey { network, resources, ip }),
-            commands,
-            events,
-            pieces,
-            probing: Fuse::terminated(),
-            knocks: FuturesUnordered::new(),
-            _supervisor: Joined(Some(supervisor)),
-        })
+        Ok(Self { setup, are_external, orders, _supervisor: Joined(Some(supervisor)) })
     }
 }
 
-/// Keeps a tree of processes running until either channel closes or nothing more can be done.
-async fn supervise(
-    mut setup: Setup,
-    mut externals: Option<Vec<ExternalRank>>,
-    mut trace: Option<TraceFile>,
-    lists: Option<ListCopies>,
-    mut commands: UnboundedReceiver<Command>,
-    events: &UnboundedSender<RankEvent>,
-    pieces: &Sender<RankEvent>,
-) -> Option<()> {
-    let may_restart = externals.is_none();
-    let mut hangs = HangDetector::new(setup.timeout, may_restart);
-    loop {
-        let tree = externals
-            .take()
-            .map_or_else(|| ProcessTree::spawn(&setup), |externals| ProcessTree::adopt(&setup, externals));
-        let mut tree = match tree {
-            Ok(tree) => tree,
-            Err(error) => return events.send(worker::cannot_start(&error)).ok(),
-        };
-        let mut ready = false;
-        loop {
-            let has_room = pieces.capacity() > 0;
-            let message = tokio::select! {
-                command = commands.recv() => {
-                    let command = command?;
-                    if ready && matches!(command, Command::Committed(_)) {
-                        setup.restarts = 0;
-                        hangs.note_commit();
-                    }
-                    // Until the new ports are known, a command can only be meant for the processes that were lost.
-                    Some(command).filter(|_| ready).into_iter().for_each(|command| tree.command(command));
-                    continue;
-                }
-                Ok(_) = pieces.reserve(), if !has_room => continue,
-                message = tree.next_message(has_room) => message,
-            };
-            let event = match message {
-                Message::Event(piece @ RankEvent::Piece(_)) => {
-                    pieces.try_send(piece).ok()?;
-                    continue;
-                }
-                Message::Event(event) => event,
-                Message::Stall(stall) => match hangs.judge(&stall) {
-                    Some(reason) => RankEvent::Lost { reason },
-                    None => continue,
-                },
-                Message::Trace(spans) => {
-                    // A full disk ends the trace, and is no reason to end the run.
-                    trace.take_if(|file| file.append(&spans).is_err());
-                    continue;
-                }
-                Message::Heartbeat(None) => continue,
-                Message::Heartbeat(Some(heartbeat)) => RankEvent::Progress {
-                    epoch: heartbeat.epoch,
-                    step: heartbeat.step,
-                    waiting_for: heartbeat.straggler(),
-                    standstill: heartbeat.standstill,
-                },
-            };
-            if let RankEvent::Lost { reason } = &event
-                && !may_restart
-            {
-                let reason = Error::Job(format!("on {}, {reason}", host::name())).to_string();
-                return events.send(RankEvent::Fatal { reason }).ok();
-            }
-            ready |= matches!(event, RankEvent::Ready(_));
-            let lost = matches!(event, RankEvent::Lost { .. });
-            events.send(event).ok()?;
-            if lost {
-                break;
-            }
-        }
-        drop(tree);
-        setup.restarts += 1;
-        hangs.note_restart();
-        // One loss is ordinary. A second without a commit may come of a list that the new ranks could not read.
-        if let Some(lists) = lists.as_ref().filter(|_| setup.restarts > 1) {
-            let network = tokio::select! {
-                network = lists.stand_in(&setup.network) => network,
-                () = async { while commands.recv().await.is_some() {} } => return None,
-            };
-            match network {
-                Ok(network) => setup.network = network,
-                Err(error) => return events.send(RankEvent::Fatal { reason: error.to_string() }).ok(),
-            }
-        }
-    }
-}
-
-impl LocalRanks for RankProcesses {
+impl LocalRanks for LaunchedRanks<'_> {
     fn command(&mut self, command: Command) {
-        self.commands.send(command).ok();
+        self.orders.send(Order::Command(command)).ok();
     }
 
     async fn next_event(&mut self, has_room: bool) -> RankEvent {

@@ -44,6 +44,7 @@ pub struct ProcessTree {
 
 struct Branch {
     child: Child,
+    slots: Range<u32>,
     /// The ranks in this branch, as the last plan numbered them.
     ranks: Range<Rank>,
     listeners: Option<Listeners>,
@@ -79,6 +80,7 @@ impl ProcessTree {
                     Some(external) => Child::adopt(external, setup, on_message)?,
                     None => Child::spawn(setup, on_message)?,
                 },
+                slots: slots.clone(),
                 ranks: slots,
                 listeners: None,
                 to_load: Vec::new(),
@@ -205,6 +207,14 @@ impl RankGroup for ProcessTree {
             Command::Committed(_) => self.restarts = 0,
         }
         self.branches.iter().for_each(|branch| branch.child.command(command.clone()));
+    }
+
+    fn prepare(&mut self, setup: Setup) {
+        self.enter(None);
+        for branch in &self.branches {
+            branch.child.prepare(Setup { slots: branch.slots.clone(), ..setup.clone() });
+        }
+        (self.network, self.restarts) = (setup.network, 0);
     }
 
     async fn next_message(&mut self, has_room: bool) -> Message {

@@ -71,6 +71,7 @@ impl ParentProcess {
             tokio::select! {
                 word = self.reader.receive() => match word? {
                     FromParent::Command(command) => worker.command(command),
+                    FromParent::Setup(setup) => worker.prepare(*setup),
                     FromParent::PieceTaken => pieces_in_flight -= 1,
                     FromParent::Heartbeat => {}
                 },

@@ -109,8 +109,8 @@ fn run_mpi_thread(
     };
     let mut fabric = MpiFabric { endpoint: Endpoint::new(universe), directory };
     role_sender.send(Ok((role, fabric.endpoint.waker()))).ok();
-    if let Ok(context) = context.recv() {
-        serve(&context, &mut fabric);
+    if let Ok(mut context) = context.recv() {
+        serve(&mut context, &mut fabric);
     }
     fabric.endpoint.close();
     Some(())

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ranvier_engine::{CpuEngine, Engine};
+use ranvier_engine::Engine;
 use ranvier_epoch::{Assignment, PhaseTimes, RankEvent, WindowTracker};
 use ranvier_model::{Spike, Step};
 use ranvier_plan::Rank;
@@ -18,10 +18,14 @@ use crate::resources::piece_bytes;
 pub struct Computation {
     pub epoch: u64,
     pub rank: Rank,
-    pub engine: CpuEngine,
+    pub engine: Box<dyn Engine>,
     pub recorder: Recorder,
     pub windows: WindowTracker,
     pub stopwatch: Stopwatch,
+    /// How many steps the engine has taken, in all its epochs and runs.
+    pub steps_so_far: Step,
+    /// The recorded spikes that it has fired for the controller's present instruction.
+    pub spikes_for_reply: Vec<Spike>,
     /// How much the outbox may hold before the rank waits.
     outbox_bytes: usize,
     /// When it took its last step.
@@ -35,7 +39,7 @@ impl Computation {
     pub fn new(
         context: &RankContext,
         assignment: &Assignment,
-        mut engine: CpuEngine,
+        mut engine: Box<dyn Engine>,
         in_flight: Vec<Spike>,
         windows: WindowTracker,
         began: Instant,
@@ -47,7 +51,7 @@ impl Computation {
             rank,
             recorder: Recorder::start(
                 network,
-                &mut engine,
+                &mut *engine,
                 plan.owned(network, rank),
                 in_flight,
                 piece_bytes(&resources.machine),
@@ -56,6 +60,8 @@ impl Computation {
             stopwatch: Stopwatch::start(began, engine.tally(), resources.own_cores, *is_traced),
             engine,
             windows,
+            steps_so_far: 0,
+            spikes_for_reply: Vec::new(),
             stepped_at: Instant::now(),
             saving_since: None,
         }
@@ -75,7 +81,7 @@ impl Computation {
 
     /// Hands over the spikes and samples so far, if they fill a piece.
     pub fn stream(&mut self, context: &RankContext) {
-        if let Some(output) = self.recorder.take_if_full(&mut self.engine) {
+        if let Some(output) = self.recorder.take_if_full(&mut *self.engine) {
             self.hand_over(context, output, None);
             self.lap(Phase::Commit);
         }
@@ -90,7 +96,7 @@ impl Computation {
         if room < self.outbox_bytes / 2 {
             return false;
         }
-        let (output, is_whole) = self.recorder.end_window(&mut self.engine, room);
+        let (output, is_whole) = self.recorder.end_window(&mut *self.engine, room);
         let links = is_whole.then(links);
         self.lap(Phase::Commit);
         let phase_times = links.map(|LinkCounts { messages, round_trips }| PhaseTimes {
@@ -115,9 +121,19 @@ impl Computation {
         self.stopwatch.lap(phase, self.engine.step())
     }
 
-    fn hand_over(&self, context: &RankContext, output: RankOutput, phase_times: Option<PhaseTimes>) {
+    fn hand_over(&mut self, context: &RankContext, mut output: RankOutput, phase_times: Option<PhaseTimes>) {
+        if let Some(queue) = &mut self.windows.instructions {
+            output.inputs = queue.take_inputs(output.step);
+        }
         let Self { epoch, rank, .. } = *self;
-        context.outbox.push(Unencoded { epoch, rank, start: self.windows.start(), output, phase_times });
+        context.outbox.push(Unencoded {
+            network: context.setup.network.clone(),
+            epoch,
+            rank,
+            start: self.windows.start(),
+            output,
+            phase_times,
+        });
     }
 }
 

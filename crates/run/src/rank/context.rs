@@ -1,6 +1,6 @@
 //! What the simulating thread has of its process, and why it leaves an epoch.
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use ranvier_engine::NeuronFault;
 use ranvier_epoch::{Command, DeadEnd, WindowTracker};
@@ -17,6 +17,8 @@ use crate::control::{Message, Setup};
 /// What stays the same from one epoch to the next.
 pub struct RankContext {
     pub(super) setup: Setup,
+    /// That of a later launch, until the rank begins an epoch.
+    pub(super) next_setup: Arc<Mutex<Option<Setup>>>,
     pub(super) commands: mpsc::Receiver<Command>,
     pub(super) outbox: Outbox,
     pub(super) messages: UnboundedSender<Message>,

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{iter, mem, thread};
 
-use ranvier_engine::{BuildError, Config, CpuEngine, Engine};
+use ranvier_engine::{BuildError, Config, Engine};
 use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
 use ranvier_exchange::{Exchange, Transport, pace_neighbours};
 use ranvier_model::{ErrorKind, ModelError, Network, NeuronId, Seeds, Spike, Step};
@@ -17,9 +17,10 @@ use super::computation::Computation;
 use super::context::{Interruption, RankContext};
 use super::fabric::{Fabric, Links};
 use super::handover::NeuronTransfer;
+use super::lock::lock;
 use super::progress::{Inline, LinkDriver, ProgressThread};
 use super::stepper::Stepper;
-use crate::control::{Message, Setup};
+use crate::control::{Message, Setup, decode};
 use crate::resources::lead_bytes;
 
 /// The wait for a handover counts as part of its cost, but only this much of it. A rank that has stood still for longer
@@ -30,13 +31,20 @@ const LONGEST_STANDSTILL: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_BETWEEN_BUILDS: Duration = Duration::from_secs(4);
 
 /// Ends when the rank's handle is dropped.
-pub fn serve(context: &RankContext, fabric: &mut impl Fabric) -> Option<()> {
+pub fn serve(context: &mut RankContext, fabric: &mut impl Fabric) -> Option<()> {
     let (mut next, mut computation) = (context.watch.receive(&context.commands)?, None);
     loop {
         // Building is slow, so assignments that were overtaken meanwhile are skipped.
         let mut commands: VecDeque<_> = iter::once(next).chain(context.commands.try_iter()).collect();
         commands.drain(..commands.iter().rposition(Command::ends_epoch).unwrap_or(commands.len()));
+        if let Some(setup) = lock(&context.next_setup).take() {
+            context.setup = setup;
+        }
         next = match commands.pop_front() {
+            // A later launch has overtaken this one, and its own assignment is on its way.
+            Some(Command::Begin(assignment)) if context.setup.epoch_of_run(assignment.epoch).is_none() => {
+                context.watch.receive(&context.commands)?
+            }
             Some(Command::Begin(assignment)) => {
                 let windows =
                     assignment.tracker(computation.as_ref().map(|earlier: &Computation| &earlier.windows));
@@ -65,7 +73,7 @@ struct Beginning<'a> {
 /// How a rank comes by an engine with all its neurons' state, once it has its links.
 enum EngineSource {
     /// The engine was built before the links were made, since none of its state comes from a peer.
-    Built(Box<CpuEngine>),
+    Built(Box<dyn Engine>),
     /// The engine is built while the neurons travel.
     Handover(Box<Build>, NeuronTransfer),
 }
@@ -80,9 +88,14 @@ impl Beginning<'_> {
     ) -> Option<Command> {
         let (context, assignment) = (self.context, self.assignment);
         let (Setup { network, .. }, rank) = (&context.setup, assignment.ranks.start);
+        let edited = match self.edited_network() {
+            Ok(edited) => edited,
+            Err(interruption) => return self.sit_out::<F>(interruption),
+        };
         context.watch.set_building(true);
+        let steps_so_far = computation.as_ref().map_or(0, |earlier| earlier.steps_so_far);
         let routes = assignment.plan.routes(network, rank);
-        let (source, began) = match self.source(computation.take(), &routes, fabric) {
+        let (source, began) = match self.source(computation.take(), edited, &routes, fabric) {
             Ok(source) => source,
             Err(interruption) => return self.sit_out::<F>(interruption),
         };
@@ -105,6 +118,7 @@ impl Beginning<'_> {
                 let (in_flight, windows) = (mem::take(&mut self.in_flight), self.windows.clone());
                 let computation = computation
                     .insert(Computation::new(context, assignment, engine, in_flight, windows, began));
+                computation.steps_so_far = steps_so_far;
                 context.rank_progress.start(assignment);
                 step(context, computation, exchange, &mut links, forwards_inline)
             }
@@ -114,10 +128,30 @@ impl Beginning<'_> {
         self.sit_out::<F>(interruption)
     }
 
+    /// Waits until a controller has said what its edits have made of the launch's network, if the run has one.
+    fn edited_network(&mut self) -> Result<Option<Network>, Interruption> {
+        let (context, mut others) = (self.context, VecDeque::new());
+        while let Some(queue) = &mut self.windows.instructions {
+            if let Some(model) = queue.model.take() {
+                others.append(&mut self.commands);
+                self.commands = others;
+                return Ok(decode(&model));
+            }
+            let command = self.commands.pop_front().or_else(|| context.watch.receive(&context.commands));
+            match command.ok_or(Interruption::Dismissed)?.unless_for(&mut self.windows, self.assignment.start)
+            {
+                Some(command) if command.ends_epoch() => return Err(Interruption::Command(command)),
+                other => others.extend(other),
+            }
+        }
+        Ok(None)
+    }
+
     /// Also gives the moment from which the rank has not been computing.
     fn source(
         &mut self,
         mut earlier: Option<Computation>,
+        edited: Option<Network>,
         routes: &Routes,
         fabric: &impl Fabric,
     ) -> Result<(EngineSource, Instant), Interruption> {
@@ -126,12 +160,15 @@ impl Beginning<'_> {
         let (Setup { network, seeds, resources, .. }, rank) = (&context.setup, assignment.ranks.start);
         let mut began = Instant::now();
         let owned = plan.owned(network, rank);
+        // A script that has kept its ranks for so many steps is taken to keep them for as many again.
+        let steps_so_far =
+            earlier.as_ref().filter(|_| context.setup.launch > 0).map_or(0, |it| it.steps_so_far);
         let config = Config {
             far_sources: routes.far_sources(),
-            ..resources.engine_config(network, plan, rank, until - start)
+            ..resources.engine_config(network, plan, rank, (until - start).saturating_add(steps_so_far))
         };
         let mut build = Build {
-            network: context.setup.network_of(assignment),
+            network: context.setup.network_of(assignment, edited),
             seeds: *seeds,
             owned,
             config,
@@ -144,7 +181,7 @@ impl Beginning<'_> {
             let built = fabric
                 .build(|| build.run(), || context.messages.is_closed())
                 .ok_or(Interruption::Dismissed)?;
-            return Ok((EngineSource::Built(Box::new(built.map_err(|error| self.failure(error))?)), began));
+            return Ok((EngineSource::Built(built.map_err(|error| self.failure(error))?), began));
         }
         let mut handover = NeuronTransfer::new(assignment.moves(network, rank));
         match earlier.as_mut().filter(|earlier| (earlier.epoch + 1, earlier.engine.step()) == (epoch, start))
@@ -168,10 +205,10 @@ impl Beginning<'_> {
         source: EngineSource,
         transport: &mut dyn Transport,
         exchange: &mut Exchange,
-    ) -> Result<CpuEngine, Interruption> {
+    ) -> Result<Box<dyn Engine>, Interruption> {
         let (context, assignment) = (self.context, self.assignment);
         let (mut engine, arrived) = match source {
-            EngineSource::Built(engine) => (*engine, Vec::new()),
+            EngineSource::Built(engine) => (engine, Vec::new()),
             EngineSource::Handover(build, handover) => {
                 let (built, arrived) = handover.migrate(
                     transport,
@@ -189,16 +226,16 @@ impl Beginning<'_> {
                 (built.map_err(|error| self.failure(error))?, arrived)
             }
         };
-        arrived.into_iter().try_for_each(|state| self.load(&mut engine, state))?;
+        arrived.into_iter().try_for_each(|state| self.load(&mut *engine, state))?;
         if matches!(assignment.origin, Origin::Store) {
-            self.load_from_store(&mut engine)?;
+            self.load_from_store(&mut *engine)?;
         }
         self.obey_all()?;
         engine.check_loaded().map_err(|error| self.failure(error.into()))?;
         Ok(engine)
     }
 
-    fn load_from_store(&mut self, engine: &mut CpuEngine) -> Result<(), Interruption> {
+    fn load_from_store(&mut self, engine: &mut dyn Engine) -> Result<(), Interruption> {
         let (context, &Assignment { epoch, start, .. }) = (self.context, self.assignment);
         loop {
             let command = self.commands.pop_front().or_else(|| context.watch.receive(&context.commands));
@@ -215,7 +252,7 @@ impl Beginning<'_> {
         }
     }
 
-    fn load(&mut self, engine: &mut CpuEngine, state: SavedState) -> Result<(), Interruption> {
+    fn load(&mut self, engine: &mut dyn Engine, state: SavedState) -> Result<(), Interruption> {
         self.in_flight.extend(state.in_flight);
         state
             .states
@@ -271,19 +308,19 @@ struct Build {
     config: Config,
     step: Step,
     /// The neurons that stay keep the synapses that this one has stored...
-    earlier: Option<CpuEngine>,
+    earlier: Option<Box<dyn Engine>>,
     /// ...and if this is set, their state too.
     keeps_state: bool,
 }
 
 impl Build {
-    fn run(self) -> Result<CpuEngine, BuildError> {
+    fn run(self) -> Result<Box<dyn Engine>, BuildError> {
         let Self { network, seeds, owned, config, step, earlier, keeps_state } = self;
         match earlier {
             Some(mut engine) => {
                 engine.restart(network, seeds, &owned, &config, step, keeps_state).map(|()| engine)
             }
-            None => CpuEngine::build(network, seeds, &owned, &config, step),
+            None => ranvier_engine::build(network, seeds, &owned, &config, step),
         }
     }
 }

@@ -4,7 +4,6 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ranvier_engine::Engine;
 use ranvier_epoch::Moves;
 use ranvier_exchange::{Exchange, Migration, Transport};
 use ranvier_plan::Rank;
@@ -48,7 +47,7 @@ impl NeuronTransfer {
             }
         }
         for (receiver, neurons) in &self.moves.outgoing {
-            let state = earlier.recorder.state_of(&mut earlier.engine, neurons);
+            let state = earlier.recorder.state_of(&mut *earlier.engine, neurons);
             let message = postcard::to_stdvec(&state).expect("state is plain data");
             self.frames.extend(Migration::frames(message.into()).map(|frame| (*receiver, frame)));
         }

@@ -10,11 +10,12 @@ mod outbox;
 mod progress;
 mod rank_progress;
 mod recorder;
+mod steered;
 mod stepper;
 mod stopwatch;
 mod watchdog;
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::{io, thread};
 
 use ranvier_engine::NUMERICS_VERSION;
@@ -27,6 +28,7 @@ pub use self::context::RankContext;
 pub use self::epochs::serve;
 #[cfg(feature = "mpi")]
 pub use self::fabric::{Fabric, Links};
+use self::lock::lock;
 use self::outbox::{EncodedPieces, Outbox};
 use self::rank_progress::{HeartbeatSampler, RankProgress};
 pub use self::recorder::Recorder;
@@ -38,6 +40,7 @@ use crate::resources::piece_bytes;
 /// The handle. Its threads end by themselves, or with the process.
 pub struct RankThreads {
     commands: mpsc::Sender<Command>,
+    next_setup: Arc<Mutex<Option<Setup>>>,
     /// Ends the rank's wait for frames.
     wake: Box<dyn Fn()>,
     messages: UnboundedReceiver<Message>,
@@ -55,9 +58,10 @@ impl RankThreads {
             Listener::bind(setup.ip, setup.ports.clone())?.with_shared_memory(setup.shared_memory);
         let listeners = Listeners { ip: setup.ip, ports: vec![listener.port()] };
         let waker = listener.waker();
-        let (mut rank, context) = Self::new(setup, listeners, Box::new(|| ()))?;
-        let spawned =
-            thread::Builder::new().name("rank".to_owned()).spawn(move || serve(&context, &mut listener))?;
+        let (mut rank, mut context) = Self::new(setup, listeners, Box::new(|| ()))?;
+        let spawned = thread::Builder::new()
+            .name("rank".to_owned())
+            .spawn(move || serve(&mut context, &mut listener))?;
         // The rank waits either in its transport or, parked, for its progress thread.
         rank.wake = Box::new(move || {
             waker.wake();
@@ -80,11 +84,13 @@ impl RankThreads {
 
         let watchdog = Watchdog::default();
         let piece_bytes = piece_bytes(&setup.resources.machine);
-        let (outbox, pieces) = Outbox::start(setup.network.clone(), piece_bytes, watchdog.watch("encoding"))?;
+        let (outbox, pieces) = Outbox::start(piece_bytes, watchdog.watch("encoding"))?;
         let rank_progress = Arc::new(RankProgress::default());
         let heartbeat = HeartbeatSampler::new(rank_progress.clone());
+        let next_setup = Arc::default();
         let context = RankContext {
             setup,
+            next_setup: Arc::clone(&next_setup),
             commands: command_queue,
             outbox,
             messages: message_queue,
@@ -95,6 +101,7 @@ impl RankThreads {
         Ok((
             Self {
                 commands,
+                next_setup,
                 wake,
                 messages,
                 pieces,
@@ -112,6 +119,10 @@ impl RankGroup for RankThreads {
     fn command(&mut self, command: Command) {
         self.commands.send(command).ok();
         (self.wake)();
+    }
+
+    fn prepare(&mut self, setup: Setup) {
+        *lock(&self.next_setup) = Some(setup);
     }
 
     async fn next_message(&mut self, has_room: bool) -> Message {

@@ -14,8 +14,10 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use super::watchdog::WatchHandle;
 use crate::host;
 
-/// Output that has not been encoded. The fields are those of [`RankPiece`].
+/// Output that has not been encoded. The other fields are those of [`RankPiece`].
 pub struct Unencoded {
+    /// Says what is recorded.
+    pub network: Arc<Network>,
     pub epoch: u64,
     pub rank: Rank,
     pub start: Step,
@@ -37,17 +39,13 @@ pub struct EncodedPieces {
 
 impl Outbox {
     /// Starts the thread, which ends with either end.
-    pub fn start(
-        network: Arc<Network>,
-        piece_bytes: usize,
-        watch: WatchHandle,
-    ) -> io::Result<(Self, EncodedPieces)> {
+    pub fn start(piece_bytes: usize, watch: WatchHandle) -> io::Result<(Self, EncodedPieces)> {
         let ((queue, unencoded), (encoded, pieces)) = (mpsc::channel(), unbounded_channel());
         let held_bytes = Arc::new(AtomicUsize::new(0));
         let held = Arc::clone(&held_bytes);
         thread::Builder::new().name("encode".to_owned()).spawn(move || {
             watch.set_independent();
-            while let Some(Unencoded { epoch, rank, start, output, mut phase_times }) =
+            while let Some(Unencoded { network, epoch, rank, start, output, mut phase_times }) =
                 watch.receive(&unencoded)
             {
                 let (mut unencoded_bytes, mut unreturned_bytes) = (output.bytes(), 0);

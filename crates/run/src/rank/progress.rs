@@ -153,7 +153,7 @@ fn serve(
     rank_thread: &Thread,
     watch: &WatchHandle,
 ) {
-    let bounds = |exchange: &Exchange| (exchange.horizon(), exchange.pace().others());
+    let bounds = |exchange: &Exchange| (exchange.horizon(), exchange.pace().others(), exchange.lacking());
     let mut latest = bounds(&lock(links.exchange));
     while !shared.is_stopped.load(Acquire) {
         watch.check_in();

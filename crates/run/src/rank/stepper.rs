@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::Engine;
+use ranvier_epoch::InstructionQueue;
 use ranvier_exchange::Exchange;
 use ranvier_model::{Payload, Spike, Step};
 
@@ -13,6 +14,7 @@ use super::computation::{Computation, LinkCounts};
 use super::context::{Interruption, RankContext};
 use super::lock::lock;
 use super::progress::LinkDriver;
+use super::steered::is_recorded;
 use super::watchdog::LONGEST_WAIT;
 use crate::control::Phase;
 use crate::resources::piece_bytes;
@@ -81,6 +83,7 @@ impl<'a> Stepper<'a> {
             self.context.watch.check_in();
             self.context.obey(&mut self.computation.windows, self.computation.engine.step())?;
             self.receive(Duration::ZERO, Phase::Exchange)?;
+            let lacking = self.follow_instructions()?;
             self.computation.report_position(self.context);
             let (step, stop) = (self.step(), self.computation.stop(self.context));
             if self.computation.windows.ends_at(step) {
@@ -92,7 +95,7 @@ impl<'a> Stepper<'a> {
                 self.advance(self.limit.min(stop))?;
             } else if !self.prepare() {
                 let is_held_back = step >= self.limit.min(stop);
-                self.wait(step >= stop)?;
+                self.wait(step >= stop && !lacking)?;
                 if is_held_back {
                     self.free_since = self.computation.stopwatch.now();
                 }
@@ -104,14 +107,33 @@ impl<'a> Stepper<'a> {
         self.computation.engine.step()
     }
 
+    /// Says whether an instruction waits for the spikes of other ranks.
+    fn follow_instructions(&mut self) -> Result<bool, Interruption> {
+        let mut is_lacking = false;
+        let Self { context, computation, exchange, progress, .. } = self;
+        computation.follow_instructions(context, |computation| {
+            let mut exchange = lock(exchange);
+            let is_new = exchange.flush(computation.engine.step());
+            is_lacking = exchange.lacking().is_some();
+            feed(&mut *computation.engine, &mut exchange, &mut self.received, &mut self.payloads);
+            drop(exchange);
+            if is_new {
+                progress.transmit()?;
+            }
+            Ok(!is_lacking)
+        })?;
+        Ok(is_lacking)
+    }
+
     fn advance(&mut self, stop: Step) -> Result<(), Interruption> {
         let step = self.step();
         let exchange = lock(self.exchange);
         let limit = self.horizon.min(exchange.next_send()).min(exchange.pace().next_report()).min(stop);
         drop(exchange);
         // After a fault nothing is sent and nothing is handed over, so neither a peer nor the store gets past it.
-        let Computation { engine, recorder, stopwatch, stepped_at, .. } = &mut *self.computation;
-        let fired = recorder.advance(engine, limit.min(step.saturating_add(self.stride)));
+        let Computation { engine, recorder, stopwatch, stepped_at, windows, spikes_for_reply, .. } =
+            &mut *self.computation;
+        let fired = recorder.advance(&mut **engine, limit.min(step.saturating_add(self.stride)));
         let (fired, until) = (fired?, engine.step());
         let load = stopwatch.lap(Phase::Advance, until).div_duration_f64(self.stride_time);
         *stepped_at = stopwatch.now();
@@ -127,8 +149,13 @@ impl<'a> Stepper<'a> {
         drop(exchange);
         self.payloads.clear();
         self.progress.transmit()?;
+        if windows.instructions.as_ref().is_some_and(InstructionQueue::wants_spikes) {
+            spikes_for_reply
+                .extend(fired.iter().filter(|spike| is_recorded(&self.context.setup.network, spike)));
+        }
 
         self.context.rank_progress.reach(until);
+        self.computation.steps_so_far = self.computation.steps_so_far.saturating_add(until - step);
         if load > 1.0 {
             // Two steps is the usual lookahead, and threads meet once for both.
             self.stride = ((f64::from(until - step) / load) as Step).min(self.stride / 2).max(2);
@@ -189,18 +216,28 @@ impl<'a> Stepper<'a> {
     /// Gives the engine the spikes that have come. The horizon is read under the same lock, so it never runs ahead
     /// of them, whatever a progress thread receives meanwhile.
     fn feed_engine(&mut self) {
-        let (mut exchange, engine) = (lock(self.exchange), &mut self.computation.engine);
+        let mut exchange = lock(self.exchange);
         (self.horizon, self.limit) = (exchange.horizon(), exchange.pace().limit());
-        exchange.take_received(&mut self.received);
-        exchange.take_payloads(&mut self.payloads);
-        if !self.payloads.is_empty() {
-            engine.receive_payloads(&self.payloads);
-            self.payloads.clear();
-        }
-        engine.receive(&self.received);
-        self.received.clear();
-        for (population, step) in exchange.received_through() {
-            engine.received_through(population, step);
-        }
+        feed(&mut *self.computation.engine, &mut exchange, &mut self.received, &mut self.payloads);
+    }
+}
+
+/// Moves what the `exchange` has received to the `engine`, by way of two empty buffers.
+fn feed(
+    engine: &mut dyn Engine,
+    exchange: &mut Exchange,
+    spikes: &mut Vec<Spike>,
+    payloads: &mut Vec<Payload>,
+) {
+    exchange.take_received(spikes);
+    exchange.take_payloads(payloads);
+    if !payloads.is_empty() {
+        engine.receive_payloads(payloads);
+        payloads.clear();
+    }
+    engine.receive(spikes);
+    spikes.clear();
+    for (population, step) in exchange.received_through() {
+        engine.received_through(population, step);
     }
 }

@@ -1,70 +1,95 @@
 //! Computing a run again in this process. Its results are a function of its header, its changes and its inputs.
 
+use std::collections::VecDeque;
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ranvier_engine::{BuildError, CpuEngine, Engine};
-use ranvier_model::{Network, NeuronId, Step};
-use ranvier_store::{Downloads, History, ModelChange, Piece, RankOutput, SavedState, StateReader, Store};
+use ranvier_engine::{BuildError, Config, Engine};
+use ranvier_model::{Answer, Editor, Network, NeuronId, Query, Seeds, Step};
+use ranvier_request::{ModelSource, other_numerics};
+use ranvier_store::{
+    Downloads, History, Input, ModelChange, Piece, RankOutput, SavedState, StateReader, Store,
+};
 
 use crate::Error;
 use crate::rank::Recorder;
 use crate::resources::{LayoutRequest, Resources, part_bytes, piece_bytes};
-use ranvier_request::{ModelSource, other_numerics};
 
 /// The number of steps between two checks of whether the recorded spikes fill a piece.
 const STRIDE: Step = 100;
 
 /// One engine, on all cores, that goes through the committed steps of a run from its start.
-pub struct Replay<E = CpuEngine> {
+pub struct Replay {
     store: Store,
     history: History,
-    stage: Stage<E>,
+    stage: Stage,
+    engine: Box<dyn Engine>,
+    recorder: Recorder,
+    /// Whether the engine has been given another network than the stage's, to be read.
+    is_lent: bool,
+    /// The inputs with edits that are still to be made in the window that ends at `edits_through`.
+    edits: VecDeque<Input>,
+    edits_through: Step,
 }
 
-/// The steps that are computed with one model of the log.
-struct Stage<E> {
+/// One model of the log, with the edits that have been made to it so far.
+struct Stage {
     /// The step after which that model holds, if it is that of a change.
     changed_at: Option<Step>,
-    network: Arc<Network>,
-    engine: E,
-    recorder: Recorder,
+    editor: Editor,
+    seeds: Seeds,
     neurons: Vec<Range<NeuronId>>,
-    piece_bytes: usize,
+    config: Config,
+    resources: Resources,
+    /// As it was before any edit, which says as well as any what is recorded.
+    network: Arc<Network>,
     _downloads: Downloads,
 }
 
 impl Replay {
     /// Builds the network, and loads the state that a fork began with.
     pub async fn open(store: &Store, history: &History) -> Result<Self, Error> {
-        let header = history.header();
+        let (header, start) = (history.header(), history.header().start());
         if let Some(difference) = other_numerics(header) {
             return Err(Error::Refused(format!(
                 "{difference}; only the release that made it can compute it again"
             )));
         }
-        let stage = Stage::begin(store, history, header.start(), None).await?;
-        Ok(Self { store: store.clone(), history: history.clone(), stage })
+        let stage = Stage::at(store, history, start, None).await?;
+        let Stage { network, seeds, neurons, config, resources, .. } = &stage;
+        let (mut engine, mut in_flight) =
+            (ranvier_engine::build(network.clone(), *seeds, neurons, config, start)?, Vec::new());
+        let mut reader = StateReader::of_start(history, neurons);
+        while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
+            for state in reader.next(store, part_bytes(&resources.machine), &[]).await? {
+                state.states.iter().try_for_each(|states| engine.load(states)).map_err(BuildError::from)?;
+                in_flight.extend(state.in_flight);
+            }
+        }
+        engine.check_loaded().map_err(BuildError::from)?;
+        let recorder =
+            Recorder::start(network, &mut *engine, neurons.clone(), in_flight, stage.piece_bytes());
+        let (store, history, edits) = (store.clone(), history.clone(), VecDeque::new());
+        Ok(Self { store, history, stage, engine, recorder, is_lent: false, edits, edits_through: start })
     }
 
     /// The last step taken.
     pub fn step(&self) -> Step {
-        self.stage.engine.step()
+        self.engine.step()
     }
 
     /// Takes the steps through `end`, and keeps nothing of their output.
     pub async fn skip_to(&mut self, end: Step) -> Result<(), Error> {
         while self.step() < end {
-            let commits = self.history.commits();
-            let next = commits.get(commits.partition_point(|commit| commit.end() <= self.step()));
-            let until = next.map_or(end, |commit| commit.end().min(end));
-            self.prepare().await?;
-            while self.stage.next_output(until)?.is_some() {}
-            // A caller that can be interrupted gets its turn.
-            tokio::task::yield_now().await;
+            let until = self.prepare().await?.min(end);
+            while self.step() < until {
+                self.next_output(until.min(self.step() + STRIDE))?;
+                // A caller that can be interrupted gets its turn.
+                tokio::task::yield_now().await;
+            }
         }
-        self.stage.recorder.take_events(&mut self.stage.engine);
+        self.recorder.take_events(&mut *self.engine);
         Ok(())
     }
 
@@ -79,32 +104,82 @@ impl Replay {
         let start = commit.map(|commit| commit.start).filter(|&start| self.step() <= start && start < end);
         self.skip_to(start.expect("the step is committed, and its window is still to come")).await?;
         self.prepare().await?;
-        let (stage, mut is_over) = (&mut self.stage, false);
+        let mut is_over = false;
         Ok(iter::from_fn(move || {
             if is_over {
                 return None;
             }
-            let output = stage.next_output(end).transpose().unwrap_or_else(|| {
+            let output = self.next_output(end).transpose().unwrap_or_else(|| {
                 let output;
-                (output, is_over) = stage.recorder.end_window(&mut stage.engine, stage.piece_bytes);
+                (output, is_over) = self.recorder.end_window(&mut *self.engine, self.stage.piece_bytes());
                 Ok(output)
             });
             is_over |= output.is_err();
-            Some(output.map(|output| output.encode(&stage.network)))
+            Some(output.map(|output| output.encode(&self.stage.network)))
         }))
     }
 
-    /// Takes in what the store says of the rest of the present window.
-    async fn prepare(&mut self) -> Result<(), Error> {
+    /// What ranks would answer that have the present state and this `network`, whatever the run went on with.
+    pub fn read_with(&mut self, network: &Network, query: &Query) -> Result<Answer, Error> {
+        self.is_lent = true;
+        self.restart(Network { past: self.stage.network.past.clone(), ..network.clone() })?;
+        Ok(self.engine.read(query)?)
+    }
+
+    /// Takes in what the store says of the window that the next step is in, and gives its end.
+    async fn prepare(&mut self) -> Result<Step, Error> {
         let step = self.step();
-        if change_at(&self.history, step).is_some() && self.stage.changed_at != Some(step) {
-            // Each model takes over the state from the one before it, as it did through the store.
-            let Stage { engine, recorder, neurons, .. } = &mut self.stage;
-            recorder.take_events(engine);
-            let state = recorder.state_of(engine, neurons);
-            self.stage = Stage::begin(&self.store, &self.history, step, Some(state)).await?;
+        let is_changed = change_at(&self.history, step).is_some() && self.stage.changed_at != Some(step);
+        if is_changed {
+            self.stage = Stage::at(&self.store, &self.history, step, Some(&self.stage)).await?;
         }
+        if std::mem::take(&mut self.is_lent) || is_changed {
+            self.restart(self.stage.editor.network().clone())?;
+        }
+        if self.edits_through <= step {
+            let commits = self.history.commits();
+            let window = &commits[commits.partition_point(|commit| commit.end() <= step)];
+            if window.inputs.is_some() {
+                self.edits = self.store.inputs_of(window).await?.into();
+                self.edits.retain(|input| !input.edits.is_empty());
+            }
+            self.edits_through = window.end();
+        }
+        Ok(self.edits_through)
+    }
+
+    /// Has another network take over the state, as it does through the store.
+    fn restart(&mut self, network: Network) -> Result<(), BuildError> {
+        let (Self { engine, recorder, stage, .. }, network) = (&mut *self, Arc::new(network));
+        let step = engine.step();
+        recorder.take_events(&mut **engine);
+        // At time 0 the state is the network's own, and another may have other neurons.
+        let state =
+            if step > 0 { recorder.state_of(&mut **engine, &stage.neurons) } else { SavedState::default() };
+        let neurons = Vec::from_iter(network.populations.iter().map(|population| population.neurons.clone()));
+        engine.restart(network.clone(), stage.seeds, &neurons, &stage.config, step, false)?;
+        state.states.iter().try_for_each(|states| engine.load(states))?;
+        engine.check_loaded()?;
+        *recorder = Recorder::start(&network, &mut **engine, neurons, state.in_flight, stage.piece_bytes());
         Ok(())
+    }
+
+    /// Takes steps towards `end` until their output fills a piece. `None` once it is there.
+    fn next_output(&mut self, end: Step) -> Result<Option<RankOutput>, Error> {
+        let Self { engine, recorder, edits, stage, .. } = self;
+        while let step = engine.step()
+            && step < end
+        {
+            if let Some(input) = edits.pop_front_if(|input| input.step == step) {
+                input.apply_to(&mut stage.editor)?.iter().try_for_each(|change| engine.edit(change))?;
+            }
+            let next_edit = edits.front().map_or(end, |input| input.step);
+            recorder.advance(&mut **engine, end.min(next_edit).min(step + STRIDE))?;
+            if let Some(output) = recorder.take_if_full(&mut **engine) {
+                return Ok(Some(output));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -113,54 +188,36 @@ fn change_at(history: &History, step: Step) -> Option<&ModelChange> {
     changes.binary_search_by_key(&step, |change| change.step).ok().map(|place| &changes[place])
 }
 
-impl<E: Engine> Stage<E> {
-    /// Takes steps towards `end` until their output fills a piece. `None` once it is there.
-    fn next_output(&mut self, end: Step) -> Result<Option<RankOutput>, Error> {
-        let Self { engine, recorder, .. } = self;
-        while engine.step() < end {
-            let until = end.min(engine.step() + STRIDE);
-            recorder.advance(engine, until)?;
-            if let Some(output) = recorder.take_if_full(engine) {
-                return Ok(Some(output));
-            }
-        }
-        Ok(None)
-    }
-}
-
-impl Stage<CpuEngine> {
-    /// For the steps after `start`. Without a `state`, that is the run's start.
-    async fn begin(
+impl Stage {
+    /// For the steps after `start`. The engine of an `earlier` stage holds some of the memory that this one may use.
+    async fn at(
         store: &Store,
         history: &History,
         start: Step,
-        state: Option<SavedState>,
+        earlier: Option<&Self>,
     ) -> Result<Self, Error> {
         let (header, change) = (history.header(), change_at(history, start));
-        let (network, _downloads) = ModelSource::of_run(store, header, change)?.network().await?;
-        let network = Arc::new(Network { past: store.source_stages(history, start).await?, ..network });
-        let (layout, end) = (LayoutRequest::default(), history.committed());
+        let source = ModelSource::of_run(store, header, change)?;
+        let (network, _downloads) = source.network().await?;
+        let network = Network { past: store.source_stages(history, start).await?, ..network };
+        let memory_bytes = earlier.map(|earlier| earlier.resources.machine.memory_bytes);
+        let (layout, end) = (LayoutRequest { memory_bytes, ..LayoutRequest::default() }, history.committed());
         let resources = Resources::new(&network, &layout, Step::MAX, end)?;
         let plan = resources.first_plan(&network, &layout, None);
         resources.check_fit(&network, &plan).map_err(Error::Refused)?;
+        Ok(Self {
+            changed_at: change.map(|change| change.step),
+            seeds: header.seeds(),
+            neurons: plan.owned(&network, 0),
+            config: resources.engine_config(&network, &plan, 0, end - start),
+            resources,
+            editor: Editor::new(source.model, network.clone()),
+            network: Arc::new(network),
+            _downloads,
+        })
+    }
 
-        let neurons = plan.owned(&network, 0);
-        let config = resources.engine_config(&network, &plan, 0, end - start);
-        let mut engine = CpuEngine::build(network.clone(), header.seeds(), &neurons, &config, start)?;
-        let mut reader = StateReader::of_start(history, &neurons).filter(|_| state.is_none());
-        let SavedState { states, mut in_flight, .. } = state.unwrap_or_default();
-        states.into_iter().try_for_each(|states| engine.load(&states)).map_err(BuildError::from)?;
-        while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
-            for state in reader.next(store, part_bytes(&resources.machine), &[]).await? {
-                state.states.iter().try_for_each(|states| engine.load(states)).map_err(BuildError::from)?;
-                in_flight.extend(state.in_flight);
-            }
-        }
-        engine.check_loaded().map_err(BuildError::from)?;
-
-        let piece_bytes = piece_bytes(&resources.machine);
-        let recorder = Recorder::start(&network, &mut engine, neurons.clone(), in_flight, piece_bytes);
-        let changed_at = change.map(|change| change.step);
-        Ok(Self { changed_at, network, engine, recorder, neurons, piece_bytes, _downloads })
+    fn piece_bytes(&self) -> usize {
+        piece_bytes(&self.resources.machine)
     }
 }

@@ -1,0 +1,223 @@
+//! What a controller and a machine say to each other, and how they find and know each other.
+//!
+//! The controller listens, and a machine calls it twice: once for launches, and once for its ranks. Instructions and
+//! replies take the second connection, so they never wait for the thread that serves the store.
+
+use std::future::pending;
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::select_ok;
+use nix::sys::socket::{setsockopt, sockopt};
+use ranvier_epoch::{Command, Interrupt, Joined, Reply};
+use ranvier_model::Step;
+use ranvier_store::RunId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::stream::{MessageReader, MessageWriter, StreamMessage};
+
+/// An address that gives no answer in this time is taken to be out of reach.
+const LONGEST_CALL: Duration = Duration::from_secs(20);
+/// Each further address is tried so much later, so that the likeliest is used if it works.
+const HEAD_START: Duration = Duration::from_millis(250);
+
+/// A connection ends when the other host has not answered three probes, which are so many seconds apart.
+const KEEPALIVE_S: u32 = 10;
+
+/// What a machine needs to serve a controller. Whoever has the key can have that machine launch runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    /// Where the controller listens, the likeliest first.
+    pub(crate) addresses: Vec<SocketAddr>,
+    pub(crate) key: [u8; 32],
+}
+
+/// What a controller tells a machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromController {
+    /// Carry this out, once the launch before has ended.
+    Launch(LaunchOrder),
+    /// For the launch with this number.
+    Interrupt(u64, Interrupt),
+    /// For the ranks.
+    Command(Command),
+}
+
+/// One of the launches that a machine serves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaunchOrder {
+    /// Counted from 1.
+    pub number: u64,
+    /// The command line, without the program's name.
+    pub words: Vec<String>,
+    /// How many machines have served earlier launches and are gone.
+    pub lost_machines: usize,
+}
+
+/// What a machine tells its controller. Each number is that of a launch.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToController {
+    /// The first message of a connection that takes launches.
+    Ready,
+    /// What the command would have printed.
+    Line(u64, String),
+    /// With the command's exit code, and the run if it has come to one.
+    Ended(u64, u8, Option<RunId>),
+    /// The launch is about to end, since another has committed.
+    Overtaken(u64),
+    Joined(u64, Joined),
+    Committed(u64, Step),
+    Reply(Reply),
+}
+
+impl StreamMessage for FromController {}
+impl StreamMessage for ToController {}
+
+impl Invitation {
+    /// A number that tells this controller from all others, and gives nothing away.
+    pub fn controller_id(&self) -> u64 {
+        u64::from_le_bytes(
+            *blake3::derive_key("ranvier controller id", &self.key).first_chunk().expect("it is longer"),
+        )
+    }
+
+    /// Connects to the controller, at whichever of its addresses answers first.
+    async fn call(&self) -> io::Result<TcpStream> {
+        let calls = (0..).zip(&self.addresses).map(|(place, &address)| {
+            let call = async move {
+                if place > 0 {
+                    sleep(place * HEAD_START).await;
+                }
+                let mut stream = timeout(LONGEST_CALL, TcpStream::connect(address)).await??;
+                // A script answers only while it waits for its machines, so this may take any time.
+                self.shake_hands(&mut stream, Side::Machine).await.map(|()| stream)
+            };
+            call.boxed()
+        });
+        select_ok(calls).await.map(|(stream, _)| stream).map_err(|error| {
+            let addresses = Vec::from_iter(self.addresses.iter().map(SocketAddr::to_string)).join(" or ");
+            io::Error::new(error.kind(), format!("cannot reach the script at {addresses}: {error}"))
+        })
+    }
+
+    /// Checks that a machine which has called was invited.
+    pub(crate) async fn answer(&self, mut stream: TcpStream) -> io::Result<TcpStream> {
+        self.shake_hands(&mut stream, Side::Controller).await.map(|()| stream)
+    }
+
+    /// Each side sends a nonce, and then signs both nonces with the key.
+    async fn shake_hands(&self, stream: &mut TcpStream, side: Side) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        setsockopt(stream, sockopt::KeepAlive, &true)?;
+        setsockopt(stream, sockopt::TcpKeepIdle, &KEEPALIVE_S)?;
+        setsockopt(stream, sockopt::TcpKeepInterval, &KEEPALIVE_S)?;
+        setsockopt(stream, sockopt::TcpKeepCount, &3)?;
+        let (ours, theirs) = (side as usize, 1 - side as usize);
+        let (mut nonces, mut proof) = ([[0; 16]; 2], [0; blake3::OUT_LEN]);
+        getrandom::fill(&mut nonces[ours])?;
+        stream.write_all(&nonces[ours]).await?;
+        stream.read_exact(&mut nonces[theirs]).await?;
+        let sign = |side: usize| {
+            let mut hasher = blake3::Hasher::new_keyed(&self.key);
+            // Messages are not meant to be understood by another release.
+            hasher
+                .update(&[side as u8])
+                .update(nonces.as_flattened())
+                .update(env!("CARGO_PKG_VERSION").as_bytes())
+                .finalize()
+        };
+        stream.write_all(sign(ours).as_bytes()).await?;
+        stream.read_exact(&mut proof).await?;
+        // A hash compares in constant time.
+        match sign(theirs) == proof {
+            true => Ok(()),
+            false => Err(io::Error::new(
+                ErrorKind::PermissionDenied,
+                "it belongs to another simulation or release",
+            )),
+        }
+    }
+
+    /// For a controller that listens on this `port` of these addresses, or else of the loopback interface.
+    pub(crate) fn new(ips: Vec<IpAddr>, port: u16) -> io::Result<Self> {
+        let mut key = [0; 32];
+        getrandom::fill(&mut key)?;
+        let ips = if ips.is_empty() { vec![Ipv4Addr::LOCALHOST.into()] } else { ips };
+        Ok(Self { addresses: ips.into_iter().map(|ip| SocketAddr::new(ip, port)).collect(), key })
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Side {
+    Controller,
+    Machine,
+}
+
+/// Sends what comes from the `queue` and hands on what arrives, until either ends.
+pub async fn converse<S: Serialize + StreamMessage, R: DeserializeOwned + StreamMessage>(
+    mut stream: TcpStream,
+    mut queue: UnboundedReceiver<S>,
+    mut on_message: impl FnMut(R),
+) {
+    let (reader, writer) = stream.split();
+    let (mut reader, mut writer) = (MessageReader::new(reader), MessageWriter::new(writer));
+    let sending = async {
+        while let Some(message) = queue.recv().await {
+            if writer.send(message).await.is_err() {
+                // The other side's last words may still be unread.
+                pending().await
+            }
+        }
+    };
+    let receiving = async {
+        while let Some(message) = reader.receive().await {
+            on_message(message);
+        }
+    };
+    tokio::select! {
+        () = sending => {}
+        () = receiving => {}
+    }
+}
+
+/// A machine's end of a connection, which a task of the present runtime makes and serves.
+pub struct ControllerLink {
+    /// Sending never blocks.
+    pub sender: UnboundedSender<ToController>,
+    /// Gives an error if the call fails, and ends when the controller is gone.
+    pub messages: UnboundedReceiver<io::Result<FromController>>,
+    /// It ends once all senders are dropped and their messages sent.
+    pub task: JoinHandle<()>,
+}
+
+impl ControllerLink {
+    pub fn call(invitation: Invitation) -> Self {
+        let ((sender, queue), (inbox, messages)) = (unbounded_channel(), unbounded_channel());
+        let task = tokio::spawn(async move {
+            match invitation.call().await {
+                Ok(stream) => converse(stream, queue, |message| drop(inbox.send(Ok(message)))).await,
+                Err(error) => drop(inbox.send(Err(error))),
+            }
+        });
+        Self { sender, messages, task }
+    }
+}
+
+/// Encodes a change, a query, an answer or a network, which the steering carries without looking inside.
+pub fn encode(content: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(content).expect("it is plain data").into()
+}
+
+/// The reverse, for what a process of this release has just encoded.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("both sides are of one release")
+}

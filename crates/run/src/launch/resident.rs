@@ -1,0 +1,29 @@
+//! What is different for a launch that a machine serves for a controller.
+
+use ranvier_epoch::{OPEN_END, Settings};
+
+use crate::local_ranks::RankProcesses;
+use crate::resources::LayoutRequest;
+
+/// What stays on a machine from one launch to the next.
+pub struct Resident<'a> {
+    pub(crate) ranks: &'a mut RankProcesses,
+    /// The number of the present one.
+    pub(crate) launch: u64,
+    pub(crate) controller: u64,
+    pub(crate) lost_machines: usize,
+    /// What was available before any rank took its share.
+    pub(crate) memory_bytes: u64,
+}
+
+impl Resident<'_> {
+    /// Lets a launch count on the memory that the ranks hold already.
+    pub fn shape(&self, layout: &mut LayoutRequest) {
+        layout.memory_bytes.get_or_insert(self.memory_bytes);
+    }
+
+    pub(super) fn adjust(&self, settings: &mut Settings) {
+        settings.controller = (settings.until == OPEN_END).then_some(self.controller);
+        settings.lost_machines = self.lost_machines;
+    }
+}

@@ -1,0 +1,286 @@
+//! The controller's connections to its machines, and the launch that they are serving.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use ranvier_epoch::{Command, Interrupt, Joined, Reply};
+use ranvier_model::Step;
+use ranvier_store::RunId;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{sleep, timeout};
+
+use super::ControlError;
+use crate::control::{FromController, Invitation, LaunchOrder, ToController, converse};
+use crate::host::address;
+
+/// While no machine is connected, the script is asked this often whether any is on its way.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A caller that has not proved itself by then is dropped. Time passes for this only while the controller is at work.
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3600);
+/// Machines that die this often without a commit will not do better next time.
+const MOST_STARTS: u32 = 5;
+
+/// What a controller needs of the program that it is a part of.
+pub trait Script {
+    /// Starts the command `serve` with this invitation on each machine. It must end when the script does.
+    fn start_machines(&mut self, invitation: &Invitation) -> Result<(), ControlError>;
+
+    /// Whether what was last started is still running.
+    fn are_machines_running(&mut self) -> Result<bool, ControlError>;
+
+    /// A machine has printed this line.
+    fn show(&mut self, line: &str) -> Result<(), ControlError>;
+}
+
+/// What the machines have to say of the present launch.
+pub enum News {
+    Joined(usize, Joined),
+    Reply(Reply),
+    Committed(Step),
+    /// One machine has reached the end, in this run.
+    Finished(Option<RunId>),
+    /// All have given up or were stopped, the last with this exit code.
+    Failed(u8),
+    /// A machine has seen another launch commit.
+    Overtaken,
+    /// All are gone without a word. Launching again starts others.
+    Died,
+}
+
+pub struct Machines {
+    invitation: Invitation,
+    inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
+    connections: BTreeMap<usize, Connection>,
+    /// The number of the latest launch.
+    number: u64,
+    /// That launch, until it has ended.
+    launch: Option<LaunchOrder>,
+    /// The exit code of the last machine that has left it.
+    exit: Option<u8>,
+    /// The most machines that were connected at one time since they were started.
+    most_machines: usize,
+    /// Since the last commit.
+    starts: u32,
+}
+
+enum ConnectionEvent {
+    Opened(UnboundedSender<FromController>),
+    Message(ToController),
+    Closed,
+}
+
+struct Connection {
+    sender: UnboundedSender<FromController>,
+    /// `None` for a connection that carries instructions.
+    machine: Option<MachineState>,
+}
+
+#[derive(Default)]
+struct MachineState {
+    /// Whether it waits for a launch.
+    is_ready: bool,
+    /// The numbers of the last launch that it was given, and of the last that it has ended.
+    given: u64,
+    ended: u64,
+}
+
+impl Machines {
+    /// Listens on the loopback interface, or on all if machines may be `remote`. It takes the last of the `ports` that is
+    /// free, since ranks take the first.
+    pub async fn listen(remote: bool, ports: Option<RangeInclusive<u16>>) -> io::Result<Self> {
+        let ips = if remote { address::candidates() } else { Vec::new() };
+        let own: IpAddr = match ips.iter().any(IpAddr::is_ipv6) {
+            _ if !remote => Ipv4Addr::LOCALHOST.into(),
+            true => Ipv6Addr::UNSPECIFIED.into(),
+            false => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let ports = ports.filter(|_| remote).into_iter().flatten().rev().chain([0]);
+        let listener = TcpListener::bind(&*Vec::from_iter(ports.map(|port| (own, port).into()))).await?;
+        let invitation = Invitation::new(ips, listener.local_addr()?.port())?;
+        let (events, inbox) = unbounded_channel();
+        tokio::spawn(accept(listener, invitation.clone(), events));
+        let (connections, number, launch, exit, most_machines, starts) = Default::default();
+        Ok(Self { invitation, inbox, connections, number, launch, exit, most_machines, starts })
+    }
+
+    /// Whether a launch has begun and not ended.
+    pub fn is_launched(&self) -> bool {
+        self.launch.is_some()
+    }
+
+    /// Has all machines carry out this command line, also those that come later.
+    pub fn launch(&mut self, words: Vec<String>) {
+        self.interrupt(Interrupt::Abort);
+        self.number += 1;
+        (self.launch, self.exit) = (Some(LaunchOrder { number: self.number, words, lost_machines: 0 }), None);
+        self.hand_out_launch();
+    }
+
+    /// Ends the present launch, if there is one, without waiting for that.
+    pub fn interrupt(&mut self, interrupt: Interrupt) {
+        let Some(LaunchOrder { number, .. }) = self.launch.take() else { return };
+        for connection in self.connections.values().filter(|it| it.machine.is_some()) {
+            connection.sender.send(FromController::Interrupt(number, interrupt)).ok();
+        }
+    }
+
+    /// For the ranks at the other end of a connection.
+    pub fn command(&self, connection: usize, command: Command) {
+        if let Some(Connection { sender, .. }) = self.connections.get(&connection) {
+            sender.send(FromController::Command(command)).ok();
+        }
+    }
+
+    /// Waits for news of the present launch, and starts the machines if none is running. Dropping the future loses nothing.
+    pub async fn next(&mut self, script: &mut dyn Script) -> Result<News, ControlError> {
+        loop {
+            let (id, event) = if self.machines().next().is_none() && self.inbox.is_empty() {
+                self.await_first(script).await?
+            } else {
+                self.inbox.recv().await.expect("the listener never ends")
+            };
+            if let Some(news) = self.handle(id, event, script)? {
+                return Ok(news);
+            }
+        }
+    }
+
+    /// Waits until no machine is at work on the latest launch, but not for longer than `patience`.
+    pub async fn settle(&mut self, script: &mut dyn Script, patience: Duration) -> Result<(), ControlError> {
+        let settling = async {
+            while self.machines().any(|machine| machine.given == self.number && machine.ended < self.number) {
+                let (id, event) = self.inbox.recv().await.expect("the listener never ends");
+                self.handle(id, event, script)?;
+            }
+            Ok(())
+        };
+        timeout(patience, settling).await.unwrap_or(Ok(()))
+    }
+
+    async fn await_first(
+        &mut self,
+        script: &mut dyn Script,
+    ) -> Result<(usize, ConnectionEvent), ControlError> {
+        loop {
+            if !script.are_machines_running()? {
+                let has_never_called = self.starts > 0 && self.most_machines == 0;
+                if has_never_called || self.starts >= MOST_STARTS {
+                    (self.launch, self.starts) = (None, 0);
+                    return Err(ControlError::MachinesGone);
+                }
+                (self.starts, self.most_machines) = (self.starts + 1, 0);
+                script.start_machines(&self.invitation)?;
+            }
+            tokio::select! {
+                Some(event) = self.inbox.recv() => return Ok(event),
+                () = sleep(LOOK_EVERY) => {}
+            }
+        }
+    }
+
+    fn handle(
+        &mut self,
+        id: usize,
+        event: ConnectionEvent,
+        script: &mut dyn Script,
+    ) -> Result<Option<News>, ControlError> {
+        let message = match event {
+            ConnectionEvent::Opened(sender) => {
+                self.connections.insert(id, Connection { sender, machine: None });
+                return Ok(None);
+            }
+            ConnectionEvent::Closed => {
+                let machine = self.connections.remove(&id).and_then(|connection| connection.machine);
+                return Ok(machine
+                    .filter(|machine| machine.given == self.number)
+                    .and_then(|_| self.end_if_deserted()));
+            }
+            ConnectionEvent::Message(message) => message,
+        };
+        let (latest, is_launched) = (self.number, self.is_launched());
+        let machine = &mut self.connections.get_mut(&id).expect("it has been opened").machine;
+        match message {
+            ToController::Ready => {
+                machine.get_or_insert_default().is_ready = true;
+                self.most_machines = self.most_machines.max(self.machines().count());
+                self.hand_out_launch();
+            }
+            ToController::Line(number, line) if number == latest => script.show(&line)?,
+            ToController::Ended(number, exit, run) => {
+                machine.get_or_insert_default().ended = number;
+                if number == latest && is_launched && exit == 0 {
+                    (self.launch, self.starts) = (None, 0);
+                    return Ok(Some(News::Finished(run)));
+                } else if number == latest {
+                    self.exit = Some(exit);
+                    return Ok(self.end_if_deserted());
+                }
+            }
+            ToController::Joined(number, joined) if number == latest && is_launched => {
+                return Ok(Some(News::Joined(id, joined)));
+            }
+            ToController::Committed(number, step) if number == latest && is_launched => {
+                self.starts = 0;
+                return Ok(Some(News::Committed(step)));
+            }
+            ToController::Overtaken(number) if number == latest && is_launched => {
+                return Ok(Some(News::Overtaken));
+            }
+            ToController::Reply(reply) if is_launched => return Ok(Some(News::Reply(reply))),
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn machines(&self) -> impl Iterator<Item = &MachineState> {
+        self.connections.values().filter_map(|connection| connection.machine.as_ref())
+    }
+
+    fn hand_out_launch(&mut self) {
+        let lost_machines = self.most_machines - self.machines().count();
+        let Some(launch) = &self.launch else { return };
+        for Connection { sender, machine } in self.connections.values_mut() {
+            if let Some(machine) = machine.as_mut().filter(|it| it.is_ready && it.given < launch.number) {
+                (machine.is_ready, machine.given) = (false, launch.number);
+                sender.send(FromController::Launch(LaunchOrder { lost_machines, ..launch.clone() })).ok();
+            }
+        }
+    }
+
+    /// Ends the launch if no machine is left that works on it or is yet to.
+    fn end_if_deserted(&mut self) -> Option<News> {
+        if self.machines().any(|machine| machine.ended < self.number) {
+            return None;
+        }
+        self.launch.take()?;
+        Some(self.exit.map_or(News::Died, News::Failed))
+    }
+}
+
+/// Serves each caller that knows the key.
+async fn accept(
+    listener: TcpListener,
+    invitation: Invitation,
+    events: UnboundedSender<(usize, ConnectionEvent)>,
+) {
+    for id in 0.. {
+        let Ok((stream, _)) = listener.accept().await else {
+            // Most likely there are no descriptors left.
+            sleep(LOOK_EVERY).await;
+            continue;
+        };
+        let (invitation, events) = (invitation.clone(), events.clone());
+        tokio::spawn(async move {
+            let Ok(Ok(stream)) = timeout(LONGEST_HANDSHAKE, invitation.answer(stream)).await else { return };
+            let (sender, queue) = unbounded_channel();
+            events.send((id, ConnectionEvent::Opened(sender))).ok();
+            converse(stream, queue, |message| drop(events.send((id, ConnectionEvent::Message(message)))))
+                .await;
+            events.send((id, ConnectionEvent::Closed)).ok();
+        });
+    }
+}

@@ -1,0 +1,12 @@
+//! A simulation that stays alive: the script's [`Controller`], and the [`Server`] with which a machine serves it.
+
+mod controller;
+mod machines;
+mod past;
+mod server;
+mod stage;
+mod steered;
+
+pub use self::controller::{ControlError, Controller, ControllerOptions};
+pub use self::machines::Script;
+pub use self::server::{LinePrinter, Served, Server};

@@ -1,0 +1,125 @@
+//! A machine's side: it carries out a controller's launches one after the other, and keeps its ranks in between.
+
+use std::io;
+use std::time::Duration;
+
+use futures::{Stream, stream};
+use ranvier_epoch::Interrupt;
+use ranvier_store::RunId;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+
+use crate::control::{ControllerLink, FromController, Invitation, LaunchOrder, ToController};
+use crate::host;
+use crate::launch::Resident;
+use crate::local_ranks::RankProcesses;
+
+/// A controller that does not take a machine's last words in this time is not waited for.
+const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// A machine's connection to its controller, with its ranks.
+pub struct Server {
+    link: ControllerLink,
+    ranks: RankProcesses,
+    controller: u64,
+    /// What was available before any rank took its share.
+    memory_bytes: u64,
+}
+
+/// What a launch takes over from the machine that serves it.
+pub struct Served<'a> {
+    /// The command line, without the program's name.
+    pub words: Vec<String>,
+    /// Tells the controller what the command prints.
+    pub printer: LinePrinter,
+    /// The controller's interrupts. If it is gone, that is a request to stop.
+    pub interrupts: Interrupts<'a>,
+    /// The ranks, and what is known of the other machines.
+    pub resident: Resident<'a>,
+}
+
+/// Sends lines to the controller.
+#[derive(Clone)]
+pub struct LinePrinter(u64, UnboundedSender<ToController>);
+
+/// The controller's interrupts of one launch.
+pub struct Interrupts<'a>(u64, &'a mut UnboundedReceiver<io::Result<FromController>>);
+
+impl Server {
+    /// Calls the controller. It needs a tokio runtime.
+    pub fn new(invitation: Invitation) -> Self {
+        let (controller, memory_bytes) = (invitation.controller_id(), host::memory_bytes());
+        Self {
+            link: ControllerLink::call(invitation.clone()),
+            ranks: RankProcesses::serving(invitation),
+            controller,
+            memory_bytes,
+        }
+    }
+
+    /// Waits for the next launch. `None` once the controller is gone.
+    pub async fn next_launch(&mut self) -> io::Result<Option<Served<'_>>> {
+        let Self { link, ranks, controller, memory_bytes } = self;
+        link.sender.send(ToController::Ready).ok();
+        let LaunchOrder { number, words, lost_machines } = loop {
+            match link.messages.recv().await.transpose()? {
+                Some(FromController::Launch(order)) => break order,
+                Some(_) => {}
+                None => return Ok(None),
+            }
+        };
+        Ok(Some(Served {
+            words,
+            printer: LinePrinter(number, link.sender.clone()),
+            interrupts: Interrupts(number, &mut link.messages),
+            resident: Resident {
+                ranks,
+                launch: number,
+                controller: *controller,
+                lost_machines,
+                memory_bytes: *memory_bytes,
+            },
+        }))
+    }
+
+    /// Ends the ranks, and sends what is left to say.
+    pub async fn leave(self) {
+        let Self { link: ControllerLink { sender, task, .. }, ranks, .. } = self;
+        drop((ranks, sender));
+        tokio::time::timeout(LAST_WORDS, task).await.ok();
+    }
+}
+
+impl LinePrinter {
+    /// Never blocks.
+    pub fn print(&self, line: String) {
+        self.1.send(ToController::Line(self.0, line)).ok();
+    }
+
+    /// Says that another launch has committed steps. The controller may be able to follow those, and then launches again.
+    pub fn overtaken(&self) {
+        self.1.send(ToController::Overtaken(self.0)).ok();
+    }
+
+    /// Says that the launch has ended with this exit code, in this run if it has come to one.
+    pub fn end(self, exit: u8, run: Option<RunId>) {
+        self.1.send(ToController::Ended(self.0, exit, run)).ok();
+    }
+}
+
+impl<'a> Interrupts<'a> {
+    /// They end after the controller has gone.
+    pub fn into_stream(self) -> impl Stream<Item = Interrupt> + 'a {
+        stream::unfold(Some(self), async |state| {
+            let Self(launch, messages) = state?;
+            loop {
+                match messages.recv().await {
+                    Some(Ok(FromController::Interrupt(number, interrupt))) if number == launch => {
+                        return Some((interrupt, Some(Self(launch, messages))));
+                    }
+                    Some(_) => {}
+                    None => return Some((Interrupt::Stop, None)),
+                }
+            }
+        })
+    }
+}

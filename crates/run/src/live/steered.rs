@@ -1,0 +1,103 @@
+//! The controller while it steers an open-ended launch.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ranvier_epoch::{EditedModel, Replies, Steering};
+use ranvier_model::{Change, Network, Step};
+use ranvier_store::{RunId, Store};
+use tempfile::TempPath;
+
+use super::ControlError;
+use super::machines::{Machines, News, Script};
+use super::past::SpikeCursor;
+use crate::control::{decode, encode};
+
+/// What the edits have made of the launch's network. Copying it is put off until an edit is committed.
+#[derive(Clone)]
+pub struct EditedNetwork(pub Arc<Network>);
+
+impl EditedModel for EditedNetwork {
+    fn apply(&mut self, change: &Bytes) {
+        Arc::make_mut(&mut self.0).apply(&decode::<Change>(change));
+    }
+
+    fn encode(&self) -> Bytes {
+        encode(&Some(&*self.0))
+    }
+}
+
+/// An open-ended launch, which is made again whenever its machines are lost.
+pub struct SteeredLaunch {
+    pub words: Vec<String>,
+    /// The file that they name.
+    pub model: Arc<TempPath>,
+    pub steering: Steering<EditedNetwork>,
+    /// Known once a machine has begun an epoch.
+    pub run: Option<RunId>,
+}
+
+/// Why a wait for the ranks has ended.
+pub enum Awaited<T> {
+    Done(T),
+    /// The run has committed steps that this launch has not been told to take.
+    Overtaken,
+}
+
+impl SteeredLaunch {
+    /// The replies to the last instruction, which was given at `step`, with all of its spikes.
+    pub async fn replies(
+        &mut self,
+        machines: &mut Machines,
+        script: &mut dyn Script,
+        store: &Store,
+        step: Step,
+    ) -> Result<Awaited<Replies>, ControlError> {
+        let mut replies = match self.until(machines, script, Steering::take_replies).await {
+            Ok(Awaited::Done(replies)) if replies.since > step => replies,
+            outcome => return outcome,
+        };
+        let since = replies.since;
+        let is_committed = |steering: &mut Steering<_>| (steering.committed() >= since).then_some(());
+        // A handover can fail, and then the steps before it are computed again, with the same spikes.
+        if let Awaited::Overtaken = self.until(machines, script, is_committed).await? {
+            return Ok(Awaited::Overtaken);
+        }
+        let store = store.of_run(self.run.expect("a machine has replied"));
+        let earlier = SpikeCursor::new(&store, &store.existing_summary().await?, step).through(since).await?;
+        replies.spikes.splice(..0, earlier);
+        Ok(Awaited::Done(replies))
+    }
+
+    /// Passes messages between the steering and the machines until `outcome` gives something.
+    pub async fn until<T>(
+        &mut self,
+        machines: &mut Machines,
+        script: &mut dyn Script,
+        mut outcome: impl FnMut(&mut Steering<EditedNetwork>) -> Option<T>,
+    ) -> Result<Awaited<T>, ControlError> {
+        loop {
+            while let Some((connection, command)) = self.steering.poll_command() {
+                machines.command(connection, command);
+            }
+            if let Some(outcome) = outcome(&mut self.steering) {
+                return Ok(Awaited::Done(outcome));
+            } else if !machines.is_launched() {
+                machines.launch(self.words.clone());
+            }
+            match machines.next(script).await? {
+                News::Joined(connection, joined) => {
+                    self.run = Some(joined.run);
+                    if !self.steering.handle_joined(connection, joined) {
+                        return Ok(Awaited::Overtaken);
+                    }
+                }
+                News::Reply(reply) => self.steering.handle_reply(reply),
+                News::Committed(step) => self.steering.handle_commit(step),
+                News::Failed(exit) => return Err(ControlError::Launch(exit)),
+                News::Overtaken => return Ok(Awaited::Overtaken),
+                News::Died | News::Finished(_) => {}
+            }
+        }
+    }
+}
