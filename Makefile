@@ -25,7 +25,7 @@ JOBS := 1
 endif
 
 .PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
-.PHONY: mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-wheel build package
+.PHONY: mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-install build package
 
 demo: build
 	$(RANVIER) run examples/microcircuit.json --out scratch/demo --overwrite --duration 1000
@@ -149,9 +149,10 @@ wheel: $(BIN)/maturin
 	$(BIN)/pip install --quiet ziglang
 	PATH="$(BIN):$$PATH" maturin build --locked --release --strip --zig --compatibility manylinux2014 --out target/wheels
 
-# Installs that wheel where there is neither Rust nor a compiler, and runs the tutorial.
-test-wheel: wheel
-	PYTHON=$(PYTHON) tools/check-wheel.sh target/wheels/ranvier-*manylinux*.whl
+# Installs that wheel, and then the last commit from its git URL. Each runs the tutorial and the demo outside the checkout.
+test-install: wheel
+	PYTHON=$(PYTHON) tools/check-install.sh file://$(CURDIR)/target/wheels/$$(ls -t target/wheels | head -1)
+	PYTHON=$(PYTHON) tools/check-install.sh git+file://$(CURDIR)
 
 # Naming both packages gives their dependencies the same features, so that one build of those serves `package` too.
 build:
