@@ -111,6 +111,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Recording any variable](recording-variables.md)
 - [Python starts the command, and only reads natively](python-starts-the-command.md)
 - [A change between runs is a record with the whole new model](changes-between-runs.md)
+- [An input is an edit of the model, and no part of the state](editing-in-place.md)
 - [The PyNN backend](pynn-backend.md)
 - [Running a cell again](running-again.md)
 - [Matrices, and neurons in any order, end in Python](arrays-and-order.md)

@@ -1,7 +1,7 @@
 # One more step of lookahead
 
 **Decision.** For current-based `iaf_psc` neurons the lookahead is the delay plus one step, since input reaches the voltage only in the
-next. That is exact, halves the messages, and has no option.
+next. That is exact, halves the messages, and has no option. A population whose [currents are recorded](bugs/a-recorded-current-was-too-low.md) does without it.
 
 **The problem.** With a delay of one step, ranks exchange spikes after every step, and each exchange makes all wait for the
 slowest. Raising the delay would change the model.

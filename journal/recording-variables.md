@@ -21,5 +21,4 @@ model, and a store's recording never changes. A fork may record other things, an
 costs nothing in the steps between. The price is that it cannot depend on what is gone after the step: input currents and random
 numbers. The other way, to save it as state, would have made the state depend on what is recorded, and a fork could then not record more.
 
-**Not done.** The three `iaf_psc` kernels still record only `V_m`. They merge excitation and inhibition when the time constants are equal,
-and add input one step late, so what they hold is not NEST's `I_syn_ex`. `iaf_psc_exp_multisynapse` records its currents.
+The `iaf_psc` kernels add input one step late, so [a sample of their currents looks ahead](bugs/a-recorded-current-was-too-low.md).

@@ -117,6 +117,10 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers
 
+- [A recorded synaptic current was too low](a-recorded-current-was-too-low.md)
+- [Input that could never act was dropped in silence](input-that-never-acted.md)
+- [A forgotten parameter was taken for a unit](a-parameter-was-taken-for-a-unit.md)
+- [A parameter that was set to a distribution again kept its numbers](a-parameter-was-not-drawn-again.md)
 - [Advice that made a wrong model](advice-that-made-a-wrong-model.md)
 - [A refractory period that changes gave other spikes than in Brian](a-changing-refractory-period.md)
 - [The synapses of a list on a union moved to other neurons in a sweep](a-list-moved-to-other-neurons.md)

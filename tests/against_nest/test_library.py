@@ -1,4 +1,4 @@
-"""The neuron models that are written as equations give NEST's spikes and traces."""
+"""The neuron models give NEST's spikes and traces."""
 
 import json
 import subprocess
@@ -10,21 +10,44 @@ import numpy as np
 import pytest
 
 import ranvier as rv
-from both import assert_alike, in_both, population, projection, saved
+from both import WEIGHT_PER_MV, assert_alike, in_both, population, projection, saved
 from tools.simulators import commands
 from tools.simulators.activity import ROOT, Floats, Json
 
 LIBRARY = {
     path.stem: tomllib.loads(path.read_text()) for path in ROOT.glob("crates/model/neuron-models/*.toml")
 }
+# What the tests of each model compare: all that NEST can record, but for what Ranvier refuses to.
+RECORDED = {
+    "iaf_psc_exp": "V_m I_syn_ex I_syn_in",
+    "iaf_psc_alpha": "V_m I_syn_ex I_syn_in",
+    "iaf_psc_delta": "V_m",
+    "iaf_cond_exp": "V_m g_ex g_in",
+    "iaf_cond_alpha": "V_m g_ex g_in",
+    "aeif_cond_exp": "V_m w g_ex g_in",
+    "aeif_cond_alpha": "V_m w g_ex g_in",
+    "aeif_psc_exp": "V_m w I_syn_ex I_syn_in",
+    "aeif_cond_beta_multisynapse": "V_m w g_1 g_2 g_3",
+    "izhikevich": "V_m U_m",
+    "hh_psc_alpha": "V_m Act_m Inact_h Act_n I_syn_ex I_syn_in",
+    "hh_cond_exp_traub": "V_m Act_m Inact_h Act_n g_ex g_in",
+    "iaf_psc_exp_multisynapse": "V_m I_syn_1 I_syn_2 I_syn_3",
+    "glif_psc": "V_m threshold threshold_spike threshold_voltage ASCurrents_sum",
+    "gif_psc_exp": "V_m E_sfa I_stc I_syn_ex I_syn_in",
+    "iaf_bw_2001": "V_m s_AMPA s_GABA s_NMDA I_AMPA I_GABA I_NMDA",
+    "parrot_neuron": "",
+}
+REFUSED = {
+    "iaf_cond_alpha": {"t_ref_remaining"},
+    "iaf_psc_exp_multisynapse": {"I_syn"},
+    "glif_psc": {"I", "I_syn"},
+}
 DURATION_MS = 3000
 NEURONS = 8
 CURRENT_SPANS: list[Json] = [{"start": 200, "stop": 700}, {"start": 1500.03, "stop": 1900.26}]
 
 
-def bombarded(
-    model: str, variants: list[Json], weights: list[float], current: float, record: str, dt: float
-) -> Json:
+def bombarded(model: str, variants: list[Json], weights: list[float], current: float, dt: float) -> Json:
     """Some neurons for each variant of the parameters, with their own given spikes for each weight."""
     random, populations, projections = np.random.default_rng(1), [], []
     for at, weight in enumerate(weights):
@@ -33,7 +56,7 @@ def bombarded(
         ]
         times = {"times": (np.array(steps) * dt).round(6).tolist()}
         populations.append(population(f"input {at}", NEURONS, "spike_source", params=times))
-        port = {"receptor": at + 1} if "syn[k]" in LIBRARY[model]["receptors"] else {}
+        port = {"receptor": at + 1} if "syn[k]" in LIBRARY.get(model, {}).get("receptors", {}) else {}
         projections += [
             projection(f"input {at}", str(nth), "one_to_one", weight, (1 + 7 * at) * dt) | port
             for nth in range(len(variants))
@@ -42,7 +65,7 @@ def bombarded(
         currents = [
             {"amplitude": pa, **span} for pa, span in zip([current, -current], CURRENT_SPANS, strict=True)
         ]
-        traces = {variable: {"neurons": [0, NEURONS - 1]} for variable in record.split()}
+        traces = {variable: {"neurons": [0, NEURONS - 1]} for variable in RECORDED[model].split()}
         populations.append(
             population(str(nth), NEURONS, model, params=params, currents=currents, record=traces)
         )
@@ -55,7 +78,6 @@ def assert_matches_nest(
     variants: list[Json],
     weights: list[float],
     current: float,
-    record: str,
     within: float,
 ) -> None:
     """99.9% of the spikes on the very step, and 99.9% of each trace `within` a share of its range.
@@ -63,7 +85,7 @@ def assert_matches_nest(
     Where a solver's substeps are sensitive to rounding, as in an upstroke, they agree to its tolerance.
     """
     for dt in (0.1, 0.25):
-        path = saved(folder, bombarded(model, variants, weights, current, record, dt))
+        path = saved(folder, bombarded(model, variants, weights, current, dt))
         store, spikes, samples = (path.with_name(name) for name in ("store", "spikes.npz", "samples.npz"))
         commands.run_ranvier(path, store, DURATION_MS, "--ranks", 2, "--threads", 1)
         rates_hz = commands.run_nest(path, DURATION_MS, "--spikes", spikes, "--samples", samples)["rates_hz"]
@@ -74,7 +96,7 @@ def assert_matches_nest(
             for columns in (commands.columns_of("spikes", store), commands.columns_in(spikes))
         )
         errors = {}
-        for variable in record.split():
+        for variable in RECORDED[model].split():
             wanted: Floats = np.load(samples)[variable]
             found = rv.open(store).samples(variable).values
             errors[variable] = float(np.quantile(np.abs(found - wanted), 0.999) / np.ptp(wanted))
@@ -97,40 +119,54 @@ ADAPTIVE: list[Json] = [
 SLOW_SYNAPSES: Json = {"I_e": 600, "tau_syn_ex": 2, "tau_syn_in": 6, "gsl_error_tol": 1e-5}
 
 
+@pytest.mark.parametrize("model", ["iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta"])
+def test_iaf_psc(tmp_path: Path, model: str) -> None:
+    other: Json = {} if "delta" in model else {"tau_syn_ex": 0.5, "tau_syn_in": 4}
+    variants: list[Json] = [{"I_e": 420}, {"I_e": 450, "t_ref": 0.21, "E_L": -66} | other]
+    weights = [2 * WEIGHT_PER_MV[model], -WEIGHT_PER_MV[model]]
+    assert_matches_nest(tmp_path, model, variants, weights, 150, 1e-12)
+
+
+def test_synaptic_currents_in_a_network_with_every_kind_of_synapse(tmp_path: Path) -> None:
+    """The shortest delays leave a rank no time to wait for the spikes that a sample has to hold."""
+    record = RECORDED["iaf_psc_exp"].split()
+    currents = np.random.default_rng(3).uniform(400, 600, 12).tolist()
+    traces = {variable: {"neurons": [0, 11]} for variable in record}
+    cells = population("E", 12, "iaf_psc_exp", params={"I_e": currents}, record=traces)
+    projections = [
+        projection("E", "E", "all_to_all", -20, 0.1),
+        projection("E", "E", "all_to_all", 15, 0.1) | {"synapse_model": "stdp_synapse"},
+        projection("E", "E", "all_to_all", 30, 1.5) | {"synapse_model": "tsodyks2_synapse"},
+    ]
+    assert_network_matches_nest(tmp_path, {"populations": [cells], "projections": projections}, record, 1e-8)
+
+
 def test_iaf_cond_exp(tmp_path: Path) -> None:
-    assert_matches_nest(tmp_path, "iaf_cond_exp", INTEGRATE_AND_FIRE, [45, -4], 150, "V_m g_ex g_in", 1e-12)
+    assert_matches_nest(tmp_path, "iaf_cond_exp", INTEGRATE_AND_FIRE, [45, -4], 150, 1e-12)
 
 
 def test_iaf_cond_alpha(tmp_path: Path) -> None:
-    assert_matches_nest(
-        tmp_path, "iaf_cond_alpha", INTEGRATE_AND_FIRE, [18, -1.5], 150, "V_m g_ex g_in", 1e-9
-    )
+    assert_matches_nest(tmp_path, "iaf_cond_alpha", INTEGRATE_AND_FIRE, [18, -1.5], 150, 1e-9)
 
 
 def test_aeif_cond_exp(tmp_path: Path) -> None:
-    assert_matches_nest(
-        tmp_path, "aeif_cond_exp", [*ADAPTIVE, SLOW_SYNAPSES], [30, -4], 200, "V_m w g_ex g_in", 1e-5
-    )
+    assert_matches_nest(tmp_path, "aeif_cond_exp", [*ADAPTIVE, SLOW_SYNAPSES], [30, -4], 200, 1e-5)
 
 
 def test_aeif_cond_alpha(tmp_path: Path) -> None:
     variants = [*ADAPTIVE, SLOW_SYNAPSES]
-    assert_matches_nest(tmp_path, "aeif_cond_alpha", variants, [12, -1.5], 200, "V_m w g_ex g_in", 1e-5)
+    assert_matches_nest(tmp_path, "aeif_cond_alpha", variants, [12, -1.5], 200, 1e-5)
 
 
 def test_aeif_psc_exp(tmp_path: Path) -> None:
     variants = [*ADAPTIVE, SLOW_SYNAPSES]
-    assert_matches_nest(
-        tmp_path, "aeif_psc_exp", variants, [1500, -120], 200, "V_m w I_syn_ex I_syn_in", 1e-5
-    )
+    assert_matches_nest(tmp_path, "aeif_psc_exp", variants, [1500, -120], 200, 1e-5)
 
 
 def test_aeif_cond_beta_multisynapse(tmp_path: Path) -> None:
     synapses = {"E_rev": [0, -85, 10], "tau_rise": [0.3, 1, 4], "tau_decay": [2, 6, 4]}
     variants = [variant | synapses for variant in ADAPTIVE]
-    assert_matches_nest(
-        tmp_path, "aeif_cond_beta_multisynapse", variants, [5, 2, 0.5], 200, "V_m w g_1 g_2 g_3", 1e-5
-    )
+    assert_matches_nest(tmp_path, "aeif_cond_beta_multisynapse", variants, [5, 2, 0.5], 200, 1e-5)
 
 
 def test_izhikevich(tmp_path: Path) -> None:
@@ -139,7 +175,7 @@ def test_izhikevich(tmp_path: Path) -> None:
         {"I_e": 4, "a": 0.1, "d": 2, "V_min": -68},
         {"I_e": 8, "c": -50, "d": 2, "consistent_integration": False},
     ]
-    assert_matches_nest(tmp_path, "izhikevich", variants, [4, -3], 3, "V_m U_m", 1e-12)
+    assert_matches_nest(tmp_path, "izhikevich", variants, [4, -3], 3, 1e-12)
 
 
 def test_hh_psc_alpha(tmp_path: Path) -> None:
@@ -147,8 +183,7 @@ def test_hh_psc_alpha(tmp_path: Path) -> None:
         {"I_e": 500},
         {"I_e": 900, "tau_syn_ex": 1, "t_ref": 0.5, "g_K": 3000, "E_L": -56},
     ]
-    record = "V_m Act_m Inact_h Act_n I_syn_ex I_syn_in"
-    assert_matches_nest(tmp_path, "hh_psc_alpha", variants, [600, -100], 300, record, 1e-3)
+    assert_matches_nest(tmp_path, "hh_psc_alpha", variants, [600, -100], 300, 1e-3)
 
 
 def test_hh_cond_exp_traub(tmp_path: Path) -> None:
@@ -156,8 +191,7 @@ def test_hh_cond_exp_traub(tmp_path: Path) -> None:
         {},
         {"I_e": 100, "V_T": -58, "tau_syn_ex": 2, "tau_syn_in": 4, "t_ref": 3, "E_in": -75},
     ]
-    record = "V_m Act_m Inact_h Act_n g_ex g_in"
-    assert_matches_nest(tmp_path, "hh_cond_exp_traub", variants, [6, -5], 150, record, 1e-3)
+    assert_matches_nest(tmp_path, "hh_cond_exp_traub", variants, [6, -5], 150, 1e-3)
 
 
 def test_iaf_psc_exp_multisynapse(tmp_path: Path) -> None:
@@ -173,8 +207,7 @@ def test_iaf_psc_exp_multisynapse(tmp_path: Path) -> None:
             "t_ref": 0.21,
         },
     ]
-    record = "V_m I_syn_1 I_syn_2 I_syn_3"
-    assert_matches_nest(tmp_path, "iaf_psc_exp_multisynapse", variants, [500, -200, 15], 150, record, 1e-12)
+    assert_matches_nest(tmp_path, "iaf_psc_exp_multisynapse", variants, [500, -200, 15], 150, 1e-12)
 
 
 def test_glif_psc(tmp_path: Path) -> None:
@@ -182,8 +215,7 @@ def test_glif_psc(tmp_path: Path) -> None:
     kinds = [[], flags[:1], flags[1:2], flags[:2], flags]
     variants: list[Json] = [{"tau_syn": [2, 5]} | dict.fromkeys(chosen, True) for chosen in kinds]
     variants.append(variants[-1] | {"asc_r": [0.5, 0.9], "asc_decay": [0.01, 0.2], "E_L": -72, "t_ref": 2})
-    record = "V_m threshold threshold_spike threshold_voltage ASCurrents_sum"
-    assert_matches_nest(tmp_path, "glif_psc", variants, [220, -15], 100, record, 1e-11)
+    assert_matches_nest(tmp_path, "glif_psc", variants, [220, -15], 100, 1e-11)
 
 
 ADAPTING: Json = {
@@ -197,8 +229,7 @@ ADAPTING: Json = {
 
 def test_gif_psc_exp_with_a_sharp_threshold(tmp_path: Path) -> None:
     variants = [ADAPTING | {"Delta_V": 1e-9}, {"Delta_V": 1e-9, "I_e": 140, "tau_syn_ex": 20, "t_ref": 1}]
-    record = "V_m E_sfa I_stc I_syn_ex I_syn_in"
-    assert_matches_nest(tmp_path, "gif_psc_exp", variants, [100, -80], 50, record, 1e-12)
+    assert_matches_nest(tmp_path, "gif_psc_exp", variants, [100, -80], 50, 1e-12)
 
 
 def test_gif_psc_exp_fires_at_random_alike(tmp_path: Path) -> None:
@@ -210,7 +241,7 @@ def test_gif_psc_exp_fires_at_random_alike(tmp_path: Path) -> None:
 
 def test_iaf_bw_2001(tmp_path: Path) -> None:
     """A network, since only these neurons can feed NMDA receptors. Each source has its own gating."""
-    random, record = np.random.default_rng(3), ["V_m", "s_AMPA", "s_GABA", "s_NMDA"]
+    random, record = np.random.default_rng(3), RECORDED["iaf_bw_2001"].split()
     variants: dict[str, Json] = {
         "A": {},
         "B": {"alpha": 1.3, "tau_rise_NMDA": 4, "tau_decay_NMDA": 60, "t_ref": 0.33, "conc_Mg2": 0.5},
@@ -233,7 +264,13 @@ def test_iaf_bw_2001(tmp_path: Path) -> None:
         projection("B", "A", "all_to_all", 3, 1.2) | {"receptor": "GABA"},
         projection("B", "A", "one_to_one", 6, 2) | {"receptor": 3},
     ]
-    path = saved(tmp_path, {"populations": populations, "projections": projections})
+    assert_network_matches_nest(
+        tmp_path, {"populations": populations, "projections": projections}, record, 1e-9
+    )
+
+
+def assert_network_matches_nest(folder: Path, model: Json, record: list[str], within: float) -> None:
+    path = saved(folder, model)
     store, spikes, samples = (path.with_name(name) for name in ("store", "spikes.npz", "samples.npz"))
     commands.run_ranvier(path, store, 1500, "--ranks", 2, "--threads", 1)
     commands.run_nest(path, 1500, "--spikes", spikes, "--samples", samples)
@@ -241,7 +278,7 @@ def test_iaf_bw_2001(tmp_path: Path) -> None:
     np.testing.assert_array_equal(commands.columns_of("spikes", store), commands.columns_in(spikes))
     for variable in record:
         found, wanted = rv.open(store).samples(variable).values, np.load(samples)[variable]
-        np.testing.assert_allclose(found, wanted, rtol=0, atol=1e-9)
+        np.testing.assert_allclose(found, wanted, rtol=0, atol=within)
 
 
 def test_parrot_neuron(tmp_path: Path) -> None:
@@ -286,6 +323,19 @@ def assert_changes_act_as_in_nest(model: str, changes: list[Json]) -> None:
         cell.set(change)
         simulation.run(10)
     np.testing.assert_allclose(simulation.results.voltages().values[: len(theirs)], theirs, rtol=0, atol=1e-6)
+
+
+def test_all_that_nest_can_record_is_compared_or_refused() -> None:
+    script = (
+        "import json, sys, nest;"
+        "print(json.dumps({it: nest.Create(it).get().get('recordables', []) for it in sys.argv[1:]}))"
+    )
+    printed = subprocess.check_output([sys.executable, "-c", script, *{*RECORDED, *LIBRARY}], text=True)
+    for model, recordables in json.loads(printed.splitlines()[-1]).items():
+        assert set(recordables) - set(RECORDED[model].split()) == REFUSED.get(model, set()), model
+        for variable in REFUSED.get(model, set()):
+            with pytest.raises(rv.ModelError, match=variable):
+                rv.Model().add_population("cell", 1, model, record=[variable])
 
 
 @pytest.mark.parametrize("model", LIBRARY)

@@ -101,15 +101,18 @@ impl NeuronValue {
             *self = new.clone();
         } else if let Some(value) = self.common_after(size, part, new) {
             *self = Self::Common(value);
-        } else if !self.set_in_place(part, new) {
+        } else if !self.set_in_place(size, part, new) {
             *self = Self::of_each(size, |neuron| self.of_after(part, new, neuron));
         }
     }
 
-    /// Does that at a cost in proportion to the `part`, if the value keeps its form. Says whether it does.
-    fn set_in_place(&mut self, part: &View, new: &Self) -> bool {
+    /// Does that without a look at the other neurons, unless the value gains or loses a distribution. Says whether it has.
+    fn set_in_place(&mut self, size: u32, part: &View, new: &Self) -> bool {
         if !new.distributions().is_empty() {
             return false;
+        }
+        if let Some(shared) = self.as_constant() {
+            *self = Self::Each(std::iter::repeat_n(shared, size as usize).collect());
         }
         let numbers = (0..).zip(part.indices()).map(|(at, index)| (index as usize, new.of(at).quantile(0.5)));
         match self {

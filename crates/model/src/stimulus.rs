@@ -105,7 +105,7 @@ pub enum IntervalDistribution {
 pub struct SpikeTrains {
     /// For each neuron, its steps in order, all of them 1 or later. A step may be repeated.
     pub steps: Vec<Vec<Step>>,
-    /// The most spikes that one neuron has in one step, and at least 1.
+    /// The most spikes that one neuron has in one step, and at least [`Self::ROOM_IN_A_STEP`].
     pub most_in_a_step: u32,
 }
 
@@ -156,7 +156,10 @@ impl SpikeTrains {
     /// Each neuron's `steps` must be in order.
     pub fn new(steps: Vec<Vec<Step>>) -> Self {
         let repeats = steps.iter().flat_map(|train| train.chunk_by(|a, b| a == b));
-        Self { most_in_a_step: repeats.map(<[Step]>::len).fold(1, usize::max) as u32, steps }
+        Self {
+            most_in_a_step: repeats.map(<[Step]>::len).fold(Self::ROOM_IN_A_STEP as usize, usize::max) as u32,
+            steps,
+        }
     }
 }
 

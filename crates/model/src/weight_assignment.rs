@@ -40,9 +40,9 @@ pub struct MiscountedWeights {
     /// Its index in its population.
     pub target: u32,
     /// The length of its list.
-    pub weights: usize,
+    pub weights: u32,
     /// How many of its synapses were chosen.
-    pub synapses: usize,
+    pub synapses: u32,
 }
 
 impl WeightAssignment {
@@ -70,8 +70,8 @@ impl WeightAssignment {
         let AssignedWeights::Each(lists) = &self.weights else { return Ok(()) };
         let all = positions.zip(counts).map(|(position, synapses)| MiscountedWeights {
             target: self.targets.index(position),
-            weights: lists[position as usize].len(),
-            synapses,
+            weights: lists[position as usize].len() as u32,
+            synapses: synapses as u32,
         });
         all.into_iter().find(|it| it.weights != it.synapses).map_or(Ok(()), Err)
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ranvier_model::{Answer, Change, ChosenPair, Query, Step, SynapseChoice, View};
+use ranvier_model::{Answer, Change, ChosenPair, Query, Step, SynapseChoice, View, WeightAssignment};
 
 use super::block::{Block, BlockState};
 use super::builder::{Keep, in_parallel};
@@ -12,12 +12,18 @@ use crate::neurons::{Arrivals, Neurons};
 
 /// Working out the parameters of so many neurons takes longer than starting a thread.
 const NEURONS_FOR_A_THREAD: u32 = 16_384;
+/// What edits have added and is past is dropped at most once in so many steps, since that looks at the whole network.
+const FORGETTING_STEPS: Step = 1024;
 
 impl CpuEngine {
     pub(super) fn make(&mut self, change: &Change) -> Result<(), BuildError> {
         // Only the first edit copies the network, if the engine's caller has kept it.
         let network = Arc::make_mut(&mut self.network);
         network.apply(change);
+        if self.step >= self.next_forgetting {
+            network.forget_before(self.step);
+            self.next_forgetting = self.step.saturating_add(FORGETTING_STEPS);
+        }
         let (population, part) = match change {
             Change::Weights(assignments) => return self.assign_weights(assignments),
             // New programs are for all neurons.
@@ -28,8 +34,6 @@ impl CpuEngine {
             | Change::Current { population, .. }
             | Change::Spikes { population, .. } => (*population, None),
         };
-        let assignments = &mut network.populations[population].assignments;
-        assignments.drain(..assignments.partition_point(|it| it.step < self.step));
 
         let (shared, population) = (self.scheduler.read(), &self.network.populations[population]);
         let (first, size) = (population.neurons.start, population.neurons.len() as u32);
@@ -38,7 +42,14 @@ impl CpuEngine {
             holding(&shared.blocks, &(first + span.start..first + span.end)).iter().map(Block::state),
         );
         let mut blocks = Vec::from_iter(states.iter_mut().map(|state| &mut state.neurons));
-        let neurons = if matches!(change, Change::Values { .. }) { part.map_or(size, View::size) } else { 0 };
+        let differ =
+            || population.dynamics.named_params().iter().any(|(_, value)| value.as_constant().is_none());
+        let neurons = match change {
+            Change::Values { parameters, .. } if !parameters.is_empty() && differ() => {
+                part.map_or(size, View::size)
+            }
+            _ => 0,
+        };
         let threads = self.measured.threads().min((neurons / NEURONS_FOR_A_THREAD) as usize).max(1);
         let together = blocks.len().div_ceil(threads).max(1);
         let (network, now) = (&*self.network, self.step);
@@ -48,19 +59,15 @@ impl CpuEngine {
         Ok(())
     }
 
-    fn assign_weights(
-        &mut self,
-        assignments: &[(usize, ranvier_model::WeightAssignment)],
-    ) -> Result<(), BuildError> {
+    fn assign_weights(&mut self, assignments: &[(usize, WeightAssignment)]) -> Result<(), BuildError> {
         let mut has_lists = false;
         for (index, assignment) in assignments {
-            let projection = &mut Arc::make_mut(&mut self.network).projections[*index];
+            let projection = &self.network.projections[*index];
             if projection.stdp().is_none() {
                 has_lists = true;
                 continue;
             }
-            projection.assignments.retain(|it| it.step >= assignment.step);
-            let targets = &self.network.populations[self.network.projections[*index].target].neurons;
+            let targets = &self.network.populations[projection.target].neurons;
             for block in holding(&self.scheduler.read().blocks, targets) {
                 let mut state = block.state();
                 let own = state.ordered.iter_mut().filter(|input| input.projection() == *index);

@@ -51,6 +51,8 @@ pub struct CpuEngine {
     start: Step,
     /// The next step after which a list of its own is given new weights.
     next_assignment: Step,
+    /// From this step on, an edit drops what is past from its network.
+    next_forgetting: Step,
     /// What has been taken from the blocks: their work, with the times as means over the threads, and more.
     work: Work,
     samples: Vec<Vec<Sample>>,
@@ -84,6 +86,7 @@ impl CpuEngine {
             step,
             start: step,
             next_assignment: Step::MAX,
+            next_forgetting: step,
             work,
             samples,
             payloads,
@@ -184,7 +187,7 @@ impl Engine for CpuEngine {
             vec![Vec::new(); network.recorded_variables().len() + network.weight_records().count()];
         self.payloads.clear();
         self.has_room_for_copy = false;
-        (self.step, self.start) = (step, step);
+        (self.step, self.start, self.next_forgetting) = (step, step, step);
         self.take_work();
 
         let old = std::mem::replace(&mut self.network, network);

@@ -1,5 +1,6 @@
 //! Changes of a population, as its blocks take them in place. The network has taken each of them already.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_model::{Change, Network, Population, Spike, Step};
@@ -30,9 +31,12 @@ impl Neurons {
                         assignments.iter().for_each(|assignment| block.assignments.add(assignment));
                     }
                     if !parameters.is_empty() && compiled.is_none() && !positions.is_empty() {
-                        let places =
-                            Vec::from_iter(positions.map(|at| neurons.index(at) - block.indices.start));
-                        block.model.update(network, &population.dynamics, &places);
+                        let Range { start, end } = block.indices;
+                        let index = |place: usize| end.min(start + place as u32);
+                        let has_changed = |places: Range<usize>| {
+                            !neurons.positions(&(index(places.start)..index(places.end))).is_empty()
+                        };
+                        block.model.update(network, &population.dynamics, &has_changed);
                     }
                     // Initial values may follow from parameters.
                     if !parameters.is_empty() && now == 0 {

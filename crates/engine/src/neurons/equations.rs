@@ -246,13 +246,11 @@ impl NeuronModel for EquationNeurons {
         self.programs.compiled.state_len
     }
 
-    fn update(&mut self, _: &Network, dynamics: &Dynamics, neurons: &[u32]) {
+    fn update(&mut self, _: &Network, dynamics: &Dynamics, has_changed: &dyn Fn(Range<usize>) -> bool) {
         // Only the first misfit is known, so if that is put right all neurons have to be looked at.
-        let is_changed = |batch: &Range<usize>| {
-            let next = neurons.get(neurons.partition_point(|&neuron| (neuron as usize) < batch.start));
-            self.misfit.is_some() || next.is_some_and(|&neuron| (neuron as usize) < batch.end)
-        };
-        self.derive(model_of(dynamics), &Vec::from_iter(batches(0..self.len).filter(is_changed)));
+        let changed =
+            batches(0..self.len).filter(|batch| self.misfit.is_some() || has_changed(batch.clone()));
+        self.derive(model_of(dynamics), &Vec::from_iter(changed));
     }
 
     fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: Strip) {

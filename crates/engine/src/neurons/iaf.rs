@@ -122,7 +122,7 @@ impl NeuronModel for IafNeurons {
         }
     }
 
-    fn update(&mut self, network: &Network, dynamics: &Dynamics, neurons: &[u32]) {
+    fn update(&mut self, network: &Network, dynamics: &Dynamics, has_changed: &dyn Fn(Range<usize>) -> bool) {
         let (iaf, key, all) = (iaf_of(dynamics), self.key, self.first..self.first + self.len as u32);
         if iaf.are_alike() {
             *self = Self::new(self.level, network, key, iaf, all);
@@ -134,8 +134,13 @@ impl NeuronModel for IafNeurons {
         }
         let IafParameters::Each(each) = &mut self.parameters else { return };
         let mut of_vector = vector_maker(network, key, iaf, all);
-        for same in neurons.chunk_by(|a, b| a / WIDTH as u32 == b / WIDTH as u32) {
-            each[same[0] as usize / WIDTH] = of_vector(same[0] as usize / WIDTH);
+        for (strip, vectors) in each.chunks_mut(STRIP / WIDTH).enumerate() {
+            if has_changed(strip * STRIP..(strip + 1) * STRIP) {
+                let numbered = (strip * STRIP / WIDTH..).zip(vectors);
+                for (nth, vector) in numbered.filter(|(nth, _)| has_changed(nth * WIDTH..(nth + 1) * WIDTH)) {
+                    *vector = of_vector(nth);
+                }
+            }
         }
     }
 

@@ -23,8 +23,13 @@ pub trait NeuronModel: Send {
     /// Here and below, neurons are counted from the first that the model was made for.
     fn initialize(&self, _dynamics: &Dynamics, _neurons: Range<usize>, _state: Strip) {}
 
-    /// Takes up the parameters that some ascending `neurons` now have in the population's `dynamics`.
-    fn update(&mut self, _network: &Network, _dynamics: &Dynamics, _neurons: &[u32]) {
+    /// Takes up the parameters in the population's `dynamics`. `has_changed` says whether any of a range of neurons has others.
+    fn update(
+        &mut self,
+        _network: &Network,
+        _dynamics: &Dynamics,
+        _has_changed: &dyn Fn(Range<usize>) -> bool,
+    ) {
         unreachable!("only a model with parameters is given new ones")
     }
 

@@ -92,7 +92,7 @@ impl NeuronModel for GammaSource {
         3
     }
 
-    fn update(&mut self, _: &Network, dynamics: &Dynamics, _: &[u32]) {
+    fn update(&mut self, _: &Network, dynamics: &Dynamics, _: &dyn Fn(Range<usize>) -> bool) {
         self.source.rates.update(dynamics);
     }
 

@@ -66,7 +66,7 @@ impl NeuronModel for PoissonSource {
         0
     }
 
-    fn update(&mut self, _: &Network, dynamics: &Dynamics, _: &[u32]) {
+    fn update(&mut self, _: &Network, dynamics: &Dynamics, _: &dyn Fn(Range<usize>) -> bool) {
         self.rates.update(dynamics);
     }
 

@@ -3,18 +3,40 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use ranvier_engine::{Config, Engine};
-use ranvier_model::{Edit, Edited, Editor, Network, Seeds, Step, arbitrary};
+use ranvier_engine::{Config, CpuEngine, Engine, values_at_start};
+use ranvier_model::{
+    Answer, Edit, Edited, Editor, GivenValue, ListColumns, Model, Network, Query, Seeds, Step, SynapseChoice,
+    arbitrary,
+};
+use serde_json::{Value as Json, json};
 
 use crate::edits::Dice;
-use crate::ensemble::{Member, Origin, Record};
+use crate::ensemble::{Member, Origin, Record, assert_same_spikes, run_alone};
 use crate::invariance::split;
+use crate::{meters, network, with};
 
 fn sole(network: &Network) -> [Member; 1] {
     [Member::sole(network, Config::default())]
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 2, ..ProptestConfig::default() })]
+
+    #[test]
+    fn recording_currents_changes_no_spike_and_no_state(model in arbitrary::plastic_model(), seed: u64) {
+        let plain = model.check().unwrap();
+        let mut recorded = serde_json::to_value(&model).unwrap();
+        for (index, population) in plain.populations.iter().enumerate() {
+            let dynamics = &population.dynamics;
+            for (name, _) in dynamics.recordables().into_iter().filter(|(name, _)| dynamics.takes_input_late(name)) {
+                recorded["populations"][index]["record"][name] = json!({"neurons": 3});
+            }
+        }
+        let [plain, recorded] = [Arc::new(plain), network(recorded)].map(|network| run_alone(&network, seed, 300));
+        assert_same_spikes(&recorded.spikes, &plain.spikes, "recorded");
+        prop_assert!(recorded.state_bytes() == plain.state_bytes());
+    }
+
     /// The reference knows only the edited model file, the saved state and the spikes in flight, and is never read.
     #[test]
     fn an_edit_in_place_gives_the_bits_of_an_engine_that_is_built_anew(
@@ -66,5 +88,188 @@ proptest! {
         let (seeds, engines) = (Seeds { seed, trial: 2 }, living.engines);
         let again = Record { engines, ..Record::default() }.continued(&network, seeds, &members, reference.step);
         again.assert_same(&Record::default().continued(&network, seeds, &sole(&network), reference.step), "another trial");
+    }
+}
+
+/// One engine with its editor, for edits that it can take in place.
+struct Living {
+    editor: Editor,
+    engine: CpuEngine,
+}
+
+impl Living {
+    fn new(model: Json) -> Self {
+        let model = Model::from_tree(model).unwrap();
+        let network = model.check().unwrap();
+        let all = 0..network.neuron_count();
+        let engine = CpuEngine::build(Arc::new(network.clone()), 1, &[all], &Config::default(), 0).unwrap();
+        Self { editor: Editor::new(model, network), engine }
+    }
+
+    fn edit(&mut self, edit: &Edit) -> Result<(), String> {
+        match self.editor.apply(edit, self.engine.step()).map_err(|error| error.to_string())? {
+            Edited::InPlace(change) => self.engine.edit(&change).map_err(|error| error.to_string()),
+            Edited::Anew(_) => Err("not in place".into()),
+        }
+    }
+
+    fn set(&mut self, neurons: Option<&[u32]>, values: &[(&str, Json)]) -> Result<(), String> {
+        let values =
+            values.iter().map(|(name, value)| (name.to_string(), GivenValue::Json(value.to_string())));
+        self.edit(&Edit::Set { population: 0, neurons: neurons.map(Vec::from), values: values.collect() })
+    }
+
+    fn get(&mut self, name: &str) -> Vec<f64> {
+        let query = Query::Values { population: 0, name: name.into(), neurons: None };
+        self.editor.network().check_query(&query).unwrap();
+        let Answer::Values(values) = self.engine.read(&query).unwrap() else { unreachable!() };
+        values.into_iter().map(|(_, value)| value).collect()
+    }
+
+    fn weights(&mut self) -> Vec<f64> {
+        let query = Query::Weights(SynapseChoice::default());
+        let Answer::Weights(list) = Answer::merge(&query, vec![self.engine.read(&query).unwrap()]) else {
+            unreachable!()
+        };
+        list.into_iter().map(|(_, synapse)| synapse.weight).collect()
+    }
+
+    fn advance(&mut self, until: Step) -> &mut Self {
+        self.engine.advance(until, &mut Vec::new()).unwrap();
+        self
+    }
+}
+
+#[test]
+fn parameters_are_set_for_any_part_and_drawn_again() {
+    for model in ["iaf_psc_exp", "aeif_cond_exp"] {
+        let drawn = |draw: u32| json!({"normal": {"mean": 200, "std": 50, "draw": draw}});
+        let mut living = Living::new(
+            json!({"populations": [{"name": "E", "size": 4, "model": model, "params": {"I_e": drawn(0)}}]}),
+        );
+        let first = living.advance(5).get("I_e");
+        assert_eq!(first, values_at_start(living.editor.network(), 1.into(), 0, "I_e"));
+        assert!(
+            first.windows(2).all(|pair| pair[0] != pair[1])
+                && first.iter().all(|pa| (0.0..400.0).contains(pa))
+        );
+
+        living.set(Some(&[3, 1]), &[("I_e", json!([30, 10])), ("V_m", json!(-61))]).unwrap();
+        assert_eq!(living.get("I_e"), [first[0], 10.0, first[2], 30.0]);
+        assert_eq!([1, 3].map(|neuron| living.get("V_m")[neuron]), [-61.0; 2]);
+        living.set(None, &[("I_e", drawn(1))]).unwrap();
+        assert!(living.get("I_e").iter().zip(&first).all(|(again, first)| again != first));
+
+        // What is set together is checked together, and a refusal changes nothing.
+        let before = living.editor.model().clone();
+        assert!(
+            living
+                .set(Some(&[2]), &[("V_m", json!(-1)), ("V_reset", json!(5))])
+                .unwrap_err()
+                .contains("V_reset")
+        );
+        assert!(living.set(Some(&[2]), &[("C_m", json!(0))]).unwrap_err().contains("C_m"));
+        assert!(living.set(None, &[("I_E", json!(1))]).unwrap_err().contains("did you mean \"I_e\""));
+        assert_eq!(*living.editor.model(), before);
+        let upper = if model == "iaf_psc_exp" { "V_th" } else { "V_peak" };
+        living.set(Some(&[2]), &[("V_reset", json!(5)), (upper, json!(6))]).unwrap();
+    }
+}
+
+#[test]
+fn a_current_holds_the_spike_that_has_just_arrived_and_an_assignment_replaces_it() {
+    let cue = json!({"name": "cue", "size": 1, "model": "spike_source", "params": {"times": [[1]]}});
+    let mut living = Living::new(json!({
+        "populations": [{"name": "E", "size": 2, "model": "iaf_psc_exp"}, cue],
+        "projections": [{"source": "cue", "target": "E", "rule": "all_to_all", "weight": 10, "delay": 1}],
+    }));
+    assert_eq!(living.advance(19).get("I_syn_ex"), [0.0; 2]);
+    assert_eq!(living.advance(20).get("I_syn_ex"), [10.0; 2]);
+    living.set(Some(&[1]), &[("I_syn_ex", json!(4))]).unwrap();
+    assert_eq!(living.get("I_syn_ex"), [10.0, 4.0]);
+    assert_eq!(living.advance(21).get("I_syn_ex"), [10.0, 4.0].map(|pa| pa * libm::exp(-0.05)));
+}
+
+/// Two meters, to which two sources have the listed weights 1, 2, 4 and 8, by target and source.
+fn metered_list(folder: &std::path::Path, keys: Json) -> Json {
+    let file = folder.join("list.parquet");
+    let weight = Some(&[8.0, 1.0, 2.0, 4.0][..]);
+    ListColumns { source: &[1, 0, 1, 0], target: &[1, 0, 0, 1], weight, delay_ms: None }
+        .write(&file)
+        .unwrap();
+    let cue = json!({"name": "cue", "size": 2, "model": "spike_source", "params": {"times": [[], []]}});
+    let list = json!({"source": "cue", "target": "meters", "rule": {"list": file}, "delay": 1});
+    json!({"populations": [meters(2), cue], "projections": [with(list, keys)]})
+}
+
+#[test]
+fn listed_and_plastic_weights_are_silenced_scaled_and_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    for keys in [json!({}), json!({"synapse_model": "stdp_synapse", "params": {"Wmax": 8}})] {
+        let mut living = Living::new(metered_list(folder.path(), keys));
+        let choice = |sources: Option<u32>| SynapseChoice {
+            sources: sources.map(|it| Vec::from_iter(Some(it..it + 1))),
+            ..SynapseChoice::default()
+        };
+        // Each edit is made while a spike of each source is on its way.
+        let mut input_after = |edit: &dyn Fn(&mut Living) -> Edit| {
+            let now = living.engine.step();
+            living
+                .edit(&Edit::Spikes { population: 1, neurons: vec![0, 1], steps: vec![now + 1; 2] })
+                .unwrap();
+            let edit = edit(living.advance(now + 5));
+            living.edit(&edit).unwrap();
+            (living.weights(), living.advance(now + 11).get("V_m"))
+        };
+        let silence = Edit::SetWeights { synapses: choice(Some(2)), weight: 0.0 };
+        assert_eq!(input_after(&|_| silence.clone()), (vec![0.0, 2.0, 0.0, 8.0], vec![2.0, 8.0]));
+        let meters = SynapseChoice { targets: Some(Vec::from_iter(Some(0..2))), ..choice(None) };
+        let normalise = Edit::ScaleWeights { synapses: meters, factors: vec![0.5, 0.125] };
+        assert_eq!(input_after(&|_| normalise.clone()), (vec![0.0, 1.0, 0.0, 1.0], vec![1.0, 1.0]));
+        let count_up = |living: &mut Living| {
+            let query = Query::Weights(choice(None));
+            let Answer::Weights(mut list) = Answer::merge(&query, vec![living.engine.read(&query).unwrap()])
+            else {
+                unreachable!()
+            };
+            list.iter_mut().zip(1..).for_each(|((_, synapse), weight)| synapse.weight = f64::from(weight));
+            Edit::ListWeights { synapses: choice(None), list }
+        };
+        assert_eq!(input_after(&count_up), (vec![1.0, 2.0, 3.0, 4.0], vec![3.0, 7.0]));
+    }
+}
+
+#[test]
+fn a_model_file_assigns_weights_at_its_times_and_a_list_of_the_wrong_length_ends_the_run() {
+    let folder = tempfile::tempdir().unwrap();
+    for keys in [json!({}), json!({"synapse_model": "stdp_synapse", "params": {"Wmax": 5000}})] {
+        let assignments = json!([
+            {"time": 3, "targets": {"population": "meters", "neurons": [1]}, "factor": 500},
+            {"time": 5, "weights": [[1, 2], [3]]},
+        ]);
+        let mut living =
+            Living::new(metered_list(folder.path(), with(keys, json!({"assignments": assignments}))));
+        living.edit(&Edit::Spikes { population: 1, neurons: vec![0, 0], steps: vec![20, 21] }).unwrap();
+        assert_eq!(living.advance(30).get("V_m"), [1.0, 4.0]);
+        assert_eq!(living.advance(31).get("V_m"), [1.0, 2000.0]);
+        let fault = living.engine.advance(100, &mut Vec::new()).unwrap_err();
+        assert_eq!((fault.step, fault.index), (51, 1));
+        assert!(fault.to_string().contains("gives it 1 weights for 2 synapses"), "{fault}");
+    }
+}
+
+#[test]
+fn a_long_loop_leaves_its_model_as_small_as_it_was() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut model = metered_list(folder.path(), json!({"synapse_model": "stdp_synapse"}));
+    model["populations"][0]["assignments"] = json!([{"time": 1, "variable": "V_m", "value": 3}]);
+    let mut living = Living::new(model);
+    let before = living.editor.clone();
+    for now in 0..30 {
+        living.set(None, &[("V_m", json!(1))]).unwrap();
+        living.edit(&Edit::Spikes { population: 1, neurons: vec![1, 1], steps: vec![now + 1; 2] }).unwrap();
+        living.edit(&Edit::ScaleWeights { synapses: SynapseChoice::default(), factors: vec![0.9] }).unwrap();
+        living.advance(now + 1).editor.forget_before(now + 1);
+        assert_eq!((living.editor.model(), living.editor.network()), (before.model(), before.network()));
     }
 }

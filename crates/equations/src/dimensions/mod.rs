@@ -4,6 +4,7 @@
 //! it is in ms. A definition that gives a unit to one of its own parameters is held to stricter rules, under which a
 //! factor without a unit is a pure number.
 
+mod bare_units;
 mod solver;
 
 use std::collections::BTreeMap;
@@ -40,7 +41,13 @@ impl Definition {
             .iter()
             .map(|&(name, dimension)| (name, dimension.map(DimensionTerm::from)))
             .collect();
-        Checker { solver: Solver::default(), names, is_strict: known.is_strict }.definition(self).map(drop)
+        let mut checker = Checker {
+            solver: Solver::default(),
+            names,
+            is_strict: known.is_strict,
+            refuses_bare_units: true,
+        };
+        checker.definition(self).map(drop)
     }
 
     /// Finds the dimensions that make all lines right. `None` if there are none.
@@ -50,7 +57,7 @@ impl Definition {
             (name, Some(dimension.map_or_else(|| solver.unknown(), DimensionTerm::from)))
         };
         let names = known.parameters.iter().map(term).collect();
-        let mut checker = Checker { solver, names, is_strict: known.is_strict };
+        let mut checker = Checker { solver, names, is_strict: known.is_strict, refuses_bare_units: false };
         let weights = checker.definition(self).ok()?;
         let value = |term: &DimensionTerm| checker.solver.value(term);
         let parameters =
@@ -64,6 +71,7 @@ struct Checker<'a> {
     /// `None` for a name that may have another dimension wherever it stands.
     names: BTreeMap<&'a str, Option<DimensionTerm>>,
     is_strict: bool,
+    refuses_bare_units: bool,
 }
 
 impl<'a> Checker<'a> {
@@ -167,18 +175,28 @@ impl<'a> Checker<'a> {
         let origin = origin.at(expression.line);
         let (function, arguments) = match &expression.form {
             _ if literal(expression).is_some() => return Ok(self.solver.unknown()),
-            ExpressionKind::Name(name) => return Ok(self.name(name.name)),
+            ExpressionKind::Name(name) => {
+                return self.check_bare(origin, name.name).map(|()| self.name(name.name));
+            }
             ExpressionKind::Call(function, arguments) => (*function, &arguments[..]),
             ExpressionKind::Number(_) => unreachable!("a number is a literal"),
         };
         Ok(match (function, arguments) {
             ("*" | "/", [number, unit]) if literal(number).is_some() && self.is_unit(unit) => {
-                self.term(origin, unit)?.to_the(if function == "*" { 1.0 } else { -1.0 })
+                let number = (self.factor(origin, number)?, number);
+                self.after(origin, &number, function, unit)?.to_the(if function == "*" { 1.0 } else { -1.0 })
             }
-            ("*", [a, b]) => self.factor(origin, a)?.times(&self.factor(origin, b)?, 1.0),
-            ("/" | "//" | "timestep", [a, b]) => {
-                self.factor(origin, a)?.times(&self.factor(origin, b)?, -1.0)
+            ("*" | "/", [a, b]) => {
+                let first = (self.factor(origin, a)?, a);
+                let second = self.after(origin, &first, function, b)?;
+                first.0.times(&second, if function == "*" { 1.0 } else { -1.0 })
             }
+            ("**", [unit, exponent])
+                if let Some((name, exponent)) = self.unit_name(unit).zip(literal(exponent)) =>
+            {
+                self.name(name).to_the(exponent)
+            }
+            ("//" | "timestep", [a, b]) => self.factor(origin, a)?.times(&self.factor(origin, b)?, -1.0),
             ("sqrt", [x]) => self.factor(origin, x)?.to_the(0.5),
             ("**", [base, exponent]) => match (self.factor(origin, base)?, literal(exponent)) {
                 (base, Some(exponent)) => base.to_the(exponent),
@@ -265,7 +283,7 @@ impl<'a> Checker<'a> {
     }
 
     fn is_unit(&self, expression: &Expression) -> bool {
-        matches!(expression.form, ExpressionKind::Name(it) if !self.names.contains_key(it.name) && units::is_unit_in_expressions(it.name))
+        self.unit_name(expression).is_some()
     }
 
     fn pure_unless_lenient(&mut self) -> DimensionTerm {

@@ -5,7 +5,7 @@ mod dimension;
 mod names;
 
 pub use self::dimension::Dimension;
-pub(crate) use self::names::{is_unit_in_expressions, misspelt_unit, unit_names};
+pub(crate) use self::names::{LIKE_PARAMETERS, is_unit_in_expressions, misspelt_unit, unit_names};
 
 /// Such as `nA` or `siemens/cm**2`.
 #[derive(Clone, Copy, Debug, PartialEq)]

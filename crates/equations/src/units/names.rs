@@ -68,6 +68,9 @@ const COMMON_SYMBOLS: [&str; 25] = [
     "pF", "mM", "uM", "nM", "cm", "mm", "um", "nm",
 ];
 
+/// Units whose names are also usual for parameters, such as a capacitance `cm` or an amplitude `amp`.
+pub const LIKE_PARAMETERS: [&str; 8] = ["cm", "mm", "um", "nm", "us", "amp", "camp", "mol"];
+
 /// The unit with this name or symbol, which may have a prefix, and a 2 or a 3 at its end for a square or a cube.
 pub fn unit(name: &str) -> Option<Unit> {
     find(name, |base, rest| base.names.contains(&rest) || base.symbol == rest)

@@ -91,6 +91,30 @@ fn verdict(definition: &Definition, is_strict: bool) -> String {
 }
 
 #[test]
+fn a_forgotten_parameter_is_not_the_unit_of_its_name() {
+    let verdict_on = |text| verdict(&equations(&format!("dv/dt = {text} : volt\nr : meter\nw : amp")), false);
+    for (text, name) in [
+        ("(plain*(E - v) + w)/cm", "cm"),
+        ("1/cm * (plain*(E - v) + w)", "cm"),
+        ("(w + amp*sin(t/tau))/plain", "amp"),
+        ("(w + sin(t/tau)*amp)/plain", "amp"),
+        ("plain*(camp - 1)", "camp"),
+        ("plain*exp(-v/um)", "um"),
+    ] {
+        assert!(verdict_on(text).contains(&format!("{name:?} is not among the params")), "{text}");
+    }
+    for text in [
+        "w/(1*cm)*plain",
+        "w/(plain*uF/cm**2)*plain",
+        "plain*(2*ohm*cm)",
+        "E/tau*exp(-r/um)",
+        "E/tau*(w/amp)",
+    ] {
+        assert_eq!(verdict_on(text), "fine", "{text}");
+    }
+}
+
+#[test]
 fn dimensions_that_cannot_be_right_are_refused_with_their_line() {
     let leaky = || equations("dv/dt = (E - v)/tau : volt\nw : amp");
     let mistakes = [

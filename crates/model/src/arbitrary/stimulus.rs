@@ -58,13 +58,15 @@ pub fn current(dt: f64) -> impl Strategy<Value = Json> {
         }
     });
     let amplitude = (-100.0..400.0).prop_flat_map(move |pa| signal(pa, dt));
-    for_any_neurons((amplitude, weighted(0.3, noise), 10.0..80.0, 0.0..50.0).prop_map(
-        |(amplitude, noise, start, length): (_, _, f64, f64)| {
-            let mut current = json!({"amplitude": amplitude, "start": start, "stop": start + length});
-            noise.into_iter().for_each(|noise| current["noise"] = noise);
-            current
-        },
-    ))
+    for_any_neurons(
+        (amplitude, weighted(0.3, noise), 10.0..80.0, prop_oneof![1 => Just(0.0), 20 => dt..50.0]).prop_map(
+            |(amplitude, noise, start, length): (_, _, f64, f64)| {
+                let mut current = json!({"amplitude": amplitude, "start": start, "stop": start + length});
+                noise.into_iter().for_each(|noise| current["noise"] = noise);
+                current
+            },
+        ),
+    )
 }
 
 pub fn poisson_source(dt: f64) -> impl Strategy<Value = Json> {

@@ -42,6 +42,7 @@ fn spans(table: Node, key: &str, size: u32, network: &Network, check: Check) -> 
             let problem = format!("there are {} times and {} values", edges.len() - 1, waveforms.len());
             return signal.refuse(problem, format!("give one {key} for each time"));
         }
+        check_no_value_is_lost(signal, &edges, &waveforms, network)?;
         (edges, waveforms)
     } else {
         (vec![1, Step::MAX], vec![waveform(signal, size, check)?])
@@ -51,6 +52,32 @@ fn spans(table: Node, key: &str, size: u32, network: &Network, check: Check) -> 
         steps: edges[0].max(active.start)..edges[1].min(active.end),
     });
     Ok(spans.filter(|span| span.as_constant() != Some(0.0) && !span.steps.is_empty()).collect())
+}
+
+/// Refuses a value that would hold for no step, because the next one's time is rounded up to the same.
+fn check_no_value_is_lost(
+    schedule: Node,
+    edges: &[Step],
+    values: &[Waveform],
+    network: &Network,
+) -> Result<()> {
+    let acts = |&at: &usize| edges[at] < edges[at + 1] || edges[at] == Step::MAX;
+    let is_lost = |at: &usize| {
+        let zero = Waveform::Steady(NeuronValue::constant(0.0));
+        let neighbours = || [(0..*at).rfind(acts), (*at..values.len()).find(acts)];
+        !acts(at)
+            && neighbours().iter().all(|other| *other.map_or(&zero, |other| &values[other]) != values[*at])
+    };
+    match (0..values.len()).find(is_lost).and_then(|at| schedule.find(&format!("/times/{at}"))) {
+        Some(time) if !schedule.was_run => time.refuse(
+            format!(
+                "no step begins between {} ms and the next time, so this value would never act",
+                time.number()?
+            ),
+            format!("give at most one time for each step of {} ms, or shorten dt", network.dt_ms),
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// The step from which each value of a schedule holds, and the step at which the last ends.

@@ -47,7 +47,12 @@ pub(super) fn span(table: Node, network: &Network) -> Result<Range<Step>> {
     if stop < start {
         return table.refuse(format!("stop ({stop} ms) is before start ({start} ms)"), "swap them");
     }
-    Ok(network.step_from(start)..network.step_from(stop))
+    let steps = network.step_from(start)..network.step_from(stop);
+    if steps.is_empty() && stop - start > 1e-6 * network.dt_ms && steps.start < Step::MAX && !table.was_run {
+        let problem = format!("no step begins from {start} to {stop} ms, so this would never act");
+        return table.refuse(problem, format!("make it last a step of {} ms, or shorten dt", network.dt_ms));
+    }
+    Ok(steps)
 }
 
 /// The time between samples or draws.

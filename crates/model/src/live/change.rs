@@ -77,6 +77,20 @@ impl Network {
             }
         }
     }
+
+    /// Drops all given spikes and assignments whose whole effect is in a state that is saved at this `step`. It is then
+    /// good only for going on from there or later.
+    pub fn forget_before(&mut self, step: Step) {
+        for population in &mut self.populations {
+            population.assignments.retain(|it| it.step >= step);
+            if let Dynamics::SpikeSource(trains) = &mut population.dynamics {
+                trains.steps.iter_mut().for_each(|train| train.retain(|&it| it > step));
+            }
+        }
+        for projection in self.projections.iter_mut().filter(|it| it.stdp().is_some()) {
+            projection.assignments.retain(|it| it.step >= step);
+        }
+    }
 }
 
 /// Replaces the item at an `index`, or adds one after the last.

@@ -1,7 +1,5 @@
 //! A model and its network, which are edited together.
 
-use std::collections::BTreeMap;
-
 use serde_json::Value as Json;
 
 use super::change::put;
@@ -17,8 +15,8 @@ use crate::{Continuation, Dynamics, Model, Network, Population, SpikeTrains, Ste
 pub struct Editor {
     model: Model,
     network: Network,
-    /// The spikes that edits have added to the model, each as its step, its population and its neuron.
-    added_spikes: Vec<(Step, usize, u32)>,
+    /// What edits have added that a saved state will make needless, each with its step.
+    passing: Vec<(Step, Passing)>,
 }
 
 /// What has come of an edit that is valid.
@@ -30,13 +28,21 @@ pub enum Edited {
     Anew(Box<Editor>),
 }
 
+/// Something in a model whose effect becomes a part of the state.
+#[derive(Clone, Copy, Debug)]
+enum Passing {
+    Variable { population: usize },
+    PlasticWeights { projection: usize },
+    Spike { population: usize, neuron: usize },
+}
+
 /// Writes an edit into a tree, which the network was made of.
 type Write<'a> = Box<dyn FnOnce(&mut Json, &Network) -> Result<()> + 'a>;
 
 impl Editor {
     /// The `network` must be that of the `model`.
     pub fn new(model: Model, network: Network) -> Self {
-        Self { model, network, added_spikes: Vec::new() }
+        Self { model, network, passing: Vec::new() }
     }
 
     /// With all edits so far.
@@ -51,11 +57,12 @@ impl Editor {
 
     /// Makes an edit for the steps after `now`. After an error nothing has changed.
     pub fn apply(&mut self, edit: &Edit, now: Step) -> Result<Edited> {
-        let (change, write) = self.read(edit, now)?;
+        let mut passing = Vec::new();
+        let (change, write) = self.read(edit, now, &mut passing)?;
         if let Some(change) = change {
             write(&mut self.model.tree, &self.network).expect("what can be made in place can be written");
             self.network.apply(&change);
-            self.note_spikes(edit);
+            self.passing.append(&mut passing);
             return Ok(Edited::InPlace(change));
         }
         let mut model = self.model.clone();
@@ -66,70 +73,57 @@ impl Editor {
             let _ = model.may_continue(&self.model, Continuation::Change)?;
         }
         network.check_missed_input(&self.network, now)?;
-        let mut editor = Self { model, network, added_spikes: self.added_spikes.clone() };
-        editor.note_spikes(edit);
-        Ok(Edited::Anew(Box::new(editor)))
-    }
-
-    fn note_spikes(&mut self, edit: &Edit) {
-        if let Edit::Spikes { population, neurons, steps } = edit {
-            self.added_spikes
-                .extend(steps.iter().zip(neurons).map(|(&step, &neuron)| (step, *population, neuron)));
-        }
+        Ok(Edited::Anew(Box::new(Self { model, network, passing: [&self.passing[..], &passing].concat() })))
     }
 
     /// Drops the assignments and the spikes that edits have added, as far as a state that is saved at this `step` holds
     /// all of their effect. So a model does not grow with the length of a loop.
     pub fn forget_before(&mut self, step: Step) {
-        self.forget_spikes_through(step);
-        let time_ms = self.network.time_ms(step);
-        let forget = |table: &mut Json| {
-            let Some(Json::Array(entries)) = table.get_mut("assignments") else { return };
-            entries.retain(|it| {
-                it["this_run_only"] != true || it["time"].as_f64().is_none_or(|ms| ms >= time_ms)
-            });
-            if entries.is_empty() {
-                table.as_object_mut().map(|table| table.shift_remove("assignments"));
-            }
+        let (grid, Self { model: Model { tree, .. }, network, passing }) =
+            (TimeGrid::new(self.network.dt_ms), self);
+        let is_past = |(own, it): &mut (Step, Passing)| {
+            *own < step || *own == step && matches!(it, Passing::Spike { .. })
         };
-        for (index, population) in self.network.populations.iter_mut().enumerate() {
-            forget(&mut self.model.tree["populations"][index]);
-            population.assignments.retain(|it| it.step >= step);
-        }
-        for projection in self.network.projections.iter_mut().filter(|it| it.stdp().is_some()) {
-            forget(&mut self.model.tree["projections"][projection.number]);
-            projection.assignments.retain(|it| it.step >= step);
+        for (step, passing) in passing.extract_if(.., is_past) {
+            let time = Json::from(grid.ms(step));
+            let remove_assignment = |table: &mut Json| {
+                remove_last(list_at(table, "assignments"), |entry| entry["time"] == time);
+                if list_at(table, "assignments").is_empty() {
+                    table.as_object_mut().map(|table| table.shift_remove("assignments"));
+                }
+            };
+            match passing {
+                Passing::Variable { population } => {
+                    remove_assignment(&mut tree["populations"][population]);
+                    remove_last(&mut network.populations[population].assignments, |it| it.step == step);
+                }
+                Passing::PlasticWeights { projection } => {
+                    remove_assignment(&mut tree["projections"][network.projections[projection].number]);
+                    remove_last(&mut network.projections[projection].assignments, |it| it.step == step);
+                }
+                Passing::Spike { population, neuron } => {
+                    // A train that needs more than the usual room decides the scale of its targets' sums.
+                    if let Dynamics::SpikeSource(trains) = &mut network.populations[population].dynamics
+                        && trains.most_in_a_step == SpikeTrains::ROOM_IN_A_STEP
+                        && let Json::Array(times) =
+                            &mut tree["populations"][population]["params"]["times"][neuron]
+                    {
+                        remove_last(times, |it| *it == time);
+                        remove_last(&mut trains.steps[neuron], |&it| it == step);
+                    }
+                }
+            }
         }
     }
 
-    fn forget_spikes_through(&mut self, step: Step) {
-        let grid = TimeGrid::new(self.network.dt_ms);
-        let mut past = Vec::from_iter(self.added_spikes.extract_if(.., |spike| spike.0 <= step));
-        past.sort_unstable_by_key(|&(step, population, neuron)| (population, neuron, step));
-        for of_source in past.chunk_by(|a, b| a.1 == b.1) {
-            let (population, dynamics) =
-                (of_source[0].1, &mut self.network.populations[of_source[0].1].dynamics);
-            // The scale of its targets' sums would follow a bound that is higher than usual.
-            let Dynamics::SpikeSource(trains) = dynamics else { continue };
-            if trains.most_in_a_step > SpikeTrains::ROOM_IN_A_STEP {
-                continue;
-            }
-            for of_neuron in of_source.chunk_by(|a, b| a.2 == b.2) {
-                let (neuron, steps) = (of_neuron[0].2 as usize, || of_neuron.iter().map(|spike| spike.0));
-                remove_each(&mut trains.steps[neuron], steps(), |&step| Some(step));
-                let times =
-                    self.model.tree["populations"][population]["params"]["times"][neuron].as_array_mut();
-                let bits = steps().map(|step| grid.ms(step).to_bits());
-                remove_each(times.expect("the model was checked"), bits, |time| {
-                    time.as_f64().map(f64::to_bits)
-                });
-            }
-            *trains = SpikeTrains::new(std::mem::take(&mut trains.steps));
-        }
-    }
-
-    /// What an edit changes, unless only a check of the whole model can tell, and how it is written.
-    fn read<'a>(&self, edit: &'a Edit, now: Step) -> Result<(Option<Change>, Write<'a>)> {
+    /// What an edit changes, unless only a check of the whole model can tell, and how it is written. It notes what of
+    /// that is `passing`.
+    fn read<'a>(
+        &self,
+        edit: &'a Edit,
+        now: Step,
+        passing: &mut Vec<(Step, Passing)>,
+    ) -> Result<(Option<Change>, Write<'a>)> {
         let network = &self.network;
         Ok(match edit {
             Edit::Set { population: index, neurons, values } => {
@@ -137,6 +131,9 @@ impl Editor {
                 if neurons.as_ref().is_some_and(Vec::is_empty) {
                     return Ok((Some(Change::Weights(Vec::new())), Box::new(|_, _| Ok(()))));
                 }
+                let variables = population.dynamics.assignable_variables();
+                let of_variables = values.iter().filter(|(name, _)| variables.contains(&&**name));
+                passing.extend(of_variables.map(|_| (now, Passing::Variable { population: *index })));
                 let setting = Setting::new(population, *index, neurons.as_deref(), values, now)?;
                 (
                     setting.change(&self.model.tree, network),
@@ -156,6 +153,10 @@ impl Editor {
                 let has_room =
                     self.check_spikes(network.population_with(*population, neurons)?, neurons, steps, now)?;
                 let spikes = steps.iter().copied().zip(neurons.iter().copied());
+                let passing_spike = |(step, neuron): (Step, u32)| {
+                    (step, Passing::Spike { population: *population, neuron: neuron as usize })
+                };
+                passing.extend(spikes.clone().map(passing_spike));
                 let change = has_room
                     .then(|| Change::Spikes { population: *population, spikes: spikes.clone().collect() });
                 let write = move |tree: &mut Json, network: &Network| {
@@ -170,6 +171,9 @@ impl Editor {
             }
             Edit::SetWeights { .. } | Edit::ScaleWeights { .. } | Edit::ListWeights { .. } => {
                 let assignments = network.weight_assignments(edit, now)?;
+                let plastic =
+                    assignments.iter().filter(|(index, _)| network.projections[*index].stdp().is_some());
+                passing.extend(plastic.map(|&(projection, _)| (now, Passing::PlasticWeights { projection })));
                 let is_in_place = assignments.iter().all(|(index, new)| network.takes_in_place(*index, new));
                 let change = is_in_place.then(|| Change::Weights(assignments.clone()));
                 let write = move |tree: &mut Json, network: &Network| {
@@ -233,16 +237,7 @@ impl Editor {
     }
 }
 
-/// Removes one of the `items` for each of some `keys`.
-fn remove_each<T, K: Ord>(
-    items: &mut Vec<T>,
-    keys: impl Iterator<Item = K>,
-    key_of: impl Fn(&T) -> Option<K>,
-) {
-    let mut counts = BTreeMap::<K, usize>::new();
-    keys.for_each(|key| *counts.entry(key).or_default() += 1);
-    items.retain(|item| {
-        let left = key_of(item).and_then(|key| counts.get_mut(&key)).filter(|left| **left > 0);
-        left.map(|left| *left -= 1).is_none()
-    });
+/// What an edit has added comes after all that the model had of its own at that time.
+fn remove_last<T>(items: &mut Vec<T>, is_wanted: impl Fn(&T) -> bool) {
+    items.remove(items.iter().rposition(is_wanted).expect("an edit has added it"));
 }

@@ -24,6 +24,9 @@ pub struct ChosenPair {
     pub targets: View,
 }
 
+/// What an edit gives to the chosen synapses of one projection, unless it passes over those.
+type WeightsOf<'a> = dyn Fn(&ChosenPair) -> Option<AssignedWeights> + 'a;
+
 impl Network {
     /// Each projection that may have some of the chosen synapses, with the chosen neurons of its two populations.
     pub fn chosen_synapses(&self, choice: &SynapseChoice) -> Result<Vec<ChosenPair>> {
@@ -72,7 +75,7 @@ impl Network {
         edit: &Edit,
         step: Step,
     ) -> Result<Vec<(usize, WeightAssignment)>> {
-        let (choice, weights): (_, Box<dyn Fn(&ChosenPair) -> Option<AssignedWeights>>) = match edit {
+        let (choice, weights): (_, Box<WeightsOf>) = match edit {
             Edit::SetWeights { synapses, weight } => {
                 (synapses, Box::new(|_| Some(AssignedWeights::Same(*weight))))
             }

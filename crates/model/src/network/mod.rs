@@ -367,7 +367,7 @@ impl Population {
     /// A bound on the spikes of one of its neurons in one step, which also holds for those in flight from an earlier run.
     pub fn most_spikes_a_step(&self) -> u32 {
         match &self.dynamics {
-            Dynamics::SpikeSource(trains) => trains.most_in_a_step.max(SpikeTrains::ROOM_IN_A_STEP),
+            Dynamics::SpikeSource(trains) => trains.most_in_a_step,
             Dynamics::RenewalSource(process)
                 if matches!(process.intervals, IntervalDistribution::Gamma { .. }) =>
             {

@@ -8,6 +8,7 @@ mod examples;
 mod json_schema;
 mod lists;
 mod meaning;
+mod missed_input;
 mod properties;
 mod short_term;
 mod space;
