@@ -1,20 +1,17 @@
 """Scripts that start runs from other runs, and are run again with or without an edit."""
 
 import shutil
-import sys
 from collections.abc import Callable
 from typing import Any
 
 import pytest
 
 import ranvier as rv
-from ranvier import _parents, job
-from ranvier.errors import StoreUnavailableError
 
 QUIET: dict[str, Any] = {"threads": 1, "progress": False}
 
 by_run_or_path = pytest.mark.parametrize(
-    "name", [lambda run: run, lambda run: run.store], ids=["by its run", "by its path"]
+    "name", [lambda run: run, lambda run: f"{run.store}@{run._end}"], ids=["by its run", "by its path and time"]
 )
 Naming = Callable[[rv.Run], rv.Run | str]
 
@@ -25,32 +22,26 @@ def cell(current: float = 400) -> rv.Model:
     return model
 
 
-def begin_script() -> None:
-    """Forget what a new process would not know."""
-    _parents._reached.clear()
-
-
 @by_run_or_path
 @pytest.mark.parametrize("edited", [[1], [4], [2, 4]])
 def test_a_fork_is_refused_once_its_warm_up_ends_at_another_time(name: Naming, edited: list[float]) -> None:
     def script(before: list[float], after: float) -> float:
-        begin_script()
-        warm, *_ = [rv.run(cell(), "warm", end, **QUIET) for end in before]
+        *_, warm = [rv.run(cell(), "warm", end, **QUIET) for end in before]
         fork = rv.Simulation(cell(), "fork", start_from=name(warm), **QUIET).run_until(10)
         rv.run(cell(), "warm", after, **QUIET)
         return fork.start
 
     assert script([2], 6) == script([2], 6) == 2
-    with pytest.raises(rv.RanvierError, match=f"(at 2 ms, not|this run ended) at {edited[-1]} ms"):
+    with pytest.raises(rv.RanvierError, match=f"at 2 ms, not at {edited[-1]} ms"):
         script(edited, 6)
 
 
-def test_a_script_that_extends_its_warm_up_before_the_fork_resumes() -> None:
+def test_a_run_keeps_its_time_when_its_store_goes_on() -> None:
     for _ in range(2):
-        begin_script()
         warm = rv.run(cell(), "warm", 2, **QUIET)
         rv.run(cell(), "warm", 4, **QUIET)
-        assert rv.run(cell(), "fork", 10, start_from=warm, **QUIET).start == 4
+        assert rv.run(cell(), "fork", 10, start_from=warm, **QUIET).start == 2
+        assert warm.voltages().times[-1] == 2
 
 
 def test_a_fork_goes_on_after_the_same_script_has_extended_its_parent() -> None:
@@ -67,20 +58,15 @@ def test_a_fork_goes_on_after_the_same_script_has_extended_its_parent() -> None:
 @by_run_or_path
 @pytest.mark.parametrize("edited", [1, 4])
 @pytest.mark.parametrize("in_stages", [False, True])
-def test_a_notebook_does_not_get_the_fork_of_its_old_warm_up(
-    name: Naming, edited: float, in_stages: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_notebook_does_not_get_the_fork_of_its_old_warm_up(name: Naming, edited: float, in_stages: bool) -> None:
     def start_after(warm_up: float) -> float:
         warm = name(rv.run(cell(), "warm", warm_up, **QUIET))
         if in_stages:
             return rv.Simulation(cell(), "fork", start_from=warm, **QUIET).run(10).start
         return rv.run(cell(), "fork", warm_up + 10, start_from=warm, **QUIET).start
 
-    if in_stages:
-        # Every interactive session has a prompt.
-        monkeypatch.setattr(sys, "ps1", "In : ", raising=False)
     assert start_after(2) == start_after(2) == 2
-    with pytest.raises(rv.RanvierError, match=f"(at 2 ms, not|this run ended) at {edited} ms"):
+    with pytest.raises(rv.RanvierError, match=f"at 2 ms, not at {edited} ms"):
         start_after(edited)
 
 
@@ -120,7 +106,6 @@ def test_a_fork_passes_on_an_assignment_that_its_model_has() -> None:
 def test_a_fork_of_a_run_that_the_script_has_not_made_resumes_when_that_has_gone_on() -> None:
     for end in 2, 4:
         rv.run(cell(), "warm", end, **QUIET)
-        begin_script()
         assert rv.run(cell(), "fork", 10, start_from="warm", **QUIET).start == 2
 
 
@@ -142,7 +127,6 @@ def test_a_forked_simulation_goes_on_after_its_parent_was_replaced() -> None:
 @by_run_or_path
 def test_a_script_that_sweeps_from_an_early_stage_resumes(name: Naming) -> None:
     def script(first: float, overwrite: bool = False) -> dict[str, Any]:
-        begin_script()
         trunk = rv.Simulation(model := cell(), "trunk", **QUIET)
         stage = name(trunk.run(first))
         [row] = rv.sweep(cell(), "swept", 50, start_from=stage, overwrite=overwrite, cores=1, progress=False)
@@ -155,25 +139,48 @@ def test_a_script_that_sweeps_from_an_early_stage_resumes(name: Naming) -> None:
     row = script(2)
     assert row["state"] == "finished"
     assert "at 2 ms, not at 1 ms" in script(1)["error"]
-    assert "no longer has the state at 1 ms" in script(1, overwrite=True)["error"]
     assert script(2) == row
+    assert rv.open(script(1, overwrite=True)["store"]).start == 1
+    assert script(2, overwrite=True) == row
 
 
-@pytest.mark.parametrize("module", [job, _parents], ids=["as the warm-up ends", "as the fork begins"])
-def test_an_outage_does_not_give_an_edited_script_its_old_fork(
-    module: Any, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    class Away(rv.Run):
-        def __init__(self, store: str) -> None:
-            if str(store).endswith("warm"):
-                monkeypatch.setattr(module, "Run", rv.Run)
-                raise StoreUnavailableError("it is away")
-            super().__init__(store)
+def test_a_new_fork_needs_a_time_if_its_parent_has_several_ends() -> None:
+    for end in 2, 4:
+        rv.run(cell(), "warm", end, **QUIET)
+    for parent in "warm", rv.open("warm"):
+        with pytest.raises(rv.DifferentRunError, match=r"several ends of it \(2, 4 ms\)"):
+            rv.run(cell(), "fork", 10, start_from=parent, **QUIET)
+        with pytest.raises(rv.DifferentRunError, match="several ends"):
+            rv.Simulation(cell(), "fork", start_from=parent, **QUIET)
 
-    rv.run(cell(), "warm", 2, **QUIET)
-    rv.run(cell(), "fork", 10, start_from="warm", **QUIET)
-    begin_script()
-    monkeypatch.setattr(module, "Run", Away)
-    rv.run(cell(), "warm", 4, **QUIET)
-    with pytest.raises(rv.DifferentRunError, match="at 2 ms, not at 4 ms"):
-        rv.run(cell(), "fork", 10, start_from="warm", **QUIET)
+
+def test_a_run_at_any_committed_time_is_what_it_was_then(capfd: pytest.CaptureFixture[str]) -> None:
+    def learning() -> rv.Model:
+        model = rv.Model()
+        cells = model.add_population("E", 20, poisson=rv.Poisson(8000, 30))
+        model.connect(cells, cells, rv.FixedIndegree(5), weight=10, delay=2, synapse_model="stdp_synapse")
+        return model
+
+    def learnt(run: rv.Run) -> list[float]:
+        return [*run.weights().weight, *run.spikes().times]
+
+    then = rv.run(learning(), 43.7, seed=3, trial=2, **QUIET)
+    later = rv.run(learning(), 100, seed=3, trial=2, **QUIET)
+    assert learnt(later.at(43.7)) == learnt(then) != learnt(later)
+    assert "was not kept" in capfd.readouterr().err
+    forks = [rv.run(learning(), 100, start_from=it, **QUIET) for it in (then, later.at(43.7))]
+    assert learnt(forks[0]) == learnt(forks[1])
+    assert forks[1].weights().weight.tolist() == later.weights().weight.tolist()
+    [row] = rv.sweep(later.at(43.7), "swept", 100, start_from=later.at(43.7), cores=1, progress=False)
+    assert row["spike_digest"] == forks[0].digest
+    with pytest.raises(rv.UsageError, match="from 0 to 100 ms"):
+        later.at(101)
+
+
+def test_the_model_of_a_run_keeps_its_seed() -> None:
+    model = rv.Model()
+    model.add_population("E", 20, poisson=rv.Poisson(8000, 30))
+    first = rv.run(model, 30, seed=7, **QUIET)
+    [row] = rv.sweep(first.model, "swept", 30, cores=1, progress=False)
+    assert row["spike_digest"] == rv.run(first.model, 30, **QUIET).digest == first.digest
+    assert rv.run(first.model, 30, seed=1, **QUIET).digest == rv.run(model, 30, **QUIET).digest != first.digest
