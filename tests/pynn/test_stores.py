@@ -46,7 +46,7 @@ def test_an_edited_script_does_not_get_the_results_of_the_old_one(old: Any, edit
         staged(*edited)
 
 
-def test_overwrite_removes_all_old_segments_once_the_new_script_runs() -> None:
+def test_overwrite_retires_all_old_segments_once_the_new_script_runs() -> None:
     staged((1, 10)).record("v")
     sim.run(10)
     sim.reset()
@@ -63,6 +63,20 @@ def test_overwrite_removes_all_old_segments_once_the_new_script_runs() -> None:
     sim.reset()
     sim.run(10)
     assert stores() == ["segment000", "segment001", "segment007"]
+    assert rv.restore("store/segment000-from-10ms").committed == 20
+
+
+def test_a_script_that_overwrites_computes_nothing_twice() -> None:
+    def script() -> list[float]:
+        staged((1, 10), (2, 10), overwrite=True).record("v")
+        sim.run(10)
+        runs = sim.get_runs()
+        sim.reset()
+        sim.run(10)
+        return [run.summary["simulated_ms"] for run in (*runs, *sim.get_runs())]
+
+    assert script() == [10, 10, 10]
+    assert script() == [0, 0, 0]
 
 
 @pytest.mark.parametrize("options", [{}, {"launcher": ["env"]}])

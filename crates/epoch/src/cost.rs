@@ -36,6 +36,9 @@ pub(crate) struct CostMeter {
     pub cost: Cost,
     /// How many members stand by in the epoch that commits next.
     pub standing_by: usize,
+    /// Whether the windows that are committed now are this launch's work. A machine among several counts all from its first
+    /// epoch on, and one that runs alone only those of its own epochs.
+    pub is_counting: bool,
     /// When the last epoch with members was seen.
     epoch_began: Instant,
     /// How long each rank has computed in the epoch of the last commit, and that epoch's number.
@@ -49,6 +52,7 @@ impl CostMeter {
         Self {
             cost: Cost { synapses: last.synapses, busiest_over_mean, ..Cost::default() },
             standing_by: log.epoch().and_then(|it| Epoch::of(it).ok()).map_or(0, |it| it.standing_by()),
+            is_counting: false,
             epoch_began: Instant::now(),
             busy_s: (Vec::new(), 0),
         }

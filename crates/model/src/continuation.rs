@@ -63,6 +63,11 @@ impl Model {
         Ok(Relisted(relisted))
     }
 
+    /// Whether any projection is a list. Otherwise there is nothing to [inherit](Self::inheriting).
+    pub fn has_lists(&self) -> bool {
+        self.tree["projections"].as_array().into_iter().flatten().any(|it| it.pointer("/rule/list").is_some())
+    }
+
     /// This model with the weights that a script has given to the lists of an `earlier` one before this `step`, from
     /// which it goes on. They belong to the run, as learnt weights do. A list with other rows or another `weight` drops them.
     pub fn inheriting(mut self, earlier: &Self, step: Step) -> Result<Self> {

@@ -43,7 +43,7 @@ mod native {
         suggest, synapses, text,
     };
     #[pymodule_export]
-    use crate::request::{parse_name, start_ms};
+    use crate::request::{parse_name, retire, start_ms};
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};
     #[pymodule_export]

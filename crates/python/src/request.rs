@@ -1,9 +1,10 @@
-//! What a script has to know of a request before it launches it.
+//! What a script needs of requests and stores besides launching them.
 
 use std::ffi::OsString;
 
 use pyo3::prelude::*;
 use ranvier_request::{RunName, RunRequest};
+use ranvier_store::Store;
 
 use crate::error::{PythonError, Result};
 use crate::waiting::wait;
@@ -21,4 +22,17 @@ pub fn start_ms(py: Python, request: &str) -> Result<f64> {
     let request: RunRequest =
         serde_json::from_str(request).map_err(|it| PythonError::usage(&it.to_string()))?;
     wait(py, async || Ok(request.start_ms().await?))
+}
+
+/// Retires the current run of a store, if it has one, and begins no other.
+#[pyfunction]
+pub fn retire(py: Python, store: &str) -> Result<()> {
+    let store = Store::open(store)?;
+    wait(py, async || {
+        if let Some(run) = store.run_id().await? {
+            store.retire(run).await?;
+            ranvier_run::tidy(&store).await?;
+        }
+        Ok(())
+    })
 }

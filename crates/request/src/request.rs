@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_model::{Digest, Seeds, Step};
-use ranvier_store::{BatchJob, Downloads, GitState, RunHeader, RunId, Store, StoreError};
+use ranvier_model::{Digest, Model, Seeds, Step};
+use ranvier_store::{BatchJob, Downloads, GitState, LogSummary, RunHeader, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::experiment::stored_model;
@@ -86,7 +86,8 @@ impl RunRequest {
     /// Reads the model, and fills in the defaults.
     pub async fn resolve(&self) -> Result<ResolvedRequest, Error> {
         let out = Store::open(&self.out)?;
-        let (source, mut warnings) = self.source(&out).await?;
+        let (mut source, mut warnings) = self.source(&out).await?;
+        source.model = self.with_inherited_weights(source.model).await?;
         let (network, downloads) = source.network().await?;
         let mut parent = self.parent()?;
         // The model and the state are of one run, even if another takes its place meanwhile.
@@ -149,18 +150,51 @@ impl RunRequest {
     /// The time at which the run begins or has begun, as far as that can be said without its model.
     pub async fn start_ms(&self) -> Result<f64, Error> {
         let Some(parent) = self.parent()? else { return Ok(0.0) };
+        let (_, log, step) = self.origin(parent).await?;
+        Ok(log.header().time_grid().ms(step))
+    }
+
+    /// The run and the step whose state a fork begins with. If no new fork can begin, one that exists stands for its parent.
+    async fn origin(&self, parent: Parent) -> Result<(Store, LogSummary, Step), Error> {
         let refusal = match parent.start().await {
-            Ok((log, step)) => return Ok(log.header().time_grid().ms(step)),
+            Ok((log, step)) => return Ok((parent.store, log, step)),
             Err(refusal) => refusal,
         };
         for fork in self.existing_runs().await? {
             if let Some(recorded) = &fork.parent
                 && parent.recognise(&fork, recorded).await.is_ok()
             {
-                return Ok(fork.time_grid().ms(fork.start()));
+                let (store, start) = (Store::open(&self.out)?.of_run(fork.id), fork.start());
+                return Ok((store, LogSummary::new(fork), start));
             }
         }
         Err(refusal)
+    }
+
+    /// Adds to a model the weights that a script has given to its lists in the run that it goes on from.
+    pub async fn with_inherited_weights(&self, model: Model) -> Result<Model, Error> {
+        if !model.has_lists() {
+            return Ok(model);
+        }
+        let continued = async {
+            if let Some(ms) = self.change_at_ms {
+                let store = Store::open(&self.out)?;
+                let log = store.existing_summary().await?;
+                let step = step_at(log.header(), ms);
+                return Ok(Some((store, log, step)));
+            }
+            let Some(parent) = self.parent()? else { return Ok(None) };
+            self.origin(parent).await.map(Some)
+        };
+        match continued.await {
+            Ok(Some((store, log, step))) => {
+                let earlier = stored_model(log.header(), store.change_in_force(&log, step).await?.as_ref())?;
+                Ok(model.inheriting(&earlier, step)?)
+            }
+            Err(Error::Store(error)) if error.is_transient() => Err(error.into()),
+            // The choice of a run says what is wrong with the one to go on from.
+            _ => Ok(model),
+        }
     }
 
     /// The seed and the trial, where `source` has given the model.

@@ -4,10 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
-use ranvier_model::{Network, Seeds};
+use ranvier_model::{Model, Network, Seeds};
 use ranvier_request::{ModelSource, RunName, RunRequest};
 use ranvier_run::{Error, LayoutRequest, RunEstimate};
-use ranvier_store::Store;
+use ranvier_store::{RunHeader, Store};
 
 use crate::folder::WorkFolder;
 use crate::packing::Threads;
@@ -45,7 +45,11 @@ impl Sweep {
         let mut sweep = Self { folder: WorkFolder::open(&request.runs.out)?, request, runs: Vec::new() };
         for point in &points {
             let source = sources.of(point);
-            let kept = match sweep.request.variant(point, source) {
+            let variant = async {
+                let (request, model) = (&sweep.request, sweep.request.model_at(point, source)?);
+                request.variant(request.request_of(point, all_seeds[0]).with_inherited_weights(model).await?)
+            };
+            let kept = match variant.await {
                 Ok(variant) => Ok((sweep.folder.keep(&variant.model)?, Arc::new(variant))),
                 Err(error) => Err(error),
             };
@@ -145,13 +149,13 @@ impl SweepRequest {
             }
         }
         for request in requests {
-            if let Ok(Some(header)) = Store::open(&request.out)?.header().await
-                && let Some(recorded) = &header.parent
-                && name
-                    .fingerprint
-                    .map_or_else(|| parent.is_where(recorded), |it| recorded.fingerprint == Some(it))
-                && start.as_ref().ok().is_none_or(|(_, step)| *step == header.start())
-            {
+            let is_fork_of_it = |header: &RunHeader| {
+                header.parent.as_ref().is_some_and(|recorded| match &start {
+                    Ok((_, step)) => recorded.fingerprint == name.fingerprint && *step == header.start(),
+                    Err(_) => parent.is_where(recorded),
+                })
+            };
+            if request.existing_runs().await?.iter().any(is_fork_of_it) {
                 self.runs.sibling = Some(request.out.clone());
                 return Ok(());
             }
@@ -163,7 +167,7 @@ impl SweepRequest {
     fn refuse_if_never_valid(&self, points: &[SweepPoint], sources: &Sources) -> Result<(), Error> {
         let mut first_error = None;
         for point in points {
-            match self.variant(point, sources.of(point)) {
+            match self.model_at(point, sources.of(point)).and_then(|model| self.variant(model)) {
                 Ok(_) => return Ok(()),
                 Err(error) => first_error = first_error.or(Some(error)),
             }
@@ -171,9 +175,11 @@ impl SweepRequest {
         first_error.map_or(Ok(()), Err)
     }
 
-    fn variant(&self, point: &SweepPoint, source: &ModelSource) -> Result<Variant, Error> {
-        let set = [&self.runs.set[..], &point.set].concat();
-        let model = source.clone().edited(&set, self.runs.scale)?.model;
+    fn model_at(&self, point: &SweepPoint, source: &ModelSource) -> Result<Model, Error> {
+        Ok(source.clone().edited(&[&self.runs.set[..], &point.set].concat(), self.runs.scale)?.model)
+    }
+
+    fn variant(&self, model: Model) -> Result<Variant, Error> {
         let network = Arc::new(model.check()?);
         Ok(Variant { threads: self.useful_threads(&network)?, model, network })
     }

@@ -69,7 +69,7 @@ def learnt_weights(
     wiring: Wiring, running: Mapping[int, NativeProjection], segment: Segment
 ) -> NDArray[np.float64]:
     """Return the weight that each row of the table has come to, in the projections with these numbers."""
-    table, run = wiring.table, segment.present_state()
+    table, run = wiring.table, segment.runs[-1]
     ids, weights = wiring.sources.ids_in(segment.model), np.empty(len(table))
     for number, native in running.items():
         found = run.weights(projection=number)

@@ -33,7 +33,6 @@ class Segment:
     def __init__(self, store: str | None, options: dict[str, Any]) -> None:
         self._store, self._options = store, options
         self._simulations: list[Simulation] = []
-        self._again: Segment | None = None
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
         self._with_room: Run | None = None
@@ -80,26 +79,12 @@ class Segment:
             store = self._store and f"{self._store}-to-{self.time:.15g}ms"
             # Nothing is noted before that has succeeded, since a script may go on after Ctrl-C.
             with_room = self._repeated_in(Segment(store, self._options), added)
-            self._added, self._with_room, self._again = added, with_room, None
+            self._added, self._with_room = added, with_room
 
-    def make_room_for(self, model: Model) -> None:
-        """Prepare a script's first run. With `overwrite` it also replaces the segments beyond its own."""
+    def retire_others(self) -> None:
+        """After a script's first run, `overwrite` also retires the segments of earlier scripts."""
         if self._store and self._options.get("overwrite"):
-            stores.remove_all_but(self._store, model, self._options)
-
-    def present_state(self) -> Run:
-        """Return a run whose last commit is at the present time, since only that has the learnt weights.
-
-        A script that resumes finds its store further on. Then the time so far is simulated again elsewhere.
-        """
-        if self.runs[-1].committed <= self.time:
-            self._again = None
-            return self.runs[-1]
-        if self._again is None:
-            # The machines of a launcher cannot see a temporary store.
-            store = f"{self._store}-again" if self._options.get("launcher") else None
-            self._again = Segment(store, self._options | {"overwrite": True})
-        return self._repeated_in(self._again, self._added)
+            stores.retire_all_but(self._store)
 
     def _repeated_in(self, other: Segment, sources: list[tuple[Tree, Tree]]) -> Run:
         """Take another segment to the present time, by the same models with these further `sources`."""

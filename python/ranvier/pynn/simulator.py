@@ -112,11 +112,11 @@ class State(common.control.BaseState):
             source.prepare(until)
         if self.populations:
             model = self.translation.model(self.t, self.current_sources) if self.is_edited else None
-            if model and not self._has_run:
-                self.segment.make_room_for(model)
             if model and self.step > 0:
                 self.segment.allow_for(self.translation.silent_entries())
             self.segment.run_until(self.time_of(until), model)
+            if not self._has_run:
+                self.segment.retire_others()
             self._has_run = True
         self.step, self.is_edited = until, False
 

@@ -4,13 +4,9 @@ from __future__ import annotations
 
 import os
 import re
-from pathlib import Path
-from typing import Any
 
-from ranvier import _command, launch
+from ranvier import _command, _native
 from ranvier.catalog import list_runs
-from ranvier.errors import StoreError, UsageError
-from ranvier.model import Model
 
 _NAME = re.compile(r"segment\d{3,}(-again|-to-[\d.e+-]+ms)?(-from-[\d.e+-]+ms)?")
 
@@ -20,24 +16,13 @@ def place_of(folder: str | os.PathLike[str] | None, segment: int) -> str | None:
     return f"{os.fspath(folder).rstrip('/')}/segment{segment:03}" if folder else None
 
 
-def remove_all_but(store: str, model: Model, options: dict[str, Any]) -> None:
-    """Remove the other segments of the script that `model` is about to overwrite in `store`.
+def retire_all_but(store: str) -> None:
+    """Retire the other segments beside `store`, which a script with `overwrite` has just begun.
 
-    One step shows that the model runs, so that a script with a mistake deletes nothing. Waiting for the end
-    of its first run would leave two networks in the folder if that is cut short.
+    Those that the script has too are restored when it comes to them, so no segment of an older script stays.
     """
     folder, _, own = _command.location(store).rpartition("/")
-    if "://" not in folder and not Path(folder).is_dir():
-        return
-    others = {}
     for row in list_runs(folder):
         name = row["store"].removeprefix(f"{folder}/")
         if name != own and _NAME.fullmatch(name):
-            others[row["store"]] = row["state"]
-    for other, state in others.items():
-        if state in ("running", "waiting"):
-            raise UsageError(f"{other} is live, so it cannot be overwritten; stop it, or give another store")
-    if others:
-        launch.run(model, store, model.dt, **options)
-    for other in others:
-        _command.call(["remove", other], StoreError)
+            _native.retire(row["store"])

@@ -579,3 +579,16 @@ fn the_queue_is_asked_on_the_cluster_that_took_the_tasks_and_without_the_users_f
     }
     assert_eq!(fs::read_to_string(lab.path("submissions")).unwrap(), "\n");
 }
+
+#[test]
+fn a_sweep_finds_its_retired_runs_although_their_parent_has_gone_on() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("warm", 30.0, "");
+    lab.run("other", 40.0, "");
+    let from =
+        |parent: &str| lab.json(&sweep(&format!("--duration 100 --trials 1,2 --overwrite --from {parent}")));
+    let first = from("warm");
+    assert_ne!(from("other"), first);
+    lab.run("warm", 60.0, "");
+    assert_eq!(from("warm"), first);
+}

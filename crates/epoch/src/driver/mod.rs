@@ -77,6 +77,7 @@ pub async fn take_part(
     let (Opened { log, rate_limit, secret, is_tested, warnings, past }, cost) = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
     let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat);
+    known.log.meter.is_counting = cost.is_some() && !known.is_standalone();
     known.log.meter.cost = cost.unwrap_or(known.log.meter.cost);
     if log.committed() >= settings.until {
         return Ok(Outcome { ending: Ending::Finished, log, cost: known.log.meter.cost });

@@ -52,7 +52,9 @@ impl LogView {
     }
 
     pub(super) fn commit(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
-        self.meter.add(commit, timing, launched);
+        if self.meter.is_counting {
+            self.meter.add(commit, timing, launched);
+        }
         (self.committed, self.takeovers_since_commit) = (commit.end(), 0);
     }
 

@@ -81,6 +81,9 @@ impl<'a> Protocol<'a> {
                     let epoch = Epoch::of(&record)?;
                     self.heed_dead_end(&epoch)?;
                     self.known.log.pass_epoch(&epoch, interpreted.take());
+                    let is_member = epoch.members.iter().any(|member| member.process.id == self.known.id());
+                    let goes_on_counting = self.known.log.meter.is_counting && !self.known.is_standalone();
+                    self.known.log.meter.is_counting = is_member || goes_on_counting;
                     // All machines with the same address leave together, unless it has already proved to work.
                     if !self.membership.has_committed_with_others {
                         address::check(&epoch, self.known.id())?;

@@ -82,6 +82,9 @@ fn a_second_launch_stands_by_and_takes_over() {
         first.end(Fate::Killed);
         world.settle().await;
         assert_eq!(second.outcome().log.committed(), 3000);
+        let taken_over_at = world.epochs().await.last().unwrap().start;
+        assert!(taken_over_at >= 2000);
+        assert_eq!(second.outcome().cost.steps, 3000 - taken_over_at, "it counts only its own work");
     });
 }
 

@@ -69,6 +69,17 @@ impl Store {
         Ok(self.change_runs(restore).await?.current)
     }
 
+    /// Retires a run if it is still the current one, and leaves the store without any.
+    pub async fn retire(&self, run: RunId) -> Result<()> {
+        let retire = |runs: &mut Runs| {
+            if let Some(id) = runs.current.take_if(|current| *current == run) {
+                runs.retired.insert(0, RetiredRun { id, kept: Kept::Whole });
+            }
+            Ok(())
+        };
+        self.change_runs(retire).await.map(drop)
+    }
+
     /// Declares the parts of these runs to be garbage, unless they are current or among the `latest` retired ones. The caller
     /// must be able to compute them again. [`Store::collect_runs`] deletes them.
     pub async fn trim(&self, chosen: &[RunId], latest: usize) -> Result<()> {
