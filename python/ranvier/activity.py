@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._clock import Clock
+from ranvier.errors import UsageError
 from ranvier.population import Population, locate
 
 if TYPE_CHECKING:
@@ -95,9 +96,13 @@ class Events:
 class Spikes(Events):
     """Committed spikes: `times` and `neurons` hold an entry for each."""
 
+    _has_gaps: bool = False
+
     @property
     def rate(self) -> float:
         """The mean over all neurons of the populations, in Hz."""
+        if self._has_gaps:
+            raise UsageError("these neurons were not recorded all the time; use the run's `rates`")
         neuron_seconds = sum(it.size for it in self.populations) * (self.stop - self.start) / 1e3
         return len(self) / neuron_seconds if neuron_seconds else float("nan")
 

@@ -343,9 +343,10 @@ class Model(Contents):
             raise ValueError(f"{self._other_wiring}; {fix}")
         targets = bounds(select(self._populations, target))
         with TemporaryDirectory(prefix="ranvier-") as folder:
-            text, was_run = self._to_json(Path(folder)), self._tree is self._tree_of_run
+            text = self._to_json(Path(folder))
+            numerics = self._numerics if self._tree is self._tree_of_run else None
             seed = self._seed if seed is None else seed
-            return Synapses(*_native.synapses(text, seed, targets, source, was_run))
+            return Synapses(*_native.synapses(text, seed, targets, source, numerics))
 
     def __repr__(self) -> str:
         populations, projections = len(self._populations), len(self._tree.get("projections", []))

@@ -12,15 +12,15 @@ from datetime import UTC, datetime
 from functools import cached_property
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any, Literal, Self, TypeAlias
+from typing import Any, Literal, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _command, _native
 from ranvier._clock import Clock
-from ranvier._indices import Indices
 from ranvier._lists import point_to_store
+from ranvier._recorded import Recording, Trace
 from ranvier._saving import save_copy
 from ranvier._table import Table
 from ranvier._temporary import TemporaryStore
@@ -38,9 +38,6 @@ from ranvier.weights import WeightHistograms, WeightTraces
 POLL_S = 0.05
 # Their correlations take 6.4 GB.
 MOST_CORRELATED = 20_000
-
-# A variable, its unit, and the neurons of one population of which it is recorded.
-_Trace: TypeAlias = tuple[str, str, list[int]]
 
 
 class Run:
@@ -60,7 +57,6 @@ class Run:
         start: The time at which it began: 0, unless it has a parent.
         parent: The store of the run that it started from, if any.
         populations: By name, in the order of their neurons.
-        recorded: The names of those whose spikes are kept, of all of their neurons or of some.
         summary: What `ranvier run --json` printed, if this process launched it. Its spikes, digest and rates
             are those of these results, or `None` if they end within a window of a longer run.
     """
@@ -82,12 +78,8 @@ class Run:
             )
             for it, layout in zip(origin["populations"], self._log.layouts(), strict=True)
         }
-        self.recorded: list[str] = [it["name"] for it in origin["populations"] if it["recorded"]]
-        self._recorded_parts = {
-            it["name"]: self.populations[it["name"]][_indices_of(it["recorded_part"])]
-            for it in origin["populations"]
-            if "recorded_part" in it
-        }
+        self._numerics: int = origin["numerics"]
+        self._known_recording: Recording | None = None
         self.summary: dict[str, Any] = {}
         self._temporary = TemporaryStore.holding(self.store)
         # The time at which these results end, in ms, if that is not wherever the store has come to.
@@ -127,22 +119,27 @@ class Run:
         # It is not checked again, since this release may refuse to run what an older one ran.
         model = Model()._adopt(point_to_store(parse(text), self.store))
         model._lists_store = self._temporary if model._lists else None
-        model._other_wiring, model._tree_of_run = self._log.other_wiring(text), model._tree
-        model._seed = self.seed
+        model._other_wiring, model._tree_of_run = self._log.other_wiring(), model._tree
+        model._seed, model._numerics = self.seed, self._numerics
         return model
 
-    @cached_property
+    @property
+    def recorded(self) -> list[str]:
+        """The names of the populations whose spikes are kept: of some neurons or all, and at some time."""
+        return self._recording.spikes.names
+
+    @property
     def variables(self) -> dict[str, list[int]]:
         """For each recorded variable, the neurons of which it is kept, by their model-wide numbers."""
         variables: dict[str, list[int]] = {}
-        for variable, _, neurons in self._traces:
+        for variable, _, neurons in self._recording.traces[0]:
             variables.setdefault(variable, []).extend(neurons)
         return variables
 
     @property
     def traced(self) -> list[int]:
         """The neurons whose voltage is kept, by their model-wide numbers."""
-        return _neurons_of(self._voltage_traces)
+        return _neurons_of(self._recording.traces[1])
 
     @property
     def committed(self) -> float:
@@ -189,7 +186,15 @@ class Run:
             start: Only those later than this.
             stop: Only those no later than this.
         """
-        return self._spikes(self._with_spikes(populations), *self._span(start, stop))
+        after, through = self._span(start, stop)
+        chosen = self._with_spikes(populations, after, through)
+        # The span begins and ends with the recording.
+        changes = self._recording.changes(chosen, after, through)
+        if changes and not changes[0][1]:
+            after = changes.pop(0)[0]
+        if changes and not changes[-1][2]:
+            through = changes.pop()[0]
+        return self._spikes(chosen, after, through)
 
     def voltages(
         self, populations: Selection = None, start: float | None = None, stop: float | None = None
@@ -198,7 +203,7 @@ class Run:
 
         It is an error to ask for a population, an area or a pattern in which no neuron was traced.
         """
-        return Voltages(**vars(self._samples("V_m", self._voltage_traces, populations, start, stop)))
+        return Voltages(**vars(self._samples(None, populations, start, stop)))
 
     def samples(
         self,
@@ -208,8 +213,7 @@ class Run:
         stop: float | None = None,
     ) -> Samples:
         """Read a variable that the model asked for with `record`, as `voltages` reads `V_m`."""
-        traces = [trace for trace in self._traces if trace[0] == variable]
-        return self._samples(variable, traces, populations, start, stop)
+        return self._samples(variable, populations, start, stop)
 
     def rates(
         self,
@@ -238,20 +242,22 @@ class Run:
         if bin is None:
             edges, counts = self._count_windows(counted, *self._span(start, stop))
         else:
+            after, through = self._span(start, stop)
+            recorded = self._recording.spikes_in(after, through).names
             if populations is None:
                 # An area is taken whole or not at all.
-                areas = {self.populations[name].area for name in self.recorded if by == "area"}
-                meant = [it for it in meant if it.name in self.recorded or it.area in areas]
+                areas = {self.populations[name].area for name in recorded if by == "area"}
+                meant = [it for it in meant if it.name in recorded or it.area in areas]
                 if left_out := [
-                    it.name for it in counted if it.name not in self.recorded and it.area not in areas
+                    it.name for it in counted if it.name not in recorded and it.area not in areas
                 ]:
                     warnings.warn(
                         f"no binned rates of {', '.join(left_out)}, whose spikes were not recorded; "
                         "leave out `bin` to get them by window, or name the populations that you want",
                         stacklevel=2,
                     )
-            counted = self._with_spikes(meant)
-            edges, counts = self._count_spikes(counted, *self._span(start, stop), plain(bin, "ms"))
+            counted = self._with_all_spikes(meant, after, through)
+            edges, counts = self._count_spikes(counted, after, through, plain(bin, "ms"))
         labels = [it.area if by == "area" else it.name for it in meant]
         names = list(dict.fromkeys(labels))
         members = np.equal.outer(names, labels).astype(np.float64)
@@ -291,7 +297,8 @@ class Run:
             spectrum_bin: A spectrum is that of a population's rate in bins of this length.
             spectrum_segment: It is averaged over segments of this length, so its resolution is the inverse.
         """
-        chosen, (after, through) = self._with_spikes(populations), self._span(start, stop)
+        after, through = self._span(start, stop)
+        chosen = self._with_all_spikes(populations, after, through)
         if after == through:
             raise UsageError(
                 f"nothing is committed in that span; the run has come to {self._end_time():g} ms"
@@ -376,7 +383,7 @@ class Run:
             start: Only those later than this.
             until: Asked now and then, in the place of whether the run is finished.
         """
-        chosen = self._with_spikes(populations)
+        chosen = self._with_spikes(populations, 0, self._last_step())
         after, _ = self._clock.span(start, None, self._first, self._step_limit)
         while True:
             with contextlib.suppress(StoreUnavailableError):
@@ -416,7 +423,7 @@ class Run:
         last, ms = self._last_step(), self._clock.ms
         records = self._log.windows(0, last)
         if records and (cut := records[-1])["end"] > last:
-            if len(self.recorded) < len(self.populations) or self._recorded_parts:
+            if not all(map(self._recording.spikes_in(cut["start"], last).has_all_of, self.populations)):
                 raise UsageError(
                     f"these results end within a window, at {ms(last):g} ms, and not all of its spikes were "
                     "recorded; use `ranvier.open` for the whole windows of the store"
@@ -571,42 +578,32 @@ class Run:
     def _span(self, start: float | None, stop: float | None) -> tuple[int, int]:
         return self._clock.span(start, stop, self._first, self._last_step())
 
-    def _with_spikes(self, selection: Selection) -> list[Population]:
-        chosen = select(self.populations, self.recorded if selection is None else selection)
-        if lost := {it.name for it in chosen if it.size}.difference(self.recorded):
-            raise UsageError(f'the spikes of "{min(lost)}" were not recorded; `rates()` has their counts')
-        return [self._recorded_part(it) for it in chosen]
+    @property
+    def _recording(self) -> Recording:
+        if not (self._known_recording and self._known_recording.holds_for(self._step_limit)):
+            self._known_recording = Recording(self._log, self.populations, self._step_limit)
+        return self._known_recording
 
-    def _recorded_part(self, chosen: Population) -> Population:
-        part = self._recorded_parts.get(chosen.name)
-        if part and self._has_slice([chosen]) and (lost := set(chosen.indices).difference(part.indices)):
-            raise UsageError(
-                f'the spikes of neuron {min(lost)} of "{chosen.name}" were not recorded; leave it out'
-            )
-        return part if part and not self._has_slice([chosen]) else chosen
+    def _with_spikes(self, selection: Selection, after: int, through: int) -> list[Population]:
+        recorded = self._recording.spikes_in(after, through)
+        return recorded.narrow(select(self.populations, recorded.names if selection is None else selection))
 
-    @cached_property
-    def _traces(self) -> list[_Trace]:
-        return self._log.traces()
-
-    @cached_property
-    def _voltage_traces(self) -> list[_Trace]:
-        return self._log.voltage_traces()
-
-    @cached_property
-    def _numbers(self) -> dict[str, int]:
-        return {variable: number for number, variable in enumerate(self._log.recorded_variables())}
+    def _with_all_spikes(self, selection: Selection, after: int, through: int) -> list[Population]:
+        """Return the same for counting, which would take a time without recording for silence."""
+        chosen = self._with_spikes(selection, after, through)
+        if changes := self._recording.changes(chosen, after, through):
+            ms = f"{self._clock.ms(changes[-1][0]):.15g}"
+            raise UsageError(f"other spikes are recorded from {ms} ms on; give start={ms} or stop={ms}")
+        return chosen
 
     def _samples(
-        self,
-        variable: str,
-        traces: list[_Trace],
-        selection: Selection,
-        start: float | None,
-        stop: float | None,
+        self, variable: str | None, selection: Selection, start: float | None, stop: float | None
     ) -> Samples:
-        """Read some traces of one quantity. Populations may have it under different names."""
-        chosen, (after, through) = self._with_traces(variable, traces, selection), self._span(start, stop)
+        """Read a variable, or else the membrane potential, which may have several names."""
+        after, through = self._span(start, stop)
+        everything, voltages, variables = self._recording.traces
+        traces = [trace for trace in everything if trace[0] == variable] if variable else voltages
+        chosen = self._with_traces(variable := variable or "V_m", traces, selection)
         traces = [trace for trace in traces if hold_any(chosen, trace[2])]
         names, units = {name for name, _, _ in traces}, {unit for _, unit, _ in traces}
         if len(units) > 1 and len({_native.held_unit(unit or "1") for unit in units}) > 1:
@@ -615,7 +612,7 @@ class Run:
         def read(name: str) -> tuple[NDArray[Any], ...]:
             neurons = _neurons_of([trace for trace in traces if trace[0] == name])
             owners = [it for it in chosen if hold_any([it], neurons)]
-            return self._log.samples(after, through, bounds(owners), self._numbers[name])
+            return self._log.samples(after, through, bounds(owners), (name, variables.index(name)))
 
         if len(names) > 1:
             columns = [np.concatenate(column) for column in zip(*map(read, names), strict=True)]
@@ -626,7 +623,7 @@ class Run:
         span = self._clock.ms(after), self._clock.ms(through)
         return Samples(steps, neurons, chosen, *span, self.dt, values, variable, min(units, default=""))
 
-    def _with_traces(self, variable: str, traces: list[_Trace], selection: Selection) -> list[Population]:
+    def _with_traces(self, variable: str, traces: list[Trace], selection: Selection) -> list[Population]:
         what, option = ("voltage", "`record_V_m`") if variable == "V_m" else (variable, "it in `record`")
         fix = f"give the population {option}, and run the model again"
         if not (traced := _neurons_of(traces)):
@@ -640,7 +637,9 @@ class Run:
 
     def _spikes(self, chosen: list[Population], after: int, through: int) -> Spikes:
         steps, neurons = self._log.spikes(after, through, bounds(chosen))
-        return Spikes(steps, neurons, chosen, self._clock.ms(after), self._clock.ms(through), self.dt)
+        start, stop = self._clock.ms(after), self._clock.ms(through)
+        has_gaps = bool(self._recording.changes(chosen, after, through))
+        return Spikes(steps, neurons, chosen, start, stop, self.dt, has_gaps)
 
     def _count_windows(
         self, chosen: list[Population], after: int, through: int
@@ -655,9 +654,8 @@ class Run:
         # The log counts only whole windows, so one that the range cuts is counted from its spikes.
         cut_edges = np.clip(edges, after, through)
         for cut in np.flatnonzero(np.diff(cut_edges) < np.diff(edges)):
-            if lost := {
-                it.name for it in chosen if it.name not in self.recorded or it.name in self._recorded_parts
-            }:
+            recorded = self._recording.spikes_in(cut_edges[cut], cut_edges[cut + 1])
+            if lost := {it.name for it in chosen if not recorded.has_all_of(it.name)}:
                 start, stop = self._clock.ms(edges[0]), self._clock.ms(edges[-1])
                 raise UsageError(
                     f'the spikes of "{min(lost)}" were not all recorded, so only whole windows count; '
@@ -709,16 +707,8 @@ def _reopened(store: str, name: str, _temporary: object, _bookmark: object = Non
     return Run(store, name)
 
 
-def _neurons_of(traces: list[_Trace]) -> list[int]:
+def _neurons_of(traces: list[Trace]) -> list[int]:
     return [neuron for *_, neurons in traces for neuron in neurons]
-
-
-def _indices_of(view: dict[str, Any]) -> Indices:
-    """Read a part of a population as a store spells it."""
-    if "listed" in view:
-        return list(view["listed"])
-    start, step, size = (view["slice"][key] for key in ("start", "step", "len"))
-    return slice(start, start + step * size, step)
 
 
 def _when(record: dict[str, Any]) -> datetime:

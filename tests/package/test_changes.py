@@ -3,13 +3,11 @@
 import json
 import os
 import pickle
-import re
 import shutil
 import signal
 import subprocess
 import sysconfig
 import time
-import zlib
 from pathlib import Path
 from typing import Any
 
@@ -365,25 +363,6 @@ def test_a_refractory_source_keeps_its_rate_while_a_longer_dead_time_runs_out(fo
 def test_a_refractory_source_is_not_changed_where_too_few_of_its_neurons_are_alive() -> None:
     with pytest.raises(rv.RanvierError, match="still in their earlier dead_time"):
         through_stages([(refractory(90), 20), (refractory(500, 1), 30)], forks=False)
-
-
-def test_wide_weights_that_an_older_run_got_by_a_change_are_not_made_up(tmp_path: Path) -> None:
-    model = rv.Model()
-    cells = model.add_population("cells", 2)
-    model.connect(cells, cells, rv.AllToAll(), weight=1, delay=1)
-    simulation = rv.Simulation(model, tmp_path / "old", progress=False)
-    simulation.run(1)
-    model.set("projections.0.weight", {"lognormal": {"mean": 0, "std": 2.5}})
-    simulation.run(1)
-    # Only the header says which numerics a run had. Its checksum is that of its body.
-    [header] = (tmp_path / "old/log").glob("*0000000000.json")
-    body = re.sub(rb'"numerics":\d+', b'"numerics":5', header.read_bytes()[27:-2])
-    header.write_bytes(b'{"crc32":"%08x","body":%b}\n' % (zlib.crc32(body), body))
-
-    narrow, wide = rv.open(tmp_path / "old").models().values()
-    narrow.synapses()
-    with pytest.raises(ValueError, match="wide lognormal"):
-        wide.synapses()
 
 
 def test_the_nmda_conductance_follows_its_source_down_after_a_change() -> None:

@@ -11,7 +11,9 @@ import ranvier as rv
 QUIET: dict[str, Any] = {"threads": 1, "progress": False}
 
 by_run_or_path = pytest.mark.parametrize(
-    "name", [lambda run: run, lambda run: f"{run.store}@{run._end}"], ids=["by its run", "by its path and time"]
+    "name",
+    [lambda run: run, lambda run: f"{run.store}@{run._end}"],
+    ids=["by its run", "by its path and time"],
 )
 Naming = Callable[[rv.Run], rv.Run | str]
 
@@ -58,7 +60,9 @@ def test_a_fork_goes_on_after_the_same_script_has_extended_its_parent() -> None:
 @by_run_or_path
 @pytest.mark.parametrize("edited", [1, 4])
 @pytest.mark.parametrize("in_stages", [False, True])
-def test_a_notebook_does_not_get_the_fork_of_its_old_warm_up(name: Naming, edited: float, in_stages: bool) -> None:
+def test_a_notebook_does_not_get_the_fork_of_its_old_warm_up(
+    name: Naming, edited: float, in_stages: bool
+) -> None:
     def start_after(warm_up: float) -> float:
         warm = name(rv.run(cell(), "warm", warm_up, **QUIET))
         if in_stages:
@@ -183,4 +187,6 @@ def test_the_model_of_a_run_keeps_its_seed() -> None:
     first = rv.run(model, 30, seed=7, **QUIET)
     [row] = rv.sweep(first.model, "swept", 30, cores=1, progress=False)
     assert row["spike_digest"] == rv.run(first.model, 30, **QUIET).digest == first.digest
-    assert rv.run(first.model, 30, seed=1, **QUIET).digest == rv.run(model, 30, **QUIET).digest != first.digest
+    assert (
+        rv.run(first.model, 30, seed=1, **QUIET).digest == rv.run(model, 30, **QUIET).digest != first.digest
+    )

@@ -101,7 +101,15 @@ async fn compare_spikes(stores: &[Store; 2], logs: &[LogSummary; 2]) -> Result<S
     if whole(&logs[0]) == whole(&logs[1]) {
         return Ok(SpikeComparison::Identical);
     }
-    if first.populations != second.populations || !first.populations.iter().any(|it| it.recorded) {
+    let recorded = async |run: usize| {
+        let stretches =
+            stores[run].recordings(&logs[run]).await?.into_iter().filter(|it| it.overlaps(&(start..end)));
+        let mut stretches = Vec::from_iter(stretches.map(|it| (it.steps.start.max(start), it.populations)));
+        stretches.dedup_by(|later, earlier| later.1 == earlier.1);
+        Ok::<_, StoreError>(stretches)
+    };
+    let ours = recorded(0).await?;
+    if ours != recorded(1).await? || !ours.iter().flat_map(|it| &it.1).any(|it| it.recorded) {
         return Ok(SpikeComparison::NotComparable);
     }
     let query = Query { steps: start + 1..=end, ..Query::default() };

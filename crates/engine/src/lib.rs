@@ -37,11 +37,9 @@ pub use ordered::{
     weights_column,
 };
 pub use ranvier_simd::Instructions;
-pub use ranvier_wiring::{Method, has_long_tail, synapse_digest, synapses, synapses_by};
+pub use ranvier_wiring::{KNOWN_WIRINGS, Method, synapse_digest, synapses, synapses_by, wire_as_in};
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
 pub const NUMERICS_VERSION: u32 = 7;
-
-/// The numerics versions that draw the same synapses as this one. Their runs' synapses and weights can be listed,
-/// unless they are of version 5 and have drawn weights from a distribution that [`has_long_tail`].
-pub const SAME_WIRING: std::ops::RangeInclusive<u32> = 5..=NUMERICS_VERSION;
+const _: () =
+    assert!(*KNOWN_WIRINGS.end() == NUMERICS_VERSION, "say how `wire_as_in` gives the earlier synapses");

@@ -32,8 +32,8 @@ impl Selection {
     }
 
     /// Like [`Self::new`], for a caller that has read the whole log already.
-    pub fn of_history(store: Store, history: &History, query: &Query) -> Self {
-        let mut selection = Self::without_commits(store, LogSummary::clone(history), query);
+    pub fn of_history(store: Store, log: LogSummary, history: &History, query: &Query) -> Self {
+        let mut selection = Self::without_commits(store, log, query);
         let overlaps =
             |commit: &&Commit| commit.start < selection.span.end && selection.span.start < commit.end();
         selection.commits = history.commits().iter().filter(overlaps).cloned().collect();

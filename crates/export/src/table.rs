@@ -34,9 +34,9 @@ pub async fn write_spikes(selection: &Selection, output: &AtomicFile) -> Result<
 }
 
 pub async fn write_samples(selection: &Selection, output: &AtomicFile, variable: usize) -> Result<u64> {
-    let reader = selection.read::<Sample>(selection.span()).of_variable(variable);
     let network = selection.log().header().checked_populations()?;
     let name = network.recorded_variables()[variable];
+    let reader = selection.read::<Sample>(selection.span()).of_variable(name, variable);
     let provenance = selection.provenance(|index| network.populations[index].trace(name).is_some());
     write(selection, output, reader, "samples", &provenance, Some(|sample| sample.value)).await
 }

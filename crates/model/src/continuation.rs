@@ -10,7 +10,7 @@ use crate::{Dynamics, Model, Network, Step, moved_input};
 /// Where a model goes on from another's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Continuation {
-    /// In a store of its own, which may record other things.
+    /// In a store of its own.
     Fork,
     /// In the same store.
     Change,
@@ -24,7 +24,7 @@ pub struct Relisted(pub Vec<usize>);
 
 impl Model {
     /// Whether a run of this model can start from the saved state of a run of `earlier`. They may differ in
-    /// parameters, stimulus, assignments and weights. A fork may also differ in `record`, and in `initial`, which the
+    /// parameters, stimulus, assignments, weights and `record`. A fork may also differ in `initial`, which the
     /// saved state replaces.
     pub fn may_continue(&self, earlier: &Self, continuation: Continuation) -> Result<Relisted> {
         let mut relisted = Vec::new();
@@ -41,9 +41,6 @@ impl Model {
                 (Aspect::PlasticList, _) => {
                     "keep the list, since these synapses go on with the weights that they have learnt; to give them \
                      others, add to the projection's assignments (set_weights in Python)"
-                }
-                (Aspect::Recording, Continuation::Change) => {
-                    "start a new store from this one, which may record other things"
                 }
                 (Aspect::ListedWiring(number), _) => {
                     relisted.push(number);

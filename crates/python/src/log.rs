@@ -1,5 +1,6 @@
 //! A run's log, and readers of what it makes visible.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -7,11 +8,11 @@ use numpy::{IntoPyArray, PyArray1};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use pythonize::{depythonize, pythonize};
-use ranvier_model::{Digest, Network, NeuronId, Sample, Spike, Step};
+use ranvier_model::{Digest, NeuronId, Population, Sample, Spike, Step, Trace};
 use ranvier_run::{Results, StatusReport};
 use ranvier_statistics::{NeuronGroup, Statistics};
 use ranvier_store::{
-    Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
+    Alike, Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -24,6 +25,8 @@ use crate::weights::ChosenWeights;
 
 /// A NumPy array of one dimension. It takes over a vector without a copy.
 type Array<'py, T> = Bound<'py, PyArray1<T>>;
+
+type TraceInfo = (String, String, Vec<NeuronId>);
 
 /// The log as far as it has been read. Threads may share it.
 #[pyclass(frozen, module = "ranvier._native")]
@@ -120,9 +123,9 @@ impl Log {
         }
     }
 
-    /// Why this release cannot tell which synapses the run had with one of its models, if it cannot.
-    fn other_wiring(&self, py: Python, model: &str) -> Option<String> {
-        ranvier_run::other_wiring(self.summary(py).header(), &serde_json::from_str(model).ok()?)
+    /// Why this release cannot tell which synapses the run had, if it cannot.
+    fn other_wiring(&self, py: Python) -> Option<String> {
+        ranvier_run::other_wiring(self.summary(py).header())
     }
 
     /// The digest of all spikes through a committed step.
@@ -139,7 +142,8 @@ impl Log {
         if window.end() == through {
             return Ok(window.totals.digest.to_string());
         }
-        if !log.header().populations.iter().all(PopulationInfo::is_wholly_recorded) {
+        let recorded = self.as_recorded(py, window.start..through, Alike::Nothing)?;
+        if !recorded.header().populations.iter().all(PopulationInfo::is_wholly_recorded) {
             return Err(PythonError::usage(
                 "this run ends within a window of a longer one, and not all spikes were recorded, so its digest is \
                  not known; run it in a store of its own",
@@ -175,22 +179,33 @@ impl Log {
         (0..summary.header().populations.len()).map(layout).collect()
     }
 
-    /// The variable, the unit and the neurons of each trace.
-    fn traces(&self, py: Python) -> Result<Vec<(String, String, Vec<NeuronId>)>> {
-        let traces = self.populations(py)?.populations.into_iter().flat_map(|population| population.traces);
-        Ok(traces.map(|trace| (trace.variable, trace.unit, trace.neurons)).collect())
+    /// `None` if the run has always recorded the same. Otherwise it changes whenever what has been recorded may have.
+    #[getter]
+    fn recording(&self, py: Python) -> Option<(Step, bool)> {
+        let log = self.summary(py);
+        log.recorded_since().map(|step| (step, step < log.committed()))
     }
 
-    /// Those of them that are of a population's membrane potential.
-    fn voltage_traces(&self, py: Python) -> Result<Vec<(String, String, Vec<NeuronId>)>> {
-        let network = self.populations(py)?;
-        let traces = network.populations.iter().filter_map(|population| population.voltage_trace().cloned());
-        Ok(traces.map(|trace| (trace.variable, trace.unit, trace.neurons)).collect())
+    /// Each stretch that records the same, by the step after which it begins, with its populations.
+    fn recordings<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        let log = self.summary(py);
+        let stretches = wait(py, async || Ok(self.store()?.recordings(&log).await?))?;
+        plain(py, &Vec::from_iter(stretches.iter().map(|it| (it.steps.start, &it.populations))))
     }
 
-    /// The names of the recorded variables, in the order of their numbers.
-    fn recorded_variables(&self, py: Python) -> Result<Vec<String>> {
-        Ok(self.populations(py)?.recorded_variables().into_iter().map(str::to_owned).collect())
+    /// The populations, with all whose spikes were recorded at any time in `(after, through]`.
+    fn recorded_spikes<'py>(&self, py: Python<'py>, after: Step, through: Step) -> Result<Bound<'py, PyAny>> {
+        plain(py, &self.as_recorded(py, after..through, Alike::Nothing)?.header().populations)
+    }
+
+    /// The variable, the unit and the neurons of each trace `through` a step, and those of a membrane potential among them, and
+    /// the names of the variables in the order of their numbers.
+    fn traces(&self, py: Python, through: Step) -> Result<(Vec<TraceInfo>, Vec<TraceInfo>, Vec<String>)> {
+        let network = self.as_recorded(py, 0..through, Alike::Nothing)?.header().checked_populations()?;
+        let info = |trace: &Trace| (trace.variable.clone(), trace.unit.clone(), trace.neurons.clone());
+        let all = network.populations.iter().flat_map(|population| &population.traces);
+        let voltages = network.populations.iter().filter_map(Population::voltage_trace);
+        Ok((all.map(info).collect(), voltages.map(info).collect(), network.sample_names().collect()))
     }
 
     fn results<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -279,14 +294,14 @@ impl Log {
         Ok((column(py, columns.0), column(py, columns.1)))
     }
 
-    /// The same for the samples of the recorded variable with this number, with their values.
+    /// The same for the samples of the recorded variable with this name and number, with their values.
     fn samples<'py>(
         &self,
         py: Python<'py>,
         after: Step,
         through: Step,
         neurons: NeuronRanges,
-        variable: usize,
+        variable: (String, usize),
     ) -> Result<(Array<'py, Step>, Array<'py, NeuronId>, Array<'py, f64>)> {
         let mut columns = (Vec::new(), Vec::new(), Vec::new());
         self.read(
@@ -294,7 +309,7 @@ impl Log {
             after,
             through,
             neurons,
-            |all| all.of_variable(variable),
+            |all| all.of_variable(&variable.0, variable.1),
             |it: Sample| columns.extend([(it.step, it.neuron, it.value)]),
         )?;
         Ok((column(py, columns.0), column(py, columns.1), column(py, columns.2)))
@@ -313,8 +328,12 @@ impl Log {
         wait(py, async || Ok(self.store()?.confirm_bookmark(self.identity, bookmark).await?))
     }
 
-    fn populations(&self, py: Python) -> Result<Network> {
-        Ok(self.summary(py).header().checked_populations()?)
+    fn as_recorded(&self, py: Python, span: Range<Step>, alike: Alike) -> Result<LogSummary> {
+        let log = self.summary(py);
+        if log.recorded_since().is_none() {
+            return Ok(log);
+        }
+        wait(py, async || Ok(self.store()?.as_recorded(&log, span.clone(), alike).await?))
     }
 
     fn summary(&self, py: Python) -> LogSummary {

@@ -115,7 +115,8 @@ pub fn projections(py: Python, model: &str) -> Result<Vec<ProjectionFacts>> {
     })
 }
 
-/// The columns source, target, weight and delay of the synapses onto some ranges of neurons.
+/// The columns source, target, weight and delay of the synapses onto some ranges of neurons. The model of a run comes with
+/// its `numerics`.
 #[pyfunction]
 pub fn synapses<'py>(
     py: Python<'py>,
@@ -123,11 +124,13 @@ pub fn synapses<'py>(
     seed: u64,
     targets: Vec<(NeuronId, NeuronId)>,
     source: Option<NeuronId>,
-    was_run: bool,
+    numerics: Option<u32>,
 ) -> Result<Bound<'py, PyTuple>> {
     let (source, target, weight, delay_ms) = py.detach(|| -> Result<_> {
         let model = Model::from_json(model)?;
-        let network = if was_run { model.check_for_reading()? } else { model.check()? };
+        let was_run = numerics.is_some();
+        let mut network = if was_run { model.check_for_reading()? } else { model.check()? };
+        numerics.into_iter().for_each(|numerics| ranvier_wiring::wire_as_in(numerics, &mut network));
         ranvier_run::Connectivity::check(&network, was_run).map_err(ranvier_run::Error::from)?;
         let delays_ms: Vec<_> = (0..=network.memory_steps()).map(|it| network.time_ms(it)).collect();
         let mut columns: (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = Default::default();

@@ -1,6 +1,6 @@
 //! Where the neurons lie, seen from above: maps of their activity over the end of the selection, and some neurons' inputs.
 
-use ranvier_engine::{SAME_WIRING, synapses};
+use ranvier_engine::{KNOWN_WIRINGS, synapses};
 use ranvier_export::Selection;
 use ranvier_model::{Degree, Network, Spike, Step};
 use ranvier_space::{Bounds, Point};
@@ -135,7 +135,7 @@ impl InputMap {
         // Another version would draw other synapses than the run had.
         spatial
             .projections
-            .retain(|it| it.rule.spatial().is_some() && SAME_WIRING.contains(&header.numerics));
+            .retain(|it| it.rule.spatial().is_some() && KNOWN_WIRINGS.contains(&header.numerics));
         let is_affordable = |&population: &usize| {
             let rules = || {
                 spatial

@@ -68,7 +68,7 @@ impl TraceFigure {
         };
         let mut lines: Vec<_> = (0..shown).map(line).collect();
 
-        let mut reader = selection.read::<Sample>(span.clone()).of_variable(number);
+        let mut reader = selection.read::<Sample>(span.clone()).of_variable(&traces[0].variable, number);
         while let Some(batch) = reader.next_batch().await? {
             for line in &mut lines {
                 let own = batch.events.iter().filter(|it| it.neuron == line.neuron && it.value.is_finite());

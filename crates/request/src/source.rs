@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING, has_long_tail};
+use ranvier_engine::{KNOWN_WIRINGS, NUMERICS_VERSION, wire_as_in};
 use ranvier_model::{ErrorKind, Model, Network, Seeds, Step};
 use ranvier_store::{Downloads, History, LogSummary, ModelChange, RunHeader, Store};
 use serde::Deserialize;
@@ -21,6 +21,7 @@ pub struct ModelSource {
     pub other_numerics: Option<String>,
     /// The same, if those also drew other synapses.
     pub other_wiring: Option<String>,
+    numerics: u32,
     /// If that run's model was changed on the way, the time from which this one holds.
     pub changed_at_ms: Option<f64>,
     /// The store to take the lists from, unless all were read from their own files.
@@ -30,7 +31,7 @@ pub struct ModelSource {
 /// A message for the user if the run has another numerics version, so that this release may give other spikes for
 /// its model and seed.
 pub fn other_numerics(RunHeader { numerics, version, .. }: &RunHeader) -> Option<String> {
-    let effect = match SAME_WIRING.contains(numerics) {
+    let effect = match KNOWN_WIRINGS.contains(numerics) {
         true => "draws the same network, but gives other spikes for the models that the changelog names",
         false => "draws another network from the same seed",
     };
@@ -42,21 +43,9 @@ pub fn other_numerics(RunHeader { numerics, version, .. }: &RunHeader) -> Option
     })
 }
 
-/// The same, but only if this release cannot tell which synapses the run had with this `model`.
-pub fn other_wiring(header: &RunHeader, model: &Value) -> Option<String> {
-    let message = other_numerics(header)?;
-    if !SAME_WIRING.contains(&header.numerics) {
-        return Some(message);
-    }
-    let network = Model::deserialize(model).ok()?.check_for_reading().ok()?;
-    let has_other_weights =
-        header.numerics == 5 && network.projections.iter().any(|it| has_long_tail(&it.weight));
-    has_other_weights.then(|| {
-        format!(
-            "the run was made by Ranvier {}, whose wide lognormal weights ended sooner than those of this release",
-            header.version
-        )
-    })
+/// The same, but only if this release cannot tell which synapses the run had.
+pub fn other_wiring(header: &RunHeader) -> Option<String> {
+    other_numerics(header).filter(|_| !KNOWN_WIRINGS.contains(&header.numerics))
 }
 
 impl ModelSource {
@@ -91,7 +80,15 @@ impl ModelSource {
 
     /// A model that is not that of a run.
     pub fn of_file(model: Model, lists_in: Option<Store>) -> Self {
-        Self { model, seeds: None, other_numerics: None, other_wiring: None, changed_at_ms: None, lists_in }
+        Self {
+            model,
+            seeds: None,
+            other_numerics: None,
+            other_wiring: None,
+            numerics: NUMERICS_VERSION,
+            changed_at_ms: None,
+            lists_in,
+        }
     }
 
     /// A run's model at a time, or else its latest, without the variables that were set between its stages.
@@ -128,7 +125,8 @@ impl ModelSource {
             model: Model::deserialize(tree).map_err(unreadable)?,
             seeds: Some(header.seeds()),
             other_numerics: other_numerics(header),
-            other_wiring: other_wiring(header, tree),
+            other_wiring: other_wiring(header),
+            numerics: header.numerics,
             changed_at_ms: since.map(|step| header.time_grid().ms(step)),
             lists_in: Some(store.clone()),
         })
@@ -161,9 +159,11 @@ impl ModelSource {
         self.with_lists(self.model.check()?).await
     }
 
-    /// The same for reading the results of a run, whose model this release might refuse to run.
+    /// The same for reading the results of a run, whose model this release might refuse to run. Its synapses are the run's.
     pub async fn network_for_reading(&self) -> Result<(Network, Downloads), Error> {
-        self.with_lists(self.model.check_for_reading()?).await
+        let mut network = self.model.check_for_reading()?;
+        wire_as_in(self.numerics, &mut network);
+        self.with_lists(network).await
     }
 
     async fn with_lists(&self, mut network: Network) -> Result<(Network, Downloads), Error> {

@@ -106,6 +106,11 @@ pub enum StoreError {
     /// The log has moved on, and the state that was asked for is gone. Read the log again.
     #[error("the state at step {0} has been replaced by a later one")]
     Superseded(Step),
+    /// A reader that counts events was given a span in which the run has not always recorded them. The text is a time in ms.
+    #[error(
+        "what the run records changes at {0} ms; choose a span that begins there or later, or ends by then"
+    )]
+    RecordingChanges(String),
     /// The caller tried to append a record that breaks a rule of the log.
     #[error("a record was refused: {0}")]
     Refused(#[from] LogViolation),

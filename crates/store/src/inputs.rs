@@ -151,6 +151,7 @@ impl Store {
         let inputs = self.edits(log, since..step).await?;
         let Some(last) = inputs.last().map(|input| input.step) else { return Ok(change) };
         let change = change.unwrap_or_else(|| ModelChange {
+            recorded_since: None,
             step: since,
             model: header.model.clone(),
             lists: header.lists.clone(),

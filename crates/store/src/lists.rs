@@ -21,6 +21,9 @@ use crate::{BackendError, Result, RunId, Store, StoreError};
 /// A list need not fit in memory, so it is downloaded in pieces of this size.
 const PIECE_BYTES: u64 = 16 << 20;
 
+/// A smaller list takes too little room to be worth a search for another copy.
+const FEWEST_SHARED_SYNAPSES: u64 = 100_000;
+
 /// Connection lists that were fetched from S3. Dropping this deletes them.
 #[derive(Default)]
 pub struct Downloads(Mutex<Vec<TempPath>>);
@@ -42,7 +45,15 @@ impl Store {
         for list in network.lists() {
             let key = list_key(run, &list.id);
             if self.backend.get_range(&key, 0..1).await?.is_none() {
-                self.upload_list(run, list).await?;
+                let share = async || {
+                    list.synapses >= FEWEST_SHARED_SYNAPSES
+                        && self.backend.file_system().share_list(&key, list).await
+                };
+                if !share().await {
+                    self.upload_list(run, list).await?;
+                    // Another launch may have made its copy meanwhile.
+                    share().await;
+                }
             } else if let Some(copy) = self.list_path(run, &list.id).filter(|copy| *copy != list.path)
                 && !holds(&copy, &list.id)?
             {

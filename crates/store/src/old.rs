@@ -8,6 +8,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 
 use crate::layout::record_key;
+use crate::part::SectionKind;
 use crate::seal::unseal;
 use crate::{Part, Parts, Result, RunId, Store};
 
@@ -52,6 +53,11 @@ impl Store {
 /// Whether this is one of the objects without which nothing shows whose the others are. They are deleted last.
 pub fn shows_its_run(key: &str) -> bool {
     key == FIRST_RECORD || key == record_key(RunId::default(), 1)
+}
+
+/// Samples were known by the number of their variable in the model, which recorded the same throughout a run.
+pub fn samples_of(number: usize) -> SectionKind {
+    if number == 0 { SectionKind::Samples } else { SectionKind::SamplesOf(number as u32) }
 }
 
 /// In format 1 a share had one part or `null`, and not a list.

@@ -73,8 +73,8 @@ impl RankOutput {
                 encoded.spikes.extend(Section::of_events(&mut spikes).map(|section| (index, section)));
             }
         }
-        for (variable, samples) in self.samples.iter().enumerate() {
-            let kind = SectionKind::samples_of(variable);
+        for (name, samples) in network.sample_names().zip(&self.samples) {
+            let kind = SectionKind::samples_of(&name);
             activity.kept_digest =
                 activity.kept_digest + samples.iter().map(|sample| kind.digest(sample)).sum();
             encoded.samples.extend(sections(network, samples).map(|section| section.of_kind(kind)));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, Patient, S3};
-use crate::layout::{FOLDERS, PROBES, RUN_LOG, is_secret, target_of};
+use crate::layout::{FOLDERS, PROBES, RUN_LOG, SECRET, is_secret, target_of};
 use crate::runs::Seen;
 use crate::{Backend, BackendError, Creation, ExpectedRun, Result, RunId, StoreError};
 
@@ -98,7 +98,9 @@ impl Store {
     pub async fn probe(&self) -> Result<()> {
         let outcome = async {
             self.refuse_foreign_files().await?;
-            self.test_creation().await
+            self.test_creation().await?;
+            // A run keeps its secret at the top, which may be closed to us although the folders are not.
+            Ok(self.backend.file_system().begins_closed(SECRET).await.map(drop)?)
         };
         outcome.await.map_err(|error| match error {
             StoreError::Backend(BackendError::Permanent(why)) => self.unfit(why),

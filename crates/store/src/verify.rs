@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::layout::{INPUTS, SPIKES, STATE, checkpoint_key, list_key, window_glob};
 use crate::log::Restored;
 use crate::part::{RecordedEvent, Section, SectionFilter, SectionKind, malformed};
-use crate::{Activity, Commit, History, Parts, Result, RunHeader, Store, StoreError};
+use crate::{Activity, Commit, History, Parts, PopulationInfo, Result, RunHeader, Store, StoreError};
 
 const WINDOWS_IN_FLIGHT: usize = 8;
 
@@ -109,8 +109,14 @@ impl Store {
         }
         damage.extend(wrong_checkpoints);
         damage.extend(self.verify_lists(&history).await?);
-        let windows: Vec<_> =
-            history.commits().iter().map(|commit| self.verify_window(header, commit)).collect();
+        let recordings = self.recordings(&history).await?;
+        let recorded =
+            |commit: &Commit| &recordings[recordings.partition_point(|it| it.steps.end <= commit.start)];
+        let windows: Vec<_> = history
+            .commits()
+            .iter()
+            .map(|it| self.verify_window(header, &recorded(it).populations, it))
+            .collect();
         damage.extend(stream::iter(windows).buffered(WINDOWS_IN_FLIGHT).try_concat().await?);
 
         // What the log no longer names may have been collected meanwhile, and is no loss.
@@ -183,7 +189,12 @@ impl Store {
         Ok(damage)
     }
 
-    async fn verify_window(&self, header: &RunHeader, commit: &Commit) -> Result<Vec<Damage>> {
+    async fn verify_window(
+        &self,
+        header: &RunHeader,
+        recorded: &[PopulationInfo],
+        commit: &Commit,
+    ) -> Result<Vec<Damage>> {
         let mut found = Activity::silence(header.populations.len());
         let in_window = |step| commit.start < step && step <= commit.end();
         let inspect = |section: Section| match section.header.kind {
@@ -193,7 +204,7 @@ impl Store {
                 (found.digest, found.kept_digest) = (found.digest + digest, found.kept_digest + digest);
                 found.counts.get_mut(population).map(|count| *count += 1).is_some() && in_window(spike.step)
             }),
-            kind @ (SectionKind::Samples | SectionKind::SamplesOf(_)) => {
+            kind @ (SectionKind::Samples | SectionKind::SamplesOf(_) | SectionKind::SamplesNamed(_)) => {
                 all_events(section, |sample: Sample| {
                     found.kept_digest = found.kept_digest + kind.digest(&sample);
                     in_window(sample.step)
@@ -204,7 +215,7 @@ impl Store {
         let mut damage = self.inspect_parts(&commit.spikes, PartContent::Spikes, inspect).await?;
 
         let mut expected = commit.activity.clone();
-        let populations = expected.counts.iter_mut().zip(&found.counts).zip(&header.populations);
+        let populations = expected.counts.iter_mut().zip(&found.counts).zip(recorded);
         for ((count, &kept), population) in populations.filter(|(_, it)| !it.is_wholly_recorded()) {
             // Spikes that were not kept cannot be counted or digested again.
             (*count, expected.digest) = (if population.recorded { kept } else { 0 }, found.digest);
@@ -241,7 +252,10 @@ impl Store {
                 section.into_states().map(hold).is_some()
             }
             SectionKind::Spikes => all_events(section, |spike: Spike| spike.step <= parts.end),
-            SectionKind::Samples | SectionKind::SamplesOf(_) | SectionKind::Inputs => false,
+            SectionKind::Samples
+            | SectionKind::SamplesOf(_)
+            | SectionKind::SamplesNamed(_)
+            | SectionKind::Inputs => false,
         };
         let mut damage = self.inspect_parts(parts, content, inspect).await?;
         held.sort_by_key(|neurons| neurons.start);

@@ -166,8 +166,9 @@ async fn statistics(
     from_ms: f64,
     end: Step,
 ) -> Result<TableRow, StoreError> {
+    let span = log.header().time_grid().last_step_by(from_ms).clamp(log.header().start(), end)..end;
+    let log = &store.as_recorded(log, span.clone(), ranvier_store::Alike::Spikes).await?;
     let header = log.header();
-    let span = header.time_grid().last_step_by(from_ms).clamp(header.start(), end)..end;
     let recorded = || header.populations.iter().filter(|population| population.recorded);
     let groups: Vec<_> = recorded().map(|population| NeuronGroup::recorded([population])).collect();
     let statistics = Statistics::of(store, log, span, &groups, Binning::default()).await?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_engine::{SAME_WIRING, saved_synapses, weights_column};
+use ranvier_engine::{KNOWN_WIRINGS, saved_synapses, weights_column};
 use ranvier_model::{NeuronId, NeuronStates, Step, Synapse};
 use ranvier_simd::Instructions;
 use ranvier_wiring::{self as wiring, Listing, MOST_NEURONS};
@@ -94,7 +94,7 @@ impl WeightReader<'_> {
         states: &[NeuronStates],
     ) -> Result<Vec<Vec<Synapse>>, WeightsError> {
         let (network, header) = (self.network, self.log.header());
-        if !SAME_WIRING.contains(&header.numerics) {
+        if !KNOWN_WIRINGS.contains(&header.numerics) {
             return Err(WeightsError::Refused(format!(
                 "Ranvier {} drew other synapses from the run's seed than this release does; read its weights with that",
                 header.version

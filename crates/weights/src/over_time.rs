@@ -1,10 +1,12 @@
 //! What was recorded of the weights of one projection as time passed.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ranvier_model::{Sample, Step, Synapse, WeightBins, WeightRecord};
-use ranvier_store::Query;
+use ranvier_engine::BuildError;
+use ranvier_model::{Model, Network, Sample, Step, Synapse, WeightBins, WeightRecord};
+use ranvier_store::{Query, StoreError};
 
 use crate::filter::described;
 use crate::{WeightReader, WeightsError};
@@ -23,7 +25,8 @@ type NumberedRecord<'a> = (usize, &'a WeightRecord, usize);
 impl WeightReader<'_> {
     /// The histograms of the steps `(start, end]`, for the chosen targets.
     pub async fn histograms(&self, steps: Range<Step>) -> Result<Histograms, WeightsError> {
-        let records = self.records(true)?;
+        let network = self.recording(&steps, true).await?;
+        let records = self.records(&network, true)?;
         let bins = records[0].1.histogram.expect("these records are histograms");
         let mut counts = BTreeMap::new();
         for (index, record, variable) in records {
@@ -39,7 +42,7 @@ impl WeightReader<'_> {
                 counts.entry(sample.step).or_insert_with(|| vec![0; bins.count as usize])[bin as usize] +=
                     synapses;
             };
-            self.read(variable, &steps, count).await?;
+            self.read(&network, variable, &steps, count).await?;
         }
         Ok(Histograms { bins, counts })
     }
@@ -51,7 +54,8 @@ impl WeightReader<'_> {
         steps: Range<Step>,
     ) -> Result<(Vec<Synapse>, BTreeMap<Step, Vec<f64>>), WeightsError> {
         let (mut synapses, mut weights) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (index, record, variable) in self.records(false)? {
+        let network = self.recording(&steps, false).await?;
+        for (index, record, variable) in self.records(&network, false)? {
             let recorded = self.recorded_synapses(index, record)?;
             let mut next = recorded.iter().cycle();
             let keep = |sample: Sample| {
@@ -59,7 +63,7 @@ impl WeightReader<'_> {
                     weights.entry(sample.step).or_default().push(sample.value);
                 }
             };
-            self.read(variable, &steps, keep).await?;
+            self.read(&network, variable, &steps, keep).await?;
             synapses.extend(recorded.into_iter().filter(|synapse| self.is_chosen(synapse)));
         }
         // A union's records come one source population after the other.
@@ -75,9 +79,12 @@ impl WeightReader<'_> {
     /// which synapses they are, and so need not make the wiring again.
     pub async fn unnamed_traces(&self, steps: Range<Step>) -> Result<BTreeMap<Step, Vec<f64>>, WeightsError> {
         let mut weights = BTreeMap::<_, Vec<_>>::new();
-        for (_, _, variable) in self.records(false)? {
-            self.read(variable, &steps, |sample| weights.entry(sample.step).or_default().push(sample.value))
-                .await?;
+        let network = self.recording(&steps, false).await?;
+        for (_, _, variable) in self.records(&network, false)? {
+            self.read(&network, variable, &steps, |sample| {
+                weights.entry(sample.step).or_default().push(sample.value)
+            })
+            .await?;
         }
         Ok(weights)
     }
@@ -102,12 +109,52 @@ impl WeightReader<'_> {
         Ok(recorded)
     }
 
-    /// The records of one kind, which must be those of a single projection of the model file.
-    fn records(&self, are_histograms: bool) -> Result<Vec<NumberedRecord<'_>>, WeightsError> {
-        let records = self.network.weight_records().filter(|(index, record, _)| {
+    /// A network of the run that has the records of one kind which were made in these `steps`. The run may have switched
+    /// them on and off, but must not have recorded other synapses meanwhile.
+    async fn recording(
+        &self,
+        steps: &Range<Step>,
+        are_histograms: bool,
+    ) -> Result<Cow<'_, Network>, WeightsError> {
+        if self.log.recorded_since().is_none() {
+            return Ok(Cow::Borrowed(self.network));
+        }
+        let chosen = |network: &Network| {
+            Vec::from_iter(
+                self.chosen_records(network, are_histograms).map(|(index, it, _)| (index, it.clone())),
+            )
+        };
+        let mut found: Option<Network> = None;
+        for stretch in self.store.recordings(self.log).await?.into_iter().filter(|it| it.overlaps(steps)) {
+            let network = Model::from_tree(stretch.model).and_then(|model| model.check_for_reading());
+            let network = network.map_err(BuildError::from)?;
+            if found.as_ref().is_none_or(|earlier| chosen(earlier).is_empty()) {
+                found = Some(network);
+            } else if ![found.as_ref().map(chosen), Some(Vec::new())].contains(&Some(chosen(&network))) {
+                let ms = self.log.header().time_grid().ms(stretch.steps.start);
+                return Err(StoreError::RecordingChanges(ms.to_string()).into());
+            }
+        }
+        Ok(found.map_or(Cow::Borrowed(self.network), Cow::Owned))
+    }
+
+    fn chosen_records<'n>(
+        &self,
+        network: &'n Network,
+        are_histograms: bool,
+    ) -> impl Iterator<Item = NumberedRecord<'n>> {
+        network.weight_records().filter(move |(index, record, _)| {
             self.projections.contains(index) && record.histogram.is_some() == are_histograms
-        });
-        let records: Vec<_> = records.collect();
+        })
+    }
+
+    /// The records of one kind, which must be those of a single projection of the model file.
+    fn records<'n>(
+        &self,
+        network: &'n Network,
+        are_histograms: bool,
+    ) -> Result<Vec<NumberedRecord<'n>>, WeightsError> {
+        let records: Vec<_> = self.chosen_records(network, are_histograms).collect();
         let projections = || records.iter().map(|&(index, ..)| &self.network.projections[index]);
         let key = if are_histograms { "histogram" } else { "weights" };
         match projections().next() {
@@ -125,13 +172,15 @@ impl WeightReader<'_> {
 
     async fn read(
         &self,
+        network: &Network,
         variable: usize,
         steps: &Range<Step>,
         mut take: impl FnMut(Sample),
     ) -> Result<(), WeightsError> {
         let (steps, neurons) = (steps.start.saturating_add(1)..=steps.end, Some(self.targets.0.clone()));
         let query = Query { steps, neurons, follow: false };
-        let mut reader = self.store.read(self.log.clone(), &query).of_variable(variable);
+        let name = network.sample_names().nth(variable).expect("it is the number of a record");
+        let mut reader = self.store.read(self.log.clone(), &query).of_variable(&name, variable);
         while let Some(batch) = reader.next_batch().await? {
             batch.events.into_iter().for_each(&mut take);
         }

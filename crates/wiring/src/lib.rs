@@ -38,7 +38,7 @@ pub use row_index::RowIndex;
 pub use scale::{FixedPointScale, coarsest_quantum, fixed_point_scale, incoming};
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
 pub use table::SynapseTable;
-pub use tails::{has_long_tail, share_lost_in_tails, weight_inverse_cdf};
+pub use tails::{share_lost_in_tails, weight_inverse_cdf};
 
 use crate::drawn::RuleDescriptor;
 

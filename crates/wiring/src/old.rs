@@ -3,7 +3,7 @@
 //! Numerics 5 differs only in wide lognormal weights, whose outermost shares had their middles as weights, as all others have.
 //! The numerics before it had another generator, and no synapses that learn.
 
-use std::ops::RangeFrom;
+use std::ops::RangeInclusive;
 
 use ranvier_model::{Network, Projection};
 use ranvier_random::InverseCdf;
@@ -12,7 +12,7 @@ use crate::scale::FixedPointScale;
 use crate::tails::weight_inverse_cdf;
 
 /// The numerics versions whose synapses [`wire_as_in`] can give.
-pub const KNOWN_WIRINGS: RangeFrom<u32> = 5..;
+pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=7;
 
 /// Makes the listings of a network give the synapses that it had in a run of these `numerics`. No engine may run it then.
 pub fn wire_as_in(numerics: u32, network: &mut Network) {

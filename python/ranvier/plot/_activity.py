@@ -56,7 +56,7 @@ def raster(
         neurons: About how many to show. Each population gives its first, in proportion to its size.
         ax: Where.
     """
-    chosen = run._with_spikes(populations)
+    chosen = run._with_spikes(populations, 0, run._last_step())
     ax = axes(ax, height=5 if len(chosen) < 40 else 7)
     if start is None:
         start = min(run._end_time(), np.inf if stop is None else plain(stop, "ms")) - RASTER_MS
@@ -199,7 +199,10 @@ def _draw_samples(run: Run, variable: str, found: Samples | None, neurons: int, 
     owners = [found.populations[place] for place in locate(found.populations, shown)]
     for row, (neuron, owner, colour) in enumerate(zip(shown.tolist(), owners, cycle(SERIES))):
         ax.plot(*traces[neuron], color=colour, lw=0.9, label=f"{owner.name} [{neuron - owner.first}]")
-        if owner.name in run.recorded and neuron in run._recorded_parts.get(owner.name, owner).neurons:
+        if (
+            owner.name in run.recorded
+            and neuron in run._recording.spikes.parts.get(owner.name, owner).neurons
+        ):
             times = run.spikes(owner[owner.neurons.index(neuron)], found.start, found.stop).times
             ax.plot(
                 times, np.full(len(times), top + 0.04 * height * (len(shown) - row)), "|", color=colour, ms=5
@@ -233,7 +236,9 @@ def _whole_windows(run: Run, start: float | None, stop: float | None) -> tuple[f
 def _bin_ms(run: Run, chosen: list[Population], start: float | None, stop: float | None) -> float | None:
     coarse = run.rates([it.name for it in chosen], *_whole_windows(run, start, stop))
     spikes = np.array([it.size for it in chosen]) @ coarse.hz @ np.diff(coarse.edges) / 1e3
-    if spikes > MOST_SPIKES_TO_BIN or set(coarse.names) - (set(run.recorded) - set(run._recorded_parts)):
+    if spikes > MOST_SPIKES_TO_BIN or not all(map(run._recording.spikes.has_all_of, coarse.names)):
+        return None
+    if run._recording.changes(chosen, *run._span(start, stop)):
         return None
     first, last = coarse.edges[[0, -1]]
     length = min(last, last if stop is None else stop) - max(first, start or first)

@@ -44,7 +44,8 @@ def sheet(
         bins: How many squares each has along its longer side.
         ax: Where. The maps are laid out inside it.
     """
-    chosen = [it for it in run._with_spikes(populations) if populations is not None or it._has_positions()]
+    recorded = run._with_all_spikes(populations, *run._span(start, stop))
+    chosen = [it for it in recorded if populations is not None or it._has_positions()]
     if not chosen or frames < 1:
         raise UsageError(
             "there is nothing to map; choose at least one frame, and a population with positions"

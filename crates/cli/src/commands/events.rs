@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use ranvier_model::{Sample, Spike, Trace};
 use ranvier_run::is_over;
-use ranvier_store::{LogSummary, Query, Reader, RecordedEvent, RunHeader, Store, StoreError};
+use ranvier_store::{Alike, LogSummary, Query, Reader, RecordedEvent, RunHeader, Store, StoreError};
 
 use super::query::holds_any;
 use crate::args::{ReadArgs, SamplesArgs};
@@ -42,8 +42,8 @@ async fn print_samples(args: ReadArgs, variable: Option<&str>) -> Result<Exit> {
         None => (voltage(log.header(), &query)?, "v_m"),
     };
     let number = args.selection.recorded_variable(log.header(), &variable)?;
-    print(&store, &query, store.read(log, &query).of_variable(number), &format!("step,neuron,{column}"), row)
-        .await
+    let reader = store.read(log, &query).of_variable(&variable, number);
+    print(&store, &query, reader, &format!("step,neuron,{column}"), row).await
 }
 
 /// The name under which the membrane potential of the neurons of a `query` was recorded.
@@ -81,6 +81,7 @@ async fn open(args: &ReadArgs) -> Result<(Store, LogSummary)> {
         }
         log => log?,
     };
+    let log = args.selection.as_recorded(&store, &log, Alike::Nothing).await?;
     Ok((store, log))
 }
 

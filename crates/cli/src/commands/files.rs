@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use futures::future::select_all;
 use ranvier_export::{AtomicFile, FileFormat, Selection};
-use ranvier_store::Store;
+use ranvier_store::{Alike, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::args::{ExportArgs, SelectionArgs, WriteArgs};
@@ -25,7 +25,8 @@ pub async fn export(
         return export_samples(&args, &variable, &file).await;
     }
     // NWB also holds samples, so it has a use for a population without recorded spikes.
-    let selection = selection(&args, format != FileFormat::Nwb).await?;
+    let alike = if format == FileFormat::Nwb { Alike::Everything } else { Alike::Spikes };
+    let selection = selection(&args, format != FileFormat::Nwb, alike).await?;
     let unrecorded = selection.populations().count() - selection.recorded().count();
     if unrecorded > 0 {
         note(format_args!("note: the model did not record the spikes of {unrecorded} of the populations"));
@@ -40,7 +41,7 @@ pub async fn export(
 }
 
 async fn export_samples(args: &SelectionArgs, variable: &str, file: &Path) -> Result<Exit> {
-    let selection = selection(args, false).await?;
+    let selection = selection(args, false, Alike::Nothing).await?;
     let number = args.recorded_variable(selection.log().header(), variable)?;
     unless_interrupted(async {
         let samples = count(ranvier_export::export_samples(&selection, number, file).await?);
@@ -54,7 +55,8 @@ pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Ex
     // Most of a report is about the whole run, so this is one reader that needs all of the log.
     let store = Store::open(&args.store)?.expecting(args.run_id);
     let history = store.existing_history().await?;
-    let selection = Selection::of_history(store, &history, &args.whole_query(history.header(), false)?);
+    let log = args.as_recorded(&store, &history, Alike::Everything).await?;
+    let selection = Selection::of_history(store, log, &history, &args.whole_query(history.header(), false)?);
     unless_interrupted(async {
         let output = AtomicFile::of(&file)?;
         output.file().write_all(ranvier_report::page(&selection, &history).await?.as_bytes())?;
@@ -65,9 +67,9 @@ pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Ex
     .await
 }
 
-async fn selection(args: &SelectionArgs, needs_recording: bool) -> Result<Selection> {
+async fn selection(args: &SelectionArgs, needs_recording: bool, alike: Alike) -> Result<Selection> {
     let store = Store::open(&args.store)?.expecting(args.run_id);
-    let log = store.existing_summary().await?;
+    let log = args.as_recorded(&store, &store.existing_summary().await?, alike).await?;
     let query = args.whole_query(log.header(), needs_recording)?;
     Ok(Selection::new(store, log, &query).await?)
 }

@@ -4,12 +4,29 @@ use std::ops::Range;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use ranvier_model::{ModelError, Network, NeuronId, View};
-use ranvier_store::{Query, RunHeader};
+use ranvier_store::{Alike, LogSummary, Query, RunHeader, Store, StoreError};
 
 use crate::args::SelectionArgs;
 use crate::output::note;
 
 impl SelectionArgs {
+    /// The `log`, with a header that says what was recorded between `--from` and `--to`.
+    pub(super) async fn as_recorded(
+        &self,
+        store: &Store,
+        log: &LogSummary,
+        alike: Alike,
+    ) -> Result<LogSummary> {
+        let [from, to] = [self.from.unwrap_or(0.0), self.to.unwrap_or(f64::INFINITY)]
+            .map(|ms| log.header().time_grid().last_step_by(ms));
+        match store.as_recorded(log, from..to, alike).await {
+            Err(StoreError::RecordingChanges(ms)) => {
+                bail!("what the run records changes at {ms} ms; give --from {ms} or --to {ms}")
+            }
+            log => Ok(log?),
+        }
+    }
+
     pub(super) fn query(&self, header: &RunHeader, needs_recording: bool) -> Result<Query> {
         let (from_ms, to_ms) = (self.from.unwrap_or(0.0), self.to.unwrap_or(f64::INFINITY));
         ensure!(from_ms <= to_ms, "--from {from_ms} is later than --to {to_ms}; swap them");

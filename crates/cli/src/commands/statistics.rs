@@ -5,7 +5,7 @@ use std::io::{self, BufWriter, Write};
 use anyhow::{Result, ensure};
 use ranvier_export::Selection;
 use ranvier_statistics::{Binning, Means, NeuronGroup, Statistics};
-use ranvier_store::Store;
+use ranvier_store::{Alike, Store};
 use serde_json::{Map, json};
 
 use crate::output::{print_columns, print_json};
@@ -14,7 +14,7 @@ use crate::{Exit, args};
 pub async fn statistics(args: args::StatisticsArgs) -> Result<Exit> {
     let args::StatisticsArgs { selection, fano_bin, correlation_bin, by_neuron, json } = args;
     let store = Store::open(&selection.store)?.expecting(selection.run_id);
-    let log = store.existing_summary().await?;
+    let log = selection.as_recorded(&store, &store.existing_summary().await?, Alike::Spikes).await?;
     let query = selection.whole_query(log.header(), true)?;
     let selection = Selection::without_commits(store, log, &query);
     let (span, committed_ms) = (selection.span(), selection.ms(selection.log().committed()));

@@ -35,12 +35,10 @@ fn a_part_with_a_bad_sector_is_damaged_and_can_be_repaired() {
 
 /// The tracer knows a file by its name, so the reads of the new one fail too.
 #[test]
-fn so_is_a_header_a_checkpoint_or_a_list_whatever_the_file_system_calls_the_loss() {
+fn so_is_a_checkpoint_or_a_list_whatever_the_file_system_calls_the_loss() {
     let lab = lab_with_list();
     lab.run("store", 20.0, "--window 1");
-    for (folder, error) in
-        [("log", "EIO"), ("headers", "EBADMSG"), ("log-checkpoints", "EIO"), ("connection-lists", "EUCLEAN")]
-    {
+    for (folder, error) in [("log-checkpoints", "EBADMSG"), ("connection-lists", "EUCLEAN")] {
         let file = first_file(&lab, &format!("store/{folder}"));
         let (_, message) = verify(&lab, &file, error, "");
         let verdict = if folder == "log-checkpoints" { "note:" } else { "damaged:" };
@@ -55,9 +53,11 @@ fn so_is_a_header_a_checkpoint_or_a_list_whatever_the_file_system_calls_the_loss
 }
 
 #[test]
-fn a_later_record_with_a_bad_sector_is_named_as_one_to_restore() {
+fn a_header_or_a_record_with_a_bad_sector_is_named_as_one_to_restore() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");
-    let (is_sound, message) = verify(&lab, &lab.of_run("store/log", "0000000001.json"), "EIO", "--repair");
-    assert!(!is_sound && message.contains("input/output error; restore it from a backup"), "{message}");
+    for record in [first_file(&lab, "store/headers"), first_file(&lab, "store/log")] {
+        let (is_sound, message) = verify(&lab, &record, "EIO", "--repair");
+        assert!(!is_sound && message.contains("input/output error; restore it from a backup"), "{message}");
+    }
 }

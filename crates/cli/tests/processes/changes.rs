@@ -1,9 +1,7 @@
 //! Changing the model between two runs in one store.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
-use std::time::{Duration, SystemTime};
 
 use crate::lab::{Lab, results};
 
@@ -213,85 +211,21 @@ fn nor_is_an_old_seam_read_across_or_built_on() {
     }
 }
 
-/// A known issue. Only reading the whole log would show the seam.
 #[test]
-#[should_panic(expected = "gave exit status: 0")]
 fn nor_is_anything_read_before_an_old_seam() {
-    mirror_with_an_old_seam().refusal("spikes mirror --from 41 --to 45");
+    assert!(mirror_with_an_old_seam().refusal("spikes mirror --from 41 --to 45").contains("gone two ways"));
 }
 
-/// `aws s3 sync` skips a file that has the same size, as the first record may well have.
+/// It may be a backup that is unpacked, or a mirror of a run that was made elsewhere between two launches of the other.
 #[test]
-fn a_mirror_that_holds_a_run_and_its_replacement_is_refused_and_can_be_replaced() {
-    let lab = Lab::new();
-    lab.run("mirror", 10.0, "--seed 1");
-    lab.run("store", 10.0, "--seed 2");
-    std::fs::remove_file(lab.path("store/log/0000000000.json")).unwrap();
-    copy(&lab, "store", "mirror");
-    for line in ["spikes mirror", "verify mirror", "run model --out mirror --duration 20 --seed 1"] {
-        assert!(lab.refusal(line).contains("copied over another"), "{line}");
-    }
-    lab.run("mirror", 10.0, "--overwrite --seed 3");
-}
-
-#[test]
-fn so_it_can_among_other_files() {
-    let lab = Lab::new();
-    lab.run("store", 10.0, "--seed 1");
-    lab.run("mirror", 10.0, "--seed 2");
-    copy(&lab, "store", "mirror");
-    fs::write(lab.path("mirror/report.html"), "").unwrap();
-    assert!(lab.refusal("status mirror").contains("earlier releases took the run"));
-    lab.run("mirror", 10.0, "--overwrite --seed 3");
-}
-
-fn records(lab: &Lab, store: &str) -> Vec<PathBuf> {
-    lab.path(store).join("log").read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
-}
-
-fn date(files: &[PathBuf], time: SystemTime) {
-    files.iter().for_each(|path| fs::File::open(path).unwrap().set_modified(time).unwrap());
-}
-
-/// These are the files that earlier releases left if they extended a backup which had been unpacked over another run.
-#[test]
-fn a_run_that_has_outlived_the_one_that_it_was_copied_over_counts() {
-    let lab = Lab::new();
-    lab.run("backup", 10.0, "");
-    lab.run("store", 10.0, "--seed 2");
-    let others = records(&lab, "store");
-    lab.run("backup", 20.0, "");
-    copy(&lab, "backup", "store");
-    date(&others, SystemTime::now() + Duration::from_secs(3600));
-    assert!(lab.refusal("status store").contains("copied over another"));
-    date(&others, SystemTime::now() - Duration::from_secs(3600));
-    lab.stdout("verify store --repair");
-    lab.finish_and_compare("store", "");
-}
-
-/// A known issue. It has the files of a mirror that holds a run and its replacement.
-#[test]
-#[should_panic(expected = "copied over another")]
-fn so_does_a_backup_that_has_only_been_unpacked() {
-    let lab = Lab::new();
-    lab.run("backup", 10.0, "");
-    lab.run("store", 10.0, "--seed 2");
-    copy(&lab, "backup", "store");
-    lab.stdout("verify store");
-}
-
-/// A known issue. It has the files of a backup that has outlived another run.
-#[test]
-#[should_panic(expected = "gave exit status: 0")]
-fn a_mirror_is_refused_if_its_run_was_replaced_by_one_made_between_two_of_its_launches() {
+fn a_run_that_is_copied_over_another_retires_it() {
     let lab = Lab::new();
     lab.run("mirror", 10.0, "");
-    lab.run("store", 10.0, "--seed 2");
-    lab.run("mirror", 20.0, "");
-    date(&records(&lab, "store"), SystemTime::now() - Duration::from_secs(3600));
-    fs::remove_file(lab.path("store/log/0000000000.json")).unwrap();
+    let (copied, other) = (lab.run("store", 10.0, "--seed 2"), lab.run("mirror", 20.0, ""));
     copy(&lab, "store", "mirror");
-    lab.refusal("status mirror");
+    assert_eq!(results(&lab.json("verify mirror")), results(&copied));
+    lab.stdout("restore mirror");
+    assert_eq!(results(&lab.json("verify mirror")), results(&other));
 }
 
 /// `aws s3 sync --delete` skips the record of a change that has the same size, and may skip that of its epoch.
@@ -307,7 +241,7 @@ fn a_mirror_that_has_kept_an_abandoned_change_is_refused() {
             fs::copy(lab.of_run("store/log", &name), lab.of_run("mirror/log", &name)).unwrap();
         }
         for line in ["status mirror", "verify mirror", "run mirror --out mirror --duration 80"] {
-            assert!(lab.refusal(line).contains("follows another change"), "{line}");
+            assert!(lab.refusal(line).contains("gone two ways"), "{line}");
         }
     }
 }

@@ -201,8 +201,9 @@ fn a_run_stays_whole_if_not_all_of_it_may_be_deleted() {
         }
         fs::set_permissions(lab.path("store"), Permissions::from_mode(mode)).unwrap();
         let spikes = lab.stdout("spikes store");
-        for line in
-            ["remove store", "run model --out store --duration 5 --overwrite", "prune . --user '*' --delete"]
+        for line in ["remove store", "prune . --user '*' --delete"]
+            .into_iter()
+            .chain((mode == 0o555).then_some("run model --out store --duration 5 --seed 2 --overwrite"))
         {
             let refused = as_user(&lab, remover, "002", &format!("./ranvier {line}")).output().unwrap();
             assert_eq!(refused.status.code(), Some(1), "{refused:?}");
@@ -211,9 +212,9 @@ fn a_run_stays_whole_if_not_all_of_it_may_be_deleted() {
     }
 }
 
-fn assert_is_not_overwritten(lab: &Lab, user: u32, wrapper: &str) {
+fn assert_is_not_removed(lab: &Lab, user: u32, wrapper: &str) {
     let spikes = lab.stdout("spikes store");
-    let line = format!("{wrapper} ./ranvier run model --out store --duration 5 --overwrite");
+    let line = format!("{wrapper} ./ranvier remove store");
     let refused = as_user(lab, user, "002", &line).output().unwrap();
     assert!(String::from_utf8_lossy(&refused.stderr).contains("left as it was"), "{refused:?}");
     assert!(lab.stdout("spikes store") == spikes);
@@ -223,7 +224,7 @@ fn assert_is_not_overwritten(lab: &Lab, user: u32, wrapper: &str) {
 fn so_it_does_for_the_root_of_a_container() {
     let Some(lab) = lab_with_store(0o3775) else { return };
     assert_extends(&lab, OWNER, "002");
-    assert_is_not_overwritten(&lab, COLLEAGUE, "unshare --map-root-user");
+    assert_is_not_removed(&lab, COLLEAGUE, "unshare --map-root-user");
 }
 
 #[test]
@@ -232,7 +233,7 @@ fn so_does_a_protected_copy_that_has_no_secret() {
     assert_extends(&lab, OWNER, "022");
     fs::remove_file(lab.of_run("store", "secret")).unwrap();
     fs::set_permissions(lab.path("store"), Permissions::from_mode(0o555)).unwrap();
-    assert_is_not_overwritten(&lab, OWNER, "");
+    assert_is_not_removed(&lab, OWNER, "");
 }
 
 /// Not every root may set these attributes, and not every file system has them.
@@ -244,7 +245,7 @@ fn so_does_one_with_an_immutable_file_or_a_folder_that_only_takes_more() {
     for (attribute, path) in [("i", part), ("a", lab.path("store/spikes/epoch-1"))] {
         let set = |sign: char| Command::new("chattr").arg(format!("{sign}{attribute}")).arg(&path).output();
         if set('+').is_ok_and(|it| it.status.success()) {
-            let outcome = panic::catch_unwind(|| assert_is_not_overwritten(&lab, OWNER, ""));
+            let outcome = panic::catch_unwind(|| assert_is_not_removed(&lab, OWNER, ""));
             set('-').unwrap();
             outcome.unwrap();
         }

@@ -37,7 +37,7 @@ impl Lab {
     /// Deletes the first files that a store got, as a scratch file system does.
     pub fn purge(&self, store: &str) {
         fs::remove_dir_all(self.path(store).join("headers")).unwrap();
-        fs::remove_file(self.path(store).join("log/0000000000.json")).unwrap();
+        fs::remove_dir_all(self.path(store).join("run-log")).unwrap();
     }
 
     /// The model is in the file `model`.

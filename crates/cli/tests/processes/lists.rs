@@ -27,11 +27,11 @@ fn write_list(lab: &Lab, rows: impl Iterator<Item = u32>) {
         .unwrap();
 }
 
-/// Changes a source, and leaves the footer as it is.
+/// Changes the first source, from which the others are coded as differences, and leaves the footer as it is.
 fn damage(list: &Path) {
     let mut bytes = fs::read(list).unwrap();
-    let at = bytes.windows(2).position(|pair| pair == [30, 0]).unwrap();
-    bytes[at] = 29;
+    let at = bytes.windows(4).position(|count_and_first| count_and_first == [4, 0xc8, 1, 0]).unwrap();
+    bytes[at + 3] = 2;
     fs::write(list, bytes).unwrap();
 }
 
@@ -62,6 +62,45 @@ fn a_moved_store_is_repaired_extended_and_forked_without_the_list() {
     assert!(lab.stdout("spikes child") == lab.stdout("spikes reference --from 60"));
     assert!(lab.stdout("synapses child") == synapses);
     lab.json("plan child --dry-run 0");
+}
+
+fn files_of_lists(lab: &Lab, folder: &str) -> Vec<u64> {
+    let paths = walkdir::WalkDir::new(lab.path(folder)).into_iter().map(|entry| entry.unwrap().into_path());
+    let lists = paths.filter(|path| path.parent().is_some_and(|it| it.ends_with("connection-lists")));
+    Vec::from_iter(lists.map(|path| std::os::unix::fs::MetadataExt::ino(&path.metadata().unwrap())))
+}
+
+#[test]
+fn trials_share_one_copy_of_a_large_list_and_each_store_stands_alone() {
+    let lab = lab_with_list();
+    write_list(&lab, 0..100_000);
+    let trials = Vec::from_iter(
+        (0..3).map(|trial| lab.run(&format!("trials/{trial}"), 1.0, &format!("--trial {trial}"))),
+    );
+    lab.run("trials/0", 1.0, "--trial 3 --overwrite");
+    let files = files_of_lists(&lab, "trials");
+    assert_eq!(files, [files[0]; 4]);
+
+    fs::remove_file(lab.path(LIST)).unwrap();
+    lab.stdout("remove trials/0");
+    fs::remove_dir_all(lab.path("trials/1")).unwrap();
+    assert_eq!(results(&lab.json("verify trials/2")), results(&trials[2]));
+}
+
+#[test]
+fn a_copy_that_is_damaged_or_has_other_rights_is_not_shared() {
+    let lab = lab_with_list();
+    write_list(&lab, 0..100_000);
+    lab.run("trials/0", 1.0, "");
+    fs::write(first_file(&lab, "trials/0/connection-lists"), "?").unwrap();
+    lab.run("trials/1", 1.0, "");
+    lab.stdout("verify trials/1");
+    lab.stdout("remove trials/0");
+    let open = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+    fs::set_permissions(first_file(&lab, "trials/1/connection-lists"), open).unwrap();
+    lab.run("trials/2", 1.0, "");
+    let files = files_of_lists(&lab, "trials");
+    assert_ne!(files[0], files[1]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn contents(lab: &Lab) -> Vec<(PathBuf, Vec<u8>)> {
 fn lose_records(lab: &Lab, first: usize) {
     let log = lab.path("store/log");
     let records = contents(lab).into_iter().filter(|(path, _)| path.starts_with(&log));
-    records.skip(first).for_each(|(path, _)| fs::remove_file(path).unwrap());
+    records.skip(first - 1).for_each(|(path, _)| fs::remove_file(path).unwrap());
 }
 
 fn refusal_without_a_write(lab: &Lab, line: &str) -> String {
@@ -40,7 +40,7 @@ fn a_store_without_its_log_is_not_taken_for_empty() {
         "verify store --repair",
     ] {
         let message = refusal_without_a_write(&lab, line);
-        assert!(message.contains("has lost its log"), "{line}: {message}");
+        assert!(message.contains("has lost the end of its log"), "{line}: {message}");
     }
     fs::rename(lab.path("backup"), lab.path("store/log")).unwrap();
     lab.finish_and_compare("store", "");
@@ -49,18 +49,21 @@ fn a_store_without_its_log_is_not_taken_for_empty() {
 /// As when a scratch file system is purged by age.
 #[test]
 fn nor_is_a_store_that_has_lost_its_oldest_files() {
-    for lost_records in [1, 3, usize::MAX] {
+    for (lost_records, loses_run_log) in [(0, true), (2, false), (2, true), (usize::MAX, true)] {
         let lab = Lab::new();
         lab.run("store", 100.0, "--window 20");
         let before = contents(&lab);
         let within = |folder| before.iter().filter(move |(path, _)| path.parent().unwrap().ends_with(folder));
-        let lost_records = lost_records.min(within("log").count() - 1);
-        let lost: Vec<_> = within("headers").chain(within("log").take(lost_records)).collect();
+        let lost_records = lost_records.min(within("log").count() - 2);
+        let lost: Vec<_> = within("headers")
+            .chain(within("run-log").filter(|_| loses_run_log))
+            .chain(within("log").take(lost_records))
+            .collect();
         let lose = || lost.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
         lose();
         for line in ["run model --out store --duration 120", "status store", "verify store --repair"] {
             let message = refusal_without_a_write(&lab, line);
-            assert!(message.contains("has lost the start of its log"), "{line}: {message}");
+            assert!(message.contains("has lost the header of a run"), "{line}: {message}");
         }
         lost.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         lab.finish_and_compare("store", "");
@@ -71,112 +74,41 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
     }
 }
 
-/// `mv` goes by name, and spends its time on the spikes.
+/// `mv` goes by name, and spends its time on the spikes. What it has left cannot be read, and must not be deleted.
 #[test]
-fn nor_is_one_whose_move_was_cut_short() {
-    let lab = Lab::new();
-    lab.run("store", 40.0, "--window 20");
-    let move_log = |from: &str, to: &str| {
-        for name in ["headers", "log"] {
-            fs::rename(lab.path(from).join(name), lab.path(to).join(name)).unwrap();
-        }
-    };
-    move_log("store", "");
-    for line in ["run model --out store --duration 60", "status store"] {
-        assert!(refusal_without_a_write(&lab, line).contains("has lost its log"), "{line}");
-    }
-    move_log("", "store");
-    lab.finish_and_compare("store", "");
-
-    move_log("store", "");
-    lab.run("store", 10.0, "--overwrite");
-}
-
-/// Nothing can compute a fork's first state again once its parent is gone.
-#[test]
-fn nor_is_a_fork_of_which_only_the_states_are_still_to_be_moved() {
-    let lab = Lab::new();
-    lab.run("warm", 10.0, "");
-    lab.run("store", 40.0, "--from warm");
-    for name in ["headers", "log", "provenance", "spikes"] {
-        fs::rename(lab.path("store").join(name), lab.path(name)).unwrap();
-    }
-    for line in ["run model --out store --duration 60", "run model --out store --duration 60 --from warm"] {
-        assert!(refusal_without_a_write(&lab, line).contains("has lost its log"), "{line}");
-    }
-    lab.run("store", 20.0, "--overwrite --from warm");
-    assert_eq!(lab.path("store/state").read_dir().unwrap().count(), 2);
-}
-
-/// Leaves what `mv` has yet to move of a run, once it has come to the folder `next`.
-fn move_all_before(lab: &Lab, next: &str) {
-    fs::create_dir(lab.path("moved")).unwrap();
-    let names = lab.path("store").read_dir().unwrap().map(|entry| entry.unwrap().file_name());
-    for name in Vec::from_iter(names.filter(|name| name.to_str().unwrap() < next)) {
-        fs::rename(lab.path("store").join(&name), lab.path("moved").join(&name)).unwrap();
-    }
-}
-
-#[test]
-fn nor_does_a_launch_delete_a_single_window_or_a_lone_state() {
-    for (duration_ms, next, remedy) in [
-        (20.0, "spikes", "remove store"),
-        (40.0, "state", "run model --out store --duration 5 --threads 1 --overwrite"),
-    ] {
+fn a_launch_deletes_nothing_of_a_run_whose_move_was_cut_short() {
+    for next in ["log", "notices", "spikes", "state"] {
         let lab = Lab::new();
-        lab.run("store", duration_ms, "--window 20");
-        move_all_before(&lab, next);
-        let message = refusal_without_a_write(&lab, "run model --out store --duration 60");
-        assert!(message.contains("has lost its log"), "{message}");
-        let listed = lab.command("list .").output().unwrap();
-        assert!(String::from_utf8(listed.stderr).unwrap().contains("store has lost its log"));
-        lab.stdout(remedy);
-        lab.run("store", 10.0, "");
+        lab.run("warm", 10.0, "");
+        lab.run("store", 40.0, "--window 10 --from warm");
+        fs::create_dir(lab.path("moved")).unwrap();
+        let names = lab.path("store").read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        for name in Vec::from_iter(names.filter(|name| name.to_str().unwrap() < next)) {
+            fs::rename(lab.path("store").join(&name), lab.path("moved").join(&name)).unwrap();
+        }
+        let rest = contents(&lab);
+        lab.refusal("spikes store");
+        lab.command("run model --out store --duration 5 --threads 1").output().unwrap();
+        let now = contents(&lab);
+        assert!(rest.iter().all(|file| now.contains(file)), "before {next}");
+        lab.stdout("remove store");
+        assert_eq!(contents(&lab), []);
     }
 }
 
 #[test]
-fn nor_the_first_state_of_a_fork() {
+fn a_launch_that_was_killed_before_it_had_created_its_fork_is_given_again() {
     let lab = Lab::new();
     lab.run("warm", 10.0, "");
-    lab.run("store", 20.0, "--from warm");
-    move_all_before(&lab, "state");
-    fs::remove_dir_all(lab.path("store/state/epoch-1")).unwrap();
-    let message = refusal_without_a_write(&lab, "run model --out store --duration 5 --threads 1");
-    assert!(message.contains("has lost its log"), "{message}");
-    lab.stdout("remove store");
-    assert_eq!(contents(&lab), []);
-}
-
-#[test]
-fn but_a_launch_that_was_killed_before_it_had_created_its_fork_is_given_again() {
-    let lab = Lab::new();
-    lab.run("warm", 10.0, "");
-    let log = lab.path("").canonicalize().unwrap().join("store/log");
+    let log = lab.path("").canonicalize().unwrap().join("store/run-log");
     let killing =
         format!("strace -fqq -o /dev/null -P {} -e trace=linkat -e inject=linkat:signal=KILL", log.display());
     lab.wrapped(&killing, "run model --out store --duration 20 --threads 1 --from warm").output().unwrap();
-    assert!(lab.path("store/state").exists() && !log.join("0000000000.json").exists());
+    assert!(lab.path("store/state").exists() && !log.join("0000000001.json").exists());
     lab.run("store", 20.0, "--from warm");
     let count =
         |word| contents(&lab).iter().filter(|(path, _)| path.to_str().unwrap().contains(word)).count();
-    assert_eq!((count("/state/fork-"), count("being-forked")), (1, 0));
-}
-
-/// A removal was killed, and the run was still whole or was restored.
-#[test]
-fn the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed() {
-    for line in ["run model --out store --duration 60 --window 20", "verify store --repair"] {
-        let lab = Lab::new();
-        lab.run("store", 40.0, "--window 20");
-        let mark = lab.of_run("store", "secret").to_str().unwrap().replace("-secret", "-being-removed");
-        fs::write(mark.replace("/store/", "/store/probes/"), "").unwrap();
-        lab.stdout(line);
-        fs::remove_dir_all(lab.path("store/headers")).unwrap();
-        fs::remove_file(lab.path("store/log/0000000000.json")).unwrap();
-        let message = refusal_without_a_write(&lab, "run model --out store --duration 20");
-        assert!(message.contains("has lost the start of its log"), "{line}: {message}");
-    }
+    assert_eq!((count("/state/fork-"), count("/headers/")), (1, 1));
 }
 
 fn remove_from_full_store(lab: &Lab) {
@@ -188,31 +120,24 @@ fn remove_from_full_store(lab: &Lab) {
 
 #[test]
 fn a_run_is_removed_from_a_store_that_takes_no_new_file_and_the_next_begins_once_there_is_room() {
-    for is_removed_again in [false, true] {
-        let lab = Lab::new();
-        lab.run("store", 40.0, "--window 20");
-        let (secret, report) = (lab.of_run("store", "secret"), lab.path("store/report.html"));
-        let names = || Vec::from_iter(contents(&lab).into_iter().map(|(path, _)| path));
-        for _ in 0..2 {
-            remove_from_full_store(&lab);
-            assert_eq!(names(), [secret.clone(), report.clone()]);
-        }
-        if is_removed_again {
-            lab.stdout("remove store");
-            assert_eq!(names(), [lab.path("store/probes/run-removed"), report.clone()]);
-        }
-        lab.run("store", 10.0, "");
-        assert!(report.exists() && !secret.exists());
+    let lab = Lab::new();
+    lab.run("store", 40.0, "--window 20");
+    for _ in 0..2 {
+        remove_from_full_store(&lab);
+        let names = Vec::from_iter(contents(&lab).into_iter().map(|(path, _)| path));
+        assert_eq!(names, ["store/report.html", "store/run-log/0000000001.json"].map(|it| lab.path(it)));
+        assert!(lab.refusal("status store").contains("there is no run"));
     }
+    lab.run("store", 10.0, "");
 }
 
-/// A known issue. A run of format 1 or 2 has no secret of its own name either.
+/// A known issue. A store of an earlier format has no run log either.
 #[test]
 #[should_panic(expected = "it holds `report.html` and no run")]
-fn so_it_does_after_a_copy_that_has_no_secret() {
+fn so_it_does_after_a_copy_that_has_no_run_log() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");
-    fs::remove_file(lab.of_run("store", "secret")).unwrap();
+    fs::remove_dir_all(lab.path("store/run-log")).unwrap();
     remove_from_full_store(&lab);
     lab.run("store", 10.0, "");
 }
@@ -278,34 +203,6 @@ fn checkpoints_of_the_log_can_be_lost_or_torn_and_are_made_anew() {
     fs::remove_dir_all(&folder).unwrap();
     lab.finish_and_compare("store", "");
     assert!(!checkpoints().is_empty());
-}
-
-#[test]
-fn a_copy_of_the_header_that_is_damaged_or_missing_is_found_and_made_anew() {
-    let lab = Lab::new();
-    lab.run("store", 10.0, "");
-    let copy = lab.path("store/headers").read_dir().unwrap().next().unwrap().unwrap().path();
-    let sound = fs::read(&copy).unwrap();
-    for is_missing in [false, true] {
-        if is_missing { fs::remove_file(&copy) } else { fs::write(&copy, &sound[1..]) }.unwrap();
-        assert!(lab.refusal("verify store").contains("headers/"));
-        lab.stdout("verify store --repair");
-        assert_eq!(fs::read(&copy).unwrap(), sound);
-    }
-}
-
-#[test]
-fn so_is_a_damaged_first_record_for_which_the_copy_stands_in_meanwhile() {
-    let lab = Lab::new();
-    lab.run("store", 10.0, "");
-    let (first, spikes) = (lab.path("store/log/0000000000.json"), lab.stdout("spikes store"));
-    let sound = fs::read(&first).unwrap();
-    fs::write(&first, &sound[1..]).unwrap();
-    assert!(lab.stdout("spikes store") == spikes);
-    lab.run("store", 20.0, "");
-    assert!(lab.refusal("verify store").contains("damaged: log/0000000000.json"));
-    lab.stdout("verify store --repair");
-    assert_eq!(fs::read(&first).unwrap(), sound);
 }
 
 #[test]

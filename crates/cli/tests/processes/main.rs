@@ -22,16 +22,19 @@ mod moving;
 #[cfg(feature = "mpi")]
 mod mpi;
 
+mod old_stores;
 mod overwriting;
 mod pace;
 mod parents;
 mod plasticity;
 mod rate_limit;
 mod reading;
+mod recording;
 mod refusals;
 mod removing;
 mod repeating;
 mod resuming;
+mod retiring;
 mod sameness;
 mod secret;
 mod short_term;

@@ -86,6 +86,18 @@ fn an_old_run_is_removed_to_its_last_file_whether_it_is_current_or_retired() {
 }
 
 #[test]
+fn an_old_run_whose_first_record_is_torn_is_removed() {
+    for format in 1..=3 {
+        let lab = lab_with(format);
+        fs::write(lab.path("parent/log/0000000000.json"), "{").unwrap();
+        lab.stdout("remove parent");
+        let left = crate::removing::files(&lab.path("parent"));
+        // In format 3 nothing shows whose that file is.
+        assert_eq!(left, Vec::from_iter((format == 3).then_some("log/0000000000.json")), "format {format}");
+    }
+}
+
+#[test]
 fn either_header_of_format_3_stands_in_for_the_other() {
     for lost in ["headers", "log"] {
         let lab = lab_with(3);

@@ -73,25 +73,6 @@ fn a_run_can_be_read_although_its_model_would_now_be_refused() {
 }
 
 #[test]
-fn wide_lognormal_weights_of_an_older_run_are_not_made_up() {
-    let lab = Lab::new();
-    lab.run("store", 1.0, "");
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    for (name, std) in [("narrow", 1.0), ("wide", 2.5)] {
-        runtime.block_on(async {
-            let [new, old] =
-                ["store", name].map(|name| Store::open(lab.path(name).to_str().unwrap()).unwrap());
-            let mut header = new.header().await.unwrap().unwrap();
-            header.model["projections"][0]["weight"] =
-                serde_json::json!({"lognormal": {"mean": 0, "std": std}});
-            old.create_run(RunHeader { numerics: 5, ..header }).await.unwrap();
-        });
-    }
-    assert!(!lab.stdout("synapses narrow --digest").is_empty());
-    assert!(lab.refusal("synapses wide --digest").contains("wide lognormal"));
-}
-
-#[test]
 fn a_place_that_is_no_store_is_refused() {
     let lab = Lab::new();
     for place in [

@@ -2,9 +2,9 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use nix::sys::signal::{Signal, kill, killpg};
+use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
 
@@ -52,9 +52,14 @@ fn a_run_is_replaced_and_other_files_stay() {
 
     write_all(&lab.path("store"), &["log/1.json"]);
     lab.stdout("remove store");
-    let mut expected = [&foreign[..], &["log/1.json", "probes/run-removed"]].concat();
+    let mut expected = [&foreign[..], &["log/1.json"]].concat();
     expected.sort_unstable();
-    assert_eq!(files(&lab.path("store")), expected);
+    // The run log stays, and lets the next run begin among these files.
+    assert_eq!(
+        Vec::from_iter(files(&lab.path("store")).into_iter().filter(|it| !it.starts_with("run-log/"))),
+        expected
+    );
+    lab.run("store", 10.0, "");
     lab.stdout("remove reference");
     assert_eq!(fs::read_dir(lab.path("reference")).unwrap().count(), 0);
 }
@@ -70,23 +75,14 @@ fn a_place_without_a_run_loses_nothing() {
 }
 
 #[test]
-fn a_run_whose_first_record_is_torn_is_removed() {
+fn a_run_whose_header_or_run_log_is_torn_is_removed() {
     let lab = Lab::new();
-    let store = lab.path("store");
-    for has_old_names in [false, true] {
+    for folder in ["store/headers", "store/run-log"] {
         lab.run("store", 10.0, "");
-        if has_old_names {
-            let copy = files(&store.join("headers")).remove(0);
-            let identity = copy.strip_suffix("0000000000.json").unwrap();
-            fs::remove_dir_all(store.join("headers")).unwrap();
-            for name in files(&store) {
-                fs::rename(store.join(&name), store.join(name.replace(identity, ""))).unwrap();
-            }
-        }
-        let first = store.join("log/0000000000.json");
+        let first = lab.path(folder).join(&files(&lab.path(folder))[0]);
         fs::write(&first, &fs::read(&first).unwrap()[..100]).unwrap();
         lab.stdout("remove store");
-        assert_eq!(files(&store), [""; 0]);
+        assert_eq!(files(&lab.path("store")), [""; 0]);
     }
 }
 
@@ -221,50 +217,6 @@ fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
     job.signal_group(Signal::SIGCONT);
     assert_eq!(job.exit_code(), Some(1));
     assert_eq!(results(&lab.json("verify store")), results(&next));
-}
-
-/// Pauses a command at its first deletion in the store's `folder`, and meanwhile moves `backup` into the store's place.
-fn put_back_during(lab: &Lab, line: &str, folder: &str) {
-    let folder = lab.path("store").join(folder).canonicalize().unwrap();
-    let stopping = format!(
-        "strace -fqq -o trace -P {} -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1",
-        folder.display()
-    );
-    let job = Job::of(lab.wrapped(&stopping, line).stdout(Stdio::null()));
-    eventually("its stop", || {
-        fs::read_to_string(lab.path("trace")).is_ok_and(|it| it.contains("stopped by"))
-    });
-    fs::rename(lab.path("store"), lab.path("replaced")).unwrap();
-    fs::rename(lab.path("backup"), lab.path("store")).unwrap();
-    eventually("its end", || {
-        _ = killpg(job.pid(), Signal::SIGCONT);
-        job.processes().is_empty()
-    });
-}
-
-fn lab_with_a_backup() -> Lab {
-    let lab = Lab::new();
-    lab.run("store", 20.0, "--window 1");
-    let copied = Command::new("cp").arg("-r").args(["store", "backup"].map(|it| lab.path(it))).status();
-    assert!(copied.unwrap().success());
-    lab
-}
-
-#[test]
-fn a_paused_repair_deletes_nothing_of_a_backup_that_has_gone_another_way() {
-    let lab = lab_with_a_backup();
-    lab.run("store", 40.0, "--window 10");
-    let expected = lab.run("backup", 40.0, "--window 7");
-    put_back_during(&lab, "verify store --repair", "log-checkpoints");
-    assert_eq!(results(&lab.json("verify store")), results(&expected));
-}
-
-#[test]
-fn a_paused_removal_deletes_nothing_of_a_backup() {
-    let lab = lab_with_a_backup();
-    let expected = files(&lab.path("backup"));
-    put_back_during(&lab, "remove store", "headers");
-    assert_eq!(files(&lab.path("store")), expected);
 }
 
 #[test]

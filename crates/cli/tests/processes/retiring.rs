@@ -29,12 +29,18 @@ fn status_lists_the_retired_runs_and_restore_brings_back_the_latest_or_the_one_t
     assert!(lab.refusal("restore store").contains("no retired run"));
     overwrite_with(&lab, 2..=3);
     assert_eq!(retired(&lab, "seed"), [2, 1]);
-    assert_eq!(retired(&lab, "bytes"), Vec::from_iter(retired(&lab, "run").iter().map(|it| bytes_of(&lab, it))));
+    assert_eq!(
+        retired(&lab, "bytes"),
+        Vec::from_iter(retired(&lab, "run").iter().map(|it| bytes_of(&lab, it)))
+    );
     let name = first["run_id"].as_str().unwrap();
     assert!(lab.stdout("status store").contains(name));
 
     lab.stdout("restore store");
-    assert_eq!((lab.status("store")["seed"].clone(), retired(&lab, "seed")), (json!(2), vec![json!(3), json!(1)]));
+    assert_eq!(
+        (lab.status("store")["seed"].clone(), retired(&lab, "seed")),
+        (json!(2), vec![json!(3), json!(1)])
+    );
     assert!(lab.refusal("restore store nothing").contains("no run nothing"));
     for _ in 0..2 {
         assert_eq!(lab.stdout(&format!("restore store {}", &name[..6])).trim(), name);
@@ -48,7 +54,8 @@ fn an_older_run_keeps_only_its_log_from_which_it_is_restored_with_its_changes_an
     let lab = Lab::new();
     lab.run("warm", 10.0, "");
     lab.run("store", 30.0, "--from warm --window 5 --ranks 2");
-    let run = lab.run("store", 50.0, "--from warm --change-at 30 --set projections.0.weight=20")["run_id"].clone();
+    let run =
+        lab.run("store", 50.0, "--from warm --change-at 30 --set projections.0.weight=20")["run_id"].clone();
     let (spikes, whole_bytes) = (lab.stdout("spikes store"), bytes_of(&lab, &run));
     lab.stdout("remove warm");
     overwrite_with(&lab, 2..=4);
@@ -70,7 +77,8 @@ fn a_restore_that_is_killed_changes_nothing_and_is_given_again() {
     overwrite_with(&lab, 2..=4);
     let (line, log) = (format!("restore store {}", first["run_id"].as_str().unwrap()), lab.path("store/log"));
     let log = log.canonicalize().unwrap();
-    let killing = format!("strace -fqq -o /dev/null -P {} -e trace=linkat -e inject=linkat:signal=KILL", log.display());
+    let killing =
+        format!("strace -fqq -o /dev/null -P {} -e trace=linkat -e inject=linkat:signal=KILL", log.display());
     assert!(!lab.wrapped(&killing, &line).output().unwrap().status.success());
     assert_eq!(lab.json("verify store")["seed"], 4);
     lab.stdout(&line);
@@ -93,7 +101,9 @@ fn a_restore_stops_a_live_run_which_keeps_what_it_has_committed() {
     let lab = Lab::new();
     lab.run("store", 20.0, "--seed 2");
     let mut job = lab.start_run("store", "--overwrite --window 10");
-    crate::lab::eventually("its commit", || lab.status("store")["seed"] == 1 && lab.committed_ms("store") > 0.0);
+    crate::lab::eventually("its commit", || {
+        lab.status("store")["seed"] == 1 && lab.committed_ms("store") > 0.0
+    });
     let committed_ms = lab.committed_ms("store");
     lab.stdout("restore store");
     assert_eq!(job.exit_code(), Some(1));

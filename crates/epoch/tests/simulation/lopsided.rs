@@ -360,10 +360,10 @@ fn a_stopped_machine_leaves_in_time_if_it_meets_a_dead_end_that_it_cannot_tell_o
         scenario(CLUSTER, async |world| {
             let settings = settings(2);
             let machines = running(world, &settings).await;
-            sleep(delay).await;
             world.medium.disk().weather.is_away = true;
-            machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
             world.dead_end.set(Some(world.auditor.furthest.get() + 1));
+            sleep(delay).await;
+            machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
             assert!(world.within(settings.grace + 5 * SECOND, || world.alive().is_empty()).await);
             has_met_it.update(|met| met || machines.iter().any(|machine| has_met_dead_end(machine)));
         });

@@ -56,7 +56,7 @@ async fn write_variable(
         Ok(data.write_slice(&[offset / width, 0], &[values.len() as u64 / width, *width], values)?)
     };
     let mut writer = ArrayWriter::new(lengths);
-    let mut reader = selection.read::<Sample>(selection.span()).of_variable(number);
+    let mut reader = selection.read::<Sample>(selection.span()).of_variable(variable, number);
     while let Some(batch) = next_batch(&mut reader).await? {
         batch
             .events

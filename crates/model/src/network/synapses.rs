@@ -69,4 +69,15 @@ impl Network {
             .zip(self.recorded_variables().len()..)
             .map(|((index, record), number)| (index, record, number))
     }
+
+    /// A name for the samples with each number. Unlike the number, it does not depend on what else is recorded.
+    pub fn sample_names(&self) -> impl Iterator<Item = String> {
+        let of_weights = self.weight_records().map(|(index, record, _)| {
+            format!(
+                "projections.{index}.{}",
+                if record.histogram.is_some() { "histogram" } else { "weights" }
+            )
+        });
+        self.recorded_variables().into_iter().map(str::to_owned).chain(of_weights)
+    }
 }

@@ -135,12 +135,12 @@ fn a_continuation_keeps_the_populations_that_nothing_connects() {
 }
 
 #[test]
-fn a_fork_may_change_the_experiment_and_only_a_fork_its_recording_and_initial_state() {
+fn a_fork_may_change_the_experiment_and_only_a_fork_its_initial_state() {
     let parent = edited("").unwrap();
     for (overrides, difference) in cases(ALLOWED) {
         let child = edited(overrides).unwrap();
         assert_eq!(child.may_continue(&parent, Fork).expect(overrides), Relisted::default());
-        let needs_a_fork = overrides.contains("record") || overrides.contains("initial");
+        let needs_a_fork = overrides.contains("initial");
         assert_eq!(child.may_continue(&parent, Change).is_err(), needs_a_fork, "{overrides}");
         let differences = child.differences(&parent);
         assert!(matches!(&differences[..], [only] if only.starts_with(difference)), "{differences:?}");
@@ -169,7 +169,7 @@ fn weights_that_learn_are_state_and_cannot_be_set_on_the_way() {
     };
     let earlier = learning("projections.0.learning=true");
     for (change, is_allowed) in
-        [("learning=false", true), ("weight=2", false), (r#"record={"histogram": {}}"#, false)]
+        [("learning=false", true), ("weight=2", false), (r#"record={"histogram": {}}"#, true)]
     {
         let later = learning(&format!("projections.0.{change}"));
         assert_eq!(later.may_continue(&earlier, Fork).is_ok(), change != "weight=2", "{change}");

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use ranvier_model::ConnectionList;
 
 use super::{Backend, BackendError};
 
@@ -13,6 +14,12 @@ pub trait FileSystem: Send + Sync {
     /// The file that is this object, if the medium is a file system. It need not exist.
     fn local_path(&self, _key: &str) -> Option<PathBuf> {
         None
+    }
+
+    /// Makes the copy of a list with this key share the room of another run's, if one can be found nearby. Tells whether
+    /// it has. The copy need not exist yet. Nothing depends on this getting done.
+    async fn share_list(&self, _key: &str, _list: &ConnectionList) -> bool {
+        false
     }
 
     /// Who may read an object, and a number that tells it from any that had its key before. `None` if it is not there, or

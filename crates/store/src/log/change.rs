@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 
 use super::access::damaged;
 use super::lineage::{digest_of_text, without_list_files};
+use super::recording::records_differ;
 use super::{LogSummary, ModelChange, PastRates, Record};
 use crate::{Result, Store};
 
@@ -33,10 +34,13 @@ impl Store {
     ) -> Result<ModelChange> {
         let step = log.committed();
         let earlier = self.change_in_force(log, step).await?;
-        let ended = PastRates::of(earlier.as_ref().map_or(&log.header().model, |it| &it.model), step..step);
+        let before = earlier.as_ref().map_or(&log.header().model, |it| &it.model);
+        let ended = PastRates::of(before, step..step);
+        let recorded_since = records_differ(before, &model).then_some(step);
         let own = digest_of_text(&json!([step, without_list_files(model.clone())]).to_string());
         Ok(ModelChange {
             step,
+            recorded_since: recorded_since.or(earlier.as_ref().and_then(|it| it.recorded_since)),
             model,
             lists: network.lists().map(|list| list.id).collect(),
             fingerprint: earlier.as_ref().map(|it| it.fingerprint).unwrap_or_default() + own,

@@ -9,6 +9,7 @@ mod lineage;
 mod loss;
 mod past_rates;
 mod record;
+mod recording;
 mod reuse;
 mod search;
 mod summary;
@@ -20,6 +21,7 @@ pub(crate) use checkpoint::Restored;
 pub use history::History;
 pub use past_rates::PastRates;
 pub use record::*;
+pub use recording::{Alike, Recording};
 pub(crate) use search::CommitCursor;
 pub use summary::{LogFold, LogSummary};
 

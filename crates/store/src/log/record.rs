@@ -2,7 +2,9 @@
 
 use std::ops::{AddAssign, Range};
 
-use ranvier_model::{Digest, ListId, Model, ModelError, Network, NeuronId, Seeds, Step, TimeGrid, View};
+use ranvier_model::{
+    Digest, ListId, Model, ModelError, Network, NeuronId, Population, Seeds, Step, TimeGrid, Trace, View,
+};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
@@ -54,6 +56,9 @@ pub struct RunHeader {
     pub lists: Vec<ListId>,
     /// The run that this one continues. [`Store::fork`](crate::Store::fork) sets it.
     pub parent: Option<ParentRun>,
+    /// The traces of each population, if they are not those of the `model`: see [`Store::as_recorded`](crate::Store::as_recorded).
+    #[serde(skip)]
+    pub traces: Option<Vec<Vec<Trace>>>,
 }
 
 fn is_zero(trial: &u32) -> bool {
@@ -64,14 +69,8 @@ impl RunHeader {
     /// A run from time 0, begun by this release. Its lists must be [kept](crate::Store::keep_lists) first.
     pub fn new(id: RunId, model: Value, network: &Network, seeds: impl Into<Seeds>, numerics: u32) -> Self {
         let Seeds { seed, trial } = seeds.into();
-        let populations = network.populations.iter().map(|population| PopulationInfo {
-            name: population.name.clone(),
-            neurons: population.neurons.clone(),
-            recorded: population.record_spikes,
-            recorded_part: population.recorded_part.clone(),
-        });
         let version = env!("CARGO_PKG_VERSION").into();
-        let populations = populations.collect();
+        let populations = network.populations.iter().map(PopulationInfo::of).collect();
         let lists = network.lists().map(|list| list.id).collect();
         Self {
             id,
@@ -84,6 +83,7 @@ impl RunHeader {
             populations,
             lists,
             parent: None,
+            traces: None,
         }
     }
 
@@ -114,7 +114,11 @@ impl RunHeader {
 
     /// The network that the run began with, without its projections. This reads no connection list.
     pub fn checked_populations(&self) -> Result<Network, ModelError> {
-        Model::from_tree(self.model.clone())?.check_populations()
+        let mut network = Model::from_tree(self.model.clone())?.check_populations()?;
+        for (population, traces) in network.populations.iter_mut().zip(self.traces.iter().flatten()) {
+            population.traces.clone_from(traces);
+        }
+        Ok(network)
     }
 
     /// How many neurons there are.
@@ -138,6 +142,15 @@ pub struct PopulationInfo {
 }
 
 impl PopulationInfo {
+    pub(crate) fn of(population: &Population) -> Self {
+        Self {
+            name: population.name.clone(),
+            neurons: population.neurons.clone(),
+            recorded: population.record_spikes,
+            recorded_part: population.recorded_part.clone(),
+        }
+    }
+
     /// Whether the log's counts of its spikes are also those of the spikes that can be read.
     pub fn is_wholly_recorded(&self) -> bool {
         self.recorded && self.recorded_part.is_none()
@@ -186,6 +199,9 @@ pub struct ModelChange {
     /// The step of the latest earlier change at which the run had passed its rate limit. No spike before that counts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calmed_at: Option<Step>,
+    /// The step of the latest change, up to this one, that records other things than the model before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recorded_since: Option<Step>,
 }
 
 /// Begins an epoch: it says which machines compute which neurons, from the last commit on.

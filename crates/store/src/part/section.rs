@@ -20,22 +20,26 @@ pub enum SectionKind {
     /// Of `V_m`, the recorded variable with the number 0.
     Samples,
     States,
-    /// Of the recorded variable with this number, which is not 0.
+    /// Before format 4: of the recorded variable with this number, which is not 0.
     SamplesOf(u32),
     /// A controller's, which are in parts of their own.
     Inputs,
+    /// Of any other variable than `V_m`, by the CRC-32 of its name. So its kind stays if a run begins to record others.
+    SamplesNamed(u32),
 }
 
 impl SectionKind {
-    pub fn samples_of(variable: usize) -> Self {
-        if variable == 0 { Self::Samples } else { Self::SamplesOf(variable as u32) }
+    pub fn samples_of(name: &str) -> Self {
+        if name == "V_m" { Self::Samples } else { Self::SamplesNamed(crc32fast::hash(name.as_bytes())) }
     }
 
     /// A sample's share of [`Activity::kept_digest`](crate::Activity::kept_digest), in a section of this kind.
     pub fn digest(self, sample: &Sample) -> Digest {
         let place = u64::from(sample.step) << 32 | u64::from(sample.neuron);
         match self {
-            Self::SamplesOf(variable) => Digest::of(&[place, sample.value.to_bits(), variable.into()]),
+            Self::SamplesOf(variable) | Self::SamplesNamed(variable) => {
+                Digest::of(&[place, sample.value.to_bits(), variable.into()])
+            }
             _ => Digest::of(&[place, sample.value.to_bits()]),
         }
     }

@@ -99,10 +99,11 @@ impl Store {
 }
 
 impl Reader<Sample> {
-    /// Makes a reader that has not yet been used give the samples of another variable than `V_m`. The variable's number
-    /// is its index in [`Network::recorded_variables`](ranvier_model::Network::recorded_variables).
-    pub fn of_variable(mut self, variable: usize) -> Self {
-        self.filter = SectionFilter::new(&[SectionKind::samples_of(variable)], self.filter.neurons());
+    /// Makes a reader that has not yet been used give the samples of another variable than `V_m`. That has one of the
+    /// [`sample_names`](ranvier_model::Network::sample_names). Earlier formats know it by its `number` among them.
+    pub fn of_variable(mut self, name: &str, number: usize) -> Self {
+        let kinds = [SectionKind::samples_of(name), crate::old::samples_of(number)];
+        self.filter = SectionFilter::new(&kinds, self.filter.neurons());
         self
     }
 }

@@ -31,8 +31,12 @@ async fn no_damage_to_a_part_passes_for_data() {
             );
             let error = match content {
                 PartContent::Spikes => {
-                    let samples = async |number| {
-                        store.read(history.clone(), &Query::default()).of_variable(number).to_end().await
+                    let samples = async |number: usize| {
+                        store
+                            .read(history.clone(), &Query::default())
+                            .of_variable(["V_m", "a", "b"][number], number)
+                            .to_end()
+                            .await
                     };
                     spikes(&store).await.and(samples(0).await).and(samples(2).await).err()
                 }

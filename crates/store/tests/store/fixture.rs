@@ -33,6 +33,12 @@ impl Script {
 
     /// Each neuron fires in each step with probability `density`.
     pub fn new(sizes: &[u32], windows: u32, density: f64) -> Self {
+        let trace = |name: &str| ranvier_model::Trace {
+            variable: name.into(),
+            unit: String::new(),
+            neurons: Vec::new(),
+            interval_steps: 50,
+        };
         let mut populations: Vec<Population> = Vec::new();
         for (index, size) in sizes.iter().enumerate() {
             let first = populations.last().map_or(0, |last| last.neurons.end);
@@ -45,7 +51,7 @@ impl Script {
                 record_spikes: true,
                 recorded_part: None,
                 assignments: Vec::new(),
-                traces: Vec::new(),
+                traces: ["a", "b"].map(trace).into(),
                 spike_factors: Vec::new(),
             });
         }

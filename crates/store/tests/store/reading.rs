@@ -32,7 +32,7 @@ proptest! {
                 spikes.retain(|spike| wanted(spike.place()));
                 samples.retain(|sample| wanted(sample.place()));
                 assert_eq!(read::<Spike>(&store, &query).await, Ok(spikes));
-                let of_variable = async |number| store.read(history.clone(), &query).of_variable(number).to_end().await.unwrap();
+                let of_variable = async |number: usize| store.read(history.clone(), &query).of_variable(["V_m", "a", "b"][number], number).to_end().await.unwrap();
                 let negated: Vec<_> = samples.iter().map(|it| Sample { value: -it.value, ..*it }).collect();
                 assert_eq!((of_variable(1).await, of_variable(2).await), (Vec::new(), negated));
                 assert_eq!(read::<Sample>(&store, &query).await, Ok(samples));

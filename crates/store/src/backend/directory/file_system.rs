@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use nix::errno::Errno;
 use nix::sys::stat::futimens;
 use nix::sys::time::TimeSpec;
+use ranvier_model::ConnectionList;
 
 use super::sharing::is_open_to_readers;
 use super::way::Intent;
@@ -27,6 +28,11 @@ const LOOKS_AT_NEW_FILES: usize = 16;
 impl FileSystem for Directory {
     fn local_path(&self, key: &str) -> Option<PathBuf> {
         Some(self.root.join(key))
+    }
+
+    async fn share_list(&self, key: &str, list: &ConnectionList) -> bool {
+        let list = list.clone();
+        self.at("link", key, move |this, names| this.link_to_twin(names, &list)).await == Ok(true)
     }
 
     async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {

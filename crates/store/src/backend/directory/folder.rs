@@ -12,7 +12,7 @@ use std::path::Path;
 
 use nix::dir::{Dir, Type};
 use nix::errno::Errno;
-use nix::fcntl::{AtFlags, OFlag, openat, renameat};
+use nix::fcntl::{AT_FDCWD, AtFlags, OFlag, openat, renameat};
 use nix::sys::stat::{Mode, SFlag, fstatat, mkdirat};
 use nix::sys::statfs::{
     BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, FsType, NFS_SUPER_MAGIC, OCFS2_SUPER_MAGIC,
@@ -95,6 +95,11 @@ impl Folder {
     /// Gives a file a second name, unless that is taken.
     pub fn link(&self, old: &str, new: &str) -> io::Result<()> {
         Ok(linkat(&self.0, old, &self.0, new, AtFlags::empty())?)
+    }
+
+    /// The same for a file that is open, and may lie in another folder.
+    pub fn link_to(&self, file: &File, new: &str) -> io::Result<()> {
+        Ok(linkat(AT_FDCWD, super::way::path_of(file).as_str(), &self.0, new, AtFlags::AT_SYMLINK_FOLLOW)?)
     }
 
     pub fn remove_file(&self, name: &str) -> io::Result<()> {

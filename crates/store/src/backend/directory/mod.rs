@@ -12,6 +12,7 @@ mod root;
 mod sharing;
 mod stamp;
 mod temp_file;
+mod twins;
 mod way;
 
 use std::collections::HashSet;

@@ -50,6 +50,16 @@ impl TempFile {
         self.folder.sync()
     }
 
+    /// Gives the target's name to another file instead, whose contents are durable.
+    pub fn replace_by_link_to(mut self, other: &File) -> io::Result<()> {
+        self.folder.remove_file(self.name())?;
+        self.folder.link_to(other, self.name())?;
+        // The count of its links must last as well.
+        other.sync_all()?;
+        self.replace()?;
+        self.folder.sync()
+    }
+
     /// Gives the file its target's name, durably, unless that is taken.
     pub fn link(mut self) -> io::Result<Creation> {
         self.file.sync_data()?;

@@ -178,7 +178,8 @@ fn may_change(link: &Metadata, target: &File) -> io::Result<bool> {
     Ok(rights.into_iter().any(|(who, rights)| rights & WRITE != 0 && is_writer(who)))
 }
 
-fn path_of(file: &File) -> String {
+/// A path that leads to an open file, whatever has become of its name.
+pub fn path_of(file: &File) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 

@@ -1,0 +1,58 @@
+"""Real stores of earlier releases, which the command's tests keep."""
+
+import csv
+import re
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+ROOT = Path(__file__).parents[2]
+
+
+def old_run(store_format: int) -> rv.Run:
+    shutil.copytree(ROOT / f"crates/cli/tests/old_stores/format-{store_format}/parent", "old")
+    return rv.open("old")
+
+
+def read_by_its_release(store_format: int, command: str) -> list[list[float]]:
+    text = (ROOT / f"crates/cli/tests/old_stores/format-{store_format}/expected.txt").read_text()
+    rows = text.partition(f"$ {command}\n")[2].partition("$")[0].splitlines()
+    return [[float(cell) for cell in row] for row in csv.reader(rows[1:])]
+
+
+@pytest.mark.parametrize("store_format", [1, 2, 3])
+def test_an_old_run_is_read_also_once_it_is_retired_and_is_restored(store_format: int) -> None:
+    old = old_run(store_format)
+    new = rv.run(old.model, "old", 5, overwrite=True, threads=1, progress=False)
+    [retired] = new.status()["retired"]
+    for run in old, rv.open("old", run=retired["run"]), old.save("saved"), rv.restore("old"):
+        spikes = run.spikes()
+        assert np.c_[spikes.steps, spikes.neurons].tolist() == read_by_its_release(
+            store_format, "spikes parent"
+        )
+    rv.remove("old", retired=True)
+    with pytest.raises(rv.NoRunError):
+        new.spikes()
+
+
+def test_wide_lognormal_weights_end_where_they_did_in_their_run() -> None:
+    model = old_run(2).model
+    theirs, ours = (it.synapses("silent", seed=7) for it in (model, rv.Model.from_dict(model.to_dict())))
+    assert np.array_equal(theirs.source, ours.source)
+    assert 0 < np.count_nonzero(theirs.weight != ours.weight) < 100
+    assert theirs.weight.max() < ours.weight.max()
+
+
+@pytest.mark.parametrize("store_format", [2, 3])
+def test_a_new_run_begins_with_learnt_weights_as_the_changelog_shows(store_format: int) -> None:
+    old = old_run(store_format)
+    assert np.transpose(old.weights()).tolist() == read_by_its_release(store_format, "weights parent")
+    [recipe] = re.findall(r"```python\n(.*?)```", (ROOT / "CHANGELOG.md").read_text(), re.DOTALL)
+    exec(recipe, {"rv": rv})
+    began = rv.open("new").model.synapses("E")
+    learnt = old.weights(projection=1)
+    assert sorted(zip(*began, strict=True)) == sorted(zip(*learnt, strict=True))
