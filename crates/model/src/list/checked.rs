@@ -6,9 +6,10 @@ use std::path::Path;
 use std::sync::{Arc, PoisonError};
 
 use super::reader::{ListFile, ListRow};
+use super::scan::Scan;
+use crate::ConnectionList;
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::list_id::RowGroup;
-use crate::{ConnectionList, Digest};
 
 impl ConnectionList {
     /// Folds all rows, or those of the row groups that have some of `targets`. The result comes only from rows of this
@@ -35,17 +36,15 @@ impl ConnectionList {
         })
     }
 
-    /// The first call reads every row.
+    /// The first call reads every row, unless this process has read that file before.
     pub(super) fn row_groups(&self) -> Result<Arc<[RowGroup]>> {
         let mut index = self.index.0.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(groups) = &*index {
             return Ok(groups.clone());
         }
-        let groups = self.with_file(|file, path| {
-            let groups =
-                (0..file.groups()).map(|index| scan_group(file, index)).collect::<Result<Arc<_>>>()?;
-            let digest: Digest = groups.iter().map(|group| group.digest).sum();
-            if digest == self.id.digest { Ok(groups) } else { Err(changed(path)) }
+        let groups = self.with_file(|_, path| {
+            let Scan { summary, groups } = Scan::recall_or_read(path)?;
+            if summary.digest == self.id.digest { Ok(groups) } else { Err(changed(path)) }
         })?;
         Ok(index.insert(groups).clone())
     }
@@ -63,15 +62,6 @@ impl ConnectionList {
             None => attempt(&self.path),
         }
     }
-}
-
-fn scan_group(file: &ListFile, index: usize) -> Result<RowGroup> {
-    let (mut least, mut greatest) = (u32::MAX, 0);
-    let digest = file.visit_group(index, |row| {
-        (least, greatest) = (least.min(row.target), greatest.max(row.target));
-        Ok(())
-    })?;
-    Ok(RowGroup { targets: least..=greatest, digest })
 }
 
 fn changed(path: &Path) -> ModelError {

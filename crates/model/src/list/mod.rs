@@ -3,6 +3,7 @@
 mod arrow;
 mod checked;
 mod reader;
+mod scan;
 mod summary;
 mod writer;
 
@@ -13,8 +14,14 @@ pub use summary::ListSummary;
 pub(crate) use summary::{Summarise, are_summarised, summarise};
 pub use writer::ListColumns;
 
+use self::scan::{Recent, Scan};
 use crate::error::Result;
 use crate::{ConnectionList, ListId, Network, NeuronId, Projection, Rule, Synapse, Value};
+
+/// The synapses of each pair of populations, and their mean weight if the list has weights.
+type Tally = Vec<(f64, Option<f64>)>;
+/// The targets and the sources of one such pair, as the list numbers them.
+type Ends = (Range<u32>, Range<u32>);
 
 /// How many threads work on a list of so many row `groups`.
 fn threads_for(groups: usize) -> usize {
@@ -56,15 +63,26 @@ impl Network {
 impl ListId {
     /// Whether there is a file at `path` that holds this very list. It reads every row.
     pub fn is_in(&self, path: &Path) -> bool {
-        ListSummary::scan(path).is_ok_and(|summary| ConnectionList::from(&summary).id == *self)
+        Scan::read(path).is_ok_and(|scan| scan.summary.id() == *self)
+    }
+
+    /// The same, but a file that this process has read is not read again while its size and times stay. So it may miss
+    /// a disk's fault, which a rank finds when it reads the rows.
+    pub fn was_seen_in(&self, path: &Path) -> bool {
+        Scan::recall_or_read(path).is_ok_and(|scan| scan.summary.id() == *self)
     }
 }
 
 impl ConnectionList {
-    /// For each of the `pairs` of populations that it joins, its synapses, and their mean weight if it has weights.
-    pub(crate) fn tally(&self, network: &Network, pairs: &[Projection]) -> Result<Vec<(f64, Option<f64>)>> {
+    /// Counts the synapses of the `pairs` of populations that it joins. A process reads the rows for that only once.
+    pub(crate) fn tally(&self, network: &Network, pairs: &[Projection]) -> Result<Tally> {
+        static TALLIES: Recent<(ListId, Vec<Ends>), Tally> = Recent::new();
         let ends = pairs.iter().map(|pair| network.ends(pair));
         let ends = Vec::from_iter(ends.map(|ends| (ends.targets.own(), ends.sources.own())));
+        let key = (self.id, ends.clone());
+        if let Some(known) = TALLIES.find(|known| *known == key) {
+            return Ok(known);
+        }
         let sums = self.fold_rows(None, vec![(0.0, 0.0); pairs.len()], |sums, row| {
             let pair = ends.iter().position(|(targets, sources)| {
                 targets.contains(&row.target) && sources.contains(&row.source)
@@ -77,7 +95,9 @@ impl ConnectionList {
         let mean = |(synapses, weights): (f64, f64)| {
             (synapses, self.has_weights.then(|| weights / synapses.max(1.0)))
         };
-        Ok(sums.into_iter().map(mean).collect())
+        let tally = Vec::from_iter(sums.into_iter().map(mean));
+        TALLIES.add(key, tally.clone());
+        Ok(tally)
     }
 
     /// The synapses onto `targets` (network-wide numbers), in the file's order.

@@ -1,22 +1,19 @@
 //! All that checks and comparisons need to know of a list, found in one pass and kept in the model.
 
-use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
-use super::reader::ListFile;
-use super::reader::unreadable;
-use super::{threads_for, with_threads};
+use super::reader::{ListFile, ListRow, unreadable};
+use super::scan::Scan;
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
 use crate::{ConnectionList, Digest, ListId};
 
 /// Takes the place of the file's name in `{"list": FILE}`. Other keys beside these are passed over,
 /// since the Python package adds its own.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ListSummary {
     /// Where the list was read from, as an absolute path.
     pub file: PathBuf,
@@ -43,7 +40,7 @@ impl ListSummary {
         Self::deserialize(list.json).or_else(|_| list.expected("the name of a Parquet file"))
     }
 
-    /// Refuses a file that holds other synapses than when this summary was made of it. It reads every row.
+    /// Refuses a file that holds other synapses than when this summary was made of it.
     pub fn check_file(&self) -> Result<()> {
         self.check_same_rows(&Self::scan(&self.file)?)
     }
@@ -57,44 +54,33 @@ impl ListSummary {
         Err(ModelError::new(ErrorKind::File, problem, fix))
     }
 
-    /// Reads a whole file.
+    /// Reads a whole file, unless this process has done so and the file has not changed since.
     pub fn scan(path: &Path) -> Result<Self> {
         let file = std::path::absolute(path).map_err(|error| unreadable(path, error))?;
-        let list = ListFile::open(path)?;
-        let (layout, groups) = (list.layout(), list.groups());
-        // A reader has one position in its file, so each thread needs its own.
-        let share = groups.div_ceil(threads_for(groups)).max(1);
-        let scan = |first| Self::of_groups(&ListFile::open(path)?, first..groups.min(first + share));
-        let parts: Vec<_> =
-            with_threads(groups, || (0..groups).into_par_iter().step_by(share).map(scan).collect());
-        parts.into_iter().try_fold(Self { file, layout, ..Self::default() }, |sum, part| {
-            let part = part?;
-            Ok(Self {
-                rows: sum.rows + part.rows,
-                digest: sum.digest + part.digest,
-                sources: sum.sources.max(part.sources),
-                targets: sum.targets.max(part.targets),
-                weight: part.weight.map(|range| widened(sum.weight, range)).or(sum.weight),
-                delay: part.delay.map(|range| widened(sum.delay, range)).or(sum.delay),
-                ..sum
-            })
-        })
+        Ok(Self { file, ..Scan::recall_or_read(path)?.summary })
     }
 
-    fn of_groups(list: &ListFile, groups: Range<usize>) -> Result<Self> {
-        let mut summary = Self::default();
-        for group in groups {
-            let digest = list.visit_group(group, |row| {
-                summary.rows += 1;
-                summary.sources = summary.sources.max(u64::from(row.source) + 1);
-                summary.targets = summary.targets.max(u64::from(row.target) + 1);
-                summary.weight = row.weight.map(|x| widened(summary.weight, [x, x]));
-                summary.delay = row.delay_ms.map(|x| widened(summary.delay, [x, x]));
-                Ok(())
-            })?;
-            summary.digest = summary.digest + digest;
-        }
-        Ok(summary)
+    pub(super) fn id(&self) -> ListId {
+        ListId { digest: self.digest, layout: self.layout }
+    }
+
+    /// Takes in all but the row's digest.
+    pub(super) fn include_row(&mut self, row: &ListRow) {
+        self.rows += 1;
+        self.sources = self.sources.max(u64::from(row.source) + 1);
+        self.targets = self.targets.max(u64::from(row.target) + 1);
+        self.weight = row.weight.map(|x| widened(self.weight, [x, x]));
+        self.delay = row.delay_ms.map(|x| widened(self.delay, [x, x]));
+    }
+
+    /// Takes in another part of the same file.
+    pub(super) fn include(&mut self, part: &Self) {
+        self.rows += part.rows;
+        self.digest = self.digest + part.digest;
+        self.sources = self.sources.max(part.sources);
+        self.targets = self.targets.max(part.targets);
+        self.weight = part.weight.map(|range| widened(self.weight, range)).or(self.weight);
+        self.delay = part.delay.map(|range| widened(self.delay, range)).or(self.delay);
     }
 }
 
@@ -103,14 +89,14 @@ fn widened(range: Option<[f64; 2]>, [least, greatest]: [f64; 2]) -> [f64; 2] {
 }
 
 impl From<&ListSummary> for ConnectionList {
-    fn from(&ListSummary { ref file, rows, digest, layout, weight, delay, .. }: &ListSummary) -> Self {
+    fn from(summary: &ListSummary) -> Self {
         Self {
-            path: file.clone(),
+            path: summary.file.clone(),
             copy: None,
-            synapses: rows,
-            has_weights: weight.is_some(),
-            has_delays: delay.is_some(),
-            id: ListId { digest, layout },
+            synapses: summary.rows,
+            has_weights: summary.weight.is_some(),
+            has_delays: summary.delay.is_some(),
+            id: summary.id(),
             index: Default::default(),
         }
     }

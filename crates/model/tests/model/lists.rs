@@ -104,6 +104,39 @@ fn no_flipped_bit_in_a_list_gives_other_synapses() {
 }
 
 #[test]
+fn a_large_list_is_read_again_only_if_its_file_shows_a_change_or_a_check_asks() {
+    let folder = tempdir().unwrap();
+    let path = folder.path().join(LIST);
+    let [source, target] = [77, 20].map(|size| Vec::from_iter((0..300_000).map(|i| i % size)));
+    let weights = Vec::from_iter((0..300_000).map(|i| f64::from(i).sin()));
+    ListColumns { weight: Some(&weights), ..pairs(&source, &target) }.write(&path).unwrap();
+    let (sound, time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+    let mut damaged = sound.clone();
+    damaged[4..64].fill(0xff);
+    let put_with_old_time = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        fs::File::open(&path).unwrap().set_modified(time).unwrap();
+        // A file that has only just been written is never remembered.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    };
+    put_with_old_time(&sound);
+    let id = load(folder.path(), "delay = 1").unwrap().check().unwrap().lists().next().unwrap().id;
+    put_with_old_time(&damaged);
+    assert!(!id.was_seen_in(&path) && load(folder.path(), "delay = 1").is_err());
+
+    put_with_old_time(&sound);
+    assert!(id.was_seen_in(&path));
+    // Behind a new link the damage leaves no trace, as with a disk's fault. So this shows who reads and who does not.
+    put_with_old_time(&damaged);
+    fs::hard_link(&path, folder.path().join("link")).unwrap();
+    let network = load(folder.path(), "delay = 1").unwrap().check().unwrap();
+    network.index_lists().unwrap();
+    assert!(id.was_seen_in(&path));
+    assert!(read_in(&network, 80..100).is_err());
+    assert!(!id.is_in(&path) && !id.was_seen_in(&path));
+}
+
+#[test]
 fn a_changed_list_is_a_difference_and_a_moved_one_is_not() {
     let [here, there] = [tempdir().unwrap(), tempdir().unwrap()];
     let with = |folder: &Path, list: ListColumns| {

@@ -43,7 +43,7 @@ impl ListCopies {
     pub async fn stand_in(&self, network: &Arc<Network>) -> Result<Arc<Network>, Error> {
         let checked = network.clone();
         let check =
-            self.runtime.spawn_blocking(move || checked.lists().all(|list| list.id.is_in(&list.path)));
+            self.runtime.spawn_blocking(move || checked.lists().all(|list| list.id.was_seen_in(&list.path)));
         // A file on a mount that hangs gives no answer. If it is only large, the download may fail without harm.
         let fetch_all = async {
             sleep(PATIENCE).await;

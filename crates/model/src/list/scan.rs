@@ -1,0 +1,145 @@
+//! One pass over all rows of a list's file, and what this process remembers of its last such passes.
+
+use std::collections::VecDeque;
+use std::fs::Metadata;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, UNIX_EPOCH};
+
+use rayon::prelude::*;
+
+use super::reader::ListFile;
+use super::{ListSummary, threads_for, with_threads};
+use crate::error::Result;
+use crate::list_id::RowGroup;
+
+/// A smaller file is read again each time, which takes a few ms.
+const LEAST_BYTES_REMEMBERED: u64 = 1 << 20;
+
+static SCANS: Recent<Stamp, Scan> = Recent::new();
+
+/// All that one pass tells of a file.
+#[derive(Clone)]
+pub(super) struct Scan {
+    /// Its `file` is left empty, since the same file may have several names.
+    pub summary: ListSummary,
+    pub groups: Arc<[RowGroup]>,
+}
+
+impl Scan {
+    /// Gives what the last pass over this file gave, if the file system shows no change since. Otherwise it reads.
+    pub fn recall_or_read(path: &Path) -> Result<Self> {
+        let known = Stamp::of(path).and_then(|now| SCANS.find(|then| then.still_holds(&now)));
+        known.map_or_else(|| Self::read(path), Ok)
+    }
+
+    /// Reads every row.
+    pub fn read(path: &Path) -> Result<Self> {
+        let before = Stamp::of(path);
+        let is_worth_keeping = before.as_ref().is_some_and(Stamp::is_large_and_settled);
+        let scan = Self::of_rows(path);
+        if let Some(before) = before {
+            SCANS.forget(|known| known.file() == before.file());
+            if let Ok(scan) = &scan
+                && is_worth_keeping
+                && Stamp::of(path).is_some_and(|after| before.still_holds(&after))
+            {
+                SCANS.add(before, scan.clone());
+            }
+        }
+        scan
+    }
+
+    fn of_rows(path: &Path) -> Result<Self> {
+        let list = ListFile::open(path)?;
+        let count = list.groups();
+        // A reader has one position in its file, so each thread needs its own.
+        let share = count.div_ceil(threads_for(count)).max(1);
+        let scan = |first| scan_groups(&ListFile::open(path)?, first..count.min(first + share));
+        let parts: Vec<_> =
+            with_threads(count, || (0..count).into_par_iter().step_by(share).map(scan).collect());
+        let mut summary = ListSummary { layout: list.layout(), ..ListSummary::default() };
+        let mut groups = Vec::new();
+        for part in parts {
+            for (of_group, group) in part? {
+                summary.include(&of_group);
+                groups.push(group);
+            }
+        }
+        Ok(Self { summary, groups: groups.into() })
+    }
+}
+
+fn scan_groups(list: &ListFile, groups: Range<usize>) -> Result<Vec<(ListSummary, RowGroup)>> {
+    let scan = |index| {
+        let (mut summary, mut least, mut greatest) = (ListSummary::default(), u32::MAX, 0);
+        summary.digest = list.visit_group(index, |row| {
+            summary.include_row(&row);
+            (least, greatest) = (least.min(row.target), greatest.max(row.target));
+            Ok(())
+        })?;
+        let group = RowGroup { targets: least..=greatest, digest: summary.digest };
+        Ok((summary, group))
+    };
+    groups.map(scan).collect()
+}
+
+/// What the file system says of a file at one moment.
+struct Stamp(Metadata);
+
+impl Stamp {
+    fn of(path: &Path) -> Option<Self> {
+        path.metadata().ok().map(Self)
+    }
+
+    fn file(&self) -> (u64, u64) {
+        (self.0.dev(), self.0.ino())
+    }
+
+    /// A program can put back the time of modification, but not that of the inode's last change. A new hard link moves
+    /// the latter too, and stores share their copies in that way.
+    fn still_holds(&self, now: &Self) -> bool {
+        let contents = |it: &Self| (it.file(), it.0.len(), it.0.mtime(), it.0.mtime_nsec());
+        let changed = |it: &Self| (it.0.ctime(), it.0.ctime_nsec());
+        contents(self) == contents(now) && (changed(self) == changed(now) || self.0.nlink() < now.0.nlink())
+    }
+
+    /// The clock of a file system ticks, and a second write within one tick would leave no trace.
+    fn is_large_and_settled(&self) -> bool {
+        let tick = Duration::from_millis(if self.0.ctime_nsec() == 0 { 2000 } else { 20 });
+        let changed = UNIX_EPOCH + Duration::new(self.0.ctime().max(0) as u64, self.0.ctime_nsec() as u32);
+        self.0.len() >= LEAST_BYTES_REMEMBERED && changed.elapsed().is_ok_and(|age| age > tick)
+    }
+}
+
+/// The latest few results of a slow function, shared by all threads.
+pub(super) struct Recent<K, V>(Mutex<VecDeque<(K, V)>>);
+
+impl<K, V: Clone> Recent<K, V> {
+    const MOST: usize = 256;
+
+    pub const fn new() -> Self {
+        Self(Mutex::new(VecDeque::new()))
+    }
+
+    pub fn find(&self, fits: impl Fn(&K) -> bool) -> Option<V> {
+        self.with(|all| all.iter().find(|(key, _)| fits(key)).map(|(_, value)| value.clone()))
+    }
+
+    pub fn add(&self, key: K, value: V) {
+        self.with(|all| {
+            all.truncate(Self::MOST - 1);
+            all.push_front((key, value));
+        });
+    }
+
+    fn forget(&self, fits: impl Fn(&K) -> bool) {
+        self.with(|all| all.retain(|(key, _)| !fits(key)));
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&mut VecDeque<(K, V)>) -> T) -> T {
+        work(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
