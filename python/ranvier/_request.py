@@ -26,7 +26,7 @@ _RETRY_S = 0.5
 def name_of(run: RunOrPlace) -> dict[str, Any]:
     """Name a file, a `STORE`, a `STORE@MS`, or a `Run` at its own time."""
     if isinstance(run, Run):
-        return {"location": run.store, "at_ms": run._end, "run_id": run._identity()}
+        return run._name()
     location, at_ms = _native.parse_name(_command.location(run))
     return {"location": location, "at_ms": at_ms}
 
@@ -66,7 +66,6 @@ def spelt(
     overwrite: bool = False,
     note: str | None = None,
     continued: Run | None = None,
-    may_be_empty: bool = False,
 ) -> str:
     """Return a request as JSON. A later stage of a `Simulation` names the run that is `continued`."""
     request = {
@@ -78,7 +77,6 @@ def spelt(
         "run_id": continued and continued._identity(),
         "seed": _whole("seed", seed, 2**64),
         "trial": _whole("trial", trial, 2**32),
-        "may_be_empty": may_be_empty,
         "overwrite": bool(overwrite),
         "note": None if note is None else str(note),
         "caller": _caller(),

@@ -166,7 +166,6 @@ def _launch(
     background: bool,
     spare: Spare | None = None,
     continued: Run | None = None,
-    may_be_empty: bool = False,
 ) -> Job:
     """Start the command. A stage of a `Simulation` after its first names the run that is `continued`."""
     if out is not None and not isinstance(out, str | os.PathLike):
@@ -195,9 +194,7 @@ def _launch(
         # Temporary stores must last until the command has read them.
         read = model, [TemporaryStore.holding(place) for place in places]
         inputs.callback(lambda: read)
-        request = _request.spelt(
-            named, store, duration, continued=continued, may_be_empty=may_be_empty, **what
-        )
+        request = _request.spelt(named, store, duration, continued=continued, **what)
         flags = [*_command.flags(how), "--json", "--progress=json"]
         command = [*launcher, *_command.COMMAND, "run-request", request, *flags]
         return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
@@ -218,12 +215,6 @@ def _sorted_out(options: Options, out: Place | None) -> tuple[dict[str, Any], di
     if trace := how.get("trace"):
         how["trace"] = _command.location(trace)
     return what, how, list(launcher)
-
-
-def _state_of(run: Run) -> Run:
-    """Return a temporary run that holds only the state at which `run` ends. That is computed again."""
-    job = _launch(run, None, run._end, {"start_from": run}, background=False, may_be_empty=True)
-    return job.wait(progress=False)
 
 
 def plan(

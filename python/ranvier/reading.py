@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import json
 import os
+import sys
 import time
 import warnings
 from collections.abc import Callable, Iterator
@@ -519,6 +521,10 @@ class Run:
         flags = [*_command.flags({**options, "to": stop}), *(f"--population={it.name}" for it in chosen)]
         self._call(verb, [self.store, _command.location(path), *flags])
 
+    def _name(self) -> dict[str, Any]:
+        """Return how a request names this run at its own time."""
+        return {"location": self.store, "at_ms": self._end, "run_id": self._identity()}
+
     def _identity(self) -> str:
         """Return what tells the command which run is meant. A backup has its identity too."""
         return self._log.name
@@ -563,9 +569,15 @@ class Run:
     @cached_property
     def _last_state(self) -> Run:
         """A run that has the state at the end of these results, which the store has passed."""
-        from ranvier.launch import _state_of
-
-        return _state_of(self)
+        print(
+            f"warning: the state at {self._end:g} ms was not kept, so it is computed again", file=sys.stderr
+        )
+        store, name = TemporaryStore(), self._name()
+        request = {"model": name, "parent": name, "out": store.path, "duration_ms": self._end}
+        _command.call(
+            ["run-request", json.dumps(request | {"may_be_empty": True}), "--progress=none"], StoreError
+        )
+        return Run(store.path)
 
     def _weights(self, source: Selection, target: Selection, projection: int | None) -> _native.ChosenWeights:
         self._log.refresh()

@@ -249,16 +249,11 @@ def test_a_stage_that_the_store_has_passed_does_not_give_a_later_state() -> None
 
     again = rv.Simulation(learning(), "store", progress=False)
     stage = again.run(50)
-    for ask in (
-        stage.weights,
-        pickle.loads(pickle.dumps(stage)).weights,
-        lambda: stage.export_weights("weights.parquet"),
-        lambda: stage.save("copy"),
-        lambda: rv.run(learning(), duration=200, start_from=stage),
-        lambda: rv.sweep(learning(), "swept", 200, trials=[1], start_from=stage),
-    ):
-        with pytest.raises(rv.UsageError, match=r"ended at 50 ms.* 100 ms.*overwrite=True"):
-            ask()
+    for same in stage, pickle.loads(pickle.dumps(stage)), stage.save("copy"):
+        np.testing.assert_array_equal(same.weights().weight, at_50)
+    stage.export_weights("weights.parquet")
+    assert sorted(parquet.read_table("weights.parquet")["weight"].to_pylist()) == sorted(at_50)
+    np.testing.assert_array_equal(rv.run(learning(), 100, start_from=stage).weights().weight, at_100)
     np.testing.assert_array_equal(again.run(50).weights().weight, at_100)
     assert again.run(50).committed == 150
 
@@ -425,9 +420,9 @@ def test_a_store_as_the_model_gives_a_variable_that_was_set_only_to_its_own_run(
     for run in (
         rv.open(row["store"]),
         rv.run("store", "other", 5, progress=False),
-        rv.run("store", "store", 5, overwrite=True, progress=False),
     ):
         assert voltages_at(run, 5) == [-70, -60]
+    assert voltages_at(rv.run("store", "store", 5, overwrite=True, progress=False), 5) == [-80, -60]
 
 
 def test_a_variable_that_is_set_in_a_branch_stays_out_of_the_trunk() -> None:
@@ -471,12 +466,17 @@ def test_a_later_initial_value_wins_over_a_variable_that_waits(latest: float) ->
 
 
 def test_a_simulation_does_not_go_on_from_a_run_that_replaced_its_own() -> None:
-    first, second = (rv.Simulation(pair(), "store", overwrite=True, progress=False) for _ in range(2))
-    first.run(1)
-    second.run(1)
-    with pytest.raises(rv.DifferentRunError, match="overwritten"):
-        first.run(1)
-    assert rv.open("store").committed == 1
+    other = pair().set("populations.cells.params.I_e", 123)
+    for overwrite in False, True:
+        first = rv.Simulation(pair(), store := f"store{overwrite}", overwrite=overwrite, progress=False)
+        own = first.run(1).summary["run_id"]
+        second = rv.run(other, store, 1, overwrite=True, progress=False)
+        if overwrite:
+            assert first.run(1).summary["run_id"] == own
+        else:
+            with pytest.raises(rv.DifferentRunError, match="another history before 1 ms"):
+                first.run(1)
+        assert second.committed == 1
 
 
 def test_a_forked_simulation_resumes_from_where_its_store_began() -> None:
@@ -491,7 +491,7 @@ def test_a_forked_simulation_resumes_from_where_its_store_began() -> None:
     script(1)
     late = rv.Simulation(pair(), start_from="warm", progress=False)
     rv.run(pair(), "warm", 5, progress=False)
-    with pytest.raises(rv.UsageError, match="from 1 to 5 ms"):
+    with pytest.raises(rv.DifferentRunError, match="several ends"):
         late.run(10)
     assert script(2) == [1, 2, 3]
     shutil.rmtree("warm")

@@ -48,7 +48,7 @@ def test_a_simulation_does_not_extend_the_run_that_has_replaced_its_own(before_t
     simulation = rv.Simulation(learning(), "run", **QUIET)
     simulation.run(40)
     before_the_command(overwrite)
-    with pytest.raises(rv.DifferentRunError, match="overwritten"):
+    with pytest.raises(rv.DifferentRunError, match="another history"):
         simulation.run(10)
     assert rv.open("run").committed == 40
 
@@ -56,7 +56,7 @@ def test_a_simulation_does_not_extend_the_run_that_has_replaced_its_own(before_t
 @pytest.mark.parametrize("verb", ["export", "export_weights", "report"])
 def test_no_file_is_written_of_another_run(verb: str, before_the_command: Meddling) -> None:
     run = rv.run(learning(), "run", 40, **QUIET)
-    before_the_command(overwrite)
+    before_the_command(lambda: (overwrite(), rv.remove("run", retired=True)))
     with pytest.raises(rv.NoRunError):
         getattr(run, verb)("out.parquet")
     assert not Path("out.parquet").exists()
@@ -64,9 +64,8 @@ def test_no_file_is_written_of_another_run(verb: str, before_the_command: Meddli
 
 def test_a_note_is_not_written_on_another_run() -> None:
     run, other = rv.run(learning(), "run", 40, **QUIET), overwrite()
-    with pytest.raises(rv.NoRunError):
-        run.note = "400 pA"
-    assert other.note is None
+    run.note = "400 pA"
+    assert (run.note, other.note) == ("400 pA", None)
 
 
 def test_no_file_has_more_than_its_stage(before_the_command: Meddling) -> None:
@@ -90,19 +89,22 @@ def test_nothing_begins_from_the_run_that_has_replaced_a_parent(
 ) -> None:
     warm = rv.run(learning(), "run", 40, **QUIET)
     before_the_command(overwrite)
-    with pytest.raises(rv.RanvierError, match="overwritten"):
-        begin(learning(), "forks", 50, start_from=warm, progress=False)
-    assert not rv.list_runs(name="*fork*")
+    begin(learning(), "forks", 50, start_from=warm, progress=False)
+    [fork] = rv.list_runs("forks")
+    assert (
+        rv.open(fork["store"]).weights().weight.tolist() == rv.run(learning(), 50).weights().weight.tolist()
+    )
 
 
 def test_a_launch_does_not_return_the_run_that_has_replaced_its_own(monkeypatch: pytest.MonkeyPatch) -> None:
-    def opened_too_late(store: str) -> rv.Run:
+    def opened_too_late(*names: Any) -> rv.Run:
         monkeypatch.setattr(job, "Run", rv.Run)
-        return overwrite()
+        overwrite()
+        return rv.Run(*names)
 
+    expected = rv.run(learning(), 40, **QUIET).digest
     monkeypatch.setattr(job, "Run", opened_too_late)
-    with pytest.raises(rv.NoRunError, match="overwritten"):
-        rv.run(learning(), "run", 40, **QUIET)
+    assert rv.run(learning(), "run", 40, **QUIET).digest == expected != rv.open("run").digest
 
 
 def test_a_run_gives_nothing_of_its_backup_that_has_gone_another_way() -> None:

@@ -47,9 +47,11 @@ def test_a_pickled_run_outlives_the_process_that_made_it(model: rv.Model) -> Non
 
 
 @pytest.mark.parametrize("launcher", [[], ["env"]])
-def test_overwrite_replaces_a_run_whose_reader_then_refuses(model: rv.Model, launcher: list[str]) -> None:
+def test_overwrite_retires_a_run_whose_reader_goes_on_reading_it(
+    model: rv.Model, launcher: list[str]
+) -> None:
     first = rv.run(with_list(model), "store", 50, **QUIET)
-    changed = first.model
+    changed, spikes = first.model, first.spikes().times.tolist()
     changed.populations["V1/E"].set(I_e=100)
     with pytest.raises(rv.DifferentRunError, match="overwrite=True"):
         rv.run(changed, "store", 50, **QUIET)
@@ -57,8 +59,10 @@ def test_overwrite_replaces_a_run_whose_reader_then_refuses(model: rv.Model, lau
     # The only copy of the model's list is in the store that is overwritten.
     second = rv.run(changed, "store", 30, overwrite=True, launcher=launcher, **QUIET)
     assert (second.committed, second.digest) == (30, expected)
+    assert first.spikes().times.tolist() == spikes
+    rv.remove("store", retired=True)
     for read in first.spikes, first.rates, first.status, first.report:
-        with pytest.raises(rv.NoRunError, match="overwritten"):
+        with pytest.raises(rv.NoRunError, match="is gone"):
             read()
 
 
@@ -69,28 +73,25 @@ def test_overwrite_replaces_a_run_whose_reader_then_refuses(model: rv.Model, lau
         {"launcher": ["true"]},
         {"ranks": 0},
         {"memory": "1KiB"},
-        {"memory": "1KiB", "machines": 2, "launcher": ["sh", "-c", '"$@" & "$@"; wait', "sh"]},
         {"start_from": "typo"},
     ],
 )
-def test_a_launcher_that_is_refused_has_not_removed_the_old_run(
+def test_a_launcher_that_is_refused_has_not_retired_the_old_run(
     model: rv.Model, options: dict[str, Any]
 ) -> None:
     digest = rv.run(model, "store", 10, **QUIET).digest
     options = {"launcher": ["env"], **options}
     with pytest.raises(rv.RanvierError):
-        rv.run(model, "store", 20, overwrite=True, **options, **QUIET)
+        rv.run(model, "store", 20, seed=2, overwrite=True, **options, **QUIET)
     assert rv.open("store").digest == digest
 
 
-def test_a_parent_that_is_removed_while_the_launcher_queues_is_not_missed(model: rv.Model) -> None:
-    for store in "warm", "store":
-        rv.run(model, store, 5, **QUIET)
-    digest = rv.run(model, "reference", 20, start_from="warm", **QUIET).digest
-    at_its_second_use = ["sh", "-c", '[ ! -e checked ] || rm -r warm; touch checked; exec "$@"', "sh"]
-    run = rv.run(model, "store", 20, start_from="warm", overwrite=True, launcher=at_its_second_use, **QUIET)
-    assert not Path("warm").exists()
-    assert run.digest == digest
+def test_a_parent_that_is_removed_while_the_launcher_queues_costs_no_run(model: rv.Model) -> None:
+    digest, _ = [rv.run(model, store, 5, **QUIET).digest for store in ("store", "warm")]
+    late = ["sh", "-c", 'rm -r warm; exec "$@"', "sh"]
+    with pytest.raises(rv.RanvierError, match="there is no run"):
+        rv.run(model, "store", 20, start_from="warm", overwrite=True, launcher=late, **QUIET)
+    assert rv.open("store").digest == digest
 
 
 @pytest.mark.parametrize(("duration", "end"), [(1.02, 1.1), (0.01, 0.1), (0.1 + 0.2, 0.3)])
@@ -102,14 +103,18 @@ def test_the_results_end_with_a_duration_that_is_rounded_up(duration: float, end
         assert rv.run(model, store, duration, **QUIET).voltages().times[-1] == end
 
 
-def test_a_live_run_is_not_overwritten(model: rv.Model) -> None:
-    with rv.start(model, "store", 1e8, threads=1) as job:
-        next(job.follow())
-        for launcher in [], ["env"]:
-            with pytest.raises(rv.UsageError, match="is live"):
-                rv.run(model, "store", 10, overwrite=True, launcher=launcher, **QUIET)
-        job.stop()
-    rv.open("store").verify()
+@pytest.mark.parametrize("launcher", [[], ["env"]])
+def test_a_live_run_that_is_overwritten_ends_and_can_be_restored(
+    model: rv.Model, launcher: list[str]
+) -> None:
+    job = rv.start(model, "store", 1e8, threads=1)
+    first = next(job.follow())
+    rv.run(model, "store", 10, seed=2, overwrite=True, launcher=launcher, **QUIET)
+    with pytest.raises(rv.RanvierError, match="retired"):
+        job.wait(progress=False)
+    restored = rv.restore("store")
+    assert restored.spikes(stop=first.stop).times.tolist() == first.times.tolist()
+    restored.verify()
 
 
 def test_signatures_are_short_enough_to_read() -> None:
@@ -142,16 +147,12 @@ def test_a_run_that_was_replaced_is_not_taken_for_the_new_one(model: rv.Model) -
     first = rv.open("store")
     pickled = pickle.dumps(first)
     second = rv.run(model, "store", 10, seed=2, overwrite=True, **QUIET)
-    for ask in (
-        job.wait,
-        first.verify,
-        lambda: pickle.loads(pickled),
-        lambda: first.model,
-        lambda: rv.diff(first, second),
-        lambda: rv.sweep(first, "swept", 10),
-    ):
-        with pytest.raises(rv.NoRunError):
-            ask()
+    first.verify()
+    [row] = rv.sweep(first, "swept", 10, progress=False)
+    digests = {job.wait().digest, pickle.loads(pickled).digest, row["spike_digest"]}
+    assert digests == {first.digest} != {second.digest}
+    with pytest.raises(rv.RanvierError):
+        rv.diff(first, second)
 
 
 @pytest.mark.parametrize("duration", [30, 50, 70])

@@ -69,10 +69,11 @@ def test_a_run_extends_on_other_ranks_and_keeps_its_history(model: rv.Model, fin
     Path("signal.py").write_text("raise SystemExit('a file of the user posed as a module')")
     early = rv.run(model, "store", 70, ranks=3, threads=1, no_replan=True)
     assert (early.committed, early.finished) == (70, True)
+    digest, whole = early.digest, rv.open("store")
     rv.run(early.model, "store", 200, ranks=2, threads=1, no_replan=True)
-    assert early.digest == finished.digest
-    assert [(it.start, it.stop, it.ranks) for it in early.epochs() if it.ranks] == [(0, 70, 3), (70, 200, 2)]
-    assert len(early.timing().wait) == 2
+    assert (early.digest, whole.digest) == (digest, finished.digest)
+    assert [(it.start, it.stop, it.ranks) for it in whole.epochs() if it.ranks] == [(0, 70, 3), (70, 200, 2)]
+    assert len(whole.timing().wait) == 2
 
 
 def test_a_run_starts_from_anothers_state(model: rv.Model, finished: rv.Run) -> None:
@@ -98,7 +99,7 @@ def test_a_fork_is_resumed_only_from_its_parent(model: rv.Model, finished: rv.Ru
 def test_a_launcher_moves_the_same_model_to_several_machines(model: rv.Model, finished: rv.Run) -> None:
     # Like pdsh, it labels each line. Like srun with no shared /tmp, it needs the model beside the store.
     twice = """
-        case "$6" in "$PWD"/store/*) ;; *) exit 9;; esac
+        case "$6" in *"$PWD"/store/.ranvier-inputs-*) ;; *) exit 9;; esac
         for machine in a b; do "$@" 2>&1 | sed "s/^/$machine: /" & done
         wait
     """

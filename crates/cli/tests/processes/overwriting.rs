@@ -189,4 +189,8 @@ fn a_launch_that_is_killed_while_it_computes_a_state_again_leaves_the_old_run_cu
     // It is either the old run or all of the new one's past.
     let now = lab.json("verify store");
     assert!(results(&now) == results(&old) || now["committed_ms"].as_f64() >= Some(495.0), "{now}");
+    assert_eq!(
+        lab.status("store")["retired"].as_array().unwrap().len(),
+        usize::from(results(&now) != results(&old))
+    );
 }

@@ -11,8 +11,8 @@ use ranvier_epoch::{Ending, Event, Experiment, HintSocket, Host, Interrupt, Loca
 use ranvier_model::{Continuation, Step};
 use ranvier_request::{ModelSource, Recomputation};
 use ranvier_store::{
-    Author, Commit, EpochRecord, History, LogSummary, ModelChange, PART_BYTES, ParentRun, Parts, Piece,
-    RankOutput, Record, RunHeader, RunId, Share, ShareBuilder, StateCopy, Store,
+    Author, Commit, EpochRecord, History, LogFold, LogSummary, ModelChange, PART_BYTES, ParentRun, Parts,
+    Piece, RankOutput, Record, RunHeader, RunId, Share, ShareBuilder, StateCopy, Store, StoreError,
 };
 use tokio::runtime::Handle;
 
@@ -140,12 +140,17 @@ impl NewRun {
         store.copy_remaining_parts(&mut first_state).await?;
         store.name_parent(&mut header, &first_state).await?;
         self.keep_lists(None).await?;
-        let (draft, mut log) = store.draft_run(header).await?;
+        // Parts without records are garbage, so a launch that is killed on the way leaves no half of a run.
+        let (mut log, mut records) = (LogSummary::new(header.clone()), Vec::new());
+        let mut add = |log: &mut LogSummary, record: Record| {
+            records.push(record.clone());
+            log.apply(record).map_err(StoreError::from)
+        };
         let (mut changes, mut epoch) = (history.changes().iter().peekable(), None);
         for window in history.commits().iter().take_while(|commit| commit.start < *step) {
             if let Some(change) = changes.next_if(|change| change.step == window.start) {
                 self.keep_lists(Some(change)).await?;
-                _ = draft.append(&mut log, Record::Change(change.clone())).await?;
+                add(&mut log, Record::Change(change.clone()))?;
             }
             let record = &history.epochs()[window.computing_epoch() as usize - 1];
             if epoch.replace(record.number) != Some(record.number) {
@@ -157,7 +162,7 @@ impl NewRun {
                     change: log.change_record(),
                     ..record.clone()
                 };
-                _ = draft.append(&mut log, Record::Epoch(record)).await?;
+                add(&mut log, Record::Epoch(record))?;
             }
             let mut inputs = old.inputs_of(window).await?;
             inputs.retain(|input| input.step < *step);
@@ -172,9 +177,12 @@ impl NewRun {
             };
             let shares =
                 Vec::from_iter([share.clone()].into_iter().chain((1..record.members.len()).map(empty)));
-            let commit =
-                log.next_commit(&shares, window.timing.clone()).map_err(ranvier_store::StoreError::from)?;
-            _ = draft.append(&mut log, Record::Commit(commit)).await?;
+            let commit = log.next_commit(&shares, window.timing.clone()).map_err(StoreError::from)?;
+            add(&mut log, Record::Commit(commit))?;
+        }
+        let (draft, mut log) = store.draft_run(header).await?;
+        for record in records {
+            _ = draft.append(&mut log, record).await?;
         }
         store.restore(*run, self.replaces).await?;
         Ok(())
@@ -205,7 +213,7 @@ impl NewRun {
         let share = self.store.save(builder, pieces.map(keep).chain(more)).await?;
         fault.map_or(Ok(()), Err)?;
         if end == window.end() {
-            self.history.check_recomputed(end, &share.activity).map_err(ranvier_store::StoreError::from)?;
+            self.history.check_recomputed(end, &share.activity).map_err(StoreError::from)?;
         }
         Ok(share)
     }
