@@ -28,7 +28,8 @@ endif
 .PHONY: mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-install build package
 
 demo: build
-	$(RANVIER) run examples/microcircuit.json --out scratch/demo --overwrite --duration 1000
+	rm -rf scratch/demo
+	$(RANVIER) run examples/microcircuit.json --out scratch/demo --duration 1000
 	$(RANVIER) report scratch/demo scratch/demo.html
 	@printf '\nOpen the report in a browser: file://%s\n' '$(CURDIR)/scratch/demo.html'
 

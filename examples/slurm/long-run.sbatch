@@ -9,10 +9,11 @@
 #SBATCH --time=12:00:00
 #SBATCH --signal=USR1@120
 #SBATCH --requeue
+#SBATCH --no-kill
 #SBATCH --open-mode=append
 
-# Over TCP the run goes on without a machine that fails, so srun must too. An MPI job ends by itself.
-srun --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" --kill-on-bad-exit=0 --wait=0 ranvier run "$@"
+# Over TCP the run goes on without a machine that fails, so sbatch and srun must too. An MPI job ends by itself.
+srun --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" --no-kill --kill-on-bad-exit=0 --wait=0 ranvier run "$@"
 status=$?
 
 # Told to stop before the end. Any other failure would only happen again.

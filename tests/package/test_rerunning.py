@@ -151,8 +151,7 @@ def test_a_run_that_was_replaced_is_not_taken_for_the_new_one(model: rv.Model) -
     [row] = rv.sweep(first, "swept", 10, progress=False)
     digests = {job.wait().digest, pickle.loads(pickled).digest, row["spike_digest"]}
     assert digests == {first.digest} != {second.digest}
-    with pytest.raises(rv.RanvierError):
-        rv.diff(first, second)
+    assert rv.diff(first, second)["fields"]["seed"] == [1, 2]
 
 
 @pytest.mark.parametrize("duration", [30, 50, 70])

@@ -102,8 +102,17 @@ def fork(run: Scenario) -> None:
     lab, parent, before = run.lab, run.lab.store, run.arguments
     lab.begin("fork_of_a_live_run")
     old, lab.live, run.earlier_logs[parent] = lab.live, {}, lab.log
+    start_ms = run.ms(run.committed())
     lab.use("fork")
-    run.arguments = ["--seed", str(run.seed), "--from", parent, "--trial", "2", *overrides(run, 9)]
+    run.arguments = [
+        "--seed",
+        str(run.seed),
+        "--from",
+        f"{parent}@{start_ms}",
+        "--trial",
+        "2",
+        *overrides(run, 9),
+    ]
     run.clients.follow_all()
     run.relaunch()
     run.kill(run.random.sample(run.alive(), 1))

@@ -136,7 +136,7 @@ class Editor:
             return []
         weight, duration = sweep["warm_up"]
         output_of(RANVIER, "run", self._model(weight), "--out", store, "--duration", duration, "--overwrite")
-        return ["--from", store]
+        return ["--from", f"{store}@{duration}"]
 
     def _digest(self, sweep: Entry, current: float) -> str:
         key = repr((sweep, current))

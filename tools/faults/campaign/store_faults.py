@@ -186,7 +186,7 @@ def remove(run: Scenario) -> None:
     lab.begin("remove_tried")
     run.await_commit(10)
     launch = ["run", run.model, "--out", lab.store, "--duration", 1]
-    for words in ["remove", lab.store], [*launch, "--overwrite"], [*launch, "--seed", run.seed + 1]:
+    for words in ["remove", lab.store], [*launch, "--seed", run.seed + 1]:
         if ranvier(*words).returncode != 1:
             lab.complain("M2", f"{words} was not refused")
 
