@@ -112,10 +112,12 @@ class Run:
         return self._model(self._log.model(self._step_limit))
 
     def models(self) -> dict[float, Model]:
-        """Return the first model and each changed one, by the time from which it held."""
+        """Return the first model and each changed one, by the time from which it held.
+
+        Of the changes between calls of `Simulation.advance`, it gives only the model that they have ended with.
+        """
         self._log.refresh()
-        texts = [(step, text) for step, text in self._log.models() if step < self._step_limit]
-        return {self._clock.ms(step): self._model(text) for step, text in texts}
+        return {self._clock.ms(step): self._model(text) for step, text in self._log.models(self._step_limit)}
 
     def _model(self, text: str) -> Model:
         # It is not checked again, since this release may refuse to run what an older one ran.

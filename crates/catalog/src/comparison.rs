@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use ranvier_model::{Model, Spike, Step};
 use ranvier_run::{Error, Results};
-use ranvier_store::{LogSummary, Query, Reader, Store, StoreError};
+use ranvier_store::{LogSummary, ModelChange, Query, Reader, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -54,30 +54,39 @@ impl Comparison {
             [json!(CatalogEntry::at(&stores[0]).await?), json!(CatalogEntry::at(&stores[1]).await?)];
         let mut fields = differing(&entries);
         fields.retain(|name, _| name != "store" && name != "written_unix_ms");
+        let latest = [
+            stores[0].model_in_force(&logs[0], Step::MAX).await?,
+            stores[1].model_in_force(&logs[1], Step::MAX).await?,
+        ];
         Ok(Self {
             fields,
-            model: model_differences(&logs).map_err(std::io::Error::from)?,
+            model: model_differences(&logs, &latest).map_err(std::io::Error::from)?,
             rates_hz: differing(&logs.each_ref().map(|log| json!(Results::of(log).rates_hz))),
             spikes: compare_spikes(&stores, &logs).await?,
         })
     }
 }
 
-/// The differences between the models that the runs began with, and then those that came with later changes.
-fn model_differences(logs: &[LogSummary; 2]) -> serde_json::Result<Vec<String>> {
+/// The differences between the models that the runs began with, and then those that came with later changes and
+/// inputs, which have led to the `latest` models.
+fn model_differences(
+    logs: &[LogSummary; 2],
+    latest: &[Option<ModelChange>; 2],
+) -> serde_json::Result<Vec<String>> {
     let between = |[ours, theirs]: [&Value; 2]| -> serde_json::Result<_> {
         Ok(Model::deserialize(ours)?.differences(&Model::deserialize(theirs)?))
     };
     let at_start = between(logs.each_ref().map(|log| &log.header().model))?;
-    let [ours, theirs] = logs.each_ref().map(|log| log.change().map(|change| change.fingerprint));
+    let [ours, theirs] = logs.each_ref().map(|log| (log.change_fingerprint(), log.edits()));
     if ours == theirs {
         return Ok(at_start);
     }
-    let changes = ["first", "second"].iter().zip(logs).filter_map(|(which, log)| {
-        let ms = log.header().time_grid().ms(log.change()?.step);
+    let changes = ["first", "second"].iter().zip(logs).zip(latest).filter_map(|((which, log), latest)| {
+        let ms = log.header().time_grid().ms(latest.as_ref()?.step);
         Some(format!("the {which} run's model was changed on the way, last at {ms} ms"))
     });
-    let at_end = between(logs.each_ref().map(LogSummary::model))?;
+    let at_end =
+        between([0, 1].map(|run| latest[run].as_ref().map_or(&logs[run].header().model, |it| &it.model)))?;
     let later =
         at_end.iter().filter(|line| !at_start.contains(line)).map(|line| format!("in the end, {line}"));
     Ok(at_start.iter().cloned().chain(changes).chain(later).collect())

@@ -68,6 +68,7 @@ fn dispatch(
         }
         CliCommand::SweepRequest(args) => block_on(commands::sweep(args.request, args.how, command)),
         CliCommand::Serve { invitation } => block_on(commands::serve(&invitation, command)),
+        CliCommand::Join(args) => block_on(commands::join(args, command)),
         CliCommand::List(args) => block_on(commands::list(args)),
         CliCommand::Diff(args) => block_on(commands::diff(args)),
         CliCommand::Note(args) => block_on(commands::set_note(args)),

@@ -27,6 +27,9 @@ pub(crate) struct Heartbeat {
     /// See [`Settings::controller`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controller: Option<u64>,
+    /// [`Settings::invitation`], enciphered.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub invitation: Vec<u8>,
     /// It has been asked to stop.
     pub leaving: bool,
     /// How often its ranks have been restarted.
@@ -135,6 +138,7 @@ impl Heartbeat {
             capacity: host.capacity,
             until: settings.until,
             controller: settings.controller,
+            invitation: Vec::new(),
             leaving: false,
             restarts: 0,
             listeners: None,

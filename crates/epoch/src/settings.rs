@@ -19,6 +19,10 @@ pub struct Settings {
     /// If the run is [open-ended](crate::OPEN_END), a random number that its controller has given all its machines. Machines
     /// work together only if they agree on this.
     pub controller: Option<u64>,
+    /// How other machines can call the controller that this one serves. Empty if there is none.
+    pub invitation: Vec<u8>,
+    /// Whether this process has tested the store in an earlier launch.
+    pub is_store_tested: bool,
     /// The leader's value holds.
     pub window: WindowLength,
     /// The size of the files in which this machine saves. It holds a few of them at a time.
@@ -59,6 +63,8 @@ impl Settings {
         Self {
             until,
             controller: None,
+            invitation: Vec::new(),
+            is_store_tested: false,
             window,
             part_bytes: PART_BYTES,
             kept_state_bytes: 0,

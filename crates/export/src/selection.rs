@@ -27,18 +27,23 @@ impl Selection {
     pub async fn new(store: Store, log: LogSummary, query: &Query) -> Result<Self, StoreError> {
         let mut selection = Self::without_commits(store, log, query);
         selection.commits = selection.store.commits(&selection.log, selection.span()).await?;
-        selection.change = selection.store.change_in_force(&selection.log, selection.span.end).await?;
+        selection.change = selection.store.model_in_force(&selection.log, selection.span.end).await?;
         Ok(selection)
     }
 
     /// Like [`Self::new`], for a caller that has read the whole log already.
-    pub fn of_history(store: Store, log: LogSummary, history: &History, query: &Query) -> Self {
+    pub async fn of_history(
+        store: Store,
+        log: LogSummary,
+        history: &History,
+        query: &Query,
+    ) -> Result<Self, StoreError> {
         let mut selection = Self::without_commits(store, log, query);
         let overlaps =
             |commit: &&Commit| commit.start < selection.span.end && selection.span.start < commit.end();
         selection.commits = history.commits().iter().filter(overlaps).cloned().collect();
-        selection.change = history.changes().iter().rfind(|change| change.step < selection.span.end).cloned();
-        selection
+        selection.change = selection.store.model_in_force(&selection.log, selection.span.end).await?;
+        Ok(selection)
     }
 
     /// Like [`Self::new`], for a caller that needs only its span and its populations. It knows of no

@@ -1,5 +1,6 @@
 //! A run's log, and readers of what it makes visible.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -116,11 +117,7 @@ impl Log {
     /// The model that a new run takes from this one, as far as it comes before the step `end`.
     fn model(&self, py: Python, end: Step) -> Result<String> {
         let summary = self.summary(py);
-        match summary.change() {
-            None => Ok(History::new(summary.header().clone()).model_for_new_runs(end).to_string()),
-            Some(change) if change.step < end && !change.has_assignments() => Ok(change.model.to_string()),
-            Some(_) => self.ask_history(py, |history| history.model_for_new_runs(end).to_string()),
-        }
+        wait(py, async || Ok(self.store()?.model_for_new_runs(&summary, end).await?.0.to_string()))
     }
 
     /// Why this release cannot tell which synapses the run had, if it cannot.
@@ -156,13 +153,23 @@ impl Log {
         Ok(digest.to_string())
     }
 
-    /// Each model of the run, with the step after which it holds.
-    fn models(&self, py: Python) -> Result<Vec<(Step, String)>> {
-        self.ask_history(py, |history| {
+    /// Each model of the run, with the step after which it holds. Of those that a controller's edits have made, it
+    /// gives only the last before each whole model, and before the step `end`.
+    fn models(&self, py: Python, end: Step) -> Result<Vec<(Step, String)>> {
+        let mut models: BTreeMap<Step, String> = self.ask_history(py, |history| {
             let changes = history.changes().iter().map(|change| (change.step, &change.model));
             let first = (history.header().start(), &history.header().model);
             [first].into_iter().chain(changes).map(|(step, model)| (step, model.to_string())).collect()
-        })
+        })?;
+        models.retain(|&step, _| step < end);
+        let log = self.summary(py);
+        for end in
+            Vec::from_iter(models.keys().copied().skip(1).chain([end]).filter(|_| log.edits().is_some()))
+        {
+            let edited = wait(py, async || Ok(self.store()?.model_in_force(&log, end).await?))?;
+            models.extend(edited.map(|edited| (edited.step, edited.model.to_string())));
+        }
+        Ok(models.into_iter().collect())
     }
 
     /// For each population, its name, size and positions as JSON, or `None` if it has no positions.

@@ -51,7 +51,10 @@ impl Overview {
             dt_ms: header.dt_ms,
             start_ms: selection.ms(header.start()),
             committed_ms: selection.ms(history.committed()),
-            until_ms: history.epoch().map(|epoch| selection.ms(epoch.until)),
+            until_ms: history
+                .epoch()
+                .filter(|epoch| epoch.until != ranvier_epoch::OPEN_END)
+                .map(|epoch| selection.ms(epoch.until)),
             populations: header.populations.len(),
             neurons: header.neuron_count(),
             synapses: expected as u64,

@@ -55,7 +55,7 @@ impl Experiment {
         log: &LogSummary,
         step: Step,
     ) -> Result<Vec<String>, Error> {
-        let earlier = stored_model(log.header(), parent.change_in_force(log, step).await?.as_ref())?;
+        let earlier = stored_model(log.header(), parent.model_in_force(log, step).await?.as_ref())?;
         let differences = self.model.other_initial_values(&earlier).unwrap_or_default();
         let unused = differences.first().map(|difference| {
             format!(

@@ -66,8 +66,6 @@ pub struct Caller {
     pub git: Option<GitState>,
     /// The job of Slurm in which a sweep was given. Without it, that of the launch is recorded.
     pub job: Option<BatchJob>,
-    /// The launch stops when its parent process, which has this id, ends.
-    pub stop_with: Option<i32>,
 }
 
 /// A request whose model has been read and checked.
@@ -188,7 +186,7 @@ impl RunRequest {
         };
         match continued.await {
             Ok(Some((store, log, step))) => {
-                let earlier = stored_model(log.header(), store.change_in_force(&log, step).await?.as_ref())?;
+                let earlier = stored_model(log.header(), store.model_in_force(&log, step).await?.as_ref())?;
                 Ok(model.inheriting(&earlier, step)?)
             }
             Err(Error::Store(error)) if error.is_transient() => Err(error.into()),
@@ -257,7 +255,8 @@ impl RunRequest {
             let Seeds { seed, trial } = log.header().seeds();
             let has_other_seeds =
                 self.seed.is_some_and(|it| it != seed) || self.trial.is_some_and(|it| it != trial);
-            let is_another_time = self.model.at_ms.is_some() && change.as_ref() != log.change();
+            let is_another_time =
+                self.model.at_ms.is_some() && change != out.model_in_force(&log, Step::MAX).await?;
             if has_other_seeds || is_another_time || !own.model.differences(&edited.model).is_empty() {
                 return Err(Error::Refused(format!(
                     "{out} cannot be overwritten by an edit of its own run, since the same command would then edit the \
@@ -265,7 +264,7 @@ impl RunRequest {
                 )));
             }
             if let Some(older) = &own.other_numerics
-                && (log.change().is_some() || log.header().parent.is_some())
+                && (log.change().is_some() || log.edits().is_some() || log.header().parent.is_some())
             {
                 return Err(Error::Refused(format!(
                     "{older}; to compute it anew, repeat the launches that made it, with --overwrite"

@@ -96,14 +96,8 @@ impl ModelSource {
         let log = store.existing_summary().await?;
         let store = &store.of_run(log.run());
         let step = at_ms.map(|ms| committed_step(store, &log, ms)).transpose()?.unwrap_or(Step::MAX);
-        let history = match store.change_in_force(&log, step).await? {
-            Some(change) if !change.has_assignments() => {
-                return Self::of_run(store, log.header(), Some(&change));
-            }
-            Some(_) => store.existing_history().await?,
-            None => History::new(log.header().clone()),
-        };
-        Self::of_history(store, &history, step)
+        let (tree, since) = store.model_for_new_runs(&log, step).await?;
+        Self::of_tree(store, log.header(), &tree, since)
     }
 
     /// The model for new runs that has computed `step`.

@@ -142,17 +142,14 @@ impl Sweep {
     fn unfinished(&self) -> impl Iterator<Item = usize> {
         (0..self.runs.len()).filter(|&index| self.runs[index].state == RunState::Unfinished)
     }
-
-    /// The whole command line of a run, but for how many threads it has. It stops with the process `stop_with`.
-    fn command_of(&self, run: &SweepRun, stop_with: Option<i32>) -> Vec<OsString> {
-        let mut request = run.request.clone();
-        request.caller.stop_with = stop_with;
-        let request = serde_json::to_string(&request).expect("the paths of a sweep are text");
-        self.request.command.iter().cloned().chain(["run-request".into(), request.into()]).collect()
-    }
 }
 
 impl SweepRun {
+    /// Its command line, but for the program's name and how many threads it has.
+    fn words(&self) -> [String; 2] {
+        ["run-request".into(), serde_json::to_string(&self.request).expect("the paths of a sweep are text")]
+    }
+
     fn warning(&self, message: String) -> SweepEvent {
         SweepEvent::Warning { run: self.name.clone(), message }
     }

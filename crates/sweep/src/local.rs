@@ -1,29 +1,28 @@
-//! Runs a sweep on this machine, as child processes.
+//! Runs a sweep on this machine, as child processes. Each takes one run after the other, and keeps the synapses that they
+//! share.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::pin::pin;
-use std::process::{ExitStatus, Stdio};
 use std::time::Instant;
 
+use futures::future::LocalBoxFuture;
+use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use ranvier_epoch::Interrupt;
-use ranvier_run::Error;
+use ranvier_run::{Error, KeptMachine};
 use serde::Deserialize;
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::{Child, Command};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::packing::{Running, run_to_widen, threads_to_start};
 use crate::{RunState, Sweep, SweepEvent};
 
 /// The exit code of a run that was told to stop.
-const STOPPED: i32 = 75;
+const STOPPED: u8 = 75;
 
 /// A `ranvier run` that has not ended yet.
 struct RunProcess {
-    signals: UnboundedSender<Signal>,
+    signals: UnboundedSender<Interrupt>,
     launched: Instant,
     /// The time from which it simulates.
     start_ms: f64,
@@ -34,10 +33,10 @@ struct RunProcess {
     error_message: Option<String>,
 }
 
-/// A line of a process's stderr, or its exit status.
+/// A line that a run has printed, or its exit code and the process that is free now.
 enum ProcessOutput {
     Line(String),
-    Ended(std::io::Result<ExitStatus>),
+    Ended(Result<u8, String>, Box<KeptMachine>),
 }
 
 /// As much of an event of `--progress json` as matters here.
@@ -68,6 +67,8 @@ struct LocalScheduler<'a> {
     /// By the index of their run.
     processes: BTreeMap<usize, RunProcess>,
     reports: UnboundedSender<(usize, ProcessOutput)>,
+    launches: FuturesUnordered<LocalBoxFuture<'static, io::Result<()>>>,
+    idle: Vec<KeptMachine>,
     interrupt: Option<Interrupt>,
 }
 
@@ -85,12 +86,15 @@ impl Sweep {
             shared = self.share_first_state(&mut on_event) => shared?,
         }
         let waiting = self.unfinished().collect();
+        let (processes, launches, idle) = Default::default();
         let mut scheduler =
-            LocalScheduler { sweep: self, waiting, processes: BTreeMap::new(), reports, interrupt: None };
+            LocalScheduler { sweep: self, waiting, processes, reports, launches, idle, interrupt: None };
         loop {
             if scheduler.interrupt.is_none() {
-                scheduler.fill_cores()?;
+                scheduler.fill_cores();
             }
+            // Their memory is counted as free.
+            scheduler.idle.clear();
             on_event(SweepEvent::Progress(scheduler.sweep.tally()));
             if scheduler.processes.is_empty() {
                 return Ok(scheduler.interrupt);
@@ -101,8 +105,12 @@ impl Sweep {
                 Some(interrupt) = interrupts.next() => scheduler.pass_on(interrupt),
                 Some((index, report)) = inbox.recv() => match report {
                     ProcessOutput::Line(line) => scheduler.read(index, line).into_iter().for_each(&mut on_event),
-                    ProcessOutput::Ended(status) => scheduler.end(index, status?)?.into_iter().for_each(&mut on_event),
+                    ProcessOutput::Ended(exit, machine) => {
+                        scheduler.idle.push(*machine);
+                        scheduler.end(index, exit).into_iter().for_each(&mut on_event);
+                    }
                 },
+                Some(launched) = scheduler.launches.next() => launched?,
             }
         }
     }
@@ -114,14 +122,14 @@ impl LocalScheduler<'_> {
         self.sweep.request.cores.saturating_sub(taken.sum())
     }
 
-    fn fill_cores(&mut self) -> Result<(), Error> {
+    fn fill_cores(&mut self) {
         while let Some(&index) = self.waiting.front() {
             let (useful, cores) = (self.sweep.runs[index].threads, self.sweep.request.cores);
             let Some(threads) = threads_to_start(useful, self.waiting.len(), self.free_cores(), cores) else {
-                return Ok(());
+                return;
             };
             self.waiting.pop_front();
-            self.launch(index, threads)?;
+            self.launch(index, threads);
         }
         let free = self.free_cores();
         let mut settled: Vec<_> =
@@ -130,27 +138,28 @@ impl LocalScheduler<'_> {
             run_to_widen(&Vec::from_iter(settled.iter().map(|it| &it.running)), free)
         {
             settled[place].next_threads = Some(threads);
-            _ = settled[place].signals.send(Signal::SIGTERM);
+            _ = settled[place].signals.send(Interrupt::Stop);
         }
-        Ok(())
     }
 
-    fn launch(&mut self, index: usize, threads: u32) -> Result<(), Error> {
-        let words = self.sweep.command_of(&self.sweep.runs[index], Some(std::process::id().cast_signed()));
-        let (program, arguments) = words.split_at(self.sweep.request.command.len());
-        let child = Command::from(ranvier_run::own_command(program)?)
-            .args(arguments)
-            .arg(format!("--threads={threads}"))
-            .arg(format!("--memory={}", self.sweep.request.memory_of(threads)))
-            .arg("--progress=json")
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
-            .stderr(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()?;
-        let (signals, to_send) = unbounded_channel();
-        let reports = self.reports.clone();
-        tokio::spawn(supervise(child, to_send, move |report| _ = reports.send((index, report))));
+    fn launch(&mut self, index: usize, threads: u32) {
+        let memory = self.sweep.request.memory_of(threads);
+        let how = [format!("--threads={threads}"), format!("--memory={memory}"), "--progress=json".into()];
+        let words = self.sweep.runs[index].words().into_iter().chain(how).collect();
+        let ((signals, interrupts), reports) = (unbounded_channel(), self.reports.clone());
+        let (idle, command) = (self.idle.pop(), self.sweep.request.command.clone());
+        self.launches.push(Box::pin(async move {
+            let mut machine = match idle {
+                Some(machine) => machine,
+                None => KeptMachine::new(command).await?,
+            };
+            let on_line = |text: &str| {
+                text.lines().for_each(|line| _ = reports.send((index, ProcessOutput::Line(line.into()))))
+            };
+            let exit = machine.launch(words, interrupts, on_line).await;
+            _ = reports.send((index, ProcessOutput::Ended(exit, Box::new(machine))));
+            Ok(())
+        }));
 
         let run = &mut self.sweep.runs[index];
         if run.state == RunState::Unfinished {
@@ -161,13 +170,11 @@ impl LocalScheduler<'_> {
         let process =
             RunProcess { signals, launched, start_ms: 0.0, running, next_threads: None, error_message: None };
         self.processes.insert(index, process);
-        Ok(())
     }
 
     fn pass_on(&mut self, interrupt: Interrupt) {
         self.interrupt = Some(interrupt);
-        let signal = if interrupt == Interrupt::Stop { Signal::SIGTERM } else { Signal::SIGINT };
-        self.processes.values().for_each(|process| _ = process.signals.send(signal));
+        self.processes.values().for_each(|process| _ = process.signals.send(interrupt));
     }
 
     fn read(&mut self, index: usize, line: String) -> Option<SweepEvent> {
@@ -196,38 +203,20 @@ impl LocalScheduler<'_> {
         None
     }
 
-    fn end(&mut self, index: usize, status: ExitStatus) -> Result<Option<SweepEvent>, Error> {
-        let Some(RunProcess { next_threads, error_message, .. }) = self.processes.remove(&index) else {
-            return Ok(None);
-        };
+    fn end(&mut self, index: usize, exit: Result<u8, String>) -> Option<SweepEvent> {
+        let RunProcess { next_threads, error_message, .. } = self.processes.remove(&index)?;
         let run = &mut self.sweep.runs[index];
-        match next_threads {
-            _ if status.success() => run.state = RunState::Finished,
+        match (next_threads, exit) {
+            (_, Ok(0)) => run.state = RunState::Finished,
             _ if self.interrupt.is_some() => run.state = RunState::Unfinished,
-            Some(threads) if status.code() == Some(STOPPED) => self.launch(index, threads)?,
-            _ => {
-                return Ok(Some(
-                    run.fail(error_message.unwrap_or_else(|| format!("it ended with {status}"))),
-                ));
+            (Some(threads), Ok(STOPPED)) => self.launch(index, threads),
+            (_, Ok(code)) => {
+                return Some(
+                    run.fail(error_message.unwrap_or(format!("it ended with the exit code {code}"))),
+                );
             }
+            (_, Err(fate)) => return Some(run.fail(fate)),
         }
-        Ok(None)
-    }
-}
-
-/// Reads a child's output until it ends, and sends it signals. All signals go through here, so that none is sent after
-/// the child has been reaped, when its id may be another's.
-async fn supervise(mut child: Child, mut signals: UnboundedReceiver<Signal>, report: impl Fn(ProcessOutput)) {
-    let mut lines = BufReader::new(child.stderr.take().expect("it was piped")).split(b'\n');
-    loop {
-        tokio::select! {
-            line = lines.next_segment() => match line {
-                Ok(Some(line)) => report(ProcessOutput::Line(String::from_utf8_lossy(&line).into_owned())),
-                _ => return report(ProcessOutput::Ended(child.wait().await)),
-            },
-            Some(signal) = signals.recv() => {
-                child.id().and_then(|id| kill(Pid::from_raw(id.cast_signed()), signal).ok());
-            }
-        }
+        None
     }
 }

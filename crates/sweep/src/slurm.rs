@@ -162,7 +162,8 @@ impl Sweep {
         options: &SlurmOptions,
     ) -> Result<(String, Option<String>), Error> {
         let case = |(number, &index): (usize, &usize)| {
-            format!("  {number}) run=({}) ;;\n", quoted(&self.command_of(&self.runs[index], None)))
+            let words = self.request.command.iter().cloned().chain(self.runs[index].words().map(Into::into));
+            format!("  {number}) run=({}) ;;\n", quoted(&Vec::from_iter(words)))
         };
         let cases: String = array.iter().enumerate().map(case).collect();
         let logs = format!("logs={}\n", quoted(&[self.folder.path("").into()]));

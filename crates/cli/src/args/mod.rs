@@ -1,5 +1,6 @@
 //! The command line. Scripts rely on it.
 
+mod join;
 mod many;
 mod request;
 mod values;
@@ -18,6 +19,7 @@ use ranvier_request::RunRequest;
 use ranvier_statistics::Binning;
 use ranvier_store::ExpectedRun;
 
+pub use self::join::JoinArgs;
 pub use self::many::{
     DesignArgs, DiffArgs, FilterArgs, ListArgs, NoteArgs, PruneArgs, SweepArgs, SweepPlacementArgs,
 };
@@ -38,6 +40,8 @@ pub enum CliCommand {
     Run(Box<RunArgs>),
     /// Run a model over parameters, seeds and trials, here or by Slurm; the same command again resumes
     Sweep(Box<SweepArgs>),
+    /// Be one of the machines of a script's `Simulation`, until that ends
+    Join(JoinArgs),
     /// Say how far a run has come, and whom it waits for
     Status(StatusArgs),
     /// Print committed spikes as CSV, ordered by step and neuron

@@ -56,7 +56,8 @@ pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Ex
     let store = Store::open(&args.store)?.expecting(args.run_id);
     let history = store.existing_history().await?;
     let log = args.as_recorded(&store, &history, Alike::Everything).await?;
-    let selection = Selection::of_history(store, log, &history, &args.whole_query(history.header(), false)?);
+    let selection =
+        Selection::of_history(store, log, &history, &args.whole_query(history.header(), false)?).await?;
     unless_interrupted(async {
         let output = AtomicFile::of(&file)?;
         output.file().write_all(ranvier_report::page(&selection, &history).await?.as_bytes())?;

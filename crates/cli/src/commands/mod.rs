@@ -34,7 +34,7 @@ pub use self::positions::positions;
 pub use self::remove::remove;
 pub use self::run::run;
 pub use self::schema::schema;
-pub use self::serve::serve;
+pub use self::serve::{join, serve};
 pub use self::statistics::statistics;
 pub use self::status::status;
 pub use self::sweep::sweep;

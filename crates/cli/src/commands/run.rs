@@ -33,21 +33,27 @@ pub async fn run(
 ) -> Result<Exit> {
     // MPI ranks catch signals too, and ignore them.
     let interrupts = interrupts()?;
-    if let Some(pid) = request.caller.stop_with
-        && !ranvier_run::stop_with_parent(pid)?
-    {
-        return Ok(Exit::Unfinished);
-    }
     Ok(launch(request, args, command, launched, interrupts, None).await?.exit.unwrap_or(Exit::Done))
 }
 
 /// How a process's part in a launch has ended.
-#[derive(Default)]
 pub struct Ended {
     /// `None` for a rank of an MPI job that is not also its node's machine.
     pub exit: Option<Exit>,
     pub run: Option<RunId>,
-    pub was_mpi: bool,
+}
+
+impl Ended {
+    /// Before it has come to a run.
+    pub fn with(exit: Exit) -> Self {
+        Self { exit: Some(exit), run: None }
+    }
+}
+
+/// Whether the launch is an MPI job.
+pub fn uses_mpi(args: &LaunchArgs) -> bool {
+    let is_mpirun = || Launcher::detect().is_some_and(|launcher| !launcher.is_srun);
+    args.transport.map_or_else(is_mpirun, |transport| transport == TransportChoice::Mpi)
 }
 
 /// Carries out a request, with the ranks of a `resident` machine if it is for a script that keeps them.
@@ -61,18 +67,16 @@ pub async fn launch(
 ) -> Result<Ended> {
     let mut interrupts = pin!(interrupts);
     let launcher = Launcher::detect();
-    let is_mpirun = launcher.is_some_and(|launcher| !launcher.is_srun);
-    let (job, started_by) =
-        if args.transport.map_or(!is_mpirun, |transport| transport == TransportChoice::Tcp) {
-            (None, Some(StartedBy::Tcp(launcher)))
-        } else {
-            let purpose =
-                format!("{:?}", RunRequest { note: None, caller: Default::default(), ..request.clone() });
-            let tasks = launcher.and_then(|launcher| launcher.tasks);
-            let (job, node) = MpiJob::join(tasks, &purpose, args.cluster.timeout)?;
-            (Some(job), node.map(StartedBy::Mpi))
-        };
-    let mut ended = Ended { was_mpi: job.is_some(), ..Ended::default() };
+    let (job, started_by) = if !uses_mpi(&args) {
+        (None, Some(StartedBy::Tcp(launcher)))
+    } else {
+        let purpose =
+            format!("{:?}", RunRequest { note: None, caller: Default::default(), ..request.clone() });
+        let tasks = launcher.and_then(|launcher| launcher.tasks);
+        let (job, node) = MpiJob::join(tasks, &purpose, args.cluster.timeout)?;
+        (Some(job), node.map(StartedBy::Mpi))
+    };
+    let mut ended = Ended { exit: None, run: None };
     if let Some(started_by) = started_by {
         let machine = tokio::select! {
             biased;
@@ -80,7 +84,7 @@ pub async fn launch(
             Some(interrupt) = interrupts.next() => {
                 let print = || note("stopped before the run began; the same command starts it");
                 last_words(print, vec![(interrupt, tokio::time::Instant::now())], interrupts).await;
-                return Ok(Ended { exit: Some(exit_after(interrupt)), ..ended });
+                return Ok(Ended::with(exit_after(interrupt)));
             }
             machine = prepare(request, args, started_by, command, launched, resident.as_ref()) => machine?,
         };

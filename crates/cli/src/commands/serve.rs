@@ -1,4 +1,4 @@
-//! `ranvier serve`, with which a script keeps its ranks from one stage to the next.
+//! `ranvier serve` and `ranvier join`, with which a script keeps its ranks from one stage to the next.
 
 use std::ffi::OsString;
 use std::path::Path;
@@ -7,68 +7,111 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use clap::Parser;
-use futures::{StreamExt, stream};
-use ranvier_run::{Served, Server};
+use futures::{Stream, StreamExt, stream};
+use ranvier_epoch::Interrupt;
+use ranvier_run::{GuestModel, Served, Server};
+use ranvier_store::Store;
 
 use super::interrupts::{exit_after, interrupts};
-use super::run::{Ended, launch};
-use crate::args::{Cli, CliCommand};
+use super::run::{Ended, launch, uses_mpi};
+use crate::args::{Cli, CliCommand, JoinArgs, LaunchArgs, Requested};
 use crate::exit::Exit;
 use crate::output::{note, redirect};
 
-/// Carries out the launches of the script whose `invitation` is in this file, until that script ends or a signal comes.
+/// For a machine that a script has started, with its `invitation` in this file.
 pub async fn serve(invitation: &Path, command: Vec<OsString>) -> Result<Exit> {
-    let mut signals = pin!(interrupts()?);
+    let signals = interrupts()?;
     let text = std::fs::read(invitation).with_context(|| {
         format!(
             "cannot read {}; all machines must see the store, or for S3 the script's directory",
             invitation.display()
         )
     })?;
-    let mut server = Server::new(serde_json::from_slice(&text)?);
-    let mut signal = None;
-    while signal.is_none() {
-        let Served { words, printer, interrupts, resident } = tokio::select! {
+    serve_launches(Server::new(serde_json::from_slice(&text)?), None, command, signals).await
+}
+
+/// For one that was started by hand.
+pub async fn join(args: JoinArgs, command: Vec<OsString>) -> Result<Exit> {
+    let (mut signals, store) = (pin!(interrupts()?), Store::open(&args.store)?);
+    note(format_args!("waiting for a script that simulates in {store} with `machines` above 1"));
+    let server = tokio::select! {
+        Some(interrupt) = signals.next() => return Ok(exit_after(interrupt)),
+        server = Server::find(&store) => server?,
+    };
+    note("serving that script until it ends");
+    serve_launches(server, Some(args), command, signals).await
+}
+
+/// Carries out a script's launches until it ends or a signal comes. A `guest` has options of its own.
+async fn serve_launches(
+    mut server: Server,
+    guest: Option<JoinArgs>,
+    command: Vec<OsString>,
+    signals: impl Stream<Item = Interrupt>,
+) -> Result<Exit> {
+    let (mut signals, mut signal, mut is_spent) = (pin!(signals), None, false);
+    while signal.is_none() && !is_spent {
+        let served = tokio::select! {
             biased;
             Some(interrupt) = signals.next() => {
                 signal = Some(interrupt);
                 break;
             }
-            served = server.next_launch() => match served? {
-                Some(served) => served,
-                None => break,
-            },
+            served = server.next_launch() => served?,
         };
+        let Some(Served { words, model, printer, interrupts, resident }) = served else { break };
         redirect(Some(printer.clone()));
-        let interrupts =
-            stream::select(signals.as_mut().inspect(|&it| signal = Some(it)), interrupts.into_stream());
+        let interrupts = interrupts.into_stream();
+        let mut interrupts =
+            pin!(stream::select(signals.as_mut().inspect(|&it| signal = Some(it)), interrupts));
         let launching = async {
-            let CliCommand::RunRequest(args) =
-                Cli::try_parse_from([String::new()].into_iter().chain(words))?.command
-            else {
-                bail!("a script can only launch runs");
+            let parsed = Cli::try_parse_from([String::new()].into_iter().chain(words))?;
+            let CliCommand::RunRequest(args) = parsed.command else { bail!("a script can only launch runs") };
+            let Requested { mut request, mut how } = *args;
+            // A process can be part of only one MPI job. The script starts others for its next launch.
+            is_spent = uses_mpi(&how);
+            guest.iter().for_each(|guest| guest.shape(&mut how));
+            let _model = match model {
+                Some(text) => tokio::select! {
+                    Some(interrupt) = interrupts.next() => return Ok(Ended::with(exit_after(interrupt))),
+                    model = GuestModel::put_into(&mut request, text) => Some(model?),
+                },
+                None => None,
             };
-            launch(args.request, args.how, command.clone(), Instant::now(), interrupts, Some(resident)).await
+            launch(request, how, command.clone(), Instant::now(), &mut interrupts, Some(resident)).await
         };
         let ended = launching.await.unwrap_or_else(|error| match error.downcast::<clap::Error>() {
             Ok(usage) => {
                 note(usage.render());
-                Ended { exit: Some(Exit::Usage), ..Ended::default() }
+                Ended::with(Exit::Usage)
             }
             Err(error) => {
                 note(format_args!("error: {error}"));
-                Ended { exit: Some(Exit::Failed), ..Ended::default() }
+                if guest.is_some() {
+                    redirect(None);
+                    note(format_args!("left out of one stage: {error}"));
+                }
+                Ended::with(Exit::Failed)
             }
         });
         redirect(None);
         if let Some(exit) = ended.exit {
             printer.end(exit as u8, ended.run);
         }
-        // A process can be part of only one MPI job. The script starts others for its next launch.
-        if ended.was_mpi {
-            break;
-        }
     }
     server.leave().await;
     Ok(signal.map_or(Exit::Done, exit_after))
+}
+
+impl JoinArgs {
+    /// Puts what it says of this machine in the place of what the script says of its own.
+    fn shape(&self, LaunchArgs { layout, cluster, trace, .. }: &mut LaunchArgs) {
+        layout.ranks = self.ranks.unwrap_or(layout.ranks);
+        layout.threads = self.threads.or(layout.threads);
+        layout.memory = self.memory.or(layout.memory);
+        cluster.interface =
+            self.interface.clone().or(cluster.interface.take()).filter(|_| self.address.is_none());
+        cluster.ports = self.ports.clone().or(cluster.ports.take());
+        (cluster.address, cluster.spare, *trace) = (self.address, self.spare, None);
+    }
 }

@@ -76,6 +76,7 @@ pub async fn take_part(
     }
     let (Opened { log, rate_limit, secret, is_tested, warnings, past }, cost) = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
+    heartbeat.invitation = crate::cipher(&settings.invitation, host.process.id, &secret);
     let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat);
     known.log.meter.is_counting = cost.is_some() && !known.is_standalone();
     known.log.meter.cost = cost.unwrap_or(known.log.meter.cost);

@@ -77,7 +77,7 @@ impl<'a, S> Opening<'a, S> {
             host,
             new_run: host.process.id.into(),
             may_replace: (experiment.overwrite && !store.expects_a_run()).into(),
-            is_tested: false.into(),
+            is_tested: settings.is_store_tested.into(),
             warnings: RefCell::default(),
             announced_in: None.into(),
         }

@@ -14,6 +14,9 @@ pub trait EditedModel: Clone {
     /// Makes one change.
     fn apply(&mut self, change: &Bytes);
 
+    /// Drops what only the steps through `step` have needed.
+    fn forget_before(&mut self, _step: Step) {}
+
     /// What a rank needs to build it.
     fn encode(&self) -> Bytes;
 }
@@ -165,8 +168,11 @@ impl<M: EditedModel> Steering<M> {
 
     /// All through `step` is committed.
     pub fn handle_commit(&mut self, step: Step) {
-        self.committed = self.committed.max(step);
-        skip_to(self.committed, &mut self.model, &mut self.uncommitted);
+        if step > self.committed {
+            self.committed = step;
+            skip_to(step, &mut self.model, &mut self.uncommitted);
+            self.model.forget_before(step);
+        }
     }
 
     fn stop_waiting(&mut self) {

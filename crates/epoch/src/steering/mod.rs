@@ -15,6 +15,7 @@
 //! or a handover, it tells the ranks the model as it was at that epoch's start, and gives the later instructions again.
 
 mod controller;
+mod invitation;
 mod queue;
 
 use bytes::Bytes;
@@ -23,6 +24,8 @@ use ranvier_store::{Appended, Input, LogSummary, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 pub use self::controller::{EditedModel, Replies, Steering};
+pub(crate) use self::invitation::cipher;
+pub use self::invitation::invitations;
 pub use self::queue::InstructionQueue;
 use crate::{Assignment, Epoch, EpochMetadata};
 

@@ -59,6 +59,8 @@ pub struct LaunchOrder {
     pub number: u64,
     /// The command line, without the program's name.
     pub words: Vec<String>,
+    /// For a guest, the text of the model file that they name.
+    pub model: Option<String>,
     /// How many machines have served earlier launches and are gone.
     pub lost_machines: usize,
 }
@@ -66,8 +68,10 @@ pub struct LaunchOrder {
 /// What a machine tells its controller. Each number is that of a launch.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToController {
-    /// The first message of a connection that takes launches.
-    Ready,
+    /// It waits for a launch. A guest is a machine that was started by hand.
+    Ready {
+        is_guest: bool,
+    },
     /// What the command would have printed.
     Line(u64, String),
     /// With the command's exit code, and the run if it has come to one.
@@ -107,6 +111,11 @@ impl Invitation {
             let addresses = Vec::from_iter(self.addresses.iter().map(SocketAddr::to_string)).join(" or ");
             io::Error::new(error.kind(), format!("cannot reach the script at {addresses}: {error}"))
         })
+    }
+
+    /// Whether the controller is there.
+    pub(crate) async fn is_answered(&self) -> bool {
+        self.call().await.is_ok()
     }
 
     /// Checks that a machine which has called was invited.

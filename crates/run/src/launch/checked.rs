@@ -63,12 +63,16 @@ impl CheckedLaunch {
         if self.settings.until == OPEN_END && resident.is_none() {
             return Err(Error::Refused("there is no duration; give the end time".into()));
         }
-        resident.iter().for_each(|resident| resident.adjust(&mut self.settings));
+        resident.iter().for_each(|resident| resident.adjust(&mut self.settings, &store));
         let setup = self.setup(resident.as_ref().map_or(0, |resident| resident.launch));
         let stays = resident.is_some() && self.settings.carrier == Carrier::Tcp;
-        let mut own_ranks = RankProcesses::default();
-        let ranks = resident.map_or(&mut own_ranks, |resident| resident.ranks);
+        let mut own = (RankProcesses::default(), None);
+        let (ranks, tested_store) =
+            resident.map_or((&mut own.0, &mut own.1), |it| (it.ranks, it.tested_store));
         let outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids).await;
+        if outcome.as_ref().is_ok_and(|outcome| outcome.cost.steps > 0) {
+            *tested_store = Some(store.to_string());
+        }
         // Ranks that have not finished would go on computing.
         if !(stays && outcome.as_ref().is_ok_and(|outcome| outcome.ending == Ending::Finished)) {
             ranks.dismiss();

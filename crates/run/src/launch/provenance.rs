@@ -1,6 +1,7 @@
 //! Records in the store who launched the run. This happens in the background, and neither delays the run nor makes it
 //! fail.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Event, Outcome};
@@ -91,13 +92,16 @@ pub fn resolve_caller(caller: Caller) -> Caller {
 }
 
 fn record_of(caller: Caller) -> LaunchRecord {
-    let (unix_ms, Caller { command, git, job, .. }) = (host::unix_ms(), resolve_caller(caller));
+    // A process serves one script, whose code was read when it began. A large repository takes longer than a short stage.
+    static FIRST: OnceLock<Caller> = OnceLock::new();
+    let unix_ms = host::unix_ms();
+    let Caller { git, job, .. } = FIRST.get_or_init(|| resolve_caller(caller.clone())).clone();
     LaunchRecord {
         user: host::user(),
         host: host::name(),
         unix_ms,
         git,
-        command,
+        command: caller.command,
         directory: std::env::current_dir().unwrap_or_default().display().to_string(),
         version: env!("CARGO_PKG_VERSION").into(),
         job,

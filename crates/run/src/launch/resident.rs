@@ -1,7 +1,9 @@
 //! What is different for a launch that a machine serves for a controller.
 
 use ranvier_epoch::{OPEN_END, Settings};
+use ranvier_store::Store;
 
+use crate::control::{Invitation, encode};
 use crate::local_ranks::RankProcesses;
 use crate::resources::LayoutRequest;
 
@@ -10,7 +12,9 @@ pub struct Resident<'a> {
     pub(crate) ranks: &'a mut RankProcesses,
     /// The number of the present one.
     pub(crate) launch: u64,
-    pub(crate) controller: u64,
+    pub(crate) invitation: &'a Invitation,
+    /// The store of the last launch that has computed anything.
+    pub(crate) tested_store: &'a mut Option<String>,
     pub(crate) lost_machines: usize,
     /// What was available before any rank took its share.
     pub(crate) memory_bytes: u64,
@@ -22,8 +26,12 @@ impl Resident<'_> {
         layout.memory_bytes.get_or_insert(self.memory_bytes);
     }
 
-    pub(super) fn adjust(&self, settings: &mut Settings) {
-        settings.controller = (settings.until == OPEN_END).then_some(self.controller);
+    pub(super) fn adjust(&self, settings: &mut Settings, store: &Store) {
+        settings.controller = (settings.until == OPEN_END).then(|| self.invitation.controller_id());
+        if settings.machines > 1 {
+            settings.invitation = encode(self.invitation).into();
+        }
+        settings.is_store_tested = *self.tested_store == Some(store.to_string());
         settings.lost_machines = self.lost_machines;
     }
 }

@@ -136,7 +136,7 @@ impl Controller {
         self.store = open(&options)?;
         (self.step, self.options) = (options.start, options);
         (self.run, self.steered, self.past, self.is_open, self.usual_queries) = Default::default();
-        self.machines.interrupt(Interrupt::Abort);
+        self.machines.end_launch(Interrupt::Abort);
         self.use_model(model);
         Ok(())
     }
@@ -225,7 +225,7 @@ impl Controller {
         let words = self.words(RunRequest { duration_ms: Some(self.ms(until)), ..self.request() });
         self.run = loop {
             if !self.machines.is_launched() {
-                self.machines.launch(words.clone());
+                self.machines.launch(words.clone(), Some(self.stage.model.clone()));
             }
             match self.machines.next(script).await? {
                 News::Finished(run) => break run,
@@ -266,7 +266,7 @@ impl Controller {
 
     /// Ends the launch after a call that has failed or was dropped. No step that an earlier call has taken is lost.
     pub async fn abandon(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
-        self.machines.interrupt(Interrupt::Abort);
+        self.machines.end_launch(Interrupt::Abort);
         self.steered.take_if(|launch| launch.steering.committed() > self.step);
         self.steered.iter_mut().for_each(|launch| launch.steering.take_back_to(self.step));
         self.machines.settle(script, FAREWELL).await
@@ -318,7 +318,7 @@ impl Controller {
     /// The store has later steps than this launch has taken, as when the machines of a script that was killed have
     /// committed their last window late. That is a past to follow, if the steps so far are the script's.
     async fn catch_up(&mut self) -> Result<(), ControlError> {
-        self.machines.interrupt(Interrupt::Finish);
+        self.machines.end_launch(Interrupt::Finish);
         (self.steered, self.past) = (None, self.read_past().await?);
         match &self.past {
             Some(past) if past.has_stage_through(&self.stage, self.step).await? => Ok(()),
@@ -376,7 +376,7 @@ impl Controller {
     async fn leave_launch(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
         self.commit(script).await?;
         if self.steered.take().is_some() {
-            self.machines.interrupt(Interrupt::Finish);
+            self.machines.end_launch(Interrupt::Finish);
         }
         Ok(())
     }

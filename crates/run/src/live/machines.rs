@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_epoch::{Command, Interrupt, Joined, Reply};
 use ranvier_model::Step;
 use ranvier_store::RunId;
+use tempfile::TempPath;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::ControlError;
@@ -23,6 +26,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3600);
 /// Machines that die this often without a commit will not do better next time.
 const MOST_STARTS: u32 = 5;
+
+/// The exit code of a launch that was refused or has failed, and was not stopped.
+const FAILED: u8 = 1;
 
 /// What a controller needs of the program that it is a part of.
 pub trait Script {
@@ -54,17 +60,28 @@ pub enum News {
 pub struct Machines {
     invitation: Invitation,
     inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
+    accepting: JoinHandle<()>,
     connections: BTreeMap<usize, Connection>,
     /// The number of the latest launch.
     number: u64,
     /// That launch, until it has ended.
-    launch: Option<LaunchOrder>,
-    /// The exit code of the last machine that has left it.
-    exit: Option<u8>,
+    launch: Option<Launch>,
     /// The most machines that were connected at one time since they were started.
     most_machines: usize,
     /// Since the last commit.
     starts: u32,
+}
+
+#[derive(Default)]
+struct Launch {
+    words: Vec<String>,
+    /// The model file that they name, if guests may need it.
+    model: Option<Arc<TempPath>>,
+    interrupt: Option<Interrupt>,
+    /// The exit code of the last machine that has left it.
+    exit: Option<u8>,
+    /// Whether one that the script has started has failed in it.
+    is_refused: bool,
 }
 
 enum ConnectionEvent {
@@ -83,6 +100,7 @@ struct Connection {
 struct MachineState {
     /// Whether it waits for a launch.
     is_ready: bool,
+    is_guest: bool,
     /// The numbers of the last launch that it was given, and of the last that it has ended.
     given: u64,
     ended: u64,
@@ -102,9 +120,9 @@ impl Machines {
         let listener = TcpListener::bind(&*Vec::from_iter(ports.map(|port| (own, port).into()))).await?;
         let invitation = Invitation::new(ips, listener.local_addr()?.port())?;
         let (events, inbox) = unbounded_channel();
-        tokio::spawn(accept(listener, invitation.clone(), events));
-        let (connections, number, launch, exit, most_machines, starts) = Default::default();
-        Ok(Self { invitation, inbox, connections, number, launch, exit, most_machines, starts })
+        let accepting = tokio::spawn(accept(listener, invitation.clone(), events));
+        let (connections, number, launch, most_machines, starts) = Default::default();
+        Ok(Self { invitation, inbox, connections, number, launch, most_machines, starts, accepting })
     }
 
     /// Whether a launch has begun and not ended.
@@ -113,19 +131,26 @@ impl Machines {
     }
 
     /// Has all machines carry out this command line, also those that come later.
-    pub fn launch(&mut self, words: Vec<String>) {
-        self.interrupt(Interrupt::Abort);
+    pub fn launch(&mut self, words: Vec<String>, model: Option<Arc<TempPath>>) {
+        self.end_launch(Interrupt::Abort);
         self.number += 1;
-        (self.launch, self.exit) = (Some(LaunchOrder { number: self.number, words, lost_machines: 0 }), None);
+        self.launch = Some(Launch { words, model, ..Launch::default() });
         self.hand_out_launch();
     }
 
-    /// Ends the present launch, if there is one, without waiting for that.
+    /// Passes an interrupt on to the machines of the present launch, also to those that come later.
     pub fn interrupt(&mut self, interrupt: Interrupt) {
-        let Some(LaunchOrder { number, .. }) = self.launch.take() else { return };
+        let Some(launch) = &mut self.launch else { return };
+        launch.interrupt = Some(interrupt);
         for connection in self.connections.values().filter(|it| it.machine.is_some()) {
-            connection.sender.send(FromController::Interrupt(number, interrupt)).ok();
+            connection.sender.send(FromController::Interrupt(self.number, interrupt)).ok();
         }
+    }
+
+    /// The same, and the launch is over without a wait for them.
+    pub fn end_launch(&mut self, interrupt: Interrupt) {
+        self.interrupt(interrupt);
+        self.launch = None;
     }
 
     /// For the ranks at the other end of a connection.
@@ -204,19 +229,23 @@ impl Machines {
         let (latest, is_launched) = (self.number, self.is_launched());
         let machine = &mut self.connections.get_mut(&id).expect("it has been opened").machine;
         match message {
-            ToController::Ready => {
-                machine.get_or_insert_default().is_ready = true;
+            ToController::Ready { is_guest } => {
+                let machine = machine.get_or_insert_default();
+                (machine.is_ready, machine.is_guest) = (true, is_guest);
                 self.most_machines = self.most_machines.max(self.machines().count());
                 self.hand_out_launch();
             }
             ToController::Line(number, line) if number == latest => script.show(&line)?,
             ToController::Ended(number, exit, run) => {
-                machine.get_or_insert_default().ended = number;
+                let machine = machine.get_or_insert_default();
+                machine.ended = number;
+                let is_guest = machine.is_guest;
                 if number == latest && is_launched && exit == 0 {
                     (self.launch, self.starts) = (None, 0);
                     return Ok(Some(News::Finished(run)));
-                } else if number == latest {
-                    self.exit = Some(exit);
+                } else if let Some(launch) = self.launch.as_mut().filter(|_| number == latest) {
+                    launch.exit = Some(exit);
+                    launch.is_refused |= exit == FAILED && !is_guest;
                     return Ok(self.end_if_deserted());
                 }
             }
@@ -242,22 +271,45 @@ impl Machines {
 
     fn hand_out_launch(&mut self) {
         let lost_machines = self.most_machines - self.machines().count();
-        let Some(launch) = &self.launch else { return };
+        let (number, Some(Launch { words, model, interrupt, .. })) = (self.number, &self.launch) else {
+            return;
+        };
         for Connection { sender, machine } in self.connections.values_mut() {
-            if let Some(machine) = machine.as_mut().filter(|it| it.is_ready && it.given < launch.number) {
-                (machine.is_ready, machine.given) = (false, launch.number);
-                sender.send(FromController::Launch(LaunchOrder { lost_machines, ..launch.clone() })).ok();
+            if let Some(machine) = machine.as_mut().filter(|it| it.is_ready && it.given < number) {
+                (machine.is_ready, machine.given) = (false, number);
+                let model = model
+                    .as_ref()
+                    .filter(|_| machine.is_guest)
+                    .and_then(|path| std::fs::read_to_string(&**path).ok());
+                sender
+                    .send(FromController::Launch(LaunchOrder {
+                        number,
+                        words: words.clone(),
+                        model,
+                        lost_machines,
+                    }))
+                    .ok();
+                interrupt.iter().for_each(|&it| drop(sender.send(FromController::Interrupt(number, it))));
             }
         }
     }
 
     /// Ends the launch if no machine is left that works on it or is yet to.
     fn end_if_deserted(&mut self) -> Option<News> {
-        if self.machines().any(|machine| machine.ended < self.number) {
+        let &Launch { exit, is_refused, .. } = self.launch.as_ref()?;
+        // Guests may be waiting for connection lists that only the others could have put into the store.
+        let counts = |machine: &&MachineState| !machine.is_guest || !is_refused;
+        if self.machines().filter(counts).any(|machine| machine.ended < self.number) {
             return None;
         }
-        self.launch.take()?;
-        Some(self.exit.map_or(News::Died, News::Failed))
+        self.end_launch(Interrupt::Abort);
+        Some(exit.map_or(News::Died, News::Failed))
+    }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        self.accepting.abort();
     }
 }
 

@@ -20,7 +20,10 @@ const LAST_WORDS: Duration = Duration::from_secs(2);
 pub struct Server {
     link: ControllerLink,
     ranks: RankProcesses,
-    controller: u64,
+    invitation: Invitation,
+    /// Whether it was started by hand.
+    is_guest: bool,
+    tested_store: Option<String>,
     /// What was available before any rank took its share.
     memory_bytes: u64,
 }
@@ -29,6 +32,8 @@ pub struct Server {
 pub struct Served<'a> {
     /// The command line, without the program's name.
     pub words: Vec<String>,
+    /// For a machine that was started by hand, the text of the model file that the words name.
+    pub model: Option<String>,
     /// Tells the controller what the command prints.
     pub printer: LinePrinter,
     /// The controller's interrupts. If it is gone, that is a request to stop.
@@ -47,20 +52,27 @@ pub struct Interrupts<'a>(u64, &'a mut UnboundedReceiver<io::Result<FromControll
 impl Server {
     /// Calls the controller. It needs a tokio runtime.
     pub fn new(invitation: Invitation) -> Self {
-        let (controller, memory_bytes) = (invitation.controller_id(), host::memory_bytes());
-        Self {
-            link: ControllerLink::call(invitation.clone()),
-            ranks: RankProcesses::serving(invitation),
-            controller,
-            memory_bytes,
-        }
+        Self::of(invitation, false)
+    }
+
+    pub(super) fn of(invitation: Invitation, is_guest: bool) -> Self {
+        let (link, ranks) =
+            (ControllerLink::call(invitation.clone()), RankProcesses::serving(invitation.clone()));
+        Self { link, ranks, invitation, is_guest, tested_store: None, memory_bytes: host::memory_bytes() }
     }
 
     /// Waits for the next launch. `None` once the controller is gone.
     pub async fn next_launch(&mut self) -> io::Result<Option<Served<'_>>> {
-        let Self { link, ranks, controller, memory_bytes } = self;
-        link.sender.send(ToController::Ready).ok();
-        let LaunchOrder { number, words, lost_machines } = loop {
+        let &mut Self {
+            ref mut link,
+            ref mut ranks,
+            ref invitation,
+            is_guest,
+            ref mut tested_store,
+            memory_bytes,
+        } = self;
+        link.sender.send(ToController::Ready { is_guest }).ok();
+        let LaunchOrder { number, words, model, lost_machines } = loop {
             match link.messages.recv().await.transpose()? {
                 Some(FromController::Launch(order)) => break order,
                 Some(_) => {}
@@ -69,14 +81,16 @@ impl Server {
         };
         Ok(Some(Served {
             words,
+            model,
             printer: LinePrinter(number, link.sender.clone()),
             interrupts: Interrupts(number, &mut link.messages),
             resident: Resident {
                 ranks,
                 launch: number,
-                controller: *controller,
+                invitation,
+                tested_store,
                 lost_machines,
-                memory_bytes: *memory_bytes,
+                memory_bytes,
             },
         }))
     }

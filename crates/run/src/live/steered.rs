@@ -13,13 +13,17 @@ use super::machines::{Machines, News, Script};
 use super::past::SpikeCursor;
 use crate::control::{decode, encode};
 
-/// What the edits have made of the launch's network. Copying it is put off until an edit is committed.
+/// What the edits have made of the launch's network.
 #[derive(Clone)]
 pub struct EditedNetwork(pub Arc<Network>);
 
 impl EditedModel for EditedNetwork {
     fn apply(&mut self, change: &Bytes) {
         Arc::make_mut(&mut self.0).apply(&decode::<Change>(change));
+    }
+
+    fn forget_before(&mut self, step: Step) {
+        Arc::make_mut(&mut self.0).forget_before(step);
     }
 
     fn encode(&self) -> Bytes {
@@ -83,7 +87,7 @@ impl SteeredLaunch {
             if let Some(outcome) = outcome(&mut self.steering) {
                 return Ok(Awaited::Done(outcome));
             } else if !machines.is_launched() {
-                machines.launch(self.words.clone());
+                machines.launch(self.words.clone(), Some(self.model.clone()));
             }
             match machines.next(script).await? {
                 News::Joined(connection, joined) => {

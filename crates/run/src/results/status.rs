@@ -1,6 +1,6 @@
 //! How a run stands, seen from outside. Scripts rely on these fields' names.
 
-use ranvier_epoch::{MachineState, Silence, State, Status, Timeouts};
+use ranvier_epoch::{Epoch, MachineState, OPEN_END, Silence, State, Status, Timeouts};
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Provenance, Store, StoreError};
 use serde::Serialize;
@@ -104,6 +104,10 @@ impl StatusReport {
         let (waiting_for_rank, waiting_for_machine) =
             seen.waited_for.map(|(rank, on)| (rank, on.to_string())).unzip();
         let epoch = seen.epoch.as_ref();
+        // A run that a script steers has an end only once that has closed it.
+        let end_of_run = |until| {
+            if until == OPEN_END { seen.log.is_finished().then(|| seen.log.committed()) } else { Some(until) }
+        };
         Ok(Self {
             results: Results::of(&seen.log),
             state,
@@ -111,7 +115,7 @@ impl StatusReport {
             unheard_machines: seen.unheard.iter().map(ToString::to_string).collect(),
             waiting_for_rank,
             waiting_for_machine,
-            until_ms: epoch.map(|epoch| ms(epoch.run_until())),
+            until_ms: epoch.map(Epoch::run_until).and_then(end_of_run).map(ms),
             machines_wanted: epoch.map_or(0, |epoch| epoch.metadata.machines_wanted),
             machines_used: epoch.map_or(0, |epoch| epoch.members.len()),
             working_machines: epoch.map_or(0, |epoch| epoch.workers().count()),

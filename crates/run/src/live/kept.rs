@@ -1,0 +1,97 @@
+//! A machine on this host that is kept for one launch after the other, as for the runs of a sweep.
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::process::{Child, Stdio};
+
+use ranvier_epoch::Interrupt;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::ControlError;
+use super::machines::{Machines, News, Script};
+use crate::control::Invitation;
+use crate::host::own_command;
+
+/// Its ranks keep the synapses that one launch shares with the next. Dropping this ends its processes.
+pub struct KeptMachine {
+    machines: Machines,
+    /// What starts the `ranvier` command.
+    command: Vec<OsString>,
+    process: Option<Child>,
+}
+
+/// A [`KeptMachine`] during one launch.
+struct Launching<'a, F> {
+    command: &'a [OsString],
+    process: &'a mut Option<Child>,
+    on_line: F,
+}
+
+impl KeptMachine {
+    /// It starts the `command` at its first launch.
+    pub async fn new(command: Vec<OsString>) -> io::Result<Self> {
+        Ok(Self { machines: Machines::listen(false, None).await?, command, process: None })
+    }
+
+    /// Carries out a command line, without the program's name, and tells `on_line` what that prints. It gives the exit code,
+    /// or else says what has become of the process.
+    pub async fn launch(
+        &mut self,
+        words: Vec<String>,
+        mut interrupts: UnboundedReceiver<Interrupt>,
+        on_line: impl FnMut(&str),
+    ) -> Result<u8, String> {
+        let Self { machines, command, process } = self;
+        let mut script = Launching { command, process, on_line };
+        machines.launch(words, None);
+        loop {
+            let news = tokio::select! {
+                Some(interrupt) = interrupts.recv() => {
+                    machines.interrupt(interrupt);
+                    continue;
+                }
+                news = machines.next(&mut script) => news,
+            };
+            match news {
+                Ok(News::Finished(_)) => return Ok(0),
+                Ok(News::Failed(exit)) => return Ok(exit),
+                Ok(News::Died) | Err(ControlError::MachinesGone) => {
+                    let status = process.take().and_then(|mut process| process.wait().ok());
+                    return Err(
+                        status.map_or("it has ended".into(), |status| format!("it ended with {status}"))
+                    );
+                }
+                Ok(_) => {}
+                Err(error) => return Err(error.to_string()),
+            }
+        }
+    }
+}
+
+impl Drop for KeptMachine {
+    /// Between two launches it has nothing to save, and its ranks end with it.
+    fn drop(&mut self) {
+        if let Some(process) = &mut self.process {
+            process.kill().and_then(|()| process.wait()).ok();
+        }
+    }
+}
+
+impl<F: FnMut(&str)> Script for Launching<'_, F> {
+    fn start_machines(&mut self, invitation: &Invitation) -> Result<(), ControlError> {
+        let mut command = own_command(self.command)?;
+        let process =
+            command.args(["serve", "/dev/stdin"]).stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
+        let mut pipe = self.process.insert(process).stdin.take().expect("it was piped");
+        Ok(pipe.write_all(&serde_json::to_vec(invitation).expect("it is plain data"))?)
+    }
+
+    fn are_machines_running(&mut self) -> Result<bool, ControlError> {
+        Ok(self.process.as_mut().map(Child::try_wait).transpose()?.is_some_and(|ended| ended.is_none()))
+    }
+
+    fn show(&mut self, line: &str) -> Result<(), ControlError> {
+        (self.on_line)(line);
+        Ok(())
+    }
+}
