@@ -222,13 +222,13 @@ class _Machines:
         for reader in self._readers:
             reader.join(timeout=1)
 
-    def start_machines(self, invitation: str) -> None:
+    def start_machines(self, invitation: str, controller: int) -> None:
         """Start the command. It has a session of its own, so that Ctrl-C only reaches the script."""
         path = self.folder / "invitation.json"
         with launch._writing():
             path.write_text(invitation, encoding="utf-8")
         self._process = _process.start(
-            [*self._launcher, *_command.COMMAND, "serve", str(path)], background=True
+            [*self._launcher, *_command.COMMAND, "serve", str(path), str(controller)], background=True
         )
         pipes = self._process.stdout, self._process.stderr
         self._readers = [threading.Thread(target=self._read, args=[pipe], daemon=True) for pipe in pipes]

@@ -67,7 +67,9 @@ fn dispatch(
             block_on(commands::sweep(request, how, command))
         }
         CliCommand::SweepRequest(args) => block_on(commands::sweep(args.request, args.how, command)),
-        CliCommand::Serve { invitation } => block_on(commands::serve(&invitation, command)),
+        CliCommand::Serve { invitation, controller } => {
+            block_on(commands::serve(&invitation, controller, command))
+        }
         CliCommand::Join(args) => block_on(commands::join(args, command)),
         CliCommand::List(args) => block_on(commands::list(args)),
         CliCommand::Diff(args) => block_on(commands::diff(args)),

@@ -17,7 +17,7 @@ pub fn redirect(to: Option<LinePrinter>) {
 }
 
 /// The script that gets what is printed, if there is one.
-pub fn script() -> Option<LinePrinter> {
+fn script() -> Option<LinePrinter> {
     SCRIPT.lock().unwrap_or_else(PoisonError::into_inner).clone()
 }
 

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// News for a progress bar or a batch log.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
+    /// The store's current run is this one, which has the launch's model. It is said only if there is an
+    /// [invitation](crate::Settings::invitation).
+    Opened(RunId),
     /// An epoch has begun, or was found running.
     Epoch {
         /// The run that it belongs to.

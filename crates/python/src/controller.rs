@@ -196,8 +196,9 @@ impl PythonScript {
 
 impl Script for PythonScript {
     fn start_machines(&mut self, invitation: &Invitation) -> std::result::Result<(), ControlError> {
+        let id = invitation.controller_id();
         let invitation = serde_json::to_string(invitation).expect("it is plain data");
-        self.ask(|script| script.call_method1("start_machines", (invitation,)).map(drop))
+        self.ask(|script| script.call_method1("start_machines", (invitation, id)).map(drop))
     }
 
     fn are_machines_running(&mut self) -> std::result::Result<bool, ControlError> {

@@ -182,7 +182,11 @@ impl Experiment {
         let ms = |step| self.network.time_ms(step);
         if until == Step::MAX {
             // What comes later is for the controller to compare, which alone knows its inputs.
-            return self.other_model_after(store, log, since.min(log.committed())).await;
+            return if since == until {
+                Ok(Vec::new())
+            } else {
+                self.other_model_after(store, log, since).await
+            };
         } else if let Some(step) = store.first_edit(log, since..until).await? {
             return Ok(vec![format!(
                 "a script gave it inputs at {} ms; to go on with that run as it is, name its store as the model",

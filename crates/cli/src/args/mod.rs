@@ -91,6 +91,8 @@ pub enum CliCommand {
     Serve {
         /// The file that says where the script listens
         invitation: PathBuf,
+        /// Tells that file from one that somebody else has put in its place
+        controller: u64,
     },
     /// Serve the `ranvier run` that started this process
     #[command(name = ranvier_run::WORKER_COMMAND, hide = true)]

@@ -20,9 +20,7 @@ use super::interrupts::{aside, exit_after, interrupts, last_words};
 use super::new_store::NewStore;
 use crate::args::{ClusterArgs, LaunchArgs, ProgressStyle, TransportChoice};
 use crate::exit::Exit;
-use crate::output::{
-    count, machines_in_use, note, print_json, print_table, results_table, script, size, too_few,
-};
+use crate::output::{count, machines_in_use, note, print_json, print_table, results_table, size, too_few};
 use crate::progress::RunProgress;
 
 pub async fn run(
@@ -203,11 +201,6 @@ async fn take_part(
     let is_reporter = is_reporter || resident.is_some();
     let outcome = launch.run(resident, noted, on_event).await;
     let run = outcome.as_ref().ok().map(|outcome| outcome.log.run());
-    if let (Err(ranvier_run::Error::Run(ranvier_epoch::Error::Overtaken)), Some(script)) =
-        (&outcome, script())
-    {
-        script.overtaken();
-    }
     let stopped = signals.first().map(|&(_, at)| at);
     if let Some(writer) = provenance
         && let Err(warning) = writer.finish(outcome.as_ref().ok(), stopped).await

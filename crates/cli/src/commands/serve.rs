@@ -5,12 +5,13 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use futures::{Stream, StreamExt, stream};
 use ranvier_epoch::Interrupt;
-use ranvier_run::{GuestModel, Served, Server};
-use ranvier_store::Store;
+use ranvier_request::{Caller, RunName, RunRequest};
+use ranvier_run::{Invitation, Served, Server};
+use ranvier_store::{RunId, Store};
 
 use super::interrupts::{exit_after, interrupts};
 use super::run::{Ended, launch, uses_mpi};
@@ -19,7 +20,7 @@ use crate::exit::Exit;
 use crate::output::{note, redirect};
 
 /// For a machine that a script has started, with its `invitation` in this file.
-pub async fn serve(invitation: &Path, command: Vec<OsString>) -> Result<Exit> {
+pub async fn serve(invitation: &Path, controller: u64, command: Vec<OsString>) -> Result<Exit> {
     let signals = interrupts()?;
     let text = std::fs::read(invitation).with_context(|| {
         format!(
@@ -27,7 +28,9 @@ pub async fn serve(invitation: &Path, command: Vec<OsString>) -> Result<Exit> {
             invitation.display()
         )
     })?;
-    serve_launches(Server::new(serde_json::from_slice(&text)?), None, command, signals).await
+    let found: Invitation = serde_json::from_slice(&text)?;
+    ensure!(found.controller_id() == controller, "{} has been replaced", invitation.display());
+    serve_launches(Server::new(found), None, command, signals).await
 }
 
 /// For one that was started by hand.
@@ -59,7 +62,7 @@ async fn serve_launches(
             }
             served = server.next_launch() => served?,
         };
-        let Some(Served { words, model, printer, interrupts, resident }) = served else { break };
+        let Some(Served { words, run, printer, interrupts, resident }) = served else { break };
         redirect(Some(printer.clone()));
         let interrupts = interrupts.into_stream();
         let mut interrupts =
@@ -70,14 +73,11 @@ async fn serve_launches(
             let Requested { mut request, mut how } = *args;
             // A process can be part of only one MPI job. The script starts others for its next launch.
             is_spent = uses_mpi(&how);
-            guest.iter().for_each(|guest| guest.shape(&mut how));
-            let _model = match model {
-                Some(text) => tokio::select! {
-                    Some(interrupt) = interrupts.next() => return Ok(Ended::with(exit_after(interrupt))),
-                    model = GuestModel::put_into(&mut request, text) => Some(model?),
-                },
-                None => None,
-            };
+            if let Some(guest) = &guest {
+                let store = Store::open(&guest.store)?;
+                ensure!(store.run_id().await? == run, "the script's run is not the one in {store}");
+                guest.shape(&mut request, &mut how, run);
+            }
             launch(request, how, command.clone(), Instant::now(), &mut interrupts, Some(resident)).await
         };
         let ended = launching.await.unwrap_or_else(|error| match error.downcast::<clap::Error>() {
@@ -105,7 +105,24 @@ async fn serve_launches(
 
 impl JoinArgs {
     /// Puts what it says of this machine in the place of what the script says of its own.
-    fn shape(&self, LaunchArgs { layout, cluster, trace, .. }: &mut LaunchArgs) {
+    ///
+    /// Whoever can write to the store can pose as its script. So a guest only ever goes on with a `run` of that store, and
+    /// takes no other path from the script.
+    fn shape(&self, request: &mut RunRequest, how: &mut LaunchArgs, run: Option<RunId>) {
+        let model = RunName {
+            location: self.store.clone().into(),
+            run_id: run.map(|run| run.to_string()),
+            ..RunName::default()
+        };
+        let caller = Caller { command: format!("ranvier join {}", self.store), ..Caller::default() };
+        *request = RunRequest {
+            model,
+            out: self.store.clone(),
+            duration_ms: request.duration_ms,
+            caller,
+            ..RunRequest::default()
+        };
+        let LaunchArgs { layout, cluster, trace, .. } = how;
         layout.ranks = self.ranks.unwrap_or(layout.ranks);
         layout.threads = self.threads.or(layout.threads);
         layout.memory = self.memory.or(layout.memory);

@@ -130,6 +130,7 @@ impl RunProgress {
                     display.show(ProgressEvent::Warning { message: &format!("the run is {few} ({reason})") });
                 }
             }
+            Event::Opened(_) => return,
             Event::Progress { step, waiting_for } => {
                 tracker.reach(step, Instant::now());
                 tracker.report.waiting_for_rank = waiting_for;

@@ -59,8 +59,8 @@ pub struct LaunchOrder {
     pub number: u64,
     /// The command line, without the program's name.
     pub words: Vec<String>,
-    /// For a guest, the text of the model file that they name.
-    pub model: Option<String>,
+    /// The run, if one of the controller's own machines has opened it. A guest is not given a launch before that.
+    pub run: Option<RunId>,
     /// How many machines have served earlier launches and are gone.
     pub lost_machines: usize,
 }
@@ -76,6 +76,8 @@ pub enum ToController {
     Line(u64, String),
     /// With the command's exit code, and the run if it has come to one.
     Ended(u64, u8, Option<RunId>),
+    /// The store has the launch's model, as that of this run.
+    Opened(u64, RunId),
     /// The launch is about to end, since another has committed.
     Overtaken(u64),
     Joined(u64, Joined),

@@ -23,7 +23,7 @@ use super::mpi_node::missing_nodes_error;
 use super::recompute::take_part;
 use super::{Launch, Resident, secret};
 use crate::Error;
-use crate::control::{Setup, TraceFile};
+use crate::control::{Setup, ToController, TraceFile};
 use crate::host::{self, address};
 use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
@@ -55,7 +55,7 @@ impl CheckedLaunch {
         mut self,
         resident: Option<Resident<'_>>,
         interrupts: impl Stream<Item = Interrupt>,
-        on_event: impl FnMut(Event),
+        mut on_event: impl FnMut(Event),
     ) -> Result<Outcome, Error> {
         let (store, mut former_ids) = (self.store.clone(), Vec::new());
         let (grace, mut stop_deadline) = (self.settings.grace, None);
@@ -64,7 +64,14 @@ impl CheckedLaunch {
             return Err(Error::Refused("there is no duration; give the end time".into()));
         }
         resident.iter().for_each(|resident| resident.adjust(&mut self.settings, &store));
-        let setup = self.setup(resident.as_ref().map_or(0, |resident| resident.launch));
+        let (launch, controller) =
+            resident.as_ref().map_or((0, None), |it| (it.launch, Some(it.controller.clone())));
+        let tell_controller = |message| drop(controller.as_ref().map(|controller| controller.send(message)));
+        let on_event = |event| match event {
+            Event::Opened(run) => tell_controller(ToController::Opened(launch, run)),
+            other => on_event(other),
+        };
+        let setup = self.setup(launch);
         let stays = resident.is_some() && self.settings.carrier == Carrier::Tcp;
         let mut own = (RankProcesses::default(), None);
         let (ranks, tested_store) =
@@ -72,6 +79,9 @@ impl CheckedLaunch {
         let outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids).await;
         if outcome.as_ref().is_ok_and(|outcome| outcome.cost.steps > 0) {
             *tested_store = Some(store.to_string());
+        }
+        if matches!(outcome, Err(Error::Run(ranvier_epoch::Error::Overtaken))) {
+            tell_controller(ToController::Overtaken(launch));
         }
         // Ranks that have not finished would go on computing.
         if !(stays && outcome.as_ref().is_ok_and(|outcome| outcome.ending == Ending::Finished)) {

@@ -2,14 +2,16 @@
 
 use ranvier_epoch::{OPEN_END, Settings};
 use ranvier_store::Store;
+use tokio::sync::mpsc::UnboundedSender;
 
-use crate::control::{Invitation, encode};
+use crate::control::{Invitation, ToController, encode};
 use crate::local_ranks::RankProcesses;
 use crate::resources::LayoutRequest;
 
 /// What stays on a machine from one launch to the next.
 pub struct Resident<'a> {
     pub(crate) ranks: &'a mut RankProcesses,
+    pub(crate) controller: UnboundedSender<ToController>,
     /// The number of the present one.
     pub(crate) launch: u64,
     pub(crate) invitation: &'a Invitation,

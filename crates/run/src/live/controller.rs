@@ -225,7 +225,7 @@ impl Controller {
         let words = self.words(RunRequest { duration_ms: Some(self.ms(until)), ..self.request() });
         self.run = loop {
             if !self.machines.is_launched() {
-                self.machines.launch(words.clone(), Some(self.stage.model.clone()));
+                self.machines.launch(words.clone());
             }
             match self.machines.next(script).await? {
                 News::Finished(run) => break run,

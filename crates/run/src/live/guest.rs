@@ -1,19 +1,15 @@
-//! A machine that was started by hand, and so may see none of its script's files.
+//! A machine that was started by hand, which has to find its script.
 
-use std::io::Write;
 use std::time::Duration;
 
-use ranvier_model::ErrorKind;
-use ranvier_request::RunRequest;
 use ranvier_store::Store;
-use tempfile::NamedTempFile;
 use tokio::time::sleep;
 
 use super::Server;
 use crate::Error;
 use crate::control::Invitation;
 
-/// How often the store is asked for what the script's own machines have yet to put there.
+/// How often the store is asked meanwhile.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 impl Server {
@@ -34,28 +30,6 @@ impl Server {
                 }
             }
             sleep(LOOK_EVERY).await;
-        }
-    }
-}
-
-/// This machine's copy of a launch's model file. Dropping it deletes that.
-pub struct GuestModel {
-    _file: NamedTempFile,
-}
-
-impl GuestModel {
-    /// Has the `request` name a file with this `text`. If the model has connection lists, this waits until the store has them.
-    pub async fn put_into(request: &mut RunRequest, text: String) -> Result<Self, Error> {
-        let mut file = tempfile::Builder::new().prefix("ranvier-model-").suffix(".json").tempfile()?;
-        file.write_all(text.as_bytes())?;
-        request.model.location = file.path().into();
-        loop {
-            match ranvier_request::ModelSource::named(&request.model, &[&request.out]).await {
-                Err(ranvier_request::Error::Model(error)) if error.kind == ErrorKind::File => {
-                    sleep(LOOK_EVERY).await
-                }
-                _ => return Ok(Self { _file: file }),
-            }
         }
     }
 }

@@ -43,7 +43,7 @@ impl KeptMachine {
     ) -> Result<u8, String> {
         let Self { machines, command, process } = self;
         let mut script = Launching { command, process, on_line };
-        machines.launch(words, None);
+        machines.launch(words);
         loop {
             let news = tokio::select! {
                 Some(interrupt) = interrupts.recv() => {
@@ -80,8 +80,11 @@ impl Drop for KeptMachine {
 impl<F: FnMut(&str)> Script for Launching<'_, F> {
     fn start_machines(&mut self, invitation: &Invitation) -> Result<(), ControlError> {
         let mut command = own_command(self.command)?;
-        let process =
-            command.args(["serve", "/dev/stdin"]).stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
+        let process = command
+            .args(["serve", "/dev/stdin", &invitation.controller_id().to_string()])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .spawn()?;
         let mut pipe = self.process.insert(process).stdin.take().expect("it was piped");
         Ok(pipe.write_all(&serde_json::to_vec(invitation).expect("it is plain data"))?)
     }

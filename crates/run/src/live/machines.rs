@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_epoch::{Command, Interrupt, Joined, Reply};
 use ranvier_model::Step;
 use ranvier_store::RunId;
-use tempfile::TempPath;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
@@ -26,9 +24,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3600);
 /// Machines that die this often without a commit will not do better next time.
 const MOST_STARTS: u32 = 5;
-
-/// The exit code of a launch that was refused or has failed, and was not stopped.
-const FAILED: u8 = 1;
 
 /// What a controller needs of the program that it is a part of.
 pub trait Script {
@@ -68,6 +63,8 @@ pub struct Machines {
     launch: Option<Launch>,
     /// The most machines that were connected at one time since they were started.
     most_machines: usize,
+    /// Whether any of those that were started has called.
+    has_called: bool,
     /// Since the last commit.
     starts: u32,
 }
@@ -75,13 +72,11 @@ pub struct Machines {
 #[derive(Default)]
 struct Launch {
     words: Vec<String>,
-    /// The model file that they name, if guests may need it.
-    model: Option<Arc<TempPath>>,
+    /// Known once a machine has opened it, so that guests can take the model from the store.
+    run: Option<RunId>,
     interrupt: Option<Interrupt>,
     /// The exit code of the last machine that has left it.
     exit: Option<u8>,
-    /// Whether one that the script has started has failed in it.
-    is_refused: bool,
 }
 
 enum ConnectionEvent {
@@ -121,8 +116,18 @@ impl Machines {
         let invitation = Invitation::new(ips, listener.local_addr()?.port())?;
         let (events, inbox) = unbounded_channel();
         let accepting = tokio::spawn(accept(listener, invitation.clone(), events));
-        let (connections, number, launch, most_machines, starts) = Default::default();
-        Ok(Self { invitation, inbox, connections, number, launch, most_machines, starts, accepting })
+        let (connections, number, launch, most_machines, has_called, starts) = Default::default();
+        Ok(Self {
+            invitation,
+            inbox,
+            connections,
+            number,
+            launch,
+            most_machines,
+            has_called,
+            starts,
+            accepting,
+        })
     }
 
     /// Whether a launch has begun and not ended.
@@ -131,10 +136,10 @@ impl Machines {
     }
 
     /// Has all machines carry out this command line, also those that come later.
-    pub fn launch(&mut self, words: Vec<String>, model: Option<Arc<TempPath>>) {
+    pub fn launch(&mut self, words: Vec<String>) {
         self.end_launch(Interrupt::Abort);
         self.number += 1;
-        self.launch = Some(Launch { words, model, ..Launch::default() });
+        self.launch = Some(Launch { words, ..Launch::default() });
         self.hand_out_launch();
     }
 
@@ -163,7 +168,7 @@ impl Machines {
     /// Waits for news of the present launch, and starts the machines if none is running. Dropping the future loses nothing.
     pub async fn next(&mut self, script: &mut dyn Script) -> Result<News, ControlError> {
         loop {
-            let (id, event) = if self.machines().next().is_none() && self.inbox.is_empty() {
+            let (id, event) = if self.able_machines().next().is_none() && self.inbox.is_empty() {
                 self.await_first(script).await?
             } else {
                 self.inbox.recv().await.expect("the listener never ends")
@@ -192,12 +197,13 @@ impl Machines {
     ) -> Result<(usize, ConnectionEvent), ControlError> {
         loop {
             if !script.are_machines_running()? {
-                let has_never_called = self.starts > 0 && self.most_machines == 0;
+                let has_never_called = self.starts > 0 && !self.has_called;
                 if has_never_called || self.starts >= MOST_STARTS {
                     (self.launch, self.starts) = (None, 0);
                     return Err(ControlError::MachinesGone);
                 }
-                (self.starts, self.most_machines) = (self.starts + 1, 0);
+                (self.starts, self.most_machines, self.has_called) =
+                    (self.starts + 1, self.machines().count(), false);
                 script.start_machines(&self.invitation)?;
             }
             tokio::select! {
@@ -232,20 +238,22 @@ impl Machines {
             ToController::Ready { is_guest } => {
                 let machine = machine.get_or_insert_default();
                 (machine.is_ready, machine.is_guest) = (true, is_guest);
+                self.has_called |= !is_guest;
                 self.most_machines = self.most_machines.max(self.machines().count());
+                self.hand_out_launch();
+            }
+            ToController::Opened(number, run) if number == latest => {
+                self.launch.iter_mut().for_each(|launch| launch.run = Some(run));
                 self.hand_out_launch();
             }
             ToController::Line(number, line) if number == latest => script.show(&line)?,
             ToController::Ended(number, exit, run) => {
-                let machine = machine.get_or_insert_default();
-                machine.ended = number;
-                let is_guest = machine.is_guest;
+                machine.get_or_insert_default().ended = number;
                 if number == latest && is_launched && exit == 0 {
                     (self.launch, self.starts) = (None, 0);
                     return Ok(Some(News::Finished(run)));
                 } else if let Some(launch) = self.launch.as_mut().filter(|_| number == latest) {
                     launch.exit = Some(exit);
-                    launch.is_refused |= exit == FAILED && !is_guest;
                     return Ok(self.end_if_deserted());
                 }
             }
@@ -269,23 +277,28 @@ impl Machines {
         self.connections.values().filter_map(|connection| connection.machine.as_ref())
     }
 
+    /// Those that can work on the present launch as it stands.
+    fn able_machines(&self) -> impl Iterator<Item = &MachineState> {
+        let is_opened = self.launch.as_ref().is_some_and(|launch| launch.run.is_some());
+        self.machines().filter(move |machine| is_opened || !machine.is_guest)
+    }
+
     fn hand_out_launch(&mut self) {
         let lost_machines = self.most_machines - self.machines().count();
-        let (number, Some(Launch { words, model, interrupt, .. })) = (self.number, &self.launch) else {
+        let (number, Some(Launch { words, run, interrupt, .. })) = (self.number, &self.launch) else {
             return;
         };
         for Connection { sender, machine } in self.connections.values_mut() {
-            if let Some(machine) = machine.as_mut().filter(|it| it.is_ready && it.given < number) {
+            if let Some(machine) = machine
+                .as_mut()
+                .filter(|it| it.is_ready && it.given < number && (run.is_some() || !it.is_guest))
+            {
                 (machine.is_ready, machine.given) = (false, number);
-                let model = model
-                    .as_ref()
-                    .filter(|_| machine.is_guest)
-                    .and_then(|path| std::fs::read_to_string(&**path).ok());
                 sender
                     .send(FromController::Launch(LaunchOrder {
                         number,
                         words: words.clone(),
-                        model,
+                        run: *run,
                         lost_machines,
                     }))
                     .ok();
@@ -296,13 +309,10 @@ impl Machines {
 
     /// Ends the launch if no machine is left that works on it or is yet to.
     fn end_if_deserted(&mut self) -> Option<News> {
-        let &Launch { exit, is_refused, .. } = self.launch.as_ref()?;
-        // Guests may be waiting for connection lists that only the others could have put into the store.
-        let counts = |machine: &&MachineState| !machine.is_guest || !is_refused;
-        if self.machines().filter(counts).any(|machine| machine.ended < self.number) {
+        if self.able_machines().any(|machine| machine.ended < self.number) {
             return None;
         }
-        self.end_launch(Interrupt::Abort);
+        let exit = self.launch.take()?.exit;
         Some(exit.map_or(News::Died, News::Failed))
     }
 }

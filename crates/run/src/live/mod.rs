@@ -10,7 +10,6 @@ mod stage;
 mod steered;
 
 pub use self::controller::{ControlError, Controller, ControllerOptions};
-pub use self::guest::GuestModel;
 pub use self::kept::KeptMachine;
 pub use self::machines::Script;
 pub use self::server::{LinePrinter, Served, Server};

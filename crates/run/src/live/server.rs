@@ -32,8 +32,8 @@ pub struct Server {
 pub struct Served<'a> {
     /// The command line, without the program's name.
     pub words: Vec<String>,
-    /// For a machine that was started by hand, the text of the model file that the words name.
-    pub model: Option<String>,
+    /// For a machine that was started by hand, the run that has the launch's model by now.
+    pub run: Option<RunId>,
     /// Tells the controller what the command prints.
     pub printer: LinePrinter,
     /// The controller's interrupts. If it is gone, that is a request to stop.
@@ -72,7 +72,7 @@ impl Server {
             memory_bytes,
         } = self;
         link.sender.send(ToController::Ready { is_guest }).ok();
-        let LaunchOrder { number, words, model, lost_machines } = loop {
+        let LaunchOrder { number, words, run, lost_machines } = loop {
             match link.messages.recv().await.transpose()? {
                 Some(FromController::Launch(order)) => break order,
                 Some(_) => {}
@@ -81,11 +81,12 @@ impl Server {
         };
         Ok(Some(Served {
             words,
-            model,
+            run,
             printer: LinePrinter(number, link.sender.clone()),
             interrupts: Interrupts(number, &mut link.messages),
             resident: Resident {
                 ranks,
+                controller: link.sender.clone(),
                 launch: number,
                 invitation,
                 tested_store,
@@ -107,11 +108,6 @@ impl LinePrinter {
     /// Never blocks.
     pub fn print(&self, line: String) {
         self.1.send(ToController::Line(self.0, line)).ok();
-    }
-
-    /// Says that another launch has committed steps. The controller may be able to follow those, and then launches again.
-    pub fn overtaken(&self) {
-        self.1.send(ToController::Overtaken(self.0)).ok();
     }
 
     /// Says that the launch has ended with this exit code, in this run if it has come to one.

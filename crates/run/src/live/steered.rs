@@ -87,7 +87,7 @@ impl SteeredLaunch {
             if let Some(outcome) = outcome(&mut self.steering) {
                 return Ok(Awaited::Done(outcome));
             } else if !machines.is_launched() {
-                machines.launch(self.words.clone(), Some(self.model.clone()));
+                machines.launch(self.words.clone());
             }
             match machines.next(script).await? {
                 News::Joined(connection, joined) => {
