@@ -6,43 +6,50 @@ They are no part of the model, which other runs may use too. So they wait beside
 from __future__ import annotations
 
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from ranvier._tree import Tree
+import numpy as np
+
+from ranvier._indices import Indices, ascending_tree, from_tree, sorting_order
+from ranvier._tree import Tree, as_tree
+from ranvier.stimulus import share_of
 
 
 class Assignment(NamedTuple):
-    """A value for a variable of some neurons.
+    """A `value` for a `variable` of some `neurons` of a `population`, or with `None` of all.
 
-    Attributes:
-        population: Its name.
-        entry: As it stands in the `assignments` of a model file.
+    An array is in the order of those neurons.
     """
 
     population: str
-    entry: Tree
+    variable: str
+    value: Any
+    neurons: Indices | None
 
-    def at(self, time: float) -> Assignment:
-        """Return the same for a run that begins at this time, whose store must not pass it on to others."""
-        entry = {**self.entry, "time": time, "this_run_only": True}
-        return self._replace(
-            entry=entry if time else {k: v for k, v in entry.items() if k != "this_run_only"}
-        )
+    def entry(self, time: float) -> Tree:
+        """Spell it for a run that begins at this time, whose store must not pass it on to other runs."""
+        entry: Tree = {"time": time, "variable": self.variable, "value": self.value}
+        if self.neurons is not None:
+            entry["neurons"], order = ascending_tree(self.neurons), sorting_order(self.neurons)
+            if order is not None and np.ndim(self.value) and len(self.value) == len(order):
+                entry["value"] = share_of(self.value, order, len(order))
+        spelt: Tree = as_tree({**entry, "this_run_only": True} if time else entry)
+        return spelt
 
 
-def with_assignments(tree: Tree, assignments: Iterable[Assignment]) -> Tree:
+def with_assignments(tree: Tree, assignments: Iterable[Assignment], time: float = 0.0) -> Tree:
     """Return a model that also makes these. Those of a population that it does not have are left out."""
     entries = {it["name"]: it for it in tree["populations"]}
     for it in assignments:
         if entry := entries.get(it.population):
-            entries[it.population] = {**entry, "assignments": [*entry.get("assignments", []), it.entry]}
+            entries[it.population] = {**entry, "assignments": [*entry.get("assignments", []), it.entry(time)]}
     return {**tree, "populations": list(entries.values())}
 
 
 def gained(tree: Tree, earlier: Tree) -> list[Assignment]:
     """Return the assignments that a model has beyond those of an `earlier` one with the same populations."""
     return [
-        Assignment(entry["name"], it)
+        Assignment(entry["name"], it["variable"], it["value"], from_tree(it.get("neurons")))
         for entry, old in zip(tree["populations"], earlier["populations"], strict=True)
         for it in entry.get("assignments", [])[len(old.get("assignments", [])) :]
     ]

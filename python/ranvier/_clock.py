@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _native
 from ranvier._time_grid import on_grid
@@ -35,6 +35,10 @@ class Clock:
     def end_of(self, duration: float) -> float:
         """Return the time at which a run of this duration ends, which the command rounds up to the grid."""
         return self.ms(math.ceil(duration / self.dt - 1e-6))
+
+    def steps_until(self, times: ArrayLike) -> NDArray[np.uint32]:
+        """Return the first step that ends at each time or later, which is the one that fires a spike."""
+        return np.ceil(np.asarray(times, np.float64) / self.dt - 1e-6).clip(0, 2**32 - 1).astype(np.uint32)
 
     def whole_steps(self, duration: float) -> int:
         """Return the steps of one stage of a run. Rounding it would add up over the stages."""

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import copy
+import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, cast
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, cast
 
 from ranvier._assignments import Assignment
+from ranvier._feed import Feed
 from ranvier._lists import Lists
 from ranvier._stand_ins import stand_in
 from ranvier._tree import DEFAULT_DT, Tree, checked, given, to_json
@@ -16,8 +18,21 @@ from ranvier.errors import ModelError
 from ranvier.population import Neurons, Population, name_of, same_part, terms, unknown
 
 if TYPE_CHECKING:
-    from ranvier._values import Names
     from ranvier.population import _Owner
+
+
+class Names(NamedTuple):
+    """What each neuron of a population has a number for.
+
+    Attributes:
+        params: Its parameters. An item of a list by receptor has a name like `tau_syn.0`.
+        initial: The variables that a model file can give an initial value.
+        variables: All that can be set.
+    """
+
+    params: frozenset[str]
+    initial: frozenset[str]
+    variables: frozenset[str]
 
 
 class Contents:
@@ -36,11 +51,13 @@ class Contents:
     _tree_of_run: Tree | None = None
     # That of its run, if it has one.
     _seed = 1
+    # What passes changes on to its simulation, while that is alive.
+    _feed: weakref.ref[Feed] | None = None
 
     def __init__(self, tree: Tree) -> None:
-        # How far a `Simulation` has taken it, in ms.
-        self._now = 0.0
-        # The variables that have been set since. They are set where the model's next run begins.
+        # Whether a `Simulation` has begun with it, so that variables are no longer set as initial values.
+        self._is_under_way = False
+        # The variables that were set since its last step. They are set where the model's next run begins.
         self._waiting: list[Assignment] = []
         # How many distributions each parameter has been given, by population and name.
         self._draws: dict[tuple[str, str], int] = {}
@@ -65,6 +82,7 @@ class Contents:
         self._populations = {}
         self._entries: dict[str, Tree] = {}
         self._numbers: dict[str, range] = {}
+        self._places: dict[str, int] = {}
         self._names: dict[str, Names] = {}
         # The numbers of the projections, by their names in paths.
         self._projection_numbers: dict[str, list[int]] = defaultdict(list)
@@ -72,7 +90,16 @@ class Contents:
             self._enrol(entry, kept.get(entry["name"]))
         for number, projection in enumerate(tree.get("projections", [])):
             self._projection_numbers[_name_of_projection(projection)].append(number)
+        self._note_change()
         return self
+
+    def _live_feed(self) -> Feed | None:
+        return self._feed and self._feed()
+
+    def _note_change(self) -> None:
+        """Note a change that its simulation has not been told of."""
+        if feed := self._live_feed():
+            feed.is_current = False
 
     def _copy(self) -> Self:
         other = copy.copy(self)
@@ -81,17 +108,20 @@ class Contents:
 
     def _add_entry(self, entry: Tree) -> Population:
         self._tree["populations"].append(entry)
+        self._note_change()
         return self._enrol(entry)
 
     def _add_projection(self, projection: Tree) -> int:
         projections = self._tree.setdefault("projections", [])
         self._projection_numbers[_name_of_projection(projection)].append(len(projections))
         projections.append(projection)
+        self._note_change()
         return len(projections) - 1
 
     def _enrol(self, entry: Tree, kept: Population | None = None) -> Population:
         name, first = entry["name"], self._size()
         self._entries[name], self._numbers[name] = entry, range(first, first + int(entry["size"]))
+        self._places[name] = len(self._places)
         self._populations[name] = kept or Population(name, self._numbers[name], _model=cast("_Owner", self))
         return self._populations[name]
 

@@ -1,6 +1,7 @@
 """Python's ways of choosing some neurons of a population, and how a model file spells them."""
 
-from typing import TypeAlias
+from dataclasses import dataclass
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -105,6 +106,23 @@ def indices_tree(indices: Indices) -> object:
         keys = {"start": indices.start, "stop": indices.stop, "step": indices.step}
         return {key: value for key, value in keys.items() if value is not None}
     return np.asarray(indices).tolist()
+
+
+def from_tree(neurons: Any) -> Any:
+    """Return the `Indices` that the `neurons` of a model file spell."""
+    if not isinstance(neurons, dict):
+        return neurons
+    if neurons.keys() <= {"start", "stop", "step"}:
+        return slice(*(neurons.get(key) and int(neurons[key]) for key in ("start", "stop", "step")))
+    return _SpeltRegion(neurons)
+
+
+@dataclass(frozen=True)
+class _SpeltRegion(Mask):
+    tree: Any
+
+    def to_tree(self) -> Any:
+        return self.tree
 
 
 def ascending_tree(indices: Indices) -> object:

@@ -6,7 +6,6 @@ or pickled to. A list of a run is left in that run's store. Either becomes a fil
 
 import base64
 import shutil
-import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -89,8 +88,10 @@ class Lists:
     def _file(self, summary: Tree, folder: Path) -> Path:
         match self._sources.get(_identity(summary)):
             case bytes(contents):
-                path = folder / f"{uuid.uuid4()}.parquet"
-                path.write_bytes(contents)
+                # A simulation spells its model out many times, and always into the same folder.
+                if not (path := folder / f"{'-'.join(_identity(summary))}.parquet").exists():
+                    (draft := path.with_suffix(".draft")).write_bytes(contents)
+                    draft.rename(path)
                 return path
             case str(store):
                 return _native.fetch_list(store, to_json(summary), folder)

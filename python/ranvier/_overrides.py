@@ -9,9 +9,10 @@ from typing import Any
 from ranvier import _native
 from ranvier._assignments import Assignment, gained, with_assignments
 from ranvier._contents import Contents, names_at
+from ranvier._setting import draw_anew, next_draw
 from ranvier._tree import Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import is_timed_array
-from ranvier._values import draw_anew, names_of, next_draw
+from ranvier._values import names_of
 from ranvier.errors import ModelError
 from ranvier.rules import FromArrays
 from ranvier.stimulus import Sampled, with_signals
@@ -29,7 +30,7 @@ def override(model: Contents, changes: Mapping[str, object]) -> None:
         path: model._lists.add(it) if isinstance(it, FromArrays) else as_tree(it, model.dt)
         for path, it in spelt(model._tree, changes).items()
     }
-    draws = _drawn_anew(model, values) if model._now > 0 else {}
+    draws = _drawn_anew(model, values) if model._is_under_way else {}
     overrides = [f"{path}={to_json(it)}" for path, it in values.items()]
     waiting = [it for it in model._waiting if not _gives_initial_value(model, overrides, it)]
     # If that fails, the whole model says what is wrong, and where.
@@ -41,6 +42,7 @@ def override(model: Contents, changes: Mapping[str, object]) -> None:
             checked(with_assignments({**changed, "projections": []}, waiting))
         model._adopt(changed)
     model._waiting, model._draws = waiting, model._draws | draws
+    model._note_change()
 
 
 def scale(model: Contents, factor: float) -> None:
@@ -137,7 +139,7 @@ def _gives_initial_value(model: Contents, overrides: list[str], waiting: Assignm
         or waiting.population not in model._entries
     ):
         return False
-    entry, variable = model._entries[waiting.population], waiting.entry["variable"]
+    entry, variable = model._entries[waiting.population], waiting.variable
     bare = {**entry, "initial": given(**{**entry.get("initial", {}), variable: None})}
     entries = list({**model._entries, waiting.population: bare}.values())
     for override in relevant:

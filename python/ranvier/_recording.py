@@ -8,7 +8,7 @@ from typing import TypeAlias
 
 import numpy as np
 
-from ranvier._indices import Indices, ascending_tree, indices_tree, is_empty
+from ranvier._indices import Indices, ascending_tree, from_tree, indices_tree, is_empty
 from ranvier._tree import Tree, given
 from ranvier.errors import ModelError
 
@@ -50,6 +50,15 @@ def with_recording(
         del record["spikes"]
         record |= recording(whose) or {}
     return {**entry, "record": record | (recording(True, traced, interval) or {})}
+
+
+def recorded_neurons(entry: Tree) -> Indices | None:
+    """Return those whose spikes are recorded, or `None` if there are none."""
+    spikes = entry.get("record", {}).get("spikes", True)
+    if isinstance(spikes, bool):
+        return slice(None) if spikes else None
+    neurons: Indices = from_tree(spikes.get("neurons", {}))
+    return neurons
 
 
 def _traced(whose: int | Indices) -> object:

@@ -65,16 +65,14 @@ def spelt(
     trial: int | None = None,
     overwrite: bool = False,
     note: str | None = None,
-    continued: Run | None = None,
 ) -> str:
-    """Return a request as JSON. A later stage of a `Simulation` names the run that is `continued`."""
+    """Return a request as JSON."""
     request = {
         "model": name_of(model),
         "out": out,
         "duration_ms": None if duration is None else _time("duration", duration),
         "parent": name_of(start_from) if start_from else None,
         "change_at_ms": None if change_at is None else _time("change_at", change_at),
-        "run_id": continued and continued._identity(),
         "seed": _whole("seed", seed, 2**64),
         "trial": _whole("trial", trial, 2**32),
         "overwrite": bool(overwrite),

@@ -2,22 +2,11 @@
 
 So a script that is killed leaves no run behind to hold all cores: the run commits its window, and stops.
 A script may start thousands of short runs. So this imports as little as a rank does, and carries out our own
-command in this very interpreter. Without a command it waits for one on standard input.
+command in this very interpreter.
 """
 
 import posix
 import sys
-
-
-def _read_command() -> list[str]:
-    """Read words that each end with a zero byte, up to an empty one. Return none if the input ends first."""
-    text = b""
-    while not text.endswith(b"\0\0"):
-        if not (more := posix.read(0, 1 << 16)):
-            return []
-        text += more
-    return text[:-2].decode(sys.getfilesystemencoding(), "surrogateescape").split("\0")
-
 
 if __name__ == "__main__":
     folder, (_, parent, *command) = __file__.removesuffix("_tether.py"), sys.argv
@@ -26,7 +15,7 @@ if __name__ == "__main__":
     # Python's own handler would act only once our command had returned.
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
-    if not (native.stop_with_parent(int(parent)) and (command := command or _read_command())):
+    if not native.stop_with_parent(int(parent)):
         posix._exit(1)
     if command[:4] == [sys.executable, "-P", "-m", "ranvier"]:
         posix._exit(native.main([sys.executable, "-S", f"{folder}_rank.py"], command[3:]))

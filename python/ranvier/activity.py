@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import importlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._clock import Clock
+from ranvier._indices import as_array, taken
 from ranvier.errors import UsageError
-from ranvier.population import Population, locate
+from ranvier.population import Neurons, Population, bounds, locate, select, terms
 
 if TYPE_CHECKING:
     import pandas
@@ -28,7 +29,7 @@ class Events:
         neurons: To whom, by model-wide number.
         populations: Those that were read.
         start: The events are later than this, in ms.
-        stop: And no later than this. It is never past what was committed.
+        stop: And no later than this. In a `Run`, it is never past what was committed.
         dt: The length of a step, in ms.
     """
 
@@ -94,7 +95,7 @@ class Events:
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Spikes(Events):
-    """Committed spikes: `times` and `neurons` hold an entry for each."""
+    """Spikes: `times` and `neurons` hold an entry for each."""
 
     _has_gaps: bool = False
 
@@ -106,16 +107,43 @@ class Spikes(Events):
         neuron_seconds = sum(it.size for it in self.populations) * (self.stop - self.start) / 1e3
         return len(self) / neuron_seconds if neuron_seconds else float("nan")
 
+    def of(self, populations: Neurons) -> Spikes:
+        """Return the spikes of some of its neurons, as in `spikes.of(E[:50])`."""
+        own = {it.name: it for it in self.populations}
+        for name in (
+            it.name for it in terms(populations) if isinstance(it, Population) and it.name not in own
+        ):
+            raise UsageError(f'these spikes are not those of "{name}"; record it, and read it too')
+        chosen = select({name: it._with(None) for name, it in own.items()}, populations)
+        for at, part in enumerate(chosen):
+            if not part._is_part:
+                chosen[at] = own[part.name]
+            elif not (own[part.name]._holds_all or np.isin(part._places, own[part.name]._places).all()):
+                raise UsageError(
+                    f'these spikes are of only a part of "{part.name}"; choose among its neurons'
+                )
+        is_chosen = np.searchsorted(np.ravel(bounds(chosen)), self.neurons, "right") % 2 == 1
+        return replace(self, steps=self.steps[is_chosen], neurons=self.neurons[is_chosen], populations=chosen)
+
+    def counts(self) -> NDArray[np.int64]:
+        """Return how many spikes each neuron of the populations has, in the order of `trains`."""
+        starts, stops = self._stretches(np.sort(self.neurons))
+        return (stops - starts).astype(np.int64)
+
     def trains(self) -> list[NDArray[np.float64]]:
         """Return the spike times of each neuron of the populations, silent ones included.
 
         Populations come in the model's order, and the neurons of a part in the order of your indices.
         """
         order = np.argsort(self.neurons, kind="stable")
-        times, neurons = self.times[order], self.neurons[order]
-        everyone = np.array([neuron for it in self.populations for neuron in it.neurons], np.uint32)
-        starts, stops = np.searchsorted(neurons, everyone), np.searchsorted(neurons, everyone, "right")
+        times, (starts, stops) = self.times[order], self._stretches(self.neurons[order])
         return [times[start:stop] for start, stop in zip(starts, stops, strict=True)]
+
+    def _stretches(self, ascending: NDArray[np.uint32]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return where the spikes of each neuron begin and end among these neurons of all spikes."""
+        numbers = (as_array(taken(it._everyone, it._places)) for it in self.populations)
+        everyone = np.concatenate([np.empty(0, np.intp), *numbers]).astype(np.uint32)
+        return np.searchsorted(ascending, everyone), np.searchsorted(ascending, everyone, "right")
 
     def to_neo(self) -> list[Any]:
         """Return a `neo.SpikeTrain` for each neuron, as Elephant takes them.

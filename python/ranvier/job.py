@@ -45,7 +45,6 @@ class Job:
         *,
         background: bool,
         temporary: TemporaryStore | None,
-        spare: _process.Spare | None = None,
     ) -> None:
         self.store = store
         self._duration, self._temporary = duration, temporary
@@ -58,7 +57,7 @@ class Job:
         self._accepted = False
         self._over = threading.Event()
         self._ended_by_us = False
-        self._process = (spare and spare.take(command)) or _process.start(command, background=background)
+        self._process = _process.start(command, background=background)
         self._owner_pid = os.getpid()
         if temporary:
             atexit.register(self._end_before_its_store)

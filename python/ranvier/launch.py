@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ranvier import _command, _native, _request
-from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._time_grid import on_grid
 from ranvier._tree import parse
@@ -164,10 +163,8 @@ def _launch(
     options: Options,
     *,
     background: bool,
-    spare: Spare | None = None,
-    continued: Run | None = None,
 ) -> Job:
-    """Start the command. A stage of a `Simulation` after its first names the run that is `continued`."""
+    """Start the command."""
     if out is not None and not isinstance(out, str | os.PathLike):
         if duration is not None:
             raise UsageError(f"out={out!r} is no store; give a directory or an s3:// URL, or leave it out")
@@ -194,10 +191,10 @@ def _launch(
         # Temporary stores must last until the command has read them.
         read = model, [TemporaryStore.holding(place) for place in places]
         inputs.callback(lambda: read)
-        request = _request.spelt(named, store, duration, continued=continued, **what)
+        request = _request.spelt(named, store, duration, **what)
         flags = [*_command.flags(how), "--json", "--progress=json"]
         command = [*launcher, *_command.COMMAND, "run-request", request, *flags]
-        return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
+        return Job(command, store, duration, inputs, background=background, temporary=temporary)
 
 
 def _sorted_out(options: Options, out: Place | None) -> tuple[dict[str, Any], dict[str, Any], list[str]]:

@@ -8,32 +8,30 @@ import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import TYPE_CHECKING, Any, NamedTuple, Self
+from typing import Any, NamedTuple, Protocol, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _connecting, _native, _overrides
-from ranvier._assignments import Assignment, with_assignments
+from ranvier._assignments import with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
 from ranvier._recording import Recording, by_variable, recording, with_recording
 from ranvier._saving import save_text
+from ranvier._setting import make_initial, set_values
 from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import holds_unit, plain
-from ranvier._values import get_values, make_initial, names_of, set_values
+from ranvier._values import get_values, names_of
 from ranvier._worked_out import forget, note_joined, note_limits
 from ranvier.equations import Method, NeuronModel
-from ranvier.errors import ModelError
+from ranvier.errors import ModelError, UsageError
 from ranvier.population import Neurons, Population, Selection, bounds, select
 from ranvier.rules import Matrix, Rule
 from ranvier.spatial import Formula, Mask, Points, Positions
 from ranvier.stimulation import Stimulation
 from ranvier.stimulus import Current, Poisson, Signal, as_signal, with_signals
 from ranvier.values import NeuronValue, Value
-
-if TYPE_CHECKING:
-    from ranvier.simulation import Simulation
 
 _ANY_POPULATION = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
 
@@ -54,6 +52,13 @@ class Connectivity(NamedTuple):
     weight: NDArray[np.float64]
 
 
+class _Simulation(Protocol):
+    """What a model needs of its `Simulation`."""
+
+    def _get(self, part: Population, name: str) -> NDArray[np.float64]: ...
+    def _end(self, why: str) -> None: ...
+
+
 class Model(Contents):
     """A description of a network. It holds no neuron and no synapse, so any size is cheap.
 
@@ -66,7 +71,7 @@ class Model(Contents):
     """
 
     # Its one simulation. The script decides how long that lives, and with it its processes.
-    _simulation: weakref.ref[Simulation] | None = None
+    _simulation: weakref.ref[_Simulation] | None = None
 
     def __init__(
         self, name: str = "model", *, dt: float = DEFAULT_DT, rate_limit: float | None = None
@@ -354,7 +359,7 @@ class Model(Contents):
         return f"<Model {self.name!r}: {parts}>"
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_simulation": None}
+        return {**vars(self), "_simulation": None, "_feed": None}
 
     def _spelt(self, changes: Mapping[str, object]) -> Tree:
         """Return values by path, each as its place in this model means it."""
@@ -384,8 +389,10 @@ class Model(Contents):
     def _get(self, part: Population, name: str) -> NDArray[np.float64]:
         if simulation := self._simulation and self._simulation():
             return simulation._get(part, name)
+        if self._simulation and self._is_under_way and name in names_of(self, part.name).variables:
+            raise UsageError(f"{name} went with this model's simulation; keep that in a variable to read it")
         model = self._for_run(0) if name in names_of(self, part.name).variables else self
-        return get_values(model, part, name, self._seed)
+        return get_values(model, part, name, (self._seed, 0))
 
     def _set(self, neurons: Neurons, values: Mapping[str, object]) -> None:
         set_values(self, neurons, values)
@@ -407,20 +414,18 @@ class Model(Contents):
             # All spikes are recorded unless the model says otherwise.
             note_joined(self._entries, [it for it in members if name in records[it.name]], [f"record.{name}"])
         note_limits(self._entries, neurons, members)
+        self._note_change()
 
-    def _for_run(self, start: float, earlier: Sequence[Assignment] = ()) -> Self:
-        """Return the model for a run from `start`, and leave this one to its `Simulation`.
-
-        It sets the variables that wait, or else the `earlier` ones.
-        """
-        if not (self._waiting or earlier):
+    def _for_run(self, start: float) -> Self:
+        """Return a model for a run from `start`, which sets the variables that wait."""
+        if not self._waiting:
             return self
         other = self.copy()
         if start == 0:
             make_initial(other)
             return other
-        waiting, other._waiting = [it.at(start) for it in self._waiting], []
-        return other._adopt(with_assignments(other._tree, waiting or earlier))
+        other._waiting = []
+        return other._adopt(with_assignments(other._tree, self._waiting, start))
 
 
 def _unless_true(flag: object) -> object:

@@ -178,6 +178,11 @@ class Population:
         return range(len(everyone)) if own is None else own
 
     @property
+    def _for_ranks(self) -> NDArray[np.uint32] | None:
+        """The indices as a living simulation takes them. `None` is all."""
+        return None if self._holds_all else as_array(self._places).astype(np.uint32)
+
+    @property
     def _is_part(self) -> bool:
         """Whether it was chosen from a population. It may still happen to hold all neurons."""
         return self._known[2] is not None

@@ -1,172 +1,300 @@
-"""A run that a script takes forward in stages, with changes in between."""
+"""A network that stays alive while a script takes it forward, reads it and changes it."""
 
 from __future__ import annotations
 
 import weakref
-from typing import Unpack
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Self, TypeVar, Unpack
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from ranvier import _command, launch
-from ranvier._assignments import Assignment
+from ranvier import _native
 from ranvier._clock import Clock
-from ranvier._process import Spare
-from ranvier._request import place_of, start_of
-from ranvier._temporary import TemporaryStore
-from ranvier._values import get_values, make_initial, names_of
-from ranvier.errors import DifferentRunError, ModelError, NoRunError, StoreError, UsageError
+from ranvier._feed import Feed
+from ranvier._inputs import chosen_synapses, factors_by_target, plain_weights, spikes_to_fire
+from ranvier._recording import recorded_neurons
+from ranvier._session import Session
+from ranvier._setting import edit_of, make_initial, part_of
+from ranvier._values import get_values, names_of
+from ranvier.activity import Spikes
+from ranvier.errors import ModelError, RanvierError, UnknownNameError, UsageError
 from ranvier.launch import Options, Place
-from ranvier.model import Model
-from ranvier.population import Population
+from ranvier.model import Model, Synapses
+from ranvier.population import Neurons, Population, Selection
 from ranvier.reading import Run
+from ranvier.values import NeuronValue
+
+_Result = TypeVar("_Result")
 
 
 class Simulation:
-    """Run, change something, and run on, as in NEST.
+    """Run, read or change something, and run on, as in NEST.
 
-    Each `run` continues the same store with the model as it is then. A change is kept in the store with its
-    time, so the whole can be verified and repaired, and the same script resumes it after a crash.
+    Its processes keep the network between calls. Each change is kept in the store with its time, so the whole
+    can be verified and repaired, and the same script resumes it after a crash. It ends with `close`, with a
+    `with` block, or when nothing refers to it any more.
 
     Args:
         model: It is not copied. Change it with `Population.set`, `Model.set` and `Model.stimulate`.
             A model has one simulation, so this ends any that it had.
         out: The store. The default is a temporary one.
-        progress: Whether each run shows a bar.
+        progress: Whether each `run` shows a bar.
         **options: Those of `ranvier.run`. With `overwrite`, the first stage that differs from what is in the
             store retires that, and begins a new run.
 
     Attributes:
         start: The time at which it began, in ms. That is 0 unless it starts from another run.
-        time: The time that it has reached.
     """
+
+    start: float
+    # The latest that were committed, and the step at which they end.
+    _results: Run | None
+    _results_step: int
 
     def __init__(
         self, model: Model, out: Place | None = None, *, progress: bool = True, **options: Unpack[Options]
     ) -> None:
-        self._temporary = None if out is not None else TemporaryStore()
-        # Places are pinned now, since the script may change its working directory between two runs.
-        self._store = _command.location(self._temporary.path if self._temporary else out or "")
-        self._temporary = self._temporary or TemporaryStore.holding(self._store)
-        parent = options.get("start_from")
-        if parent and not isinstance(parent, Run):
-            options["start_from"] = _command.location(parent)
-        self._parents_temporary = parent and TemporaryStore.holding(place_of(parent))
-        if trace := options.get("trace"):
-            options["trace"] = _command.location(trace)
-        self._options, self._progress = options, progress
-        self._spare: Spare | None = None
-        self._results: Run | None = None
-        # The last variables that it has set. Later stages keep them, or each would count as a change.
-        self._assignments: list[Assignment] = []
-        self._is_ended = False
-        self.time = self.start = self._start_now()
-        self._model = self.model = model
+        self._model, self._options = model, options
+        self._begin(Session(model, out, options, progress))
+
+    @property
+    def time(self) -> float:
+        """The time that it has reached, in ms."""
+        return self._clock.ms(self._session.step)
 
     @property
     def model(self) -> Model:
-        """What the next run simulates."""
+        """What is simulated from now on."""
         return self._model
 
     @model.setter
     def model(self, model: Model) -> None:
-        self._check_is_not_ended()
-        if (earlier := model._simulation and model._simulation()) and earlier is not self:
-            earlier._is_ended = True
+        self._check_is_alive()
         if model is not self._model:
-            # Variables go to the simulation in which they were set.
-            self._model._simulation, model._waiting = None, [*self._model._waiting, *model._waiting]
-        if self.time == 0:
-            make_initial(model)
-        self._model, model._simulation, model._now = model, weakref.ref(self), self.time
+            self._model._simulation = self._model._feed = None
+            self._take(model, is_under_way=self._model._is_under_way)
 
     @property
     def results(self) -> Run:
-        """All that has been simulated so far."""
-        if self._results is None:
-            raise UsageError("nothing has been simulated yet; call `run` first")
+        """All that has been simulated so far. It is committed first."""
+        if self._results is None or self._results_step != self._session.step:
+            if self.time == self.start:
+                raise UsageError("nothing has been simulated yet; call `run` first")
+            self._results, self._results_step = self._session.commit(), self._session.step
         return self._results
 
     def run(self, duration: float) -> Run:
-        """Simulate so many more ms, which must be whole steps, and return the results of the whole."""
-        clock = Clock(self.model.dt)
-        steps = clock.whole_steps(clock.time(duration))
-        return self.run_until(self.time + steps * self.model.dt)
+        """Simulate so many more ms, which must be whole steps. Commit, and return all results so far."""
+        return self._run_to(self._step_after(duration))
 
     def run_until(self, time: float) -> Run:
-        """Simulate up to this time, which is rounded to the grid, and return the results of the whole."""
-        time = Clock(self.model.dt).time(time)
-        until = Clock(self.model.dt).ms(max(round(time / self.model.dt), 0))
-        if until <= self.time:
+        """The same up to this time, which is rounded to the grid."""
+        return self._run_to(self._later(round(self._clock.time(time) / self._clock.dt)))
+
+    def advance(self, duration: float) -> Spikes:
+        """Simulate so many more ms without waiting for a commit, and return their recorded spikes."""
+        start, until = self.time, self._step_after(duration)
+        steps, neurons = self._call(lambda session: session.advance(until))
+        return Spikes(steps, neurons, self._recorded, start, self.time, self._clock.dt)
+
+    def get(self, neurons: Neurons, name: str) -> NDArray[np.float64]:
+        """Return the present value of a variable or a parameter for each of these neurons, in their order."""
+        return np.concatenate([np.empty(0), *(self._get(it, name) for it in self._model._members(neurons))])
+
+    def set(
+        self, neurons: Neurons, values: Mapping[str, NeuronValue] | None = None, /, **named: NeuronValue
+    ) -> None:
+        """Give neurons new parameters or variables from now on, as `Population.set` does."""
+        self._check_is_alive()
+        self._model._set(neurons, {**(values or {}), **named})
+
+    def fire(self, neurons: Neurons, times: ArrayLike | Iterable[ArrayLike] | None = None) -> None:
+        """Have neurons of a spike source fire, beside the spikes that its model gives it.
+
+        Args:
+            neurons: Which.
+            times: In ms from time 0, and later than now: one for all, one for each, or a list for each.
+                The default is the end of the next step.
+        """
+        times = self._clock.ms(self._session.step + 1) if times is None else times
+        batches = spikes_to_fire(self._model, neurons, times)
+        self._send([_native.Edit.spikes(*it) for it in batches])
+        for batch in batches:
+            self._feed.keep_spikes(*batch)
+
+    def weights(
+        self, source: Selection = None, target: Selection = None, *, projection: int | None = None
+    ) -> Synapses:
+        """Return the synapses that learn or are listed, with their present weights.
+
+        They are ordered by projection, target, source and delay.
+
+        Args:
+            source: Only those from these neurons.
+            target: Only those onto these.
+            projection: Only those of the projection at this place in the model, from 0.
+        """
+        query = _native.Query.weights(chosen_synapses(self._model, source, target, projection))
+        return Synapses(*self._call(lambda session: session.get(query)).synapses(self._clock.dt))
+
+    def set_weights(
+        self,
+        weights: ArrayLike,
+        source: Selection = None,
+        target: Selection = None,
+        *,
+        projection: int | None = None,
+    ) -> None:
+        """Give the synapses that `weights` would list one weight, or one each in that order.
+
+        As learnt weights do, these belong to this run and its forks, and not to the model.
+        """
+        chosen, numbers = chosen_synapses(self._model, source, target, projection), plain_weights(weights)
+        if numbers.ndim == 0:
+            return self._change_weights(_native.Edit.set_weights(chosen, float(numbers)))
+        present = self._call(lambda session: session.get(_native.Query.weights(chosen)))
+        if numbers.shape != (count := len(present.values()),):
+            raise ModelError(
+                f"there are {numbers.size} weights for {count} synapses; give one for all, or a flat array "
+                "in the order in which `weights` lists them"
+            )
+        return self._change_weights(_native.Edit.list_weights(chosen, present, numbers))
+
+    def scale_weights(
+        self,
+        factor: ArrayLike,
+        source: Selection = None,
+        target: Selection = None,
+        *,
+        projection: int | None = None,
+    ) -> None:
+        """Multiply those weights by one factor, or by one for each neuron of `target`, in its order."""
+        chosen = chosen_synapses(self._model, source, target, projection)
+        self._change_weights(
+            _native.Edit.scale_weights(chosen, factors_by_target(self._model, target, factor))
+        )
+
+    def reset(self, out: Place | None = None, **options: Unpack[Options]) -> None:
+        """Begin another run, as a new `Simulation` of the model would, but on the network that is built.
+
+        Args:
+            out: Its store. The default is a temporary one.
+            **options: Those that differ from the last run's, such as `trial=3` or `start_from`.
+        """
+        self._check_is_alive()
+        self._finish()
+        self._options = self._options | options
+        self._session.restart(self._model, out, self._options)
+        self._begin(self._session)
+
+    def close(self) -> None:
+        """Commit, and end its processes. Its `results` stay."""
+        self._end("it was closed")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<Simulation of {self._model.name!r} at {self.time:g} ms>"
+
+    def _begin(self, session: Session) -> None:
+        self._session, self._feed, self._clock = session, Feed(session), Clock(self._model.dt)
+        self._results, self._results_step = None, 0
+        self._why_ended: str | None = None
+        self._recorded: list[Population] = []
+        self.start = self.time
+        self._take(self._model, is_under_way=self.start > 0)
+
+    def _take(self, model: Model, *, is_under_way: bool) -> None:
+        """Become the one simulation of a model."""
+        if (earlier := model._simulation and model._simulation()) and earlier is not self:
+            earlier._end("its model was given to another; to keep both, give each its own `model.copy()`")
+        self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(self._feed)
+        model._note_change()
+        if not is_under_way:
+            return make_initial(model)
+        model._is_under_way = True
+        waiting = ((part_of(model, it), it) for it in model._waiting)
+        return self._feed.keep(
+            [edit_of(model, part, {it.variable: it.value}) for part, it in waiting if part]
+        )
+
+    def _end(self, why: str) -> None:
+        if self._why_ended is None:
+            self._why_ended, self._model._feed = why, None
+            try:
+                self._finish()
+            finally:
+                self._session.close()
+
+    def _finish(self) -> Run | None:
+        return self.results if self.time > self.start else None
+
+    def _check_is_alive(self) -> None:
+        if self._why_ended:
+            raise UsageError(f"this simulation ended at {self.time:g} ms, when {self._why_ended}")
+
+    def _call(self, work: Callable[[Session], _Result]) -> _Result:
+        """Have the ranks do something. They are started at the first call."""
+        self._check_is_alive()
+        if not self._feed.is_current:
+            self._recorded = [
+                whole[neurons]
+                for whole in self._model._populations.values()
+                if (neurons := recorded_neurons(self._model._entries[whole.name])) is not None
+            ]
+            self._feed.catch_up(self._model)
+        before = self._session.step
+        try:
+            result = work(self._session)
+        except RanvierError as error:
+            # The ranks may have refused an edit that the model holds, and gone back to the step without it.
+            self._feed.is_current = isinstance(error, UnknownNameError)
+            raise
+        finally:
+            if self._session.step != before:
+                self._model._waiting, self._model._is_under_way = [], True
+                self._feed.note_steps()
+        self._model._is_under_way = True
+        return result
+
+    def _send(self, edits: list[_native.Edit]) -> None:
+        self._call(lambda _: None)
+        self._feed.send(edits)
+
+    def _change_weights(self, edit: _native.Edit) -> None:
+        self._send([edit])
+        self._feed.keep([edit])
+
+    def _get(self, part: Population, name: str) -> NDArray[np.float64]:
+        model, is_variable = self._model, name in names_of(self._model, part.name).variables
+        is_ours = model._simulation and model._simulation() is self
+        # Until the ranks are started, the script may still add to the network.
+        if is_ours and (not is_variable if self._why_ended else not model._is_under_way):
+            return get_values(model, part, name, self._seeds())
+        query = _native.Query.values(model._places[part.name], part._for_ranks, name)
+        return self._call(lambda session: session.get(query)).values()
+
+    def _seeds(self) -> tuple[int, int]:
+        if self._results is not None:
+            return self._results.seed, self._results.trial
+        return self._options.get("seed", self._model._seed), self._options.get("trial", 0)
+
+    def _step_after(self, duration: Any) -> int:
+        return self._later(self._session.step + self._clock.whole_steps(self._clock.time(duration)))
+
+    def _later(self, step: int) -> int:
+        if step <= self._session.step:
+            time = step * self._clock.dt
             raise UsageError(
                 f"the simulation is at {self.time:g} ms already; give a later time than {time:g} ms"
             )
-        self._check_is_not_ended()
-        options = self._options.copy()
-        if self._results is not None:
-            # The store has its own copy of a parent's state, so the parent may be gone by now.
-            options.pop("start_from", None)
-            options |= {"change_at": self.time}
-            self._check_store_is_ours(self._results)
-        elif (start := self._start_now()) != self.start:
-            raise UsageError(
-                f"the run to start from has come from {self.start:g} to {start:g} ms since this simulation "
-                "was made; make it again"
-            )
-        model, waiting = self.model._for_run(self.time, self._assignments), self.model._waiting
-        waiting = [it.at(self.time) for it in waiting]
-        spare, self._spare = self._spare, None
-        job = launch._launch(
-            model,
-            self._store,
-            until,
-            options,
-            background=False,
-            spare=spare,
-            continued=self._results,
-        )
-        # A script that has come back once will most likely come again.
-        if self._results is not None:
-            self._spare = Spare()
-        try:
-            results = job.wait(progress=self._progress)
-        except (StoreError, DifferentRunError):
-            if self._results is not None:
-                self._check_store_is_ours(self._results)
-            raise
-        if results.start != self.start:
-            raise DifferentRunError(
-                f"the run in {self._store} began at {results.start:g} ms, not at {self.start:g} ms; "
-                "choose another store, or give overwrite=True"
-            )
-        self._results, self.time, self._assignments = results, until, waiting or self._assignments
-        self.model._now, self.model._waiting = until, []
-        return results
+        return step
 
-    def _get(self, part: Population, name: str) -> NDArray[np.float64]:
-        if self.time > 0 and name in names_of(self.model, part.name).variables:
-            raise ModelError(
-                f"the model does not know {name} at {self.time:g} ms; record it, and read the results"
-            )
-        seed = self._results.seed if self._results else self._options.get("seed", self.model._seed)
-        return get_values(self.model, part, name, seed)
-
-    def _check_is_not_ended(self) -> None:
-        if self._is_ended:
-            raise UsageError(
-                f"this simulation ended at {self.time:g} ms, when its model was given to another; to keep "
-                "both, give each its own `model.copy()`"
-            )
-
-    def _start_now(self) -> float:
-        overwrite = self._options.get("overwrite", False)
-        return start_of(self._options.get("start_from"), self._store, overwrite=overwrite)
-
-    def _check_store_is_ours(self, results: Run) -> None:
-        try:
-            results._log.refresh()
-        except NoRunError:
-            raise DifferentRunError(
-                f"the run of this simulation has been overwritten or removed from {self._store}; "
-                "give each simulation its own store"
-            ) from None
+    def _run_to(self, step: int) -> Run:
+        self._results, self._results_step = self._call(lambda session: session.run(step)), step
+        return self._results

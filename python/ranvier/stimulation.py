@@ -7,7 +7,7 @@ from typing import Any, Self
 
 from ranvier import _native
 from ranvier._contents import Contents
-from ranvier._tree import Tree, to_json
+from ranvier._tree import Tree, as_tree, to_json
 from ranvier._worked_out import note_apart, note_joined, note_limits
 from ranvier.errors import ModelError, UnknownNameError
 from ranvier.population import Neurons, select
@@ -31,13 +31,13 @@ class Stimulation:
         joined = select(model._populations, named) if len(named) > 1 else named
         self._has_repeats = sum(map(len, joined)) < sum(map(len, named))
         self._members = joined if self._has_repeats else named
-        self._entries, self.stimulus = self._checked(stimulus), stimulus
         # The place of each member's entry in the list of its population.
-        self._places = []
-        for member, entry in zip(self._members, self._entries, strict=True):
-            entries = model._entries[member.name].setdefault(self._key, [])
-            self._places.append(len(entries))
-            entries.append(entry)
+        self._places = [
+            len(model._entries[it.name].get(self._key, []))
+            + sum(other.name == it.name for other in self._members[:at])
+            for at, it in enumerate(self._members)
+        ]
+        self._give(stimulus)
         if self._has_repeats:
             note_joined(model._entries, named, [self._key])
         else:
@@ -56,16 +56,30 @@ class Stimulation:
         for entries, place, entry in zip(lists, self._places, self._entries, strict=True):
             if entries[place : place + 1] != [entry]:
                 raise ModelError("`Model.set` has replaced this stimulus; go on changing it in that way")
-        stimulus = replace(self.stimulus, **changes)
-        self._entries, self.stimulus = self._checked(stimulus), stimulus
-        for entries, place, entry in zip(lists, self._places, self._entries, strict=True):
-            entries[place] = entry
+        self._give(replace(self.stimulus, **changes))
         return self
 
     def __repr__(self) -> str:
         return f"<Stimulation: a {type(self.stimulus).__name__} for {sum(map(len, self._members)):,} neurons>"
 
-    def _checked(self, stimulus: Poisson | Current) -> list[Tree]:
+    def _give(self, stimulus: Poisson | Current) -> None:
+        """Put a stimulus into the model, and into its living simulation. A refused one changes nothing."""
+        model, entries = self._model, self._shares(stimulus)
+        placed = list(zip(self._members, self._places, entries, strict=True))
+        if (feed := model._live_feed()) and feed.is_current:
+            is_drive, edit = self._key == "poisson", _native.Edit.stimulus
+            feed.send(
+                [edit(model._places[it.name], is_drive, at, to_json(entry)) for it, at, entry in placed]
+            )
+        else:
+            for member, _, entry in placed:
+                [alone] = model._stand_ins([member.name], with_positions=isinstance(member._choice, Mask))
+                model._checked_alone([{**alone, self._key: [entry]}])
+        for member, place, entry in placed:
+            model._entries[member.name].setdefault(self._key, [])[place : place + 1] = [entry]
+        self._entries, self.stimulus = entries, stimulus
+
+    def _shares(self, stimulus: Poisson | Current) -> list[Tree]:
         """Return the entry of each member."""
         if stimulus.neurons is not None:
             raise ModelError(
@@ -77,9 +91,5 @@ class Stimulation:
             raise ModelError("an array has no clear order for a union with repeats; name each neuron once")
         for member in self._members:
             share = share_of(stimulus, slice(before, before := before + member.size), size)
-            share = replace(share, neurons=member._spelt)
-            [alone] = self._model._stand_ins([member.name], with_positions=isinstance(share.neurons, Mask))
-            entries += self._model._checked_alone([{**alone, self._key: [share]}])["populations"][0][
-                self._key
-            ]
+            entries.append(as_tree(replace(share, neurons=member._spelt), self._model.dt))
         return entries

@@ -1,13 +1,10 @@
 """A simulation that is changed between its runs."""
 
 import json
-import os
 import pickle
 import shutil
-import signal
 import subprocess
 import sysconfig
-import time
 from pathlib import Path
 from typing import Any
 
@@ -40,8 +37,7 @@ def test_a_variable_is_set_at_the_time_reached_and_parameters_leave_it_alone() -
     run = simulation.run(2)
     assert (voltages_at(run, 2), voltages_at(run, 4)) == ([-70] * 3, [-65, -70, -60])
     assert [it.populations["cells"].get("E_L")[0] for it in run.models().values()] == [-70, -20]
-    with pytest.raises(rv.ModelError, match="does not know V_m at 4 ms"):
-        cells.get("V_m")
+    assert cells.get("V_m").round(6).tolist() == [-65, -70, -60]
 
 
 def test_a_stage_between_two_steps_is_refused_since_its_rounding_would_add_up() -> None:
@@ -102,26 +98,6 @@ def test_a_new_run_starts_from_another_with_its_own_parameter_changed() -> None:
     simulation.run(1)
     cells.set(v=100)
     np.testing.assert_allclose(simulation.run(1).voltages().values[[9, 19]], [3, 98])
-
-
-def test_the_process_that_waits_for_the_next_run_may_die_and_ends_with_the_simulation() -> None:
-    def waiting() -> list[int]:
-        found = subprocess.run(["pgrep", "-f", f"_tether.py {os.getpid()}$"], capture_output=True, text=True)
-        return [int(it) for it in found.stdout.split()]
-
-    def await_none_but(pids: list[int]) -> None:
-        while set(waiting()) - set(pids):
-            time.sleep(0.01)
-
-    others, simulation = waiting(), rv.Simulation(pair(), progress=False)
-    for _ in range(3):
-        simulation.run(2)
-    [spare] = set(waiting()) - set(others)
-    os.kill(spare, signal.SIGINT)
-    await_none_but(others)
-    assert voltages_at(simulation.run(2), 8) == [-69] * 3
-    del simulation
-    await_none_but(others)
 
 
 def test_starting_again_forgets_the_variables_that_were_set_on_the_way() -> None:

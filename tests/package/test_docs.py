@@ -18,6 +18,7 @@ from .support import ROOT
         "neuron-models.md",
         "equations.md",
         "changes.md",
+        "closed-loops.md",
         "pynn.md",
         "space.md",
         "plasticity.md",

@@ -52,7 +52,7 @@ def test_overwrite_retires_all_old_segments_once_the_new_script_runs() -> None:
     sim.reset()
     sim.run(10)
     rv.run(sim.get_runs()[0].model, "store/other/segment007", 1, threads=1, progress=False)
-    old = ["segment000", "segment000-from-10ms", "segment001", "segment007"]
+    old = ["segment000", "segment001", "segment007"]
     assert stores() == old
 
     with pytest.raises(rv.RanvierError):
@@ -60,23 +60,23 @@ def test_overwrite_retires_all_old_segments_once_the_new_script_runs() -> None:
     assert stores() == old
     staged((2, 30), overwrite=True)
     assert stores() == ["segment000", "segment007"]
+    assert rv.restore("store/segment001").committed == 10
     sim.reset()
     sim.run(10)
     assert stores() == ["segment000", "segment001", "segment007"]
-    assert rv.restore("store/segment000-from-10ms").committed == 20
 
 
 def test_a_script_that_overwrites_computes_nothing_twice() -> None:
     def script() -> list[float]:
         staged((1, 10), (2, 10), overwrite=True).record("v")
-        sim.run(10)
+        sim.run(110)
         runs = sim.get_runs()
         sim.reset()
         sim.run(10)
         return [run.summary["simulated_ms"] for run in (*runs, *sim.get_runs())]
 
-    assert script() == [10, 10, 10]
-    assert script() == [0, 0, 0]
+    assert script() == [110, 10]
+    assert script() == [0, 0]
 
 
 @pytest.mark.parametrize("options", [{}, {"launcher": ["env"]}])

@@ -11,6 +11,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 import ranvier as rv
+from examples import closed_loop, connectome
 
 ROOT = Path(__file__).resolve().parents[2]
 IMAGES = ROOT / "docs/images"
@@ -65,6 +66,12 @@ def sheets() -> None:
     figure.savefig(IMAGES / "mesocircuit.png", dpi=100)
 
 
+def scripts() -> None:
+    for example, name in (closed_loop, "closed-loop"), (connectome, "connectome"):
+        example.main()
+        plt.savefig(IMAGES / f"{name}.png", dpi=100)
+
+
 def run_code_of(page: Path) -> None:
     exec("".join(re.findall(r"^```python\n(.*?)^```$", page.read_text(), re.MULTILINE | re.DOTALL)), {})
 
@@ -87,4 +94,5 @@ if __name__ == "__main__":
         readme()
         gallery()
         sheets()
+        scripts()
         areas()

@@ -63,7 +63,7 @@ def raster(
     share = min(neurons / max(sum(it.size for it in chosen), 1), 1)
     sample = [it._ascending()[: max(round(share * it.size), 1)] for it in chosen]
     spikes = run.spikes(sample, start, stop)
-    if not sample or spikes.start == spikes.stop:
+    if not any(sample) or spikes.start == spikes.stop:
         return say_empty(ax, "no spikes are committed in this range")
 
     sizes = [it.size for it in sample]

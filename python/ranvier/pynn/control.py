@@ -81,19 +81,21 @@ def setup(
     # that a script is run in a notebook, and so the store would take it for another model.
     common.Population._nPop = 0
     grid.dt = timestep
+    simulator.state.segment.close()
     simulator.state = simulator.State(timestep, min_delay, max_delay, store, ours)
     return 0
 
 
 def end(compatible_output: bool = True) -> None:
-    """Write the files that `record` was given. The results can be read until the next `setup`."""
+    """Commit, and write the files that `record` was given. The results can be read until the next `setup`."""
+    get_runs()
     simulator.state.files.write()
 
 
 def get_runs() -> list[Run]:
     """Return the results since the last `reset` as Ranvier's own, for its reports, statistics and exports.
 
-    There is one `Run`, and a further one for each time that the recording was changed between two runs.
+    There is one `Run`, and a further one for each time that background sources came to be recorded.
     """
     return simulator.state.segment.runs
 

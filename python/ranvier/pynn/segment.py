@@ -20,28 +20,38 @@ from ranvier.simulation import Simulation
 # Each trial of a script owns so many of Ranvier's trials, one for each segment.
 _SEGMENTS_OF_A_TRIAL = 100_000
 _TRIALS = 2**32 // _SEGMENTS_OF_A_TRIAL
+# A further run that is no longer than this neither waits for a commit nor shows its progress.
+_LONGEST_STEP_OF_A_LOOP_MS = 100
 
 
 class Segment:
-    """Mostly one store. What a store records is fixed, so a change of that continues in a further one.
+    """Mostly one store. A run cannot gain neurons, so a network that does continues in a further one.
 
     Args:
         store: The first, after which the others are named. Without it they are temporary.
         options: Those of `ranvier.run`.
+        earlier: The segment before, whose processes and synapses this one takes over.
     """
 
-    def __init__(self, store: str | None, options: dict[str, Any]) -> None:
+    def __init__(self, store: str | None, options: dict[str, Any], earlier: Segment | None = None) -> None:
         self._store, self._options = store, options
+        self._built: Simulation | None = earlier and (earlier._simulations or [earlier._built])[-1]
         self._simulations: list[Simulation] = []
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
         self._with_room: Run | None = None
 
     @classmethod
-    def numbered(cls, number: int, folder: str | os.PathLike[str] | None, options: dict[str, Any]) -> Segment:
+    def numbered(
+        cls,
+        number: int,
+        folder: str | os.PathLike[str] | None,
+        options: dict[str, Any],
+        earlier: Segment | None,
+    ) -> Segment:
         """Begin a script's segment, counting from 0. Each is another trial, and so has other noise."""
         trial = _trial(options.get("trial"), number)
-        return cls(stores.place_of(folder, number), {"progress": False, **options, "trial": trial})
+        return cls(stores.place_of(folder, number), {"progress": False, **options, "trial": trial}, earlier)
 
     @property
     def time(self) -> float:
@@ -60,15 +70,33 @@ class Segment:
 
     def run_until(self, time: float, model: Model | None) -> None:
         """Go on to this time, with a new `model` if the network was edited."""
-        if model and not self.runs:
-            self._simulations = [Simulation(model, self._store, **self._options)]
-        elif model and _recording(model) != _recording(self.model):
-            parent, self._with_room = self._with_room or self.runs[-1], None
+        if model and self.time == 0:
+            self._simulations = [self._begun(model)]
+        elif model and self._with_room:
+            parent, self._with_room = self._with_room, None
             store = self._store and f"{self._store}-from-{self.time:.15g}ms"
+            self._simulations[-1].close()
             self._simulations.append(Simulation(model, store, **{**self._options, "start_from": parent}))
         elif model:
             self._simulations[-1].model = model
-        self._simulations[-1].run_until(time)
+        simulation = self._simulations[-1]
+        if simulation.time > simulation.start and time - simulation.time <= _LONGEST_STEP_OF_A_LOOP_MS:
+            simulation.advance(time - simulation.time)
+        else:
+            simulation.run_until(time)
+
+    def close(self) -> None:
+        """Commit, and end the processes. The results can still be read."""
+        for simulation in filter(None, (self._built, *self._simulations)):
+            simulation.close()
+
+    def _begun(self, model: Model) -> Simulation:
+        if (simulation := self._built) is None:
+            return Simulation(model, self._store, **self._options)
+        options = {name: it for name, it in self._options.items() if name != "progress"}
+        simulation.reset(self._store, **{"start_from": None, **options})
+        simulation.model = model
+        return simulation
 
     def allow_for(self, added: list[tuple[Tree, Tree]]) -> None:
         """Prepare for a model with more sources than the first had. `added` has all of them, silent.
@@ -92,6 +120,7 @@ class Segment:
         for model, until in zip(models.values(), [*list(models)[1:], self.time], strict=True):
             if until > other.time:
                 other.run_until(until, _with_sources(model, sources))
+        other.close()
         return other.runs[-1]
 
     def spikes(
@@ -138,7 +167,3 @@ def _with_sources(model: Model, sources: list[tuple[Tree, Tree]]) -> Model:
     return (
         model._adopt({**tree, "populations": populations, "projections": projections}) if lacking else model
     )
-
-
-def _recording(model: Model) -> list[object]:
-    return [entry.get("record") for entry in model._tree["populations"]]

@@ -124,7 +124,8 @@ class State(common.control.BaseState):
         """Go back to time 0, and begin a new segment."""
         self.step, self.running, self.is_edited = 0, False, True
         self.segment_counter += 1
-        self.segment = Segment.numbered(self.segment_counter, self.store, self.options)
+        earlier = self.segment if self.segment_counter else None
+        self.segment = Segment.numbered(self.segment_counter, self.store, self.options, earlier)
         for population in self.populations:
             population.rewind()
         for source in self.current_sources:

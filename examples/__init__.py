@@ -1,0 +1,1 @@
+"""The tests and the tools import the scripts among the examples."""

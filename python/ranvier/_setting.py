@@ -1,0 +1,280 @@
+"""Changing the parameters and the variables of neurons, in a model and in its living simulation."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Mapping
+from itertools import chain
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier import _native, _units
+from ranvier._assignments import Assignment
+from ranvier._by_neuron import ByNeuron, distributions_in, is_distribution
+from ranvier._clock import Clock
+from ranvier._contents import Contents
+from ranvier._indices import Places, as_array
+from ranvier._stand_ins import MOST_RECEPTORS, SOURCES, of_few
+from ranvier._time_grid import on_grid
+from ranvier._tree import Tree, as_tree, checked, given, to_json
+from ranvier._values import by_neuron, held_numbers, names_of
+from ranvier._worked_out import note_limits, note_values
+from ranvier.errors import ModelError
+from ranvier.population import Neurons, Population
+from ranvier.stimulus import as_signal, share_of
+from ranvier.values import reusable
+
+
+def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) -> None:
+    """Give neurons new values. If any is refused, none is given."""
+    members, values = model._members(neurons), reusable(dict(values))
+    size, before, changes = sum(it.size for it in members), 0, []
+    for part in members:
+        own = slice(before, before := before + part.size)
+        # A list for one population may be a list by receptor, so only a union's arrays are cut.
+        share = {name: share_of(it, own, size) if part.size < size else it for name, it in values.items()}
+        changes.append(_Change(model, part, share))
+
+    feed = model._live_feed()
+    of_variables = [edit for it in changes for edit in it.edits_of_variables()] if feed else []
+    of_parameters = (
+        [it.edits_of_parameters(feed.session.step) for it in changes] if feed and feed.is_current else None
+    )
+    if feed and of_parameters is not None and None not in of_parameters:
+        # The simulation checks an edit at a cost in proportion to it, which a check here could not match.
+        feed.send([*chain.from_iterable(it or () for it in of_parameters), *of_variables])
+    else:
+        for change in changes:
+            change.check()
+        model._note_change()
+    for change in changes:
+        change.make()
+    if feed:
+        feed.keep(of_variables)
+    note_limits(model._entries, neurons, members)
+
+
+def make_initial(model: Contents) -> None:
+    """Take a model back to time 0, with the variables that wait as its initial values."""
+    waiting, model._waiting, model._is_under_way = model._waiting, [], False
+    for it in waiting:
+        if part := part_of(model, it):
+            try:
+                set_values(model, part, {it.variable: it.value})
+            except ModelError:
+                # The equations work out the initial values of the other neurons.
+                model._entries[it.population].setdefault("assignments", []).append(it.entry(0.0))
+
+
+def part_of(model: Contents, assignment: Assignment) -> Population | None:
+    """Return the neurons that an assignment means now, unless their population is gone."""
+    whole = model._populations.get(assignment.population)
+    return whole if whole is None or assignment.neurons is None else whole[assignment.neurons]
+
+
+def edit_of(model: Contents, part: Population, values: Mapping[str, Any]) -> _native.Edit:
+    """Return what gives these values to neurons of a living simulation."""
+    spelt = [
+        (name, np.array(it, np.float64, ndmin=1) if _is_plain(it) else to_json(it))
+        for name, it in values.items()
+    ]
+    return _native.Edit.set(model._places[part.name], part._for_ranks, spelt)
+
+
+def next_draw(model: Contents, population: str, name: str) -> int:
+    """Return a number for a new distribution of this parameter that none of its earlier ones has had."""
+    entry = model._entries[population]
+    present = distributions_in([entry.get(table, {}).get(name) for table in ("params", "initial")])
+    return max([model._draws.get((population, name), 0), *(it.get("draw", 0) + 1 for it in present)])
+
+
+def draw_anew(value: object, draw: int) -> int:
+    """Give the distributions in a value this `draw`, and return the one that comes next."""
+    tables = distributions_in(value)
+    for table in tables if draw else ():
+        table.setdefault("draw", draw)
+    return draw + bool(tables)
+
+
+class _Change:
+    """New values for neurons of one population."""
+
+    def __init__(self, model: Contents, part: Population, values: Mapping[str, object]) -> None:
+        self.model, self.part, self.entry = model, part, model._entries[part.name]
+        self.names, self.is_source = names_of(model, part.name), self.entry["model"] in SOURCES
+        # What was given: for variables, as assignments, and for the tables of the population.
+        self.variables: Tree = {}
+        self.given: Tree = {}
+        # The new contents of those tables. For a part, what they hold now, its new values and their unit.
+        self.values: Tree = {}
+        self.of_part: dict[str, tuple[ByNeuron, Any, str]] = {}
+        self.draws: dict[tuple[str, str], int] = {}
+        for name, value in values.items():
+            value = self._copy_of(name, value)
+            if name in self.names.variables and (model._is_under_way or name not in self.names.initial):
+                self.variables |= {name: value} if part.size else {}
+                continue
+            self.given[name] = value
+            if part.size:
+                self.draws[part.name, name] = draw_anew(value, next_draw(model, part.name, name))
+            if part._holds_all:
+                self.values[name] = ByNeuron(value) if isinstance(value, np.ndarray) else value
+            elif self.is_source and name == "times":
+                self.values[name] = self._with_trains(value)
+            else:
+                self.of_part[name] = by_neuron(model, part.name, name), *self._for_part(name, value)
+
+    def edits_of_variables(self) -> list[_native.Edit]:
+        """Return what tells a living simulation of the variables."""
+        is_edit = self.variables and self.model._is_under_way
+        return [edit_of(self.model, self.part, self.variables)] if is_edit else []
+
+    def edits_of_parameters(self, step: int) -> list[_native.Edit] | None:
+        """The same for the rest, after this `step`. `None` if that takes the whole model."""
+        if self.is_source and self.given.keys() == {"times"}:
+            return self._new_spikes(step)
+        # A list that is still one here has another length than the part, or units.
+        is_edit = not any(isinstance(it, list | None) for it in self.given.values())
+        # A model has no key for an item of a list by receptor, such as `tau_syn.0`.
+        if not (is_edit and all(it in self.names.params and "." not in it for it in self.given)):
+            return None
+        return [edit_of(self.model, self.part, self.given)] if self.given and self.part.size else []
+
+    def check(self) -> None:
+        """Raise what is wrong with it."""
+        if self._may_change_receptors():
+            entries = {**self.model._entries, self.part.name: self._with(self.entry, self.values)}
+            checked({**self.model._tree, "populations": list(entries.values())})
+        elif self.given:
+            self._check_values()
+        if self.variables:
+            [alone] = self.model._stand_ins([self.part.name], with_positions=False)
+            listed = [it._replace(neurons=self.part._places).entry(0.0) for it in self._assignments()]
+            self.model._checked_alone([{**alone, "assignments": listed}])
+
+    def make(self) -> None:
+        """Change the model."""
+        model, entry = self.model, self.entry
+        if self._may_change_receptors():
+            model._names.pop(self.part.name, None)
+        for name, (values, value, _) in self.of_part.items() if self.part.size else ():
+            # Another part of a union may have put the same parameter there meanwhile.
+            if isinstance(present := entry.get(self._table(name), {}).get(name), ByNeuron):
+                values = present
+            values.put(self.part._places, value)
+            self.values[name] = values
+        if self.values:
+            entry.update(self._with(entry, self.values))
+            note_values(entry, self.part, [f"{self._table(name)}.{name}" for name in self.values])
+        model._draws |= self.draws
+        if model._is_under_way:
+            model._waiting += self._assignments()
+        elif self.variables or "assignments" in entry:
+            # What a script sets later wins, although an assignment at time 0 comes after the initial values.
+            replaced = self.values if self.part._holds_all else ()
+            kept = [it for it in entry.get("assignments", []) if it["time"] or it["variable"] not in replaced]
+            entry["assignments"] = kept + [it.entry(0.0) for it in self._assignments()]
+
+    def _copy_of(self, name: str, value: Any) -> Any:
+        """Return a number as it is, plain numbers by neuron as an array, and anything else as a tree."""
+        value = on_grid(value, self.model.dt) if not _units.holds_unit(value) else value
+        is_by_neuron = name in self.names.params or name in self.names.variables
+        if is_by_neuron and type(value) in (np.ndarray, list) and np.shape(value[:1]) == (1,):
+            with contextlib.suppress(ValueError):
+                array = np.asarray(value)
+                if (
+                    array.dtype.kind in "iuf"
+                    and array.shape == (self.part.size,)
+                    and np.isfinite(array).all()
+                ):
+                    return array.astype(np.float64)
+        if isinstance(value, float):
+            return float(value)
+        return (
+            value
+            if type(value) is int
+            else as_tree(as_signal(value) if self.is_source else value, self.model.dt)
+        )
+
+    def _assignments(self) -> list[Assignment]:
+        return [Assignment(self.part.name, *it, self.part._spelt) for it in self.variables.items()]
+
+    def _may_change_receptors(self) -> bool:
+        """A list by receptor or a flag may change which inputs the neurons can take."""
+        is_number = (it in self.names.params or it in self.names.initial for it in self.given)
+        return not (self.is_source or all(is_number))
+
+    def _new_spikes(self, step: int) -> list[_native.Edit] | None:
+        """New trains only add spikes if all of them are to come, and all of the old ones are past."""
+        trains, old = self.given["times"], self.entry["params"].get("times")
+        if not (old and isinstance(trains, list) and len(trains) == self.part.size):
+            return None
+        if not all(isinstance(it, list) for it in trains):
+            return None
+        new, old = list(chain(*trains)), [time for index in self.part.indices for time in old[index]]
+        if not set(map(type, new + old)) <= {int, float}:
+            return None
+        new_steps, old_steps = (Clock(self.model.dt).steps_until(it) for it in (new, old))
+        if (new_steps <= step).any() or (old_steps > step).any():
+            return None
+        neurons = np.repeat(as_array(self.part._places), list(map(len, trains))).astype(np.uint32)
+        return [_native.Edit.spikes(self.model._places[self.part.name], neurons, new_steps)]
+
+    def _check_values(self) -> None:
+        size, places = int(self.entry["size"]), as_array(self.part._places if self.of_part else range(0))
+        if not self.values and size > MOST_RECEPTORS and not _has_exceptions(self.entry):
+            # One neuron that keeps its values is checked too, since some must be the same for all.
+            other = np.setdiff1d(np.arange(min(len(places) + 1, size)), places, assume_unique=True)[:1]
+            few = np.concatenate([places, other])
+            # If that fails, the check of the whole population names the neuron that is at fault.
+            with contextlib.suppress(ModelError):
+                return self._check_as(of_few(self.entry, few), few, range(len(places)))
+        return self._check_as(of_few(self.entry, None), np.arange(size if self.of_part else 0), places)
+
+    def _check_as(self, entry: Tree, indices: NDArray[np.intp], places: Places) -> None:
+        """Check an `entry` of the neurons at these `indices`, among which the part has these `places`."""
+        values = dict(self.values)
+        for name, (present, value, unit) in self.of_part.items():
+            (changed := present.of(indices)).put(places, value)
+            values[name] = changed.to_tree(unit)
+        positions = given(positions=self.entry.get("positions")) if _has_exceptions(entry) else {}
+        self.model._checked_alone([self._with(entry, values) | positions])
+
+    def _with(self, entry: Tree, values: Tree) -> Tree:
+        entry = dict(entry)
+        for name, value in values.items():
+            entry[self._table(name)] = given(**{**entry.get(self._table(name), {}), name: value})
+        return entry
+
+    def _table(self, name: str) -> str:
+        return "initial" if name in self.names.initial else "params"
+
+    def _for_part(self, name: str, value: Any) -> tuple[Any, str]:
+        if isinstance(value, np.ndarray) or is_distribution(value):
+            return value, "1"
+        numbers, unit = held_numbers(name, value, is_source=self.is_source)
+        if numbers is None or len(numbers) not in (1, self.part.size) or np.isnan(numbers).any():
+            fix = "give one number, one for each, or a distribution"
+            raise ModelError(f"{name} does not fit these {self.part.size} neurons; {fix}")
+        return numbers, unit
+
+    def _with_trains(self, trains: object) -> list[object]:
+        if not isinstance(trains, list) or len(trains) != self.part.size:
+            raise ModelError(f"times does not fit these {self.part.size} neurons; give a list for each")
+        of_all = list(self.entry["params"]["times"])
+        for index, train in zip(self.part.indices, trains, strict=True):
+            of_all[index] = train
+        return of_all
+
+
+def _is_plain(value: object) -> bool:
+    """Return whether what `_Change` has copied is a number, or numbers by neuron."""
+    return type(value) in (int, float, np.ndarray)
+
+
+def _has_exceptions(entry: Tree) -> bool:
+    """Return whether a value has them as a file spells them, which is by their places among all neurons."""
+    values = (it for table in ("params", "initial") for it in entry.get(table, {}).values())
+    return any(isinstance(it, dict) and "except" in it for it in values)
