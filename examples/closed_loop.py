@@ -45,7 +45,7 @@ def main() -> None:
     print(f"The eye was {np.median(abs(eye - target)):.1f} degrees off, in the median.")
 
     _, (top, bottom) = plt.subplots(2, sharex=True, figsize=(9, 4.8), layout="constrained")
-    rv.plot.raster(run, start=0, neurons=300, ax=top).set_xlabel("")
+    rv.plot.raster(run, start=0, neurons=600, ax=top).set_xlabel("")
     bottom.plot(times, target, label="target")
     bottom.plot(times + STEP_MS, eye, label="eye")
     bottom.set(xlabel="time (ms)", ylabel="angle (degrees)")

@@ -94,7 +94,7 @@ class Contents:
         return self
 
     def _live_feed(self) -> Feed | None:
-        return self._feed and self._feed()
+        return self._feed() if self._feed else None
 
     def _note_change(self) -> None:
         """Note a change that its simulation has not been told of."""

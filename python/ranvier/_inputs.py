@@ -80,7 +80,9 @@ def factors_by_target(model: Contents, target: Selection, factor: Any) -> NDArra
         return factors.reshape(1)
     named = [None] if target is None else terms(target)
     parts = [part for it in named for part in select(model._populations, it)]
-    numbers = np.concatenate([as_array(taken(it._everyone, it._places)) for it in parts] or [[]])
+    numbers = np.concatenate(
+        [np.empty(0, np.intp), *(as_array(taken(it._everyone, it._places)) for it in parts)]
+    )
     if factors.shape != numbers.shape or len(np.unique(numbers)) < len(numbers):
         fix = "give one for all, or name each target once and give one for each"
         raise ModelError(f"there are {factors.size} factors for {len(numbers)} targets; {fix}")

@@ -467,8 +467,9 @@ def test_a_forked_simulation_resumes_from_where_its_store_began() -> None:
     script(1)
     late = rv.Simulation(pair(), start_from="warm", progress=False)
     rv.run(pair(), "warm", 5, progress=False)
+    assert late.run(10).start == late.start == 1
     with pytest.raises(rv.DifferentRunError, match="several ends"):
-        late.run(10)
+        rv.Simulation(pair(), start_from="warm", progress=False).run(10)
     assert script(2) == [1, 2, 3]
     shutil.rmtree("warm")
     assert script(3) == [1, 2, 3, 4]

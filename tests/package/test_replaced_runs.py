@@ -44,10 +44,10 @@ def before_the_command(monkeypatch: pytest.MonkeyPatch) -> Meddling:
     return arrange
 
 
-def test_a_simulation_does_not_extend_the_run_that_has_replaced_its_own(before_the_command: Meddling) -> None:
+def test_a_simulation_does_not_extend_the_run_that_has_replaced_its_own() -> None:
     simulation = rv.Simulation(learning(), "run", **QUIET)
     simulation.run(40)
-    before_the_command(overwrite)
+    overwrite()
     with pytest.raises(rv.DifferentRunError, match="another history"):
         simulation.run(10)
     assert rv.open("run").committed == 40
@@ -144,7 +144,16 @@ def test_the_command_does_not_take_a_backup_for_its_run(use: str, before_the_com
     rv.run(learning(900), "backup", 40, change_at=20, **QUIET)
     simulation = rv.Simulation(learning(), "run", **QUIET)
     run = simulation.run(40)
-    before_the_command(lambda: (Path("run").rename("aside"), Path("backup").rename("run")))
+
+    def put_back() -> None:
+        Path("run").rename("aside")
+        Path("backup").rename("run")
+
+    # A simulation starts no command, since its processes are there already.
+    if use == "stage":
+        put_back()
+    else:
+        before_the_command(put_back)
     uses: dict[str, Callable[[], object]] = {
         "fork": lambda: rv.run(learning(), "made", 50, start_from=run, **QUIET),
         "sweep": lambda: rv.sweep(learning(), "made", 50, start_from=run, progress=False),

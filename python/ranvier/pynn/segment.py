@@ -35,7 +35,7 @@ class Segment:
 
     def __init__(self, store: str | None, options: dict[str, Any], earlier: Segment | None = None) -> None:
         self._store, self._options = store, options
-        self._built: Simulation | None = earlier and (earlier._simulations or [earlier._built])[-1]
+        self._built: Simulation | None = [earlier._built, *earlier._simulations][-1] if earlier else None
         self._simulations: list[Simulation] = []
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
@@ -93,8 +93,9 @@ class Segment:
     def _begun(self, model: Model) -> Simulation:
         if (simulation := self._built) is None:
             return Simulation(model, self._store, **self._options)
-        options = {name: it for name, it in self._options.items() if name != "progress"}
-        simulation.reset(self._store, **{"start_from": None, **options})
+        options: dict[str, Any] = {"start_from": None, **self._options}
+        del options["progress"]
+        simulation.reset(self._store, **options)
         simulation.model = model
         return simulation
 
