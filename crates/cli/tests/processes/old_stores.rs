@@ -108,3 +108,46 @@ fn either_header_of_format_3_stands_in_for_the_other() {
         assert_reads_as_its_release_did(&lab, 3);
     }
 }
+
+#[test]
+fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
+    for format in 1..=3 {
+        let (lab, inputs) =
+            (lab_with(format), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/old_stores"));
+        let text = |name| fs::read_to_string(inputs.join(name)).unwrap();
+        let plastic = if format == 1 { String::new() } else { text("plastic.toml") };
+        fs::write(lab.path("model.toml"), text("static.toml") + &plastic).unwrap();
+        fs::copy(inputs.join("listed.parquet"), lab.path("listed.parquet")).unwrap();
+        let (end_ms, change) =
+            if format == 1 { (40, "") } else { (80, "--set populations.E.params.I_e=420") };
+        let mut script = vec!["--out parent --duration 40".to_owned()];
+        script.extend((format > 1).then(|| format!("--out parent --duration 80 --change-at 40 {change}")));
+        script.push(format!("--out fork --from parent --duration 120 {change}"));
+        let launch = |options: &str| format!("run model.toml --seed 7 --threads 1 {options}");
+
+        for line in script.iter().filter(|line| !line.contains("--change-at")) {
+            let output = lab.command(&launch(line)).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() && said.contains("is returned as it is"), "{line}: {said}");
+        }
+        script.iter().for_each(|line| assert_eq!(lab.json(&launch(line))["simulated_ms"], 0.0));
+        for line in [
+            format!("--out fork --from parent --duration 130 {change}"),
+            format!("--out other --from parent@{end_ms} --duration 130 {change}"),
+            "--out other --from parent@20 --duration 130".to_owned(),
+            format!("--out parent --duration 130 --change-at {end_ms} --set populations.E.params.I_e=1"),
+        ] {
+            assert!(lab.refusal(&launch(&line)).contains("made by Ranvier 0.1.0 with numerics"), "{line}");
+        }
+        assert_reads_as_its_release_did(&lab, format);
+
+        for line in script {
+            let line = line.replace("--from parent", &format!("--from parent@{end_ms}"));
+            assert_eq!(lab.json(&launch(&format!("{line} --overwrite")))["finished"], true);
+        }
+        for store in ["parent", "fork"] {
+            lab.stdout(&format!("restore {store}"));
+        }
+        assert_reads_as_its_release_did(&lab, format);
+    }
+}
