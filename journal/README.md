@@ -73,6 +73,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [The store as the only durable thing](only-the-store.md)
 - [The commit log: what makes a record true](commit-log.md)
 - [Checkpoints of the log](log-checkpoints.md)
+- [A launch names all its inputs](a-launch-names-its-inputs.md)
 - [Recognising a fork's parent](recognising-a-parent.md)
 - [A store owns its connection lists](owning-the-lists.md)
 - [Spike files](spike-files.md)

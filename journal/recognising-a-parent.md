@@ -1,7 +1,7 @@
 # Recognising a fork's parent
 
 **Decision.** A fork knows its parent by a digest of the parent's run header, with the step and the digest of its spikes. So a warm-up may be
-moved or computed again, but another one in its place is refused.
+moved or computed again, but another one in its place is refused. [Later rules](a-launch-names-its-inputs.md) have changed what `overwrite` and a parent without a time mean.
 
 **The problem.** `--from` was read only when the store was new. Whoever redid a warm-up and ran the trials again got the old trials, with
 exit code 0. We had thought of the parent as something that is needed once, and forgot that it decides the spikes as much as the seed does.

@@ -1,7 +1,7 @@
 # Running a cell again
 
 **Decision.** A run needs no store: Python gives it a temporary one that lasts as long as its `Run`, and the command makes a new directory. A named store is
-still resumed and never mixed, unless `overwrite` is given. That deletes only names that a run could have made, and only if no machine can still be writing.
+still resumed and never mixed, unless `overwrite` is given. That deletes only names that a run could have made, and only if no machine can still be writing. [Later rules](a-launch-names-its-inputs.md) have changed what `overwrite` and a parent without a time mean.
 
 **The problem.** Someone who knew NEST and Brian ported 13 published models. The first thing that they did after each run was to change a number and run the cell again,
 and each time they got `DifferentRunError`. The refusal is right for a job of ten hours. For a run of a second it sent them to `shutil.rmtree`, which knows

@@ -85,7 +85,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A list that changed under a live run gave wrong spikes](a-list-changed-under-a-live-run.md)
 - [A run had the list that was in the file by then, and not the one that was connected](a-list-file-that-was-rewritten.md)
 - [A notebook got the fork of its old warm-up](a-notebook-got-its-old-fork.md)
-- [A launch that stood by counts the other's work in its summary](a-standby-counts-anothers-work.md)
+- [A launch that stood by counted the other's work in its summary](a-standby-counts-anothers-work.md)
+- [A sweep could take its live tasks for ended](a-sweep-missed-its-live-tasks.md)
 - [`rv.sweep` said nothing when it could not write its table](a-sweep-hid-its-old-table.md)
 - [An outage gave an edited script its old fork](an-outage-gave-a-script-its-old-fork.md)
 - [A split or a sparse git index counted as uncommitted changes](a-split-git-index.md)

@@ -14,3 +14,5 @@ Other reads that were believed at once now take the second look too: the first r
 **Cost.** A second read of what is damaged. A requeued job reads the launches of a run twice before it replaces that, and has to be submitted anew if one of its own records is damaged.
 
 **Tried in vain.** Nothing. Other listings have no checksum and are still taken as they come.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

@@ -25,3 +25,5 @@ Three tests of that ordinary use failed: the two under **Test**, and the one of 
 **Why no fix is possible.** Take two histories that are the same up to the shorter launch's last commit: a long launch is ended, and a short one finishes. In the first the long one never returns, and in the second it returns after some time T.
 The follower must end in the first, say after t. Until T nothing that it can read differs between the two, and T can be greater than any t, so it ends in the second as well. No timeout helps, and no further record:
 `scancel` and a requeue send a launch the same signals, and a node that fails sends none. Only the user or the scheduler knows whether a launch will come back.
+
+**Since then** the remaining case is in the manual, under `ranvier status`: the store is just as if the longer launch had been ended for good.

@@ -19,3 +19,5 @@ demanded the old fork for a path too, and now shows the ways that remain.
 
 **Cost.** `rv.run` refuses to take a fork further by its parent's path once the same process has extended that parent. It also refuses a new fork by a path just after
 a launch that asked for less than that store holds.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

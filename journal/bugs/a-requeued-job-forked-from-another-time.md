@@ -38,3 +38,5 @@ And a sweep in such a script takes the parent's present end, unless it has been 
 **A tester of the note of origins** showed three scripts that it refused and that had ended right before. A fork that was killed in its first copy now replaces the older run that it had been about to replace
 (`but_it_replaces_the_older_run_that_it_had_not_come_to_replace`). A warm-up that a sweep has made anew, and parents that are copied in turn to one path, are still refused. That is a known issue, and the lesser one, since nothing is lost.
 Of 334 random requeued scripts, another tester saw 58 that e48eff1 got wrong become right or refused, 6 stay wrong, and 3 that had been right be refused.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

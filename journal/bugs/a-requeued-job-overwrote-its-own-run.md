@@ -29,3 +29,5 @@ only costs time, so that fix was undone. `test_what_uses_the_store_between_two_s
 
 **Still open.** Any script whose first stage overwrites begins afresh if it is requeued in a later one. The state that it may need between them is gone, and nothing tells a launch whether the next line
 of its script reads. `tests/known_issues/test_requeueing.py` shows it for a shell script and for a `Simulation`.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

@@ -27,3 +27,5 @@ The newer of the two counts, and the copy only if it is the user's own file. The
 
 **Still open.** If the nodes share neither folder, a job on another node spares only a run that it has begun and others have taken further. Once its store has been deleted and made anew, that node sees just what it would if the job had never come there,
 and then the run has to be replaced. `tests/known_issues/test_requeueing.py` shows it. A job that skips the first of two sweeps into one folder is refused at the second, which `requeueing.rs` shows as an expected failure.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

@@ -28,3 +28,5 @@ A third found that this failed after a second requeue, since each start judged a
 A fourth, of the operator's tools, found the other side of that rule: a script with a pilot that it skips, a large run, and a third step from a file gave the large run the third step's model. If that step was cut off, the script cannot be past it, so the launch is now refused
 (`a_step_does_not_take_the_model_of_the_next_in_which_its_job_was_requeued`). If it had ended, the store and the note are those of the loop of pilots, which means the opposite, and no rule can serve both. `nor_that_of_one_which_had_ended` is expected to fail.
 The same tester stopped a step from a file just as it had emptied the store, and an earlier step then found no model there at any later start. It now puts back the one in the note (`or_as_a_step_from_a_file_had_emptied_the_store`).
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

@@ -15,3 +15,5 @@
 **Tried in vain.** On paper: `SLURM_JOB_START_TIME`, which came only with Slurm 23.02.
 
 **Still open.** Where `scontrol` is missing, as in most containers, or does not answer, the variable is believed. `so_it_does_where_slurm_cannot_be_asked` is expected to fail.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

@@ -13,3 +13,5 @@
 **Cost.** `rv.start` waits for such a store itself, where it left that to the command.
 
 **Tried in vain.** Nothing.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

@@ -13,3 +13,5 @@
 **Cost.** A launch that ends while its record still cannot be written waits out the 10 s that it has for that.
 
 **Tried in vain.** Nothing.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

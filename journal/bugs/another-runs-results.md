@@ -33,3 +33,5 @@ fork is refused when it is run again, unless it gives `rv.open("warm")`.
 
 What a script had asked of a run was then held against a saved copy of it too, which has the same identity. So a fork from the copy was refused, for lack of a state that only the original had reached.
 That time is now forgotten when a store holds less (`test_a_copy_of_a_run_is_forked_at_its_own_time`).
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

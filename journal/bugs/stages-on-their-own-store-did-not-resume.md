@@ -13,3 +13,5 @@
 **Cost.** A few more reads for a stage that is done already.
 
 **Tried in vain.** Nothing.
+
+**Since then** those guesses and their tests have given way to [a rule](../a-launch-names-its-inputs.md).

@@ -206,7 +206,7 @@ fn a_fork_resumes_though_its_parent_has_lost_records() {
     assert!(warnings(&lab, "--from warm").contains("no longer there"));
     lab.purge("warm");
     assert!(warnings(&lab, "--from warm").contains("no longer there"));
-    assert!(lab.refusal("run model --out other --duration 60 --from warm").contains("has lost the start"));
+    assert!(lab.refusal("run model --out other --duration 60 --from warm").contains("has lost the header"));
 }
 
 #[test]

@@ -416,7 +416,7 @@ fn a_sweep_goes_on_after_its_warm_up_has_lost_its_oldest_files() {
     let table = lab.json(&sweep("--duration 200 --from warm"));
     assert_eq!(table["runs"][0]["spike_digest"], expected["spike_digest"]);
     assert!(
-        lab.refusal("sweep model --out others --duration 200 --from warm").contains("has lost the start")
+        lab.refusal("sweep model --out others --duration 200 --from warm").contains("has lost the header")
     );
 }
 
@@ -426,9 +426,9 @@ fn a_run_that_has_lost_its_oldest_files_is_replaced_only_with_overwrite() {
     let before = lab.json(&sweep("--duration 50"));
     lab.purge("runs/seed=1");
     let listed = lab.command("list runs").output().unwrap();
-    assert!(String::from_utf8_lossy(&listed.stderr).contains("has lost the start"), "{listed:?}");
+    assert!(String::from_utf8_lossy(&listed.stderr).contains("has lost the header"), "{listed:?}");
     let (table, _) = with_failures(&lab, "--duration 50");
-    assert!(table["runs"][0]["error"].as_str().unwrap().contains("has lost the start"), "{table}");
+    assert!(table["runs"][0]["error"].as_str().unwrap().contains("has lost the header"), "{table}");
     let after = lab.json(&sweep("--duration 50 --overwrite"));
     assert_eq!(after["runs"][0]["spike_digest"], before["runs"][0]["spike_digest"]);
 }
