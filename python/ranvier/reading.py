@@ -340,6 +340,8 @@ class Run:
             target: Only those onto these. Only their state is fetched.
             projection: Only those of the projection at this place in the model, from 0.
         """
+        if not all(bounds(select(self.populations, it)) for it in (source, target)):
+            return Synapses(*np.empty((2, 0), np.uint32), *np.empty((2, 0)))
         if not self._is_passed():
             synapses = Synapses(*self._weights(source, target, projection).synapses())
             # The store may have gone further meanwhile, and would then have given later weights.

@@ -7,6 +7,7 @@ from typing import Any, Self
 
 from ranvier import _native
 from ranvier._contents import Contents
+from ranvier._indices import from_tree
 from ranvier._tree import Tree, as_tree, to_json
 from ranvier._worked_out import note_apart, note_joined, note_limits
 from ranvier.errors import ModelError, UnknownNameError
@@ -63,20 +64,9 @@ class Stimulation:
         return f"<Stimulation: a {type(self.stimulus).__name__} for {sum(map(len, self._members)):,} neurons>"
 
     def _give(self, stimulus: Poisson | Current) -> None:
-        """Put a stimulus into the model, and into its living simulation. A refused one changes nothing."""
-        model, entries = self._model, self._shares(stimulus)
-        placed = list(zip(self._members, self._places, entries, strict=True))
-        if (feed := model._live_feed()) and feed.is_current:
-            is_drive, edit = self._key == "poisson", _native.Edit.stimulus
-            feed.send(
-                [edit(model._places[it.name], is_drive, at, to_json(entry)) for it, at, entry in placed]
-            )
-        else:
-            for member, _, entry in placed:
-                [alone] = model._stand_ins([member.name], with_positions=isinstance(member._choice, Mask))
-                model._checked_alone([{**alone, self._key: [entry]}])
-        for member, place, entry in placed:
-            model._entries[member.name].setdefault(self._key, [])[place : place + 1] = [entry]
+        entries = self._shares(stimulus)
+        placed = zip(self._members, self._places, entries, strict=True)
+        put_stimuli(self._model, [(it.name, self._key, place, entry) for it, place, entry in placed])
         self._entries, self.stimulus = entries, stimulus
 
     def _shares(self, stimulus: Poisson | Current) -> list[Tree]:
@@ -93,3 +83,23 @@ class Stimulation:
             share = share_of(stimulus, slice(before, before := before + member.size), size)
             entries.append(as_tree(replace(share, neurons=member._spelt), self._model.dt))
         return entries
+
+
+def put_stimuli(model: Contents, stimuli: list[tuple[str, str, int, Tree]]) -> None:
+    """Put entries into a model and its living simulation, each at a place in a list of a population.
+
+    If one is refused, nothing changes.
+    """
+    if (feed := model._live_feed()) and feed.is_current:
+        edit = _native.Edit.stimulus
+        feed.send(
+            [edit(model._places[name], key == "poisson", at, to_json(it)) for name, key, at, it in stimuli]
+        )
+    else:
+        for name, key, _, entry in stimuli:
+            [alone] = model._stand_ins(
+                [name], with_positions=isinstance(from_tree(entry.get("neurons")), Mask)
+            )
+            model._checked_alone([{**alone, key: [entry]}])
+    for name, key, place, entry in stimuli:
+        model._entries[name].setdefault(key, [])[place : place + 1] = [entry]

@@ -148,6 +148,8 @@ def with_signals(value: Any, keys: Sequence[str], functions: Collection[str]) ->
 
 def share_of(value: Any, own: slice | NDArray[np.intp], size: int) -> Any:
     """Return an input for `size` neurons, or a piece of it, with its arrays cut to the `own` ones."""
+    if value is None or type(value) in (int, float):
+        return value
     value = _by_position(value)
     if isinstance(value, Poisson | Current | Schedule | Sampled | Sine | GaussianNoise | OrnsteinUhlenbeck):
         return replace(value, **share_of(vars(value), own, size))

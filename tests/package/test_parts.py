@@ -418,6 +418,7 @@ def test_an_empty_selection_is_a_control_with_the_noise_and_the_synapses_of_the_
     assert (len(control.spikes(part)), control.spikes(part).trains(), control.traced) == (0, [], [])
     assert len(treated.voltages(part)) == len(control.model.synapses(part).source) == 0
     assert np.isnan(control.rates([part, "I"], bin=50).hz).tolist() == [[True, True], [False, False]]
+    assert len(control.weights(part).weight) == 0
     assert np.isnan(control.statistics(part).means[0]["rate_hz"])
     assert control.model.populations["E"][nobody].get("I_e").shape == (0,)
     rv.plot.raster(control, [part, "I"])

@@ -103,3 +103,29 @@ def test_a_run_that_begins_to_record_them_can_be_interrupted(monkeypatch: pytest
     calm = script(None)
     assert np.array_equal(script(0), calm)
     assert np.array_equal(script(1), calm)
+
+
+def test_changes_in_a_loop_give_what_whole_models_do_also_when_they_are_simulated_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def script() -> tuple[Any, int]:
+        sim.setup(threads=1)
+        sources, meters = driven(1.0)
+        cue, current = sim.Population(2, sim.SpikeSourceArray(spike_times=[1.0])), sim.DCSource(amplitude=0.0)
+        sim.Projection(cue, meters, sim.AllToAllConnector(), sim.StaticSynapse(weight=0.5, delay=1.0))
+        meters.inject(current)
+        for stage in range(8):
+            if stage == 6:
+                sources.record("spikes")
+            sim.run(5)
+            meters[:1].set(i_offset=stage / 10)
+            sources.set(rate=100.0 * stage)
+            cue.set(spike_times=[5.0 * stage + 7])
+            current.amplitude = stage % 2
+        return voltages(meters), len(sim.get_runs()[0].epochs())
+
+    edited, launches = script()
+    monkeypatch.setattr("ranvier.pynn.segment.edits_between", lambda *_: None)
+    whole, more_launches = script()
+    assert np.array_equal(edited, whole)
+    assert launches < more_launches

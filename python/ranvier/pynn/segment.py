@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 from collections.abc import Iterator
 from typing import Any
@@ -11,9 +12,10 @@ from numpy.typing import NDArray
 
 from ranvier._tree import Tree
 from ranvier.activity import Events, Samples
-from ranvier.errors import UsageError
+from ranvier.errors import ModelError, UsageError
 from ranvier.model import Model
 from ranvier.pynn import stores
+from ranvier.pynn.edits import Edits, edits_between
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
 
@@ -37,6 +39,9 @@ class Segment:
         self._store, self._options = store, options
         self._built: Simulation | None = [earlier._built, *earlier._simulations][-1] if earlier else None
         self._simulations: list[Simulation] = []
+        # What held from each time on. The simulation changes copies of these models.
+        self._history: dict[float, Model | Edits] = {}
+        self._latest = Model()
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
         self._with_room: Run | None = None
@@ -70,15 +75,20 @@ class Segment:
 
     def run_until(self, time: float, model: Model | None) -> None:
         """Go on to this time, with a new `model` if the network was edited."""
+        edits = None
         if model and self.time == 0:
-            self._simulations = [self._begun(model)]
+            self._simulations = [self._begun(model.copy())]
         elif model and self._with_room:
             parent, self._with_room = self._with_room, None
             store = self._store and f"{self._store}-from-{self.time:.15g}ms"
             self._simulations[-1].close()
-            self._simulations.append(Simulation(model, store, **{**self._options, "start_from": parent}))
+            self._simulations.append(
+                Simulation(model.copy(), store, **{**self._options, "start_from": parent})
+            )
         elif model:
-            self._simulations[-1].model = model
+            edits = self._go_on_with(model)
+        if model:
+            self._history[self.time], self._latest = edits or model, model
         simulation = self._simulations[-1]
         if simulation.time > simulation.start and time - simulation.time <= _LONGEST_STEP_OF_A_LOOP_MS:
             simulation.advance(time - simulation.time)
@@ -89,6 +99,16 @@ class Segment:
         """Commit, and end the processes. The results can still be read."""
         for simulation in filter(None, (self._built, *self._simulations)):
             simulation.close()
+
+    def _go_on_with(self, model: Model) -> Edits | None:
+        """Give the simulation only what has changed if it can, since a whole model costs a commit."""
+        # Edits count from the last time, so a second try at this one takes the whole model.
+        if self.time not in self._history and (edits := edits_between(self._latest._tree, model._tree)):
+            with contextlib.suppress(ModelError):
+                edits.make(self.model)
+                return edits
+        self._simulations[-1].model = model.copy()
+        return None
 
     def _begun(self, model: Model) -> Simulation:
         if (simulation := self._built) is None:
@@ -117,10 +137,14 @@ class Segment:
 
     def _repeated_in(self, other: Segment, sources: list[tuple[Tree, Tree]]) -> Run:
         """Take another segment to the present time, by the same models with these further `sources`."""
-        models = {since: model for run in self.runs for since, model in run.models().items()}
-        for model, until in zip(models.values(), [*list(models)[1:], self.time], strict=True):
+        model = Model()
+        for change, until in zip(self._history.values(), [*list(self._history)[1:], self.time], strict=True):
+            if isinstance(change, Edits):
+                change.make(model)
+            else:
+                model = change.copy()
             if until > other.time:
-                other.run_until(until, _with_sources(model, sources))
+                other.run_until(until, _with_sources(model.copy(), sources))
         other.close()
         return other.runs[-1]
 
