@@ -13,6 +13,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--neurons", type=int, default=140_000)
 parser.add_argument("--edges", type=int, default=15_000_000)
 parser.add_argument("--trials", type=int, default=30)
+parser.add_argument("--duration", type=float, default=1000, metavar="MS")
 parser.add_argument("--threads", type=int, default=4)
 options = parser.parse_args()
 
@@ -23,9 +24,11 @@ with TemporaryDirectory() as folder:
     with rv.Simulation(model, threads=options.threads, progress=False) as simulation:
         for trial in range(options.trials):
             simulation.reset(Path(folder, str(trial)), trial=trial)
-            spikes = simulation.run(1000).spikes()
+            run = simulation.run(options.duration)
+            spikes, computing = len(run.spikes()), run.summary["wall_s_per_bio_s"] * options.duration / 1000
+            since = time.perf_counter() - began
             print(
-                f"trial {trial}: {len(spikes):,} spikes, after {time.perf_counter() - began:.1f} s",
+                f"trial {trial}: {spikes:,} spikes, {computing:.2f} s of computing, {since:.1f} s in all",
                 flush=True,
             )
     print("on the disk:", subprocess.check_output(["du", "-sh", folder], text=True).split()[0])

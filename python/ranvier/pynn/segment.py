@@ -90,6 +90,9 @@ class Segment:
         if model:
             self._history[self.time], self._latest = edits or model, model
         simulation = self._simulations[-1]
+        if simulation.time == time:
+            # Ctrl-C came just as it got there.
+            return
         if simulation.time > simulation.start and time - simulation.time <= _LONGEST_STEP_OF_A_LOOP_MS:
             simulation.advance(time - simulation.time)
         else:

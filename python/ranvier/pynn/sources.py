@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from pyNN.standardmodels import cells
 
 from ranvier._tree import Tree
+from ranvier.pynn import grid
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import Parameters, Untranslated, as_matrix, by_neuron
 
@@ -65,6 +66,9 @@ def switched_rate(span: RateSpan) -> Tree:
     """Spell the rate of neurons that each have their own start and stop."""
     rate, start, stop = span
     if np.ptp(start) == np.ptp(stop) == 0:
+        # A living simulation takes a new rate in place only from a source that is always on.
+        if start[0] == 0 and stop[0] >= 2**32 * grid.dt:
+            return {"rate": by_neuron(rate)}
         return {"rate": by_neuron(rate), "start": float(start[0]), "stop": float(max(start[0], stop[0]))}
     times = np.unique([start, stop])
     if len(times) * len(rate) > _MOST_SWITCHED_RATES:
