@@ -38,9 +38,16 @@ class Session:
     They end with `close`, when nothing refers to this any more, or with the script. All is committed first.
     """
 
+    _what: dict[str, Any]
+    _how: dict[str, Any]
+    _launcher: list[str]
+    _has_model: bool
+    _step: int
+
     def __init__(self, model: Model, out: Place | None, options: Options, progress: bool) -> None:
         self._progress = progress
         self._machines: _Machines | None = None
+        self._ending: weakref.finalize[[], Session] | None = None
         self._begin(model, out, options)
 
     @property
@@ -62,7 +69,7 @@ class Session:
         path = machines.write(model)
         if self._has_model:
             return machines.controller.use_model(path)
-        what = self._what | ({} if self._what["start_from"] else {"seed": self.seed})
+        what: dict[str, Any] = self._what | ({} if self._what["start_from"] else {"seed": self.seed})
         ports = re.fullmatch(r"(\d+)-(\d+)", str(self._how.get("ports")))
         options = {
             "request": _request.spelt(path, self._store, None, **what),
@@ -82,7 +89,8 @@ class Session:
 
     def edit(self, edit: _native.Edit) -> None:
         """Change the model from now on. An error changes nothing."""
-        self._running().controller.edit(edit)
+        machines = self._running()
+        machines.call(machines.controller.edit, edit)
 
     def get(self, query: _native.Query) -> _native.Answer:
         """Read the network as it is now."""
@@ -144,7 +152,6 @@ class Session:
             what["start_from"] = f"{_request.place_of(parent)}@{start!r}"
         self._parents_temporary = parent and TemporaryStore.holding(_request.place_of(parent))
         self._what, self._step = what, round(start / model.dt)
-        self._ending: weakref.finalize[[], Session] | None = getattr(self, "_ending", None)
 
     def _running(self) -> _Machines:
         assert self._machines, "a model is given first"

@@ -82,16 +82,8 @@ impl Controller {
         })
     }
 
-    fn edit(&self, py: Python, edit: &Edit) -> Result<()> {
-        self.with(py, |controller, runtime| {
-            runtime.block_on(async {
-                tokio::select! {
-                    biased;
-                    outcome = controller.edit(&edit.0) => Ok(outcome?),
-                    outcome = interruption() => outcome,
-                }
-            })
-        })
+    fn edit(&self, py: Python, script: Py<PyAny>, edit: &Edit) -> Result<()> {
+        self.call(py, script, async |controller, script| controller.edit(&edit.0, script).await)
     }
 
     fn get(&self, py: Python, script: Py<PyAny>, query: &Query) -> Result<Answer> {
@@ -152,7 +144,7 @@ impl Controller {
         })
     }
 
-    /// The same for work that waits for the machines. Ctrl-C ends it, and any failure ends their launch.
+    /// The same for work that waits for the machines. Ctrl-C ends it, and any failure but a refusal ends their launch.
     fn call<T: Send>(
         &self,
         py: Python,
@@ -163,12 +155,14 @@ impl Controller {
         let mut script = PythonScript(script);
         self.with(py, |controller, runtime| {
             runtime.block_on(async {
-                let outcome = tokio::select! {
+                let (is_refused, outcome) = tokio::select! {
                     biased;
-                    outcome = work(controller, &mut script) => outcome.map_err(PythonError::from),
-                    outcome = interruption() => outcome,
+                    outcome = work(controller, &mut script) => {
+                        (outcome.as_ref().is_err_and(ControlError::is_refusal), outcome.map_err(PythonError::from))
+                    }
+                    outcome = interruption() => (false, outcome),
                 };
-                if outcome.is_err() {
+                if outcome.is_err() && !is_refused {
                     controller.abandon(&mut script).await?;
                 }
                 outcome

@@ -13,7 +13,8 @@ use ranvier_model::{Digest, NeuronId, Population, Sample, Spike, Step, Trace};
 use ranvier_run::{Results, StatusReport};
 use ranvier_statistics::{NeuronGroup, Statistics};
 use ranvier_store::{
-    Alike, Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
+    Alike, Commit, ExpectedRun, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId,
+    Store,
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -73,8 +74,7 @@ impl Log {
     /// Names this run, and tells its log from that of a copy which is older or has gone another way.
     #[getter]
     fn name(&self, py: Python) -> String {
-        let (record, checksum) = self.summary(py).bookmark();
-        format!("{}@{record}.{checksum}", self.identity())
+        ExpectedRun::of(&self.summary(py)).to_string()
     }
 
     /// Takes in new records. Gives the committed step.

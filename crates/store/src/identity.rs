@@ -71,10 +71,33 @@ impl TryFrom<String> for RunId {
 
 /// The run that a caller means. A backup has the identity of its run, so a caller that has read the log also gives its
 /// bookmark. As a text that is `ID@RECORD.CHECKSUM`, or only `ID`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExpectedRun {
     pub(crate) id: RunId,
     pub(crate) bookmark: Bookmark,
+}
+
+impl ExpectedRun {
+    /// The run of this `log`, which must still have all of it.
+    pub fn of(log: &crate::LogSummary) -> Self {
+        Self { id: log.run(), bookmark: log.bookmark() }
+    }
+
+    /// Its identity.
+    pub fn id(self) -> RunId {
+        self.id
+    }
+
+    /// What has been seen of a run `later`, unless that is less of this very run.
+    pub fn followed_by(self, later: Self) -> Self {
+        if later.id == self.id && later.bookmark.0 < self.bookmark.0 { self } else { later }
+    }
+}
+
+impl fmt::Display for ExpectedRun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}.{}", self.id, self.bookmark.0, self.bookmark.1)
+    }
 }
 
 impl From<RunId> for ExpectedRun {

@@ -13,7 +13,7 @@ use ranvier_run::{
     CheckedLaunch, Launch, Launcher, LayoutRequest, MpiJob, MpiNode, ProvenanceWriter, Resident, Results,
     RunSummary,
 };
-use ranvier_store::{RunId, Store};
+use ranvier_store::{ExpectedRun, RunId, Store};
 use serde::Serialize;
 
 use super::interrupts::{aside, exit_after, interrupts, last_words};
@@ -38,7 +38,7 @@ pub async fn run(
 pub struct Ended {
     /// `None` for a rank of an MPI job that is not also its node's machine.
     pub exit: Option<Exit>,
-    pub run: Option<RunId>,
+    pub run: Option<ExpectedRun>,
 }
 
 impl Ended {
@@ -188,7 +188,7 @@ async fn take_part(
     machine: Machine,
     resident: Option<Resident<'_>>,
     interrupts: impl Stream<Item = Interrupt>,
-) -> Result<(Exit, Option<RunId>)> {
+) -> Result<(Exit, Option<ExpectedRun>)> {
     let Machine { launch, store, is_reporter, is_watched, mut progress, how_to_resume, until, json, .. } =
         machine;
     let mut provenance = is_reporter.then(|| ProvenanceWriter::new(&launch));
@@ -200,7 +200,7 @@ async fn take_part(
     let noted = interrupts.as_mut().inspect(|&it| signals.push((it, tokio::time::Instant::now())));
     let is_reporter = is_reporter || resident.is_some();
     let outcome = launch.run(resident, noted, on_event).await;
-    let run = outcome.as_ref().ok().map(|outcome| outcome.log.run());
+    let run = outcome.as_ref().ok().map(|outcome| ExpectedRun::of(&outcome.log));
     let stopped = signals.first().map(|&(_, at)| at);
     if let Some(writer) = provenance
         && let Err(warning) = writer.finish(outcome.as_ref().ok(), stopped).await

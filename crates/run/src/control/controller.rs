@@ -14,7 +14,7 @@ use futures::future::select_ok;
 use nix::sys::socket::{setsockopt, sockopt};
 use ranvier_epoch::{Command, Interrupt, Joined, Reply};
 use ranvier_model::Step;
-use ranvier_store::RunId;
+use ranvier_store::{ExpectedRun, RunId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -75,7 +75,7 @@ pub enum ToController {
     /// What the command would have printed.
     Line(u64, String),
     /// With the command's exit code, and the run if it has come to one.
-    Ended(u64, u8, Option<RunId>),
+    Ended(u64, u8, Option<ExpectedRun>),
     /// The store has the launch's model, as that of this run.
     Opened(u64, RunId),
     /// The launch is about to end, since another has committed.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use ranvier_epoch::{Instruction, Interrupt, Replies, Steering, close_open_run};
 use ranvier_model::{Answer, Edit, Query, Spike, Step, TimeGrid};
 use ranvier_request::{RunName, RunRequest};
-use ranvier_store::{Input, RunId, Store, digest_of_bytes};
+use ranvier_store::{ExpectedRun, Input, RunId, Store, digest_of_bytes};
 use tempfile::TempPath;
 
 use super::machines::{Machines, News, Script};
@@ -73,6 +73,13 @@ pub enum ControlError {
     Other(Error),
 }
 
+impl ControlError {
+    /// Whether an edit or a query was wrong, so that nothing has happened.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Other(Error::Model(_) | Error::Build(_)))
+    }
+}
+
 impl<E: Into<Error>> From<E> for ControlError {
     fn from(error: E) -> Self {
         Self::Other(error.into())
@@ -81,7 +88,7 @@ impl<E: Into<Error>> From<E> for ControlError {
 
 /// Takes a run forward step by step, reads it and edits it. It needs a tokio runtime that lasts as long as it does.
 ///
-/// If a call fails or its future is dropped, call [`abandon`](Self::abandon). The controller then stands where it stood, or
+/// If a call fails for more than a refusal, or its future is dropped, call [`abandon`](Self::abandon). The controller then stands where it stood, or
 /// at a later step that the store had already.
 pub struct Controller {
     options: ControllerOptions,
@@ -89,8 +96,6 @@ pub struct Controller {
     machines: Machines,
     step: Step,
     stage: Stage,
-    /// The run, once the store is known to have one that is ours.
-    run: Option<RunId>,
     /// What the script has done at this step.
     input: Input,
     /// The changes of those edits that the steering has not been given.
@@ -111,7 +116,7 @@ impl Controller {
     pub async fn new(options: ControllerOptions, model: TempPath) -> Result<Self, ControlError> {
         let machines = Machines::listen(options.is_remote, options.ports.clone()).await?;
         let (store, step) = (open(&options)?, options.start);
-        let (run, changes, answers, usual_queries, steered, past, is_open) = Default::default();
+        let (changes, answers, usual_queries, steered, past, is_open) = Default::default();
         let (stage, input) = (Stage::new(model, step), Input { step, ..Input::default() });
         Ok(Self {
             options,
@@ -119,7 +124,6 @@ impl Controller {
             machines,
             step,
             stage,
-            run,
             input,
             changes,
             answers,
@@ -135,7 +139,7 @@ impl Controller {
     pub fn restart(&mut self, options: ControllerOptions, model: TempPath) -> Result<(), ControlError> {
         self.store = open(&options)?;
         (self.step, self.options) = (options.start, options);
-        (self.run, self.steered, self.past, self.is_open, self.usual_queries) = Default::default();
+        (self.machines.run, self.steered, self.past, self.is_open, self.usual_queries) = Default::default();
         self.machines.end_launch(Interrupt::Abort);
         self.use_model(model);
         Ok(())
@@ -153,8 +157,8 @@ impl Controller {
     }
 
     /// Edits the model from the next step on. An error changes nothing.
-    pub async fn edit(&mut self, edit: &Edit) -> Result<(), ControlError> {
-        self.load().await?;
+    pub async fn edit(&mut self, edit: &Edit, script: &mut dyn Script) -> Result<(), ControlError> {
+        self.load(script).await?;
         let change = self.stage.edit(edit, self.step)?;
         self.answers.clear();
         let Some(change) = change else { return self.begin_stage() };
@@ -165,7 +169,7 @@ impl Controller {
 
     /// Reads the network as it is now.
     pub async fn get(&mut self, query: &Query, script: &mut dyn Script) -> Result<Answer, ControlError> {
-        self.load().await?;
+        self.load(script).await?;
         self.stage.network().check_query(query)?;
         let asked = encode(query);
         if self.input.edits.is_empty() && self.usual_queries.iter().all(|(usual, _)| *usual != asked) {
@@ -197,7 +201,7 @@ impl Controller {
         until: Step,
         script: &mut dyn Script,
     ) -> Result<Vec<Spike>, ControlError> {
-        self.load().await?;
+        self.load(script).await?;
         let (mut spikes, queries) = (Vec::new(), mem::take(&mut self.usual_queries));
         while self.step < until {
             let mut unwanted = None;
@@ -223,19 +227,20 @@ impl Controller {
         }
         self.stage.step = self.step;
         let words = self.words(RunRequest { duration_ms: Some(self.ms(until)), ..self.request() });
-        self.run = loop {
+        loop {
             if !self.machines.is_launched() {
                 self.machines.launch(words.clone());
             }
             match self.machines.next(script).await? {
-                News::Finished(run) => break run,
+                News::Finished => break,
                 News::Failed(exit) => return Err(ControlError::Launch(exit)),
                 _ => {}
             }
-        };
+        }
         // The machine that writes the provenance need not be the first to finish.
         self.machines.settle(script, LAST_WORDS).await?;
-        self.past.take_if(|past| Some(past.history.run()) != self.run);
+        let run = self.run_id();
+        self.past.take_if(|past| Some(past.history.run()) != run);
         self.arrive_at(until);
         (self.stage.step, self.is_open) = (until, false);
         Ok(())
@@ -251,14 +256,14 @@ impl Controller {
                 self.catch_up().await?;
             }
         }
-        Ok(self.run)
+        Ok(self.run_id())
     }
 
     /// Commits all steps, and says in the log that the run ends here. The machines leave when the controller is dropped.
     pub async fn close(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
         self.leave_launch(script).await?;
         self.machines.settle(script, FAREWELL).await?;
-        if let Some(run) = self.run.filter(|_| mem::take(&mut self.is_open)) {
+        if let Some(run) = self.run_id().filter(|_| mem::take(&mut self.is_open)) {
             close_open_run(&self.store.of_run(run), self.step).await?;
         }
         Ok(())
@@ -286,8 +291,7 @@ impl Controller {
             let request = self.request();
             let words = self.words(RunRequest { replaces: unwanted, ..request });
             let steering = Steering::new(step, EditedNetwork(Arc::new(self.stage.network().clone())));
-            self.steered =
-                Some(SteeredLaunch { words, model: self.stage.model.clone(), steering, run: None });
+            self.steered = Some(SteeredLaunch { words, model: self.stage.model.clone(), steering });
             (self.is_open, self.past) = (true, None);
             self.changes.clear();
         }
@@ -301,7 +305,6 @@ impl Controller {
             ..Instruction::default()
         });
         let replies = launch.replies(&mut self.machines, script, &self.store, step).await;
-        self.run = launch.run.or(self.run);
         let Awaited::Done(Replies { spikes, answers, .. }) = replies? else {
             return self.catch_up().await.map(|()| Vec::new());
         };
@@ -339,7 +342,7 @@ impl Controller {
     }
 
     async fn read_past(&self) -> Result<Option<Past>, Error> {
-        Past::after(&self.store, self.run, self.stage.experiment(), self.step).await
+        Past::after(&self.store, self.machines.run, self.stage.experiment(), self.step).await
     }
 
     /// Goes towards `until` as far as the store has the script's steps.
@@ -358,7 +361,7 @@ impl Controller {
             }
         }
         let run = past.history.run();
-        self.run = Some(run);
+        self.machines.see(ExpectedRun::of(&past.history));
         if reached > step {
             let spikes = past.spikes(step, reached).await?;
             self.arrive_at(reached);
@@ -377,6 +380,7 @@ impl Controller {
         self.commit(script).await?;
         if self.steered.take().is_some() {
             self.machines.end_launch(Interrupt::Finish);
+            self.machines.settle(script, LAST_WORDS).await?;
         }
         Ok(())
     }
@@ -388,8 +392,14 @@ impl Controller {
         Ok(())
     }
 
-    async fn load(&mut self) -> Result<(), Error> {
+    fn run_id(&self) -> Option<RunId> {
+        self.machines.run.map(ExpectedRun::id)
+    }
+
+    async fn load(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
         if !self.stage.is_loaded() {
+            // A whole model inherits the weights that the store has for its step.
+            self.leave_launch(script).await?;
             let request = self.request();
             self.stage.load(&request).await?;
         }
@@ -415,13 +425,13 @@ impl Controller {
             ..self.options.request.clone()
         };
         if self.stage.step > self.options.start {
-            let run = self.run.map(|run| run.to_string());
+            let run = self.machines.run.map(|run| run.to_string());
             // The store has its own copy of a parent's state, so the parent may be gone by now.
             (request.change_at_ms, request.run_id, request.parent) =
                 (Some(self.ms(self.stage.step)), run, None);
-        } else if self.run.is_some() && self.step == self.options.start && !request.overwrite {
+        } else if self.run_id().is_some() && self.step == self.options.start && !request.overwrite {
             // A run that was begun only to read its first state gives way if the script has changed its model since.
-            (request.overwrite, request.in_the_way) = (true, self.run);
+            (request.overwrite, request.in_the_way) = (true, self.run_id());
         }
         request
     }

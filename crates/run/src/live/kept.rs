@@ -53,7 +53,7 @@ impl KeptMachine {
                 news = machines.next(&mut script) => news,
             };
             match news {
-                Ok(News::Finished(_)) => return Ok(0),
+                Ok(News::Finished) => return Ok(0),
                 Ok(News::Failed(exit)) => return Ok(exit),
                 Ok(News::Died) | Err(ControlError::MachinesGone) => {
                     let status = process.take().and_then(|mut process| process.wait().ok());

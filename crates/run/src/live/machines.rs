@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ranvier_epoch::{Command, Interrupt, Joined, Reply};
 use ranvier_model::Step;
-use ranvier_store::RunId;
+use ranvier_store::{ExpectedRun, RunId};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
@@ -42,8 +42,8 @@ pub enum News {
     Joined(usize, Joined),
     Reply(Reply),
     Committed(Step),
-    /// One machine has reached the end, in this run.
-    Finished(Option<RunId>),
+    /// One machine has reached the end.
+    Finished,
     /// All have given up or were stopped, the last with this exit code.
     Failed(u8),
     /// A machine has seen another launch commit.
@@ -53,6 +53,8 @@ pub enum News {
 }
 
 pub struct Machines {
+    /// The run that they have worked on, with as much of its log as is known. That tells it from a backup of itself.
+    pub run: Option<ExpectedRun>,
     invitation: Invitation,
     inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
     accepting: JoinHandle<()>,
@@ -116,7 +118,7 @@ impl Machines {
         let invitation = Invitation::new(ips, listener.local_addr()?.port())?;
         let (events, inbox) = unbounded_channel();
         let accepting = tokio::spawn(accept(listener, invitation.clone(), events));
-        let (connections, number, launch, most_machines, has_called, starts) = Default::default();
+        let (connections, number, launch, most_machines, has_called, starts, run) = Default::default();
         Ok(Self {
             invitation,
             inbox,
@@ -127,7 +129,13 @@ impl Machines {
             has_called,
             starts,
             accepting,
+            run,
         })
+    }
+
+    /// Takes note of the latest word on the run.
+    pub fn see(&mut self, run: ExpectedRun) {
+        self.run = Some(self.run.map_or(run, |known| known.followed_by(run)));
     }
 
     /// Whether a launch has begun and not ended.
@@ -249,15 +257,17 @@ impl Machines {
             ToController::Line(number, line) if number == latest => script.show(&line)?,
             ToController::Ended(number, exit, run) => {
                 machine.get_or_insert_default().ended = number;
+                run.into_iter().filter(|_| number == latest && exit == 0).for_each(|run| self.see(run));
                 if number == latest && is_launched && exit == 0 {
                     (self.launch, self.starts) = (None, 0);
-                    return Ok(Some(News::Finished(run)));
+                    return Ok(Some(News::Finished));
                 } else if let Some(launch) = self.launch.as_mut().filter(|_| number == latest) {
                     launch.exit = Some(exit);
                     return Ok(self.end_if_deserted());
                 }
             }
             ToController::Joined(number, joined) if number == latest && is_launched => {
+                self.see(joined.run.into());
                 return Ok(Some(News::Joined(id, joined)));
             }
             ToController::Committed(number, step) if number == latest && is_launched => {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use ranvier_model::{Answer, Digest, Model, Query, Spike, Step};
 use ranvier_request::Experiment;
-use ranvier_store::{EditSummary, History, Input, LogSummary, Reader, RunId, Store};
+use ranvier_store::{EditSummary, ExpectedRun, History, Input, LogSummary, Reader, Store};
 
 use super::stage::Stage;
 use crate::{Error, Replay};
@@ -59,13 +59,13 @@ impl Past {
     /// has no run yet stands at its start, and takes any that has the seeds and the parent of its `experiment`.
     pub async fn after(
         store: &Store,
-        run: Option<RunId>,
+        run: Option<ExpectedRun>,
         experiment: &Experiment,
         step: Step,
     ) -> Result<Option<Self>, Error> {
         // Whatever is wrong with the store is for a launch to say, which may also replace its run.
         let Ok(Some(log)) = store.summary().await else { return Ok(None) };
-        if log.committed() <= step || run.is_some_and(|run| run != log.run()) {
+        if log.committed() <= step || run.is_some_and(|run| run.id() != log.run()) {
             return Ok(None);
         }
         if run.is_none()
@@ -73,7 +73,7 @@ impl Past {
         {
             return Ok(None);
         }
-        let store = store.of_run(log.run());
+        let store = store.of_run(log.run()).expecting(run.or(Some(log.run().into())));
         let history = store.existing_history().await?;
         Ok(Some(Self { store, history, window: None, spikes: None, replay: None }))
     }

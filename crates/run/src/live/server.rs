@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{Stream, stream};
 use ranvier_epoch::Interrupt;
-use ranvier_store::RunId;
+use ranvier_store::{ExpectedRun, RunId};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use crate::control::{ControllerLink, FromController, Invitation, LaunchOrder, ToController};
@@ -111,7 +111,7 @@ impl LinePrinter {
     }
 
     /// Says that the launch has ended with this exit code, in this run if it has come to one.
-    pub fn end(self, exit: u8, run: Option<RunId>) {
+    pub fn end(self, exit: u8, run: Option<ExpectedRun>) {
         self.1.send(ToController::Ended(self.0, exit, run)).ok();
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ranvier_epoch::{EditedModel, Replies, Steering};
 use ranvier_model::{Change, Network, Step};
-use ranvier_store::{RunId, Store};
+use ranvier_store::Store;
 use tempfile::TempPath;
 
 use super::ControlError;
@@ -37,8 +37,6 @@ pub struct SteeredLaunch {
     /// The file that they name.
     pub model: Arc<TempPath>,
     pub steering: Steering<EditedNetwork>,
-    /// Known once a machine has begun an epoch.
-    pub run: Option<RunId>,
 }
 
 /// Why a wait for the ranks has ended.
@@ -67,7 +65,7 @@ impl SteeredLaunch {
         if let Awaited::Overtaken = self.until(machines, script, is_committed).await? {
             return Ok(Awaited::Overtaken);
         }
-        let store = store.of_run(self.run.expect("a machine has replied"));
+        let store = store.of_run(machines.run.expect("a machine has replied").id());
         let earlier = SpikeCursor::new(&store, &store.existing_summary().await?, step).through(since).await?;
         replies.spikes.splice(..0, earlier);
         Ok(Awaited::Done(replies))
@@ -91,7 +89,6 @@ impl SteeredLaunch {
             }
             match machines.next(script).await? {
                 News::Joined(connection, joined) => {
-                    self.run = Some(joined.run);
                     if !self.steering.handle_joined(connection, joined) {
                         return Ok(Awaited::Overtaken);
                     }
@@ -100,7 +97,7 @@ impl SteeredLaunch {
                 News::Committed(step) => self.steering.handle_commit(step),
                 News::Failed(exit) => return Err(ControlError::Launch(exit)),
                 News::Overtaken => return Ok(Awaited::Overtaken),
-                News::Died | News::Finished(_) => {}
+                News::Died | News::Finished => {}
             }
         }
     }
