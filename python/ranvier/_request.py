@@ -83,8 +83,9 @@ def spelt(
 
 
 def _time(name: str, value: Any) -> float:
+    number = _command.in_ms(value)
     try:
-        ms = float(_command.in_ms(value))
+        ms = float(number)
     except (TypeError, ValueError):
         ms = math.nan
     if not 0 < ms < math.inf:

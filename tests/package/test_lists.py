@@ -82,13 +82,13 @@ def test_a_moved_store_needs_nothing_else(given_as: str, temporary: Path) -> Non
     min(Path("moved/spikes").rglob("*.part")).unlink()
     moved.verify(repair=True)
     rv.run(moved.model if given_as == "arrays" else "model.toml", "moved", 45, threads=1)
-    child = rv.run(moved.model, "child", 60, start_from=moved, threads=1)
+    child = rv.run(moved.model, "child", 60, start_from=moved.at(45), threads=1)
     assert rv.run(moved.model, "moved", 100, threads=1).digest == whole.digest
 
     moved.model.save("saved.json")
     shutil.rmtree("moved")
     assert_same_synapses(rv.Model.load("saved.json"))
-    rv.run(pickle.loads(pickle.dumps(child.model)), "child", 100, start_from="moved", threads=1)
+    child = rv.run(pickle.loads(pickle.dumps(child.model)), "child", 100, start_from="moved", threads=1)
     np.testing.assert_array_equal(child.spikes().neurons, whole.spikes(start=45).neurons)
     assert list(temporary.iterdir()) == []
 

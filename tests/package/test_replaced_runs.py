@@ -56,7 +56,12 @@ def test_a_simulation_does_not_extend_the_run_that_has_replaced_its_own() -> Non
 @pytest.mark.parametrize("verb", ["export", "export_weights", "report"])
 def test_no_file_is_written_of_another_run(verb: str, before_the_command: Meddling) -> None:
     run = rv.run(learning(), "run", 40, **QUIET)
-    before_the_command(lambda: (overwrite(), rv.remove("run", retired=True)))
+
+    def replace_for_good() -> None:
+        overwrite()
+        rv.remove("run", retired=True)
+
+    before_the_command(replace_for_good)
     with pytest.raises(rv.NoRunError):
         getattr(run, verb)("out.parquet")
     assert not Path("out.parquet").exists()

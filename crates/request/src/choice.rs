@@ -16,7 +16,7 @@ pub enum Choice {
     /// A new run begins, and retires any current one.
     Begin {
         /// The state that it begins with, if it is a fork.
-        state: Option<KeptState>,
+        state: Option<Box<KeptState>>,
         /// For the user.
         warnings: Vec<String>,
     },
@@ -229,7 +229,7 @@ impl Experiment {
         }
         let warnings = self.fork_warnings(&parent.store, &log, step).await?;
         Ok(match parent.kept_state(&log, step).await? {
-            Some(state) => Choice::Begin { state: Some(state), warnings },
+            Some(state) => Choice::Begin { state: Some(Box::new(state)), warnings },
             None => {
                 let (store, continuation) = (parent.store.of_run(log.run()), Continuation::Fork);
                 Choice::Recompute(Box::new(Recomputation { store, step, continuation, warnings }))

@@ -12,6 +12,9 @@ pub enum Error {
     /// The store holds another run.
     #[error("the store holds a different run: {}. Use another store for this one, or retire that run with --overwrite", .0.join("; "))]
     Different(Vec<String>),
+    /// The same for a launch that may overwrite, and has lost a race for the store.
+    #[error("another launch has just begun a different run in the store: {}. Give each its own store, or this command again to retire that run", .0.join("; "))]
+    Overtaken(Vec<String>),
     /// The parent run cannot be continued.
     #[error("cannot start from {location}: {reason}")]
     Parent {

@@ -1,6 +1,7 @@
 //! `--overwrite` retires another run, and resumes its own.
 
 use std::fs;
+use std::process::Stdio;
 
 use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
@@ -193,4 +194,23 @@ fn a_launch_that_is_killed_while_it_computes_a_state_again_leaves_the_old_run_cu
         lab.status("store")["retired"].as_array().unwrap().len(),
         usize::from(results(&now) != results(&old))
     );
+}
+
+#[test]
+fn of_two_launches_that_race_to_overwrite_neither_is_told_to_overwrite() {
+    let lab = Lab::new();
+    for round in 0..10 {
+        let racers = [1, 2].map(|racer| {
+            let line =
+                format!("run model --out store --duration 5 --threads 1 --overwrite --seed {round}{racer}");
+            lab.command(&line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+        });
+        let outputs = racers.map(|racer| racer.wait_with_output().unwrap());
+        assert!(outputs.iter().any(|output| output.status.success()), "{outputs:?}");
+        assert!(
+            outputs.iter().all(|it| !String::from_utf8_lossy(&it.stderr).contains("--overwrite")),
+            "{outputs:?}"
+        );
+        lab.stdout("verify store");
+    }
 }

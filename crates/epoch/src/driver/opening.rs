@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, try_join};
 use ranvier_model::SourceStage;
-use ranvier_request::{Choice, KeptState, Resumption};
+use ranvier_request::{Choice, Error as Refusal, KeptState, Resumption};
 use ranvier_store::{LogSummary, ModelChange, Record, RunHeader, RunId, Store, StoreError};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
@@ -233,21 +233,26 @@ impl<'a, S> Opening<'a, S> {
         if experiment.overwrite && !self.may_replace.get() {
             experiment.to_mut().overwrite = false;
         }
-        let is_ours =
-            match (experiment.choose(store, current.as_ref(), self.settings.until).await?, &mut *current) {
-                (Choice::Resume(resumption), Some(log)) => {
-                    return self.join_run(log.clone(), resumption).await.map(Some);
-                }
-                (Choice::Change, Some(log)) => return self.offer_change(log).await.map(|()| None),
-                (Choice::Resume(_) | Choice::Change, None) => unreachable!("those are about the current run"),
-                (Choice::Recompute(state), _) => return Err(Error::NotKept { state, replaces }),
-                (Choice::Restore(run), _) => store.restore(run, replaces).await? == Some(run),
-                (Choice::Begin { state, warnings }, _) => {
-                    let is_ours = self.begin(state, replaces).await? == self.new_run();
-                    self.warnings.replace(warnings);
-                    is_ours
-                }
-            };
+        let choice = match experiment.choose(store, current.as_ref(), self.settings.until).await {
+            Err(Refusal::Different(differences)) if self.experiment.overwrite && !store.expects_a_run() => {
+                return Err(Refusal::Overtaken(differences).into());
+            }
+            choice => choice?,
+        };
+        let is_ours = match (choice, &mut *current) {
+            (Choice::Resume(resumption), Some(log)) => {
+                return self.join_run(log.clone(), resumption).await.map(Some);
+            }
+            (Choice::Change, Some(log)) => return self.offer_change(log).await.map(|()| None),
+            (Choice::Resume(_) | Choice::Change, None) => unreachable!("those are about the current run"),
+            (Choice::Recompute(state), _) => return Err(Error::NotKept { state, replaces }),
+            (Choice::Restore(run), _) => store.restore(run, replaces).await? == Some(run),
+            (Choice::Begin { state, warnings }, _) => {
+                let is_ours = self.begin(state.map(|it| *it), replaces).await? == self.new_run();
+                self.warnings.replace(warnings);
+                is_ours
+            }
+        };
         *current = None;
         self.may_replace.set(false);
         if is_ours && replaces.is_some() {

@@ -93,13 +93,12 @@ pub async fn recompute(
         Continuation::Change => new.branch(&experiment).await,
     });
     let begun = begun.await;
-    match patient.run_id().await? {
-        // Whoever begins a run first deletes what the others have written.
-        current if current == replaces => begun,
-        current => Ok(if current == Some(run) && replaces.is_some() {
-            on_event(Event::Retired)
-        }),
+    let current = patient.run_id().await?;
+    if current == Some(run) && replaces.is_some() {
+        on_event(Event::Retired);
     }
+    // Whoever begins a run first deletes what the others have written, which is no failure.
+    if current == replaces { begun } else { Ok(()) }
 }
 
 /// A run that is made from the `history` of an `old` one through `step`.
