@@ -62,8 +62,8 @@ vectors a constant of the interpreter's loop (1, 4 or 8), and changes no bit.
 | `fly-neuron`, by the exact method (four runs of 1 s) | 4.3, 4.3, 4.1, 4.1 | 4.4, 3.7, 4.0, 3.6 | 4.0 |
 
 That is twice the trial's figure, which had no step control and an idle core. Over a third of the instructions of `coba` are the solver's weighted sums, each
-term of which goes through memory. An instruction that keeps such a sum in the CPU's registers is the next thing to try. For the gates of `cobahh`
-it is `c/exprel(x)`, which takes two divisions and needs one. On one thread NEST took 9 s, 19 to 29 s and 33 to 37 s for a biological second of `coba`, `cobahh` and `adex`, though not
+term of which goes through memory. An instruction that keeps such a sum in the CPU's registers [gained nothing](many-populations.md). For the gates of `cobahh`
+the thing to try is `c/exprel(x)`, which takes two divisions and needs one. On one thread NEST took 9 s, 19 to 29 s and 33 to 37 s for a biological second of `coba`, `cobahh` and `adex`, though not
 under the same load. That is about 7, 3 to 5, and 6 to 7 times as long as here, and the aim is 8.
 
 **Against Brian's C++ mode** (10796e4; the table is in `docs/performance.md`). With the same method the aim was 4 to 7 times its speed. On 8 cores of an

@@ -71,6 +71,8 @@ pub struct Worker {
     /// The numbers of its blocks, and then of the others, in the order in which it would steal them.
     own: Vec<usize>,
     others: Vec<usize>,
+    /// The place in `own` at which it last found a step to prepare.
+    preparing: usize,
     generation: u32,
     pub scratch: Box<ThreadScratch>,
 }
@@ -234,12 +236,15 @@ impl Turn<'_> {
     }
 
     /// Prepares a step of one of its own blocks or else, if it `helps_others`, of another thread's large one.
+    /// Between two calls it looks at all its blocks, so if those are many it prepares several.
     fn prepare(&mut self, helps_others: bool) -> bool {
-        let (Worker { own, others, scratch, .. }, blocks) = (&mut *self.worker, self.blocks);
+        let (Worker { own, others, preparing, scratch, .. }, blocks) = (&mut *self.worker, self.blocks);
         let has_time = !self.scheduler.is_called.load(Relaxed);
         let mut prepare =
             |at: usize, is_owner| blocks[at].prepare(self.histories, is_owner, has_time, scratch);
-        own.iter().any(|&at| prepare(at, true))
+        let places = (*preparing..*preparing + own.len()).map(|place| place % own.len());
+        let prepared = places.filter(|&place| prepare(own[place], true)).take(own.len().div_ceil(16)).last();
+        prepared.inspect(|&place| *preparing = place).is_some()
             || helps_others && others.iter().any(|&at| blocks[at].is_large() && prepare(at, false))
     }
 

@@ -112,9 +112,10 @@ impl EngineLayout {
                 + SourcePositions::bytes(&network.ends(&network.projections[spec.projection]).sources)
         });
         let weights = self.blocks.iter().map(|block| self.weights_bytes(block));
+        let heard = self.heard(network);
         // A ring of spikes has room for up to twice what it holds, and the rings that it outgrew take as much again.
         let histories = self.sources().into_iter().map(|(population, [_, reach])| {
-            let spikes = self.spikes_each[population] * self.heard(network, population);
+            let spikes = self.spikes_each[population] * heard[population];
             let slots = network.populations[population].spike_factors.len() as f64;
             (SURGE * 3.0 * 8.0 + slots * KNOWN_PAYLOAD_BYTES) * spikes * f64::from(reach + 2 * STEPS_AHEAD)
         });
@@ -156,35 +157,36 @@ impl EngineLayout {
 
     /// The spikes of a step that it hears from neurons that are not its own, with their payloads.
     fn received_bytes(&self, network: &Network) -> f64 {
-        let mut own = vec![0; network.populations.len()];
-        self.blocks.iter().for_each(|block| own[block.population] += block.neurons.len());
+        let (own, heard) = (self.own_neurons(network), self.heard(network));
         let shared = self.sources().into_keys().filter(|&it| own[it] < network.populations[it].neurons.len());
         shared.fold(0.0, |sum, population| {
             let others = (network.populations[population].neurons.len() - own[population]) as f64;
             let slots = network.populations[population].spike_factors.len();
             let each = (size_of::<Spike>() + slots * size_of::<Payload>()) as f64;
-            sum + each * self.spikes_each[population] * self.heard(network, population).min(others)
+            sum + each * self.spikes_each[population] * heard[population].min(others)
         })
     }
 
-    /// How many neurons of a `population` can send spikes to the engine.
-    fn heard(&self, network: &Network, population: usize) -> f64 {
-        let is_spatial = |spec: &InputSpec| matches!(spec.kind, InputKind::Patches(_));
-        let heard_by = |(&target, inputs): (&usize, &Target)| {
-            let own = || {
-                self.blocks
-                    .iter()
-                    .filter(|block| block.population == target)
-                    .map(|block| block.neurons.len())
-                    .sum()
-            };
-            let all = network.populations[population].neurons.len() as f64;
-            let specs = inputs.inputs.iter().filter(|spec| spec.source == population);
-            specs
-                .map(|spec| if is_spatial(spec) { spec.sources_near(own()) } else { all })
-                .fold(0.0, f64::max)
-        };
-        self.targets.iter().map(heard_by).fold(0.0, f64::max)
+    /// How many neurons of each population it has.
+    fn own_neurons(&self, network: &Network) -> Vec<usize> {
+        let mut own = vec![0; network.populations.len()];
+        self.blocks.iter().for_each(|block| own[block.population] += block.neurons.len());
+        own
+    }
+
+    /// How many neurons of each population can send spikes to the engine.
+    fn heard(&self, network: &Network) -> Vec<f64> {
+        let (own, mut heard) = (self.own_neurons(network), vec![0.0; network.populations.len()]);
+        for (&target, Target { inputs, .. }) in &self.targets {
+            for spec in inputs {
+                let sources = match spec.kind {
+                    InputKind::Patches(_) => spec.sources_near(own[target]),
+                    _ => network.populations[spec.source].neurons.len() as f64,
+                };
+                heard[spec.source] = sources.max(heard[spec.source]);
+            }
+        }
+        heard
     }
 
     /// Whether the state of its neurons is too large to stay in the cache.

@@ -84,7 +84,10 @@ impl EngineLayout {
 
     /// Whether there is room for the state of the blocks that other `blocks` would replace, while those are built.
     pub fn has_room_to_split(&self, network: &Network, blocks: &[BlockLayout]) -> bool {
-        let stays = |block: &BlockLayout| blocks.iter().any(|other| other.neurons == block.neurons);
+        let stays = |block: &BlockLayout| {
+            let at = blocks.binary_search_by_key(&block.neurons.start, |other| other.neurons.start);
+            at.is_ok_and(|at| blocks[at].neurons == block.neurons)
+        };
         let inputs =
             self.blocks.iter().filter(|block| !stays(block)).flat_map(|block| self.inputs_onto(block));
         let ordered = inputs.filter(|(spec, ..)| spec.is_ordered);

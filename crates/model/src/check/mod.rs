@@ -6,6 +6,7 @@ mod compile_cache;
 mod definition;
 mod delay;
 mod equations;
+mod indices;
 mod parameters;
 mod population;
 mod projection;

@@ -1,5 +1,6 @@
 //! What is recorded of a population.
 
+use super::indices;
 use super::time;
 use super::view::{self, Whole};
 use crate::error::{ModelError, Result};
@@ -44,7 +45,7 @@ fn trace(
 ) -> Result<Trace> {
     let (first, size) = (population.neurons.start, population.neurons.len() as u32);
     let chosen = node.table(schema::TRACE)?.require("neurons")?;
-    let mut neurons = if let Some(indices) = view::masked(chosen, size)? {
+    let mut neurons = if let Some(indices) = indices::masked(chosen, size)? {
         indices.into_iter().map(|index| first + index).collect()
     } else if chosen.json.is_array() {
         chosen.each(|index| Ok(first + index.whole(0..=u64::from(size) - 1)? as u32))?

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::view::{self, Whole};
+use super::indices;
 use crate::error::Result;
 use crate::node::Node;
 use crate::{Distribution, Family, NeuronValue, Value, schema};
@@ -93,7 +93,7 @@ pub(super) fn by_neuron(node: Node, size: u32, read: &dyn Fn(Node) -> Result<Val
     if node.json.is_object() {
         let mut value = by_neuron(node.table(schema::EXCEPTIONS)?.require("all")?, size, read)?;
         for exception in node.each_of("except", |it| it.table(schema::EXCEPTION))? {
-            let part = view::view(exception.require("neurons")?, Whole { size, positions: None })?;
+            let part = indices::part(exception.require("neurons")?, size)?;
             value.set(size, &part, &by_neuron(exception.require("value")?, part.size(), read)?);
         }
         return Ok(value);

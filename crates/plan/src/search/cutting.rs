@@ -22,6 +22,8 @@ struct RankLoad {
     rank: Rank,
     power: f64,
     segments: Vec<Segment>,
+    /// Their work, while it is being filled.
+    load_s: f64,
 }
 
 pub(super) struct Cutter<'a>(pub &'a Forecaster<'a>);
@@ -60,7 +62,12 @@ impl Cutter<'_> {
         let shares = bin.machines.iter().flat_map(|&machine| {
             let ranks = self.0.ranks[machine].clone();
             let power = self.0.power(machine) / ranks.len() as f64;
-            ranks.take(most_ranks).map(move |rank| RankLoad { rank, power, segments: Vec::new() })
+            ranks.take(most_ranks).map(move |rank| RankLoad {
+                rank,
+                power,
+                segments: Vec::new(),
+                load_s: 0.0,
+            })
         });
         let mut shares: Vec<_> = shares.collect();
         for segment in groups.iter().flat_map(|&group| of_group(held, group)) {
@@ -85,7 +92,7 @@ impl Cutter<'_> {
         shares.iter_mut().for_each(|share| self.shed(share, step_s * share.power));
         let has_kept = shares.iter().any(|share| !share.segments.is_empty());
         let unowned = self.unowned(groups, &shares);
-        let room_s = |share: &RankLoad| step_s * share.power - self.load_s(&share.segments);
+        let room_s = |share: &RankLoad| step_s * share.power - share.load_s;
         let has_room = |share: &RankLoad| room_s(share) > SLACK * step_s * share.power;
         let mut takers: VecDeque<usize> =
             (0..shares.len()).filter(|&taker| has_room(&shares[taker])).collect();
@@ -99,11 +106,12 @@ impl Cutter<'_> {
                     .then(|| first_with(&is_neighbour).or_else(|| first_with(&|it| it.group == group)));
                 let taker = takers.remove(preferred.flatten().unwrap_or(0))?;
                 let share = &mut shares[taker];
-                let neighbour = share.segments.extract_if(.., |it| is_neighbour(it)).next();
+                let neighbour = has_kept.then(|| share.segments.extract_if(.., |it| is_neighbour(it)).next());
+                let neighbour = neighbour.flatten().inspect(|it| share.load_s -= self.work_s(it));
                 let start = neighbour.map_or(span.start, |neighbour| neighbour.span.start);
                 span.start = self.0.end_within(group, &(start..span.end), room_s(share)).max(span.start);
                 if span.start > start {
-                    share.segments.push(Segment { group, span: start..span.start, rank: share.rank });
+                    self.give(share, Segment { group, span: start..span.start, rank: share.rank });
                 }
                 if span.is_empty() && has_room(share) {
                     takers.push_front(taker);
@@ -113,22 +121,30 @@ impl Cutter<'_> {
         Some(shares)
     }
 
-    fn load_s(&self, segments: &[Segment]) -> f64 {
-        segments.iter().map(|segment| self.0.work_s(segment.group, &segment.span)).sum()
+    fn work_s(&self, segment: &Segment) -> f64 {
+        self.0.work_s(segment.group, &segment.span)
+    }
+
+    fn give(&self, share: &mut RankLoad, segment: Segment) {
+        share.load_s += self.work_s(&segment);
+        share.segments.push(segment);
     }
 
     /// Gives up what is beyond the quota, the cheapest segments first, so that fragments do not pile up.
     fn shed(&self, share: &mut RankLoad, quota_s: f64) {
-        let work_s = |segment: &Segment| self.0.work_s(segment.group, &segment.span);
-        share.segments.sort_by(|a, b| work_s(b).total_cmp(&work_s(a)));
-        while self.load_s(&share.segments) > (1.0 + SLACK) * quota_s
-            && let Some(mut cheapest) = share.segments.pop()
-        {
-            let room_s = quota_s - self.load_s(&share.segments);
-            cheapest.span.end = self.0.end_within(cheapest.group, &cheapest.span, room_s);
-            if room_s > SLACK * quota_s && !cheapest.span.is_empty() {
-                return share.segments.push(cheapest);
+        let mut priced = Vec::from_iter(share.segments.drain(..).map(|it| (self.work_s(&it), it)));
+        priced.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (work_s, mut segment) in priced {
+            if share.load_s + work_s <= (1.0 + SLACK) * quota_s {
+                self.give(share, segment);
+                continue;
             }
+            let room_s = quota_s - share.load_s;
+            segment.span.end = self.0.end_within(segment.group, &segment.span, room_s);
+            if room_s > SLACK * quota_s && !segment.span.is_empty() {
+                self.give(share, segment);
+            }
+            return;
         }
     }
 
