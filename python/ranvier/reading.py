@@ -114,7 +114,7 @@ class Run:
     def models(self) -> dict[float, Model]:
         """Return the first model and each changed one, by the time from which it held.
 
-        Of the changes between calls of `Simulation.advance`, it gives only the model that they have ended with.
+        Of the changes between calls of `Simulation.advance`, it gives only the model that they end with.
         """
         self._log.refresh()
         return {self._clock.ms(step): self._model(text) for step, text in self._log.models(self._step_limit)}

@@ -1,4 +1,4 @@
-"""A closed loop with each kind of input. As a program, it prints what each round has seen, and can be killed."""
+"""A closed loop with each kind of input. As a program, it prints what each round has seen."""
 
 import json
 import sys
@@ -30,7 +30,7 @@ def network() -> rv.Model:
 
 
 def rounds(simulation: rv.Simulation, count: int, *, gain: float = 1.0, after: int = 0) -> Iterator[int]:
-    """Yield a checksum of what each round has read. From the round `after` on, the feedback has this `gain`."""
+    """Yield a checksum of what each round has read. The feedback has the `gain` from the round `after` on."""
     E, cue = simulation.model.populations["E"], simulation.model.populations["cue"]
     for number in range(count):
         voltages = simulation.get(E, "V_m")

@@ -263,7 +263,7 @@ def test_repairs_and_forks_from_earlier_times_make_the_inputs_again(undisturbed:
     assert rv.open("store").digest == undisturbed[-1]
     assert np.array_equal(rv.open("store").voltages().values, samples)
 
-    # The fork's model is that of the store, which has the parameters and the weights as the inputs have left them.
+    # The store's model has the parameters and the weights as the inputs have left them.
     fork = rv.run(f"store@{time_ms}", None, time_ms + 25, start_from=f"store@{time_ms}", progress=False)
     assert np.array_equal(fork.spikes().neurons, rest.neurons)
     assert np.array_equal(fork.spikes().steps, rest.steps)
