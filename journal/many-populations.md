@@ -1,7 +1,7 @@
 # Thousands of populations, and where a static step spends its time
 
 **Decision.** Nothing may look at all populations once for each of them. Three loops did. The neurons' kernels stay as they are, since
-two ways to make them quicker would gain a few percent.
+the ways to make them quicker that were found would gain a few percent of a run.
 
 **The problem.** The same 100,000 neurons in 100, 1,000 and 5,000 populations (`tools/benchmarks/populations.py`) took 0.1, 1.6 and 33 s to
 their first step. The first guess was the engine's build, and it was wrong: alone that took 0.03, 0.14 and 0.6 s. A profile of the whole
@@ -19,20 +19,24 @@ comes. Only [blocks of several populations](scheduling-blocks.md) would cure tha
 
 ## The neurons' step
 
-All figures are from one thread, with the machine's other cores busy. The aim was the 0.9 to 1.6 ns of a plain loop in C that has drive, input,
-update and threshold in one pass.
+All figures are from one thread, with the machine's other cores busy. The yardstick is a plain loop in C for AVX2, which has drive, input, update and threshold in
+one pass, a mixer of two multiplications as its generator, and 32-bit sums. Both ran in turn on one core, with 12,000 neurons that have ten inputs each.
 
-| network | ns a neuron and step, with its drive | share of the run |
-|---|--:|--:|
-| 40,000 `iaf_psc_exp` with 2,200 inputs each, AVX-512 | 0.7 | 20% |
-| the same, AVX2 | 1.0 | 21% |
-| 500,000 `iaf_psc_alpha` with 110 inputs each, whose 22 MB do not stay in the cache | 2.4 | 73% |
+| ns a neuron and step, with its drive | the loop in C | AVX2 | AVX-512 |
+|---|--:|--:|--:|
+| `iaf_psc_delta` | 0.55 | 1.1 | 0.7 |
+| `iaf_psc_exp` | 0.55 | 1.2 | 0.8 |
+| `iaf_psc_alpha` | 0.9 | 1.8 | 1.2 |
 
-So the kernel is at that aim while its state is in the cache, and waits for memory where it is not. The drive is a third of its time, and most of that is the
-generator. One loop for both would save the store and the load of one column in the first cache, and was not built.
+With 500,000 of the last, whose 22 MB do not stay in the cache, it is 2.4 ns.
 
-In the other networks of that kind, drawing synapses took 20 to 49% of a short run, finding rows in their index 10%, the weights' quantiles 5 to 11%,
-adding 8 to 17%, and delay buffers up to 25%. A factor of two has to come from there.
+**The factor of two with AVX2 is a count of instructions**, and no wait. The update of 16 `iaf_psc_exp` takes about 100. Of those, some 35 are for what the loop in C
+lacks: a second receptor, `V_min`, a resting potential that is kept to the last bit, and a refractory voltage that is kept and not set to 0. The drive takes 0.7 times
+as long as the update, and about half of its instructions are the 13 rounds of Threefry. One loop for both would save only the store and the load of one column. By these counts,
+refractory neurons in a list and a cheaper generator would gain a third. The neurons have about 15% of an ordinary run, so that is 5%, and neither was built.
+
+In ten generated networks of 40,000 to 500,000 neurons, drawing synapses took up to 49% of a short run, finding rows in their index up to 11%, the weights' quantiles up to 12%,
+adding up to 17%, and delay buffers up to 25%. A factor of two has to come from there.
 
 ## AdEx with the adaptive solver
 

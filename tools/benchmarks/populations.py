@@ -1,4 +1,4 @@
-"""The same 100,000 neurons, cut into ever more populations: python -m tools.benchmarks.populations [COUNT...].
+"""100,000 neurons in ever more populations: python -m tools.benchmarks.populations [COUNT...].
 
 Both times should grow no faster than the count.
 """
