@@ -101,6 +101,8 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Checking from outside, on real machines](checking-from-outside.md)
 - [Faults aimed at handovers and saves, and the tests that were replaced](checking-clock-windows.md)
 - [Checking the third design from outside](checking-the-third-design.md)
+- [The promises as they stood with the store's format 3](promises-at-format-3.md)
+- [Checking the fourth design from outside](checking-the-fourth-design.md)
 
 **For the scientist**
 

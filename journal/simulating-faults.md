@@ -73,3 +73,49 @@ One was [refused after a removal](bugs/a-purged-store-was-taken-for-empty.md).
 **Blind spots.** The rank's loop, the process tree, TCP and the two real backends are replaced, and one bug lay exactly there
 (a rank that closed all its links when one broke). Computing takes no simulated time, except for planning in the schedules
 that ask for it. All clocks run at one speed. Random schedules start with at most five machines; 128 appear only in fixed scenarios.
+
+## What it holds
+
+The real protocol, store, planner and exchange run on tokio's paused clock, over a simulated disk and network. The engine is
+replaced by neurons whose state is a hash of all that they heard and when; the rank's loop, the process tree and TCP are
+replaced too, and are tested with real processes instead.
+
+A seed picks a model, up to five machines of up to three ranks, a plan, the timeouts, and up to nine faults:
+
+- a machine, perhaps the leader, is killed, destroyed, relaunched, paused, slowed, stopped or aborted, or loses a rank;
+- a machine is added: an ordinary one, a spare, one with another duration and window, or a second one-machine launch;
+- the network is partitioned fully, one way, or between two machines;
+- the store is away (refusing or hanging), away for one machine, full, slow, or flaky, with lost answers, failed syncs and
+  writes that land seconds late;
+- hints are lost, late, replayed after their sender's death, or false and well signed, for a while or for good;
+- the power fails everywhere, and unsynced writes are lost;
+- checkpoints of the log, which are written after every 1 to 5 records, are lost, torn or mixed up, and a machine is launched.
+
+In 5,000 further schedules windows follow the clock, parts are tiny, and the plan changes while the faults strike. In 200 more, windows are so short that ranks wait for commits. In 1,000, a launch changes the model while machines of the first one live. Another 24 schedules have 200 to 256 machines.
+In 300 each, some machines have little memory, one gets only its heartbeats through to the store, some fail only in large calls, planning takes up to three timeouts, or a neuron becomes NaN.
+Others replace a run while its processes go on, have ranks that no spikes keep together, or leave no room for a handover.
+In 2,000, a script reads and edits the neurons in a closed loop. It must get the replies of an undisturbed run, and the store each input once.
+The test also fails if the schedules stop reaching any kind of fault or any reason for an epoch, or launching from a checkpoint.
+
+In 1,000 schedules of their own, some or all machines are stopped at any moment, and each must leave with every step committed that its ranks had taken.
+In a quarter of them a machine or the store is lost too, and the stops must still end in time.
+
+```sh
+SCHEDULES=1000000 cargo test -p ranvier-epoch --test simulation ten_thousand
+SKIP=5000000 cargo test -p ranvier-epoch --test simulation seeded::so_do          # the other kinds, with fresh seeds
+SEED=123 cargo test -p ranvier-epoch --test simulation ten_thousand -- --nocapture   # replays one, with its trace
+```
+
+To show that the checks can fail, bugs are planted beneath the real code:
+
+| bug | test |
+|---|---|
+| a part is acknowledged 20 ms before it is synced | `committing_before_the_sync_is_caught` |
+| a rank that has waited long takes one step past its horizon | `stepping_on_partial_input_is_caught` |
+| a machine takes a window for committed because a hint says that the log has grown | `believing_a_hint_is_caught` |
+| some machines end a window a step late, and save it as if they had not | `machines_that_disagree_on_a_window_s_end_are_caught` |
+| neurons are handed over without their spikes in flight | `handing_neurons_over_without_their_spikes_in_flight_is_caught` |
+| a machine goes on with the old model after a change | `going_on_with_the_old_model_after_a_change_is_caught` |
+| ranks begin an epoch without the script's earlier edits, or answer it on partial input | `ranks_that_forget_the_edits_before_their_epoch_or_answer_too_soon_are_caught` |
+| objects are named without the identity of their run | `names_without_the_identity_of_their_run_are_caught` |
+| appending to the log replaces the record with that number | `a_log_without_fencing_is_caught` |

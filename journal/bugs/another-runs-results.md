@@ -14,7 +14,7 @@ code. So `sweep --overwrite` also deleted runs that a plain sweep called right.
 end. A parent must be named, and a sweep, or a script that ran it, also says at which time. A sweep asks it before it launches, each of its runs asks
 before it overwrites, and the table asks again and takes its totals from the commit at the sweep's end. A store that is named as its own model is
 taken with any past. A `ranvier run` whose parent has gone further or is deleted still resumes with a warning.
-That was listed as a known issue for a while, but it is what R6 of [the promises](../../docs/promises.md) demands: a requeued fork must resume, whatever has become of its parent, and its command is that of a user who means the new end.
+That was listed as a known issue for a while, but it is what R6 of [the promises](../promises-at-format-3.md) demands: a requeued fork must resume, whatever has become of its parent, and its command is that of a user who means the new end.
 A script that has itself taken the parent further, and a sweep, do know which is meant, and are refused.
 
 **Test.** `test_a_first_stage_is_refused_if_the_store_had_another_model_during_it` and `test_a_branch_is_refused_once_the_script_takes_it_from_a_later_stage` in

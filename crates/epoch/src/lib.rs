@@ -15,7 +15,7 @@
 //! Results depend on the log alone. Hints, timeouts and the leader's choices can only cost time.
 //!
 //! A machine is one future, [`take_part`], that spawns nothing and knows only tokio's clock, so the tests run it
-//! under deterministic simulation. `docs/guarantees.md` says what they check.
+//! under deterministic simulation. `journal/simulating-faults.md` says what they check.
 
 mod address;
 mod cost;

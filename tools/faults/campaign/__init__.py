@@ -1,6 +1,6 @@
 """Strikes real machines with random faults on one host, and holds all that clients are told to the promises.
 
-Findings carry the ids of docs/promises.md. It needs root, `unshare`, `nft`, loop devices, `cc` and
+Findings carry the ids of docs/guarantees.md. It needs root, `unshare`, `nft`, loop devices, `cc` and
 libfaketime, and for the scenarios on S3 `tools/ceph/unpack.sh target/ceph`. A seed fixes the order of the
 faults but not their timing, so read a finding in its scenario's `timeline.txt`.
 """

@@ -98,26 +98,29 @@ def change(run: Scenario, number: int) -> None:
 
 
 def fork(run: Scenario) -> None:
-    """Forks from the run while it is live, on machines of which one is killed at once."""
+    """Forks from any time of the live run, on machines of which one is killed while they find that state."""
     lab, parent, before = run.lab, run.lab.store, run.arguments
-    lab.begin("fork_of_a_live_run")
+    step = run.random.choice([run.committed(), run.random.randint(1, run.committed())])
+    lab.begin("fork_of_a_live_run", step=step)
     old, lab.live, run.earlier_logs[parent] = lab.live, {}, lab.log
-    start_ms = run.ms(run.committed())
     lab.use("fork")
     run.arguments = [
         "--seed",
         str(run.seed),
         "--from",
-        f"{parent}@{start_ms}",
+        f"{parent}@{run.ms(step)}",
         "--trial",
         "2",
         *overrides(run, 9),
     ]
     run.clients.follow_all()
     run.relaunch()
+    time.sleep(run.random.choice([0, 0.3, 2]))
     run.kill(run.random.sample(run.alive(), 1))
-    assert wait_for(lambda: lab.log, 60), "the fork did not begin"
-    run.stages.append(Stage(first_step(lab.log), before, parent))
+    assert wait_for(lambda: lab.log, 150), "the fork did not begin"
+    if first_step(lab.log) != step:
+        lab.complain("R6", f"the fork begins at step {first_step(lab.log)}, not {step}")
+    run.stages.append(Stage(step, before, parent))
     run.relaunch()
     time.sleep(3)
     for launch in old.values():

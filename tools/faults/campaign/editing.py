@@ -1,6 +1,6 @@
 """Scripts and sweeps that are edited, killed and run again on their old stores.
 
-Each answer must be a refusal, or what a fresh store gives.
+Each answer must be what a fresh store gives, or without `overwrite` a refusal.
 """
 
 import copy
@@ -30,7 +30,7 @@ plan, store = json.loads(sys.argv[1]), sys.argv[2]
 model = rv.Model()
 E = model.add_population("E", 200, "iaf_psc_exp", poisson=rv.Poisson(8000, 22), params={{"I_e": plan["I_e"]}})
 model.connect(E, E, rv.FixedIndegree(20), weight=10, delay=1.5)
-simulation = rv.Simulation(model, store, seed=plan["seed"], progress=False)
+simulation = rv.Simulation(model, store, seed=plan["seed"], overwrite=plan["overwrite"], progress=False)
 os.write(1, b".")
 try:
     for duration, what, value in plan["stages"]:
@@ -111,7 +111,8 @@ class Editor:
         return plan
 
     def scripts(self) -> None:
-        first, store = {"seed": 1, "I_e": 0, "stages": [self._stage() for _ in range(3)]}, self._place()
+        stages, store = [self._stage() for _ in range(3)], self._place()
+        first: Entry = {"seed": 1, "I_e": 0, "stages": stages, "overwrite": self.draw.random() < 0.5}
         self._script(first, store, 0.6)
         for attempt, plan in enumerate([first, *(self._edited(first) for _ in range(4)), first]):
             code, printed, said = self._script(plan, store)
@@ -121,7 +122,7 @@ class Editor:
             )
             if not wanted.startswith(printed) or (code == 0 and printed != wanted):
                 self.lab.complain("R10", f"{plan} gives other spikes on the store of {first}")
-            if code and not (code == REFUSED and attempt):
+            if code and not (code == REFUSED and attempt and not plan["overwrite"]):
                 self.lab.complain("R10", f"{plan} ends with {code} on the store of {first}: {said[-300:]}")
 
     def _model(self, weight: float) -> Path:

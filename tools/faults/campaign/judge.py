@@ -28,7 +28,7 @@ def replay(
     digests, start = {}, 0
     for stage in run.stages:
         own = stores.setdefault(stage.store, run.lab.folder / f"{name}{len(stores)}")
-        arguments = [stores.get(word, word) for word in stage.arguments]
+        arguments = [re.sub("^.*(?=@)", lambda it: str(stores[it[0]]), word) for word in stage.arguments]
         within = {step for store, step in stops if store == stage.store and start < step < stage.end}
         for step in sorted(within | {stage.end}):
             run_calmly(run.model, own, "--duration", run.ms(step), *arguments)

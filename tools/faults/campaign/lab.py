@@ -74,13 +74,16 @@ class Lab:
         self.trace(f"FAULT {name} {hosts} {facts} leader={self.leader()}")
         return self.faults[-1]
 
-    def launch(self, host: str, arguments: Sequence[object], skew_s: int = 0) -> Launch:
+    def add_host(self, host: str) -> None:
         if host not in self.addresses:
             self.addresses[host] = f"10.77.0.{len(self.addresses) + 1}"
             shell(f"ip netns add {host}")
             shell(f"ip link add to-{host} up master switch type veth peer name eth netns {host}")
             shell(f"ip -n {host} link set lo up && ip -n {host} link set eth up")
             shell(f"ip -n {host} address add {self.addresses[host]}/24 dev eth")
+
+    def launch(self, host: str, arguments: Sequence[object], skew_s: int = 0) -> Launch:
+        self.add_host(host)
         arguments = [*arguments, "--address", self.addresses[host]]
         self.live[host] = Launch(host, arguments, self.dials.environment(host, skew_s), self.trace)
         self.launches.append(self.live[host])

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import time
 from collections.abc import Callable
@@ -20,7 +21,8 @@ from .slow_client import SlowClient
 END_MS, STEPS_PER_MS = 1200, 10
 END = END_MS * STEPS_PER_MS
 BY_HAND = ["moved", "deleted_by_hand"]
-BY_COMMAND = ["removed", "removed_twice", "removal_killed", "overwritten"]
+BY_COMMAND = ["removed", "removed_twice", "removal_killed"]
+BY_RETIRING = ["overwritten", "overwritten", "overwrite_killed", "restored"]
 
 
 def replace_runs(lab: Lab, seed: int, seconds: float) -> None:
@@ -36,18 +38,23 @@ def replace_runs(lab: Lab, seed: int, seconds: float) -> None:
 
 
 class Replacement:
-    """The two runs may have the same seed, so that only their identities tell them apart."""
+    """A removed run and the next may have the same seed, so that only their identities tell them apart."""
 
     def __init__(self, lab: Lab, draw: random.Random, model: Path, oracles: dict[int, Oracle]) -> None:
         self.lab, self.draw, self.model, self.oracles = lab, draw, model, oracles
-        self.old_seed, self.new_seed = draw.choices(list(oracles), k=2)
-        self.how = draw.choice(BY_COMMAND + BY_HAND * (not lab.s3))
+        self.how = draw.choice(BY_RETIRING + BY_COMMAND + BY_HAND * (not lab.s3))
+        self.is_retired = self.how in BY_RETIRING
+        # With the same seed, `--overwrite` would resume the run.
+        self.old_seed, self.new_seed = (draw.sample if self.is_retired else draw.choices)(list(oracles), k=2)
         self.place = f"place{lab.counts['replacements']}"
         self.clients: list[SlowClient] = []
         self.wakers: list[Callable[[], object]] = []
 
     def live_through(self) -> None:
         lab, draw = self.lab, self.draw
+        if self.how == "restored":
+            lab.use(self.place)
+            ranvier("run", self.model, "--out", lab.store, "--seed", self.new_seed, "--duration", 3)
         old = self._launch("old", self.old_seed, 100_000)
         self._start_clients(old)
         for launch in old:
@@ -56,7 +63,7 @@ class Replacement:
             if draw.random() < 0.8:
                 self._pause(client)
         told_ms = max(launch.last("progress").get("committed_ms", 0) for launch in old)
-        self._replace(old)
+        self._replace()
 
         # They wake before the next run begins, while it does, in its course, or after its end.
         moments = [(draw.choice("bddcca"), wake) for wake in self.wakers]
@@ -77,7 +84,9 @@ class Replacement:
             self._judge_launch(launch, self.new_seed)
         wake_at("a")
         for launch in old:
-            if not launch.wait(60) or not (launch.code in (-SIGKILL, 75) or "is gone" in str(launch.lines)):
+            if not launch.wait(60) or not (
+                launch.code in (-SIGKILL, 75) or re.search("is gone|retired", str(launch.lines))
+            ):
                 self._complain("N2", f"{launch.host} ends with {launch.code}: {launch.lines[-2:]}")
             self._judge_launch(launch, self.old_seed)
         for client in self.clients:
@@ -102,7 +111,19 @@ class Replacement:
             count,
         ]
         words += ["--threads", 1, "--placement", "area", "--window", self.draw.choice([5, 20, 50])]
-        return [self.lab.launch(f"{name}{number}", words) for number in range(count)]
+        if self.how in (["restored"] if name == "old" else ["overwritten", "overwrite_killed"]):
+            words.append("--overwrite")
+        before = self.lab.current_run() if "--overwrite" in words else None
+        launches = [self.lab.launch(f"{name}{number}", words) for number in range(count)]
+        if self.how == "overwrite_killed" and name == "new":
+            time.sleep(self.draw.uniform(0, 0.3))
+            for launch in launches:
+                launch.signal(SIGKILL)
+            launches = [self.lab.launch(f"{name}{number}", words) for number in range(count)]
+        if before:
+            assert wait_for(lambda: self.lab.current_run() != before, 60), "no run was retired"
+            self.lab.use(self.place)
+        return launches
 
     def _start_clients(self, old: list[Launch]) -> None:
         lab, goal = self.lab, self.draw.randint(1500, 6000)
@@ -121,10 +142,9 @@ class Replacement:
 
     def _disable(self, launch: Launch) -> None:
         lab, host = self.lab, launch.host
-        fates = ["paused", "paused", "killed", "cut" if lab.s3 else "late"] + ["awake"] * (
-            self.how in BY_HAND
-        )
-        fate = "stopped" if self.how == "overwritten" else self.draw.choice(fates)
+        fates = ["paused", "paused", "killed", "cut" if lab.s3 else "late"]
+        fates += ["awake"] * (self.how in BY_HAND) + ["awake", "awake", "stopped"] * self.is_retired
+        fate = self.draw.choice(fates)
         lab.begin(f"old_machine_{fate}", [host])
         if fate == "late":
             # A call that has begun takes effect when the machine wakes.
@@ -145,7 +165,7 @@ class Replacement:
         client.signal(SIGSTOP)
         self.wakers.append(partial(client.signal, SIGCONT))
 
-    def _replace(self, old: list[Launch]) -> None:
+    def _replace(self) -> None:
         lab, store = self.lab, Path(self.lab.store)
         lab.begin(f"run_{self.how}")
         if self.how == "moved":
@@ -153,14 +173,10 @@ class Replacement:
         elif self.how == "deleted_by_hand":
             while store.exists():
                 shutil.rmtree(store, ignore_errors=True)
-        elif self.how == "overwritten":
-            assert all(launch.wait(40) for launch in old)
-            done = ranvier(
-                "run", self.model, "--out", lab.store, "--seed", self.new_seed, "--duration", 5, "--overwrite"
-            )
-            if done.returncode:
-                self._complain("M3", f"--overwrite fails though all machines have left: {done.stderr}")
-        else:
+        elif self.how == "restored":
+            if (done := ranvier("restore", lab.store)).returncode:
+                self._complain("M3", f"restore fails: {done.stderr}")
+        elif not self.is_retired:
             self._remove()
 
     def _remove(self) -> None:
@@ -208,6 +224,8 @@ class Replacement:
     def _judge_stores(self, told: int) -> None:
         lab = self.lab
         self._judge_store(lab.store, self.new_seed, END)
+        if self.is_retired:
+            self._judge_retired_run(told)
         if self.how == "moved":
             self._judge_store(f"{lab.store}-moved", self.old_seed, told)
             shutil.rmtree(f"{lab.store}-moved")
@@ -216,6 +234,21 @@ class Replacement:
         done = ranvier("remove", lab.store, "--force")
         if done.returncode:
             self._complain("M4", f"the finished run cannot be removed: {done.stderr}")
+
+    def _judge_retired_run(self, told: int) -> None:
+        """It has all that anyone was told, and goes on as if it had never been retired."""
+        store = self.lab.store
+        if len(retired := json.loads(ranvier("status", store, "--json").stdout)["retired"]) != 1:
+            self._complain("M3", f"the retired runs are {retired}")
+        end_ms = min(END_MS, told // STEPS_PER_MS + 300)
+        # The part that was deleted for a repair may still be missing.
+        for words in ["restore"], ["verify", "--repair"]:
+            if (done := ranvier(*words, store)).returncode:
+                self._complain("M3", f"{words} fails: {done.stderr[-300:]}")
+        self._judge_store(store, self.old_seed, told)
+        if (done := ranvier("run", store, "--out", store, "--duration", end_ms, "--threads", 1)).returncode:
+            self._complain("M3", f"the restored run does not go on: {done.stderr[-300:]}")
+        self._judge_store(store, self.old_seed, end_ms * STEPS_PER_MS)
 
     def _judge_store(self, store: str, seed: int, least: int) -> None:
         done = ranvier("verify", store, "--json")

@@ -8,6 +8,7 @@ from .dead_ends import run_into_dead_ends
 from .editing import edit_and_repeat
 from .judge import Judge
 from .lab import Lab
+from .loops import run_closed_loop
 from .replacing import replace_runs
 from .scenario import Scenario, Settings
 
@@ -102,6 +103,8 @@ def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
 SCENARIOS: dict[str, Callable[[Lab, int, float], None]] = {
     "replace": replace_runs,
     "s3-replace": replace_runs,
+    "loop": run_closed_loop,
+    "s3-loop": run_closed_loop,
     "nan": run_into_dead_ends,
     "edits": edit_and_repeat,
     **{name: partial(one_run, settings) for name, settings in ONE_RUN.items()},

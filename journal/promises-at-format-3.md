@@ -1,7 +1,7 @@
-# The promises, checked
+# The promises as they stood with the store's format 3
 
-Every promise of these pages, with what was observed when it was last checked from outside. The ids are stable. A promise counts as broken for one case, however rare,
-and one that was reworded after a failing run stands here in its first strength. [The known issues](known-issues.md) say how to avoid what is broken.
+This is the record of their checks up to 7a0b10e0. [The guarantees](../docs/guarantees.md) are today's promises, and keep these ids. A promise counts as broken for one case, however rare,
+and one that was reworded after a failing run stands here in its first strength. [The known issues](../docs/known-issues.md) say how to avoid what is broken.
 
 | outcome | means |
 |---|---|
@@ -47,7 +47,7 @@ were made at 14c60af or 7dc66ee. Three machines crashed as they exited, in a sem
 for a reason that was not found, and its seed passed at 147c07d.
 
 At c859120 a tester with a recorder and a checker of their own added 1,103 faults in 36 runs, 21 of them on Ceph behind a proxy that delayed and failed requests. No spike was wrong there either. But testers who read the code for
-likely cases found 25 bugs that no random fault had shown, wrong answers and lost data among them. [The journal](../journal/bugs/README.md) has each, and an outcome below that says *mended* of one means that its case now passes.
+likely cases found 25 bugs that no random fault had shown, wrong answers and lost data among them. [The journal](bugs/README.md) has each, and an outcome below that says *mended* of one means that its case now passes.
 At 59ab0a9 another tester added 2,254 faults in 139 runs of random models, and 79 on CephFS, again without a wrong spike. Reading the code gave 21 more finds.
 At e48eff1 that checker added 1,109 faults in 61 runs, with nothing wrong or lost. Three testers made 19 finds by reading.
 
@@ -256,3 +256,37 @@ Since e943d4d the pages admit these limits, which they did not before:
 - A lognormal weight with a `std` above 3 needs a `max`, and in a formula from about 2.3 on (R13, R14).
 - A join reads its state from the store where memory is tight (G13).
 - Runs of numerics 5 can be read, but not resumed, extended, forked or repaired (S8).
+
+## On real machines
+
+These checks ran on 77a53db and c2ef0af, before [the store's format 3 and the other fixes](bugs/README.md). Later code has only been checked with many processes on one machine.
+
+Six runs of 77a53db went through **192 faults**, each on six cloud machines of 2 cores with round trips of about 3 ms. The store was Ceph on three more, as S3 or
+as CephFS. The networks, from `tools/faults/models.py`, have up to 24,000 neurons with your own equations, STDP, short-term plasticity and recorded traces, and one lies in space.
+
+Machines were killed, paused, cut off in both directions or in one, and destroyed and replaced. Of the faults, 82 struck the leader, and 47 came
+while neurons were moving between machines. In four runs all machines lost power at once, and in two of those the store's did too.
+
+**The record kept all four promises.** All 193 million spikes, every sample and every recorded weight were those of one undisturbed process. So were
+the plastic weights, to the last bit, at the end and at over 450 commits along the way. A command that reads failed only while the store was away, and
+`--follow` lasted through that too.
+
+| what happened | the run went on without it after | the next commit came after |
+|---|--:|--:|
+| a machine's process was killed | 1 s, or 2 s if it alone computed | 4.5 s, at worst 11.4 s |
+| a machine lost power, paused, or was cut off or destroyed | 2 s, at worst 4 s | 6.6 s, at worst 9.6 s |
+| a partition | 3 s | 7.4 s, at worst 12.8 s |
+| a machine lost the store and nothing else | 16 to 21 s | 19 to 24 s |
+| a machine paused while UDP was blocked | up to 14 s | 8 to 18 s |
+| all machines lost power | | 9 to 13 s from the relaunch |
+| the store lost a member, or stood still for 11 s | nobody was evicted | 9 to 18 s between commits |
+
+These times include a window, which took 1.6 to 2.9 s in the median and up to 12 s, since these networks have many weights to save. On CephFS, a lost
+machine also stalls the store for about 4 s.
+
+Those runs led to fixes in how a machine stops, so three of them were repeated in a shorter form with c2ef0af, on S3 and CephFS. They went through **127 faults**, 37 of them while
+neurons were being handed over, and all spikes, samples and weights were again those of an undisturbed process. Fifty of the faults were stops by SIGTERM, which took at most 3.5 s. Each committed the window in
+progress, except on one machine whose signal came after the leader had already left. [That has been mended since](bugs/a-stop-dropped-its-window.md).
+
+[The journal](checking-the-third-design.md) has the details, and lists what was not checked in this way.
+[Earlier checks](checking-from-outside.md), with static synapses, went up to 32 machines.

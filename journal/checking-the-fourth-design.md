@@ -1,0 +1,39 @@
+# Checking the fourth design from outside
+
+Someone who had not written it tried to break retiring, repeated scripts and closed loops, from the design and the manual. All ran on one host, which mostly had
+two to six times as many busy threads as cores. No real machines took part.
+
+## What was tried
+
+| check | how much | wrong spikes or lost runs |
+|---|---|---|
+| `tests/repeating`: random scripts of nine lines, killed four times and run again from any allowed line | 300 seeds | none |
+| mirrors after random extensions, changes, overwrites, restores, removals and backups, copied in five ways | 930 reads | none: each gave one history or an error |
+| three clients that overwrite, restore and free one store at once, killed at random | 48 stores | none |
+| stores of formats 1 to 3, retired four deep and restored | one of each | none |
+| S3 behind a proxy: odd prefixes, tokens that expire at any call, redirects, false dates, versioning | 33 cases | none |
+| random scripts on a living `Simulation`, held to themselves on other ranks, run again, repaired and forked, and to the release before | 48 seeds, twice | the two below |
+| the campaign | see below | none |
+
+## What it found
+
+| find | by |
+|---|---|
+| Weights of a list that a script had set were lost at the next `model.set`. A repair of such a run failed | living scripts |
+| `simulation.weights()` came in another order when the script was run again | living scripts |
+| After one machine had been stopped, the loss of all ended the script, where it should only wait | the campaign's `loop` |
+| A sweep with a bare parent did not find its retired runs | repeated scripts |
+| A differing stage that was killed while it computed its past left half a run among the retired ones | repeated scripts |
+| A store that had lost both `headers` and `log` began again from 0 without a word | by hand |
+
+Random faults found one of these six. The others came from scripts that do one thing in two ways and compare, which is also far cheaper.
+
+## What follows from the rules, and may surprise
+
+If a warm-up is lengthened from 50 to 80 ms, a fork or a sweep that exists with a bare `--from` stays at 50 ms, also with `--overwrite`. It warns. The campaign's `edits` took
+that for a wrong row at first, and now names the time, as the manual advises.
+
+## Wrong guesses
+
+The first version of the repeated scripts read every store in a sweep's folder, and so also those of an earlier sweep. It also began the next attempt while a killed sweep still held its lock.
+Both looked like faults of the product.
