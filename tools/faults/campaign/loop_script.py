@@ -9,8 +9,10 @@ import hashlib
 import sys
 from itertools import count
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 import ranvier as rv
 
@@ -25,14 +27,15 @@ def main(model_file: str, store: str, seed: str, end_file: str, *launcher: str) 
     for area in areas:
         model.connect(cue, area, rv.FixedIndegree(2), weight=20, delay=1.5, synapse_model="stdp_synapse")
     light = model.stimulate(areas[0], rv.Current(0))
-    layout: rv.launch.Options = {"machines": MACHINES, "launcher": launcher, "placement": "area"}
-    with rv.Simulation(
-        model, store, seed=int(seed), threads=1, progress=False, **layout if launcher else {}
-    ) as loop:
+    options: rv.launch.Options = {"seed": int(seed), "threads": 1}
+    if launcher:
+        options |= {"machines": MACHINES, "launcher": launcher, "placement": "area"}
+    with rv.Simulation(model, store, progress=False, **options) as loop:
         for number in count(1):
             spikes, area = loop.advance(int(draw.integers(1, 60)) / 10), areas[draw.integers(len(areas))]
             voltages = loop.get(area[::7], "V_m")
-            got, answer = [spikes.times, spikes.neurons, voltages], len(spikes.times)
+            got: list[NDArray[Any]] = [spikes.times, spikes.neurons, voltages]
+            answer = len(spikes.times)
             match draw.integers(40):
                 case 0:
                     got.append(loop.weights(source=cue, target=area).weight)
