@@ -12,6 +12,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Checking what is drawn against its exact law](exact-laws.md)
 - [A model stays a tree until it is checked](model-as-a-tree.md)
 - [A change of a model is checked by itself](building-a-model.md)
+- [A script's changes reach its ranks as edits, or as a whole model](a-script-and-its-ranks.md)
 - [The field's words, and one library for system calls](names-and-libraries.md)
 
 **The engine**

@@ -30,7 +30,7 @@ script with a hundred callbacks would have left a hundred stores, none of which 
 
 ## What a further run costs
 
-`python -m tools.benchmarks.further_run` runs 100 neurons for 10 ms, 400 times. These are from a machine with about as many busy processes as cores, or more.
+A script ran 100 neurons for 10 ms, 400 times. These are from a machine with about as many busy processes as cores, or more.
 
 | | a further run |
 |---|---|

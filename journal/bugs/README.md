@@ -161,6 +161,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Scaling left the slices of recorded weights as they were](scaling-leaves-recorded-slices.md)
 - [Times in single precision landed a step late](single-precision-times.md)
 - [Python passed over what a script had chosen](choices-that-python-passed-over.md)
+- [A loop that was run again got its answers in another order](a-repeated-loop-got-answers-in-another-order.md)
 - [Recordings and parts did not follow a new size](stale-after-a-new-size.md)
 - [The report and `connectivity` made up the mean weight of a list, and its share of a union](summaries-of-lists.md)
 - [A projection onto a region of a sheet was counted up to 30 times too small](synapses-onto-a-region.md)

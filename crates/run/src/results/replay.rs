@@ -123,7 +123,8 @@ impl Replay {
     pub fn read_with(&mut self, network: &Network, query: &Query) -> Result<Answer, Error> {
         self.is_lent = true;
         self.restart(Network { past: self.stage.network.past.clone(), ..network.clone() })?;
-        Ok(self.engine.read(query)?)
+        // An engine answers in its own order.
+        Ok(Answer::merge(query, vec![self.engine.read(query)?]))
     }
 
     /// Takes in what the store says of the window that the next step is in, and gives its end.
