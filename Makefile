@@ -153,7 +153,7 @@ wheel: $(BIN)/maturin
 # Installs that wheel, and then the last commit from its git URL. Each runs the tutorial and the demo outside the checkout.
 test-install: wheel
 	PYTHON=$(PYTHON) tools/check-install.sh file://$(CURDIR)/target/wheels/$$(ls -t target/wheels | head -1)
-	PYTHON=$(PYTHON) tools/check-install.sh git+file://$(CURDIR)
+	PYTHON=$(PYTHON) tools/check-install.sh git+file://localhost$(CURDIR)
 
 # Naming both packages gives their dependencies the same features, so that one build of those serves `package` too.
 build:

@@ -88,7 +88,8 @@ pub trait Engine: Send {
     /// After an error it is of no more use, and nothing that it has given since the call began may be kept.
     fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault>;
 
-    /// A copy of the state of those of these `neurons` that are its own, in their order. The ranges must ascend.
+    /// A copy of the state of those of these `neurons` that are its own, in their order, and then any
+    /// [supplements](NeuronStates::is_supplement). The ranges must ascend.
     fn save(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates>;
 
     /// About how large [`save`](Self::save) would find the state of these `neurons` now.
@@ -96,7 +97,7 @@ pub trait Engine: Send {
 
     /// Takes over the state of those of these neurons that are its own, before its first step. The pieces may come
     /// in any order, but no neuron twice.
-    fn load(&mut self, states: &NeuronStates) -> Result<(), StateError>;
+    fn load(&mut self, states: &[NeuronStates]) -> Result<(), StateError>;
 
     /// An error if a neuron still waits to be [`load`](Self::load)ed. It would be a bug to advance then.
     fn check_loaded(&self) -> Result<(), StateError>;

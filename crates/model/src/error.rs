@@ -62,7 +62,8 @@ impl ModelError {
         Self { kind, place: Box::default(), problem: problem.into(), fix: fix.into() }
     }
 
-    pub(crate) fn invalid(problem: impl Into<String>, fix: impl Into<String>) -> Self {
+    /// A model that cannot be simulated, and what to do about it.
+    pub fn invalid(problem: impl Into<String>, fix: impl Into<String>) -> Self {
         Self::new(ErrorKind::Invalid, problem, fix)
     }
 

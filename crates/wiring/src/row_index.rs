@@ -143,6 +143,27 @@ impl RowIndex {
         row.and_then(|row| self.starts.get(row..row + 2)).map_or(0..0, |ends| ends[0]..ends[1])
     }
 
+    /// Each source that has synapses with their numbers, in order.
+    pub fn rows(&self) -> impl Iterator<Item = (u32, Range<u32>)> {
+        let (mut word, mut bits) = (0, 0u32);
+        let rows = self.starts.windows(2).enumerate().map(move |(row, ends)| {
+            let source = match &self.sources {
+                IndexedSources::All => row as u32,
+                IndexedSources::Sorted(sources) => sources[row],
+                IndexedSources::Bitmap(words) => {
+                    while bits == 0 {
+                        (word, bits) = (word + 1, words[word as usize].present);
+                    }
+                    let lowest = bits.trailing_zeros();
+                    bits &= bits - 1;
+                    32 * (word - 1) + lowest
+                }
+            };
+            (source, ends[0]..ends[1])
+        });
+        rows.filter(|(_, synapses)| !synapses.is_empty())
+    }
+
     /// Those of `sources` that may have synapses, in order.
     pub fn keys_among(&self, sources: Range<u32>) -> Vec<u32> {
         let IndexedSources::Sorted(present) = &self.sources else { return sources.collect() };

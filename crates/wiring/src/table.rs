@@ -23,19 +23,16 @@ use crate::{MOST_NEURONS, RowIndex};
 pub struct SynapseTable {
     /// The targets. A target's *place* is counted from the first.
     pub neurons: Range<NeuronId>,
-    /// The source of each row, ascending. No row is empty.
-    pub sources: Vec<NeuronId>,
-    /// The place of each synapse's target.
-    pub places: Vec<u16>,
     /// The shortest delay that the projection can have.
     pub least_delay: Step,
-    /// By how many steps each synapse's delay is longer. Empty if the projection has only one.
-    pub extra_delays: Vec<u16>,
-    /// The number of each row's first synapse, and then of all.
-    starts: Vec<usize>,
+    /// For each synapse, the place of its target and then, unless the projection has only one delay, by how many steps
+    /// its delay is longer than the shortest. Side by side, they cost a short row one cache line.
+    words: Vec<u16>,
+    has_one_delay: bool,
     /// The number of synapses onto the places before each, and then of all.
     onto_earlier: Vec<usize>,
-    /// Each source, counted from the first that has a row, has one entry here if it has a row.
+    /// The first source that has a row. The `rows` count from it.
+    first_source: NeuronId,
     rows: RowIndex,
     /// The values of the last column that was saved under each name. Fresh memory takes far longer to get than to
     /// fill, so the next copy goes into the same memory if nobody reads that any more.
@@ -57,62 +54,96 @@ impl SynapseTable {
             onto_earlier[(synapse.target - neurons.start) as usize + 1] += 1;
         })?;
         (1..onto_earlier.len()).for_each(|place| onto_earlier[place] += onto_earlier[place - 1]);
-        let (sources, mut starts) = lengths.into_rows();
-        let count = starts[sources.len()];
-        let first = sources.first().copied().unwrap_or(0);
-        let mut rows = RowIndex::new(sources.last().map_or(1, |last| last - first + 1), sources.len() as f64);
-        sources.iter().for_each(|source| rows.extend(source - first, &[1]));
-
-        let (mut places, mut weights) = (zeros(count), zeros(count));
-        let mut extra_delays = zeros(if delays.start() < delays.end() { count } else { 0 });
+        let (rows, count) = (lengths.into_rows(), onto_earlier[neurons.len()]);
+        if count > u32::MAX as usize {
+            return Err(ModelError::invalid(
+                format!(
+                    "the projection {} has {count} synapses with a state onto {} neurons, and one thread holds 2³² at most",
+                    projection.number,
+                    neurons.len()
+                ),
+                "give the run more threads or ranks",
+            ));
+        }
+        let first_source = rows.first().map_or(0, |row| row.0);
+        let index = |length: fn(usize) -> u32| {
+            let mut index =
+                RowIndex::new(rows.last().map_or(1, |row| row.0 - first_source + 1), rows.len() as f64);
+            rows.iter().for_each(|&(source, len)| index.extend(source - first_source, &[length(len)]));
+            index
+        };
+        let (has_one_delay, least_delay) = (delays.start() == delays.end(), *delays.start());
+        let mut table = Self {
+            words: zeros(if has_one_delay { count } else { 2 * count }),
+            rows: index(|len| len as u32),
+            last_saved: HashMap::new(),
+            neurons,
+            least_delay,
+            has_one_delay,
+            onto_earlier,
+            first_source,
+        };
+        let (row_numbers, mut weights) = (index(|_| 1), zeros(count));
+        drop(rows);
+        let mut ends = Vec::from_iter(table.rows.rows().map(|(_, synapses)| synapses.start));
         listing.emit(&mut |synapse| {
-            let end = &mut starts[rows.of(synapse.source - first).start as usize];
-            (places[*end], weights[*end]) = ((synapse.target - neurons.start) as u16, synapse.weight);
-            if let Some(extra) = extra_delays.get_mut(*end) {
-                *extra = (synapse.delay_steps - delays.start()) as u16;
-            }
+            let end = &mut ends[row_numbers.of(synapse.source - first_source).start as usize];
+            let (place, extra_delay) =
+                (synapse.target - table.neurons.start, synapse.delay_steps - least_delay);
+            set(&mut table.words, has_one_delay, *end as usize, place as u16, extra_delay as u16);
+            weights[*end as usize] = synapse.weight;
             *end += 1;
         })?;
-        // Each start has moved on to that of the next row.
-        starts.rotate_right(1);
-        starts[0] = 0;
-        let least_delay = *delays.start();
-        let mut table = Self {
-            neurons,
-            sources,
-            places,
-            least_delay,
-            extra_delays,
-            starts,
-            onto_earlier,
-            rows,
-            last_saved: HashMap::new(),
-        };
         table.sort_rows(&mut weights);
         Ok((table, weights))
     }
 
-    /// The memory that a table takes with so many `synapses` from so many `rows`, without their state.
-    pub fn bytes(synapses: f64, rows: f64, has_one_delay: bool) -> f64 {
-        synapses * if has_one_delay { 2.0 } else { 4.0 } + rows * 20.0
+    /// The memory that a table takes with so many `synapses` from among so many `sources`, without their state.
+    pub fn bytes(synapses: f64, sources: f64, has_one_delay: bool) -> f64 {
+        synapses * if has_one_delay { 2.0 } else { 4.0 }
+            + RowIndex::expected_bytes(sources.max(1.0) as u32, synapses)
     }
 
-    /// The number of a source's row, if it has one.
-    #[inline]
-    pub fn row_of(&self, source: NeuronId) -> Option<usize> {
-        let entry = self.rows.of(source.checked_sub(*self.sources.first()?)?);
-        (!entry.is_empty()).then_some(entry.start as usize)
+    /// The numbers of a source's synapses.
+    #[inline(always)]
+    pub fn row(&self, source: NeuronId) -> Range<usize> {
+        let synapses = self.rows.of(source.wrapping_sub(self.first_source));
+        synapses.start as usize..synapses.end as usize
     }
 
-    /// The numbers of a row's synapses.
-    #[inline]
-    pub fn row(&self, row: usize) -> Range<usize> {
-        self.starts[row]..self.starts[row + 1]
+    /// Asks for the memory that [`Self::row`] will read first.
+    #[inline(always)]
+    pub fn prefetch_row(&self, source: NeuronId) {
+        self.rows.prefetch(source.wrapping_sub(self.first_source));
+    }
+
+    /// Each source that has synapses with their numbers, in order.
+    pub fn rows(&self) -> impl Iterator<Item = (NeuronId, Range<usize>)> {
+        self.rows.rows().map(|(source, it)| (self.first_source + source, it.start as usize..it.end as usize))
+    }
+
+    /// The place of a synapse's target.
+    #[inline(always)]
+    pub fn place(&self, synapse: usize) -> usize {
+        self.words[synapse << u32::from(!self.has_one_delay)].into()
+    }
+
+    /// By how many steps a synapse's delay is longer than the shortest.
+    #[inline(always)]
+    pub fn extra_delay(&self, synapse: usize) -> Step {
+        if self.has_one_delay { 0 } else { self.words[2 * synapse + 1].into() }
     }
 
     /// The delay of the synapse with this number.
+    #[inline(always)]
     pub fn delay_steps(&self, synapse: usize) -> Step {
-        self.least_delay + self.extra_delays.get(synapse).map_or(0, |&extra| extra.into())
+        self.least_delay + self.extra_delay(synapse)
+    }
+
+    /// For each synapse, its place and then its extra delay, or only its place if they all have one delay.
+    #[inline(always)]
+    pub fn words(&self) -> (&[u16], bool) {
+        (&self.words, self.has_one_delay)
     }
 
     /// The places of those of these `neurons` that it has.
@@ -127,34 +158,32 @@ impl SynapseTable {
         self.onto_earlier[places.end] - self.onto_earlier[places.start]
     }
 
-    /// Each row that has any synapses onto some `places`, with the numbers of those.
-    pub fn rows_onto(&self, places: Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> {
-        let rows = (0..self.sources.len()).map(move |row| {
-            let all = self.row(row);
-            let before =
-                |end| all.start + self.places[all.clone()].partition_point(|&it| usize::from(it) < end);
-            (
-                row,
-                if places.len() == self.neurons.len() {
-                    all.clone()
-                } else {
-                    before(places.start)..before(places.end)
-                },
-            )
+    /// Each source that has any synapses onto some `places`, with the numbers of those.
+    pub fn rows_onto(&self, places: Range<usize>) -> impl Iterator<Item = (NeuronId, Range<usize>)> {
+        let rows = self.rows().map(move |(source, all)| {
+            let before = |end: usize| match self.has_one_delay {
+                _ if end == 0 => 0,
+                _ if end == self.neurons.len() => all.len(),
+                true => self.words[all.clone()].partition_point(|&place| usize::from(place) < end),
+                false => {
+                    self.words.as_chunks::<2>().0[all.clone()].partition_point(|it| usize::from(it[0]) < end)
+                }
+            };
+            (source, all.start + before(places.start)..all.start + before(places.end))
         });
         rows.filter(|(_, synapses)| !synapses.is_empty())
     }
 
-    /// Calls `visit` for each synapse onto some `places`: with its row, its number, and its position in the saved
+    /// Calls `visit` for each synapse onto some `places`: with its source, its number, and its position in the saved
     /// lists of those targets when they are laid end to end.
-    pub fn visit_saved(&self, places: Range<usize>, mut visit: impl FnMut(usize, usize, usize)) {
+    #[inline]
+    pub fn visit_saved(&self, places: Range<usize>, mut visit: impl FnMut(NeuronId, usize, usize)) {
         let first = self.onto_earlier[places.start];
-        let mut next: Vec<_> =
-            self.onto_earlier[places.clone()].iter().map(|earlier| earlier - first).collect();
-        for (row, synapses) in self.rows_onto(places.clone()) {
-            for (synapse, &place) in synapses.clone().zip(&self.places[synapses]) {
-                let next = &mut next[usize::from(place) - places.start];
-                visit(row, synapse, *next);
+        let mut next = Vec::from_iter(self.onto_earlier[places.clone()].iter().map(|it| (it - first) as u32));
+        for (source, synapses) in self.rows_onto(places.clone()) {
+            for synapse in synapses {
+                let next = &mut next[self.place(synapse) - places.start];
+                visit(source, synapse, *next as usize);
                 *next += 1;
             }
         }
@@ -197,23 +226,34 @@ impl SynapseTable {
     }
 
     fn sort_rows(&mut self, weights: &mut [f64]) {
-        let are_alike = self.extra_delays.is_empty() && weights.iter().all(|weight| *weight == weights[0]);
+        let are_alike = self.has_one_delay && weights.iter().all(|weight| *weight == weights[0]);
         let mut sorted = Vec::new();
-        for row in 0..self.sources.len() {
-            let synapses = self.row(row);
+        for (_, synapses) in self.rows.rows() {
+            let synapses = synapses.start as usize..synapses.end as usize;
             if are_alike {
-                self.places[synapses].sort_unstable();
+                self.words[synapses].sort_unstable();
                 continue;
             }
-            let key =
-                |at: usize| (self.places[at], self.extra_delays.get(at).copied(), weights[at].to_bits());
+            let key = |at: usize| {
+                (self.place(at) as u128) << 80
+                    | u128::from(self.extra_delay(at)) << 64
+                    | u128::from(weights[at].to_bits())
+            };
             sorted.extend(synapses.clone().map(key));
             sorted.sort_unstable();
-            for (at, (place, extra_delay, weight)) in synapses.zip(sorted.drain(..)) {
-                (self.places[at], weights[at]) = (place, f64::from_bits(weight));
-                extra_delay.into_iter().for_each(|extra| self.extra_delays[at] = extra);
+            for (at, key) in synapses.zip(sorted.drain(..)) {
+                set(&mut self.words, self.has_one_delay, at, (key >> 80) as u16, (key >> 64) as u16);
+                weights[at] = f64::from_bits(key as u64);
             }
         }
+    }
+}
+
+#[inline(always)]
+fn set(words: &mut [u16], has_one_delay: bool, synapse: usize, place: u16, extra_delay: u16) {
+    match has_one_delay {
+        true => words[synapse] = place,
+        false => words.as_chunks_mut().0[synapse] = [place, extra_delay],
     }
 }
 
@@ -250,13 +290,10 @@ impl SourceCounts {
         self.merged = self.counts.len();
     }
 
-    /// The sources in order, and the number of synapses before each and then of all.
-    fn into_rows(mut self) -> (Vec<NeuronId>, Vec<usize>) {
+    /// The sources in order, each with its count.
+    fn into_rows(mut self) -> Vec<(NeuronId, usize)> {
         self.merge();
-        let mut starts = Vec::with_capacity(self.counts.len() + 1);
-        starts.push(0);
-        self.counts.iter().for_each(|(_, count)| starts.push(starts[starts.len() - 1] + count));
-        (self.counts.iter().map(|&(source, _)| source).collect(), starts)
+        self.counts
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
@@ -17,7 +17,7 @@ use crate::delivery::{
 };
 use crate::lock::lock;
 use crate::neurons::{self, Arrivals, Neurons};
-use crate::ordered::{OrderedInput, RecentSpikes};
+use crate::ordered::{OrderedInput, OrderedScratch, RecentSpikes, SourceTraces};
 use crate::short_term::SourceFactors;
 use crate::{NeuronFault, StateError};
 
@@ -36,6 +36,8 @@ pub struct Block {
     pub output: Option<(usize, usize)>,
     /// The thread that usually advances it.
     pub owner: AtomicUsize,
+    /// Those of the whole engine.
+    pub traces: Arc<SourceTraces>,
     scale: FixedPointScale,
     inputs: Inputs,
     /// The number of each source population's history, if it has ordered inputs.
@@ -83,6 +85,7 @@ struct ComingStep {
 pub struct ThreadScratch {
     delivery: delivery::DeliveryScratch,
     neurons: neurons::NeuronScratch,
+    ordered: OrderedScratch,
     /// Whether a block's state has left the cache by the time that the thread comes back to it. If so, it is
     /// fetched while the block's input is added up.
     pub state_exceeds_cache: bool,
@@ -149,10 +152,8 @@ impl BlockState {
     }
 
     pub fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
-        if !states.is_supplement() {
-            self.neurons.load(states)?;
-            self.factors.iter_mut().try_for_each(|factors| factors.load(states))?;
-        }
+        self.neurons.load(states)?;
+        self.factors.iter_mut().try_for_each(|factors| factors.load(states))?;
         self.ordered.iter_mut().try_for_each(|input| input.load(states))
     }
 }
@@ -173,6 +174,7 @@ impl Block {
             projections,
             output,
             owner,
+            traces: Arc::default(),
             scale,
             inputs,
             history_of,
@@ -244,8 +246,9 @@ impl Block {
                 scratch.delivery.weights.prefetcher = state.neurons.prefetcher();
             }
             let mut work = Work::default();
-            (first..=last)
-                .for_each(|step| work += self.take_step(histories, step, &mut state, is_divided, scratch));
+            (first..=last).for_each(|step| {
+                work += self.take_step(histories, step, until, &mut state, is_divided, scratch)
+            });
             let BlockState { neurons, payloads, work: total, advances, sampled, .. } = &mut *state;
             let completed_a_step = self.output.is_some_and(|(history, writer)| {
                 histories[history].payloads.insert(&payloads[payloads_before..]);
@@ -273,20 +276,21 @@ impl Block {
         &self,
         histories: &[SpikeHistory],
         step: Step,
+        until: Step,
         state: &mut BlockState,
         is_divided: bool,
         scratch: &mut ThreadScratch,
     ) -> Work {
         let BlockState { neurons, ordered, factors, payloads, .. } = state;
-        let (coming, ThreadScratch { delivery, neurons: own_scratch, .. }) =
+        let (coming, ThreadScratch { delivery, neurons: own_scratch, ordered: ordered_scratch, .. }) =
             (&self.coming[(step % STEPS_AHEAD) as usize], &mut *scratch);
         let mut input = lock(&coming.input);
         let (mut sums, deliver) =
             (self.inputs.finish(histories, &mut input.0, delivery), std::mem::take(&mut input.1));
         coming.prepared_at.store(0, Relaxed);
         drop(input);
-        let sources = RecentSpikes { histories, history_of: &self.history_of };
-        ordered.iter_mut().for_each(|input| input.add(step, &sources, &mut sums));
+        let sources = RecentSpikes { histories, history_of: &self.history_of, traces: &self.traces, until };
+        ordered.iter_mut().for_each(|input| input.add(step, &sources, &mut sums, ordered_scratch));
 
         let (began, fired_before) = (is_divided.then(Instant::now), neurons.spikes.len());
         neurons.step(step, &mut sums, self.scale, own_scratch, &mut delivery.weights.prefetcher);
@@ -319,14 +323,15 @@ impl Block {
         histories: &[SpikeHistory],
         step: Step,
         BlockState { neurons, ordered, .. }: &mut BlockState,
-        ThreadScratch { delivery, .. }: &mut ThreadScratch,
+        ThreadScratch { delivery, ordered: scratch, .. }: &mut ThreadScratch,
         show: impl FnOnce(&mut Neurons, Arrivals) -> T,
     ) -> T {
         let mut input = lock(&self.coming[((step + 1) % STEPS_AHEAD) as usize].input);
         let unordered = self.inputs.preview(histories, &mut input.0, delivery);
-        let (sources, mut others) =
-            (RecentSpikes { histories, history_of: &self.history_of }, self.inputs.no_sums(delivery));
-        ordered.iter_mut().for_each(|input| input.preview(step + 1, &sources, &mut others));
+        let sources =
+            RecentSpikes { histories, history_of: &self.history_of, traces: &self.traces, until: step };
+        let mut others = self.inputs.no_sums(delivery);
+        ordered.iter_mut().for_each(|input| input.preview(step + 1, &sources, &mut others, scratch));
         let shown = show(neurons, &|receptor, place| {
             (unordered.get(receptor, place) + others.get(receptor, place)) as f64 * self.scale.quantum()
         });

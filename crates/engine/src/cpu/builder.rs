@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 use fearless_simd::Level;
@@ -17,13 +17,14 @@ use crate::delivery::{BlockProjection, InputSpec, InputsContext, SynapseBuilder,
 use crate::layout::{BlockLayout, EngineLayout};
 use crate::lock::lock;
 use crate::neurons::Neurons;
-use crate::ordered::{self, OrderedInput};
+use crate::ordered::{self, OrderedInput, SourceTraces};
 use crate::short_term::SourceFactors;
 
 pub struct Builder {
     level: Level,
     pub seeds: Seeds,
     pub synapses: SynapseBuilder,
+    pub traces: Arc<SourceTraces>,
     /// By population.
     scales: BTreeMap<usize, FixedPointScale>,
     /// The projections whose ordered inputs were made for another network, and are not right for this one.
@@ -42,13 +43,13 @@ pub enum Keep {
     EventsInFlight,
 }
 
-/// Ordered inputs that only need a state, by the first neuron of their block and by their projection.
-type SpareInputs = Mutex<BTreeMap<(NeuronId, usize), Box<dyn OrderedInput>>>;
+/// Ordered inputs that only need a state, by the first neuron of their block and by their projections.
+type SpareInputs = Mutex<BTreeMap<(NeuronId, Vec<usize>), Box<dyn OrderedInput>>>;
 
 impl Builder {
     pub fn new(level: Level, seeds: Seeds) -> Self {
-        let (scales, outdated) = Default::default();
-        Self { level, seeds, synapses: SynapseBuilder::new(level, seeds), scales, outdated }
+        let (traces, scales, outdated) = Default::default();
+        Self { level, seeds, synapses: SynapseBuilder::new(level, seeds), traces, scales, outdated }
     }
 
     /// Goes over from an `old` network to a `new` one. Says whether the blocks are of any use for that.
@@ -107,15 +108,17 @@ impl Builder {
             if stays && keep < Keep::State {
                 // Only a state can give them other weights than they have learnt. The rest make room for their successors.
                 let inputs = std::mem::take(&mut block.state().ordered).into_iter();
-                let inputs = inputs.filter(|input| step > 0 && !outdated.contains(&input.projection()));
-                spare.extend(inputs.map(|input| ((block.ids.start, input.projection()), input)));
+                let inputs = inputs
+                    .filter(|input| step > 0 && !input.projections().iter().any(|it| outdated.contains(it)));
+                spare.extend(inputs.map(|input| ((block.ids.start, input.projections()), input)));
             }
             kept.extend(stays.then_some((block.ids.start, block)));
         }
         let is_new = |block: &&BlockLayout| !kept.contains_key(&block.neurons.start);
         let new: Vec<_> = layout.blocks.iter().filter(is_new).collect();
         self.add_projections(network, layout);
-        if keep < Keep::EventsInFlight || !new.is_empty() {
+        let has_other_synapses = keep < Keep::EventsInFlight || !new.is_empty();
+        if has_other_synapses {
             self.draw_tiles(network, layout);
         }
         let with_new_neurons = if keep < Keep::State { layout.blocks.iter().collect() } else { new };
@@ -143,6 +146,9 @@ impl Builder {
         let mut is_stale: Vec<bool>;
         (shared.blocks, is_stale) = blocks.into_iter().collect::<Result<_, BuildError>>()?;
 
+        if has_other_synapses {
+            self.trace_sources(network, &mut shared.blocks, step, keep);
+        }
         self.renew(network, layout.config.threads, &mut shared.blocks, &mut is_stale, step)?;
         self.store(layout, &mut shared.blocks, &mut is_stale);
         let context = InputsContext {
@@ -165,6 +171,18 @@ impl Builder {
         shared.state_exceeds_cache = layout.state_exceeds_cache(network);
         sources.connect(&mut shared.histories, &mut shared.blocks, step);
         Ok(())
+    }
+
+    /// Gives the `blocks` the traces of just the sources that their plastic synapses have.
+    fn trace_sources(&mut self, network: &Network, blocks: &mut [Block], step: Step, keep: Keep) {
+        let earlier = std::mem::take(&mut self.traces);
+        let earlier = if keep > Keep::Synapses && step > 0 { earlier } else { Arc::default() };
+        let states = Vec::from_iter(blocks.iter().map(Block::state));
+        let inputs = states.iter().flat_map(|state| &state.ordered);
+        let synapses = Vec::from_iter(inputs.flat_map(|input| input.traced_synapses(&(0..NeuronId::MAX))));
+        self.traces = SourceTraces::new(network, &synapses, step, &earlier).into();
+        drop(states);
+        blocks.iter_mut().for_each(|block| block.traces = Arc::clone(&self.traces));
     }
 
     fn add_projections(&mut self, network: &Network, layout: &EngineLayout) {
@@ -218,7 +236,7 @@ impl Builder {
                 let mut block = BlockState::new(neurons, inputs, factors);
                 if step > 0 {
                     block.neurons.await_state();
-                    states.iter().try_for_each(|states| block.load(states))?;
+                    holding(states, block.neurons.ids()).iter().try_for_each(|states| block.load(states))?;
                 }
                 Ok((block.neurons.ids().start, block))
             };
@@ -235,24 +253,19 @@ impl Builder {
         block: &Range<NeuronId>,
         spare: &SpareInputs,
     ) -> Result<Vec<Box<dyn OrderedInput>>, ModelError> {
-        let input = |&InputSpec { projection: index, .. }| {
-            let (projection, known) =
-                (&network.projections[index], lock(spare).remove(&(block.start, index)));
+        let input = |indices: Vec<usize>| {
+            let known = lock(spare).remove(&(block.start, indices.clone()));
             let Some(mut known) = known else {
-                let scale = self.scales[&projection.target];
-                return ordered::build(&Listing::new(
-                    self.level,
-                    network,
-                    self.seeds.seed,
-                    index,
-                    block.clone(),
-                    scale,
-                ));
+                let scale = self.scales[&network.projections[indices[0]].target];
+                let listing =
+                    |index| Listing::new(self.level, network, self.seeds.seed, index, block.clone(), scale);
+                return ordered::build(&Vec::from_iter(indices.into_iter().map(listing)));
             };
-            known.clear(projection);
+            known.clear(network);
             Ok(known)
         };
-        inputs.iter().filter(|spec| spec.is_ordered).map(input).collect()
+        let projections = inputs.iter().filter(|spec| spec.is_ordered).map(|spec| spec.projection);
+        ordered::grouped(network, projections).into_iter().map(input).collect()
     }
 
     fn wire(
@@ -305,6 +318,12 @@ impl Builder {
         tasks.sort_by(|a, b| b.expected_synapses().total_cmp(&a.expected_synapses()));
         in_parallel(layout.config.threads, tasks, |projection| self.synapses.store(projection));
     }
+}
+
+/// Those of some `states`, which are in order, that have some of these `neurons`.
+fn holding<'a>(states: &'a [NeuronStates], neurons: &Range<NeuronId>) -> &'a [NeuronStates] {
+    let later = &states[states.partition_point(|it| it.neurons.end <= neurons.start)..];
+    &later[..later.partition_point(|it| it.neurons.start < neurons.end)]
 }
 
 /// Does `work` for each of some `tasks`, on as many of so many `threads` as can be started. The results are in order.

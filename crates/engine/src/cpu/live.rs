@@ -69,9 +69,7 @@ impl CpuEngine {
             }
             let targets = &self.network.populations[projection.target].neurons;
             for block in holding(&self.scheduler.read().blocks, targets) {
-                let mut state = block.state();
-                let own = state.ordered.iter_mut().filter(|input| input.projection() == *index);
-                own.for_each(|input| input.assign(assignment));
+                block.state().ordered.iter_mut().for_each(|input| input.assign(*index, assignment));
             }
         }
         if has_lists { self.rebuild(Keep::EventsInFlight) } else { Ok(()) }
@@ -134,6 +132,9 @@ impl CpuEngine {
             };
             answer.extend(places.into_iter().zip(values));
         }
+        if needs_arrivals {
+            self.builder.traces.settle(now);
+        }
         Answer::Values(answer)
     }
 
@@ -153,8 +154,8 @@ impl CpuEngine {
             let (first, span) = (self.network.populations[projection.target].neurons.start, targets.span());
             for block in holding(&shared.blocks, &(first + span.start..first + span.end)) {
                 let state = block.state();
-                let plastic = state.ordered.iter().filter(|input| input.projection() == *index);
-                let plastic = plastic.flat_map(|input| input.list(sources, targets, self.step));
+                let plastic =
+                    state.ordered.iter().flat_map(|input| input.list(*index, sources, targets, self.step));
                 let listed = block.projections.iter().flat_map(|wired| wired.list(*index, sources, targets));
                 answer.extend(plastic.chain(listed).map(|synapse| (projection.number as u32, synapse)));
             }

@@ -7,6 +7,7 @@ mod contention;
 mod live;
 mod parker;
 mod progress;
+mod saving;
 mod scheduler;
 mod sources;
 #[cfg(test)]
@@ -33,8 +34,8 @@ use crate::layout::EngineLayout;
 use crate::short_term::SourceFactors;
 use crate::{BuildError, Config, Engine, NeuronFault, StateError, SynapseMode, Tally};
 
-/// Copying so much state takes longer than starting a thread.
-const BYTES_FOR_A_SAVING_THREAD: usize = 2 << 20;
+/// Sweeping the archived spikes of so many neurons takes longer than starting a thread.
+const NEURONS_FOR_A_SWEEPING_THREAD: usize = 256;
 
 /// The [`Engine`] for CPUs. The thread that calls it is one of those that work.
 pub struct CpuEngine {
@@ -164,6 +165,19 @@ impl CpuEngine {
         let (now, shared) = (std::mem::replace(&mut self.step, until), self.scheduler.read());
         self.sources.permit(&shared.histories, now, until);
         self.scheduler.advance(&shared, until, &mut self.own_worker);
+        let traces = &self.builder.traces;
+        traces.settle(until);
+        if until == traces.next_sweep(now) {
+            let forget = |block: &Block| {
+                block.state().ordered.iter_mut().for_each(|input| input.forget(until, traces))
+            };
+            let neurons: usize = shared.blocks.iter().map(|block| block.ids.len()).sum();
+            in_parallel(
+                self.measured.threads().min(neurons / NEURONS_FOR_A_SWEEPING_THREAD),
+                shared.blocks.iter().collect(),
+                forget,
+            );
+        }
         collect(&self.network, &shared.blocks, now..until, fired, &mut self.payloads)
     }
 }
@@ -259,8 +273,8 @@ impl Engine for CpuEngine {
         }
         self.scheduler.is_called.store(true, Relaxed);
         while self.step < until {
-            let (began, steps) =
-                (Instant::now(), LONGEST_ADVANCE.min(until.min(self.next_assignment) - self.step));
+            let meeting = until.min(self.next_assignment).min(self.builder.traces.next_sweep(self.step));
+            let (began, steps) = (Instant::now(), LONGEST_ADVANCE.min(meeting - self.step));
             // A thread that is left alone has to find out by itself when the machine is free again.
             let clock = self.measured.is_held_to_one_thread().then(CoreClock::start);
             self.meet_at(self.step + steps, fired)?;
@@ -275,38 +289,16 @@ impl Engine for CpuEngine {
     }
 
     fn save(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates> {
-        let shared = self.scheduler.read();
-        let tasks = neurons
-            .iter()
-            .flat_map(|wanted| holding(&shared.blocks, wanted).iter().map(move |block| (block, wanted)));
-        let tasks: Vec<_> = tasks.collect();
-        let bytes: usize = tasks.iter().map(|(block, wanted)| block.state().state_bytes(wanted)).sum();
-        let save = |&(block, wanted): &(&Block, _)| block.state().save(wanted);
-        let threads = self.measured.threads().min(bytes / BYTES_FOR_A_SAVING_THREAD);
-        let saved = in_parallel(threads, tasks.iter().collect(), save);
-        let count: usize = saved.iter().flatten().map(|states| states.neurons.len()).sum();
-        self.has_room_for_copy |= count == shared.blocks.iter().map(|block| block.ids.len()).sum::<usize>();
-        if !self.has_room_for_copy {
-            for (block, _) in tasks {
-                block.state().ordered.iter_mut().for_each(|input| input.free_saved());
-            }
-        }
-        saved.into_iter().flatten().collect()
+        self.copy_state(neurons)
     }
 
     fn state_bytes(&self, neurons: &[Range<NeuronId>]) -> usize {
-        let shared = self.scheduler.read();
-        let bytes = |wanted| {
-            holding(&shared.blocks, wanted).iter().map(move |block| block.state().state_bytes(wanted))
-        };
-        neurons.iter().flat_map(bytes).sum()
+        self.measure_state(neurons)
     }
 
-    fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
+    fn load(&mut self, states: &[NeuronStates]) -> Result<(), StateError> {
         assert_eq!(self.step, self.start, "state is loaded before the first step");
-        holding(&self.scheduler.read().blocks, &states.neurons)
-            .iter()
-            .try_for_each(|block| block.state().load(states))
+        self.take_state(states)
     }
 
     fn check_loaded(&self) -> Result<(), StateError> {

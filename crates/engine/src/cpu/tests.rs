@@ -7,7 +7,7 @@ use ranvier_model::{Model, StateColumn, arbitrary};
 use serde_json::json;
 
 use super::*;
-use crate::ordered::{OrderedInput, RecentSpikes};
+use crate::ordered::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::sums::Sums;
 
 /// Two engines with about half of the neurons each, which take turns step by step.
@@ -88,13 +88,13 @@ fn a_hot_spot_is_spread_over_the_threads_and_even_shares_are_left_alone() {
 struct Witness(std::sync::mpsc::Sender<(Step, Vec<Spike>)>);
 
 impl OrderedInput for Witness {
-    fn projection(&self) -> usize {
-        0
+    fn projections(&self) -> Vec<usize> {
+        vec![0]
     }
 
-    fn preview(&mut self, _: Step, _: &RecentSpikes, _: &mut Sums) {}
+    fn preview(&mut self, _: Step, _: &RecentSpikes, _: &mut Sums, _: &mut OrderedScratch) {}
 
-    fn clear(&mut self, _: &ranvier_model::Projection) {}
+    fn clear(&mut self, _: &Network) {}
 
     fn state_bytes(&self, _: &Range<NeuronId>) -> usize {
         0
@@ -104,7 +104,7 @@ impl OrderedInput for Witness {
         0
     }
 
-    fn add(&mut self, step: Step, sources: &RecentSpikes, _: &mut Sums) {
+    fn add(&mut self, step: Step, sources: &RecentSpikes, _: &mut Sums, _: &mut OrderedScratch) {
         let spikes = sources.of(0, step.saturating_sub(3));
         self.0.send((step, spikes.collect())).unwrap();
     }

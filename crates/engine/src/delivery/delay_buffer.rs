@@ -85,8 +85,8 @@ impl DelayBuffer {
         (1 << self.chunk_bits) - 1
     }
 
-    /// Puts each entry in the bucket of its step.
-    pub fn push_each(&mut self, entries: &[u32], steps: &[Step]) {
+    /// Puts each event in the bucket of its step. An event is one entry, or in some buffers always two.
+    pub fn push_each<T: Pod>(&mut self, entries: &[T], steps: &[Step]) {
         let (mut done, chunk_mask) = (0, self.chunk_mask());
         loop {
             let store = bytemuck::cast_slice_mut(&mut self.lines);
@@ -120,7 +120,7 @@ impl DelayBuffer {
 
     /// Gives a bucket another chunk, with its first `entry`.
     #[inline(never)]
-    fn begin_chunk(&mut self, bucket: usize, entry: u32) {
+    fn begin_chunk<T: Pod>(&mut self, bucket: usize, entry: T) {
         if self.first_free == NO_CHUNK {
             self.first_free = self.links.len() as u32;
             self.links.push(NO_CHUNK);
@@ -135,11 +135,28 @@ impl DelayBuffer {
         let before =
             self.ends[bucket].checked_sub(1).map_or(NO_CHUNK, |last| (last >> self.chunk_bits) as u32);
         self.first_free = std::mem::replace(&mut self.links[chunk], before);
-        (self.lines[first / LANES].0[0], self.ends[bucket]) = (entry, first + 1);
+        bytemuck::cast_slice_mut(&mut self.lines[first / LANES].0)[0] = entry;
+        self.ends[bucket] = first + size_of::<T>() / size_of::<u32>();
         self.chunk_counts[bucket] += 1;
         if self.chunk_counts[bucket] == self.most_chunks + 1 {
             self.overfull.push(bucket);
         }
+    }
+
+    /// How many buckets it has.
+    pub fn buckets(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// The entries of a bucket, a chunk at a time.
+    pub fn entries(&self, bucket: usize) -> impl Iterator<Item = &[u32]> {
+        let last = self.ends[bucket].checked_sub(1).map(|last| last & !self.chunk_mask()..last + 1);
+        let chunks = std::iter::successors(last, |later| {
+            let before =
+                Some(self.links[later.start >> self.chunk_bits]).filter(|&it| it != NO_CHUNK)? as usize;
+            Some(before << self.chunk_bits..(before + 1) << self.chunk_bits)
+        });
+        chunks.map(|entries| &bytemuck::cast_slice(&self.lines)[entries])
     }
 
     /// Empties a bucket, a chunk at a time. Each comes with the entries that will be wanted next.
@@ -169,26 +186,28 @@ impl DelayBuffer {
 /// Stops at the first entry whose bucket needs a chunk, and says how many went before it. This is the dearest loop
 /// of a large network. Out of line, it keeps everything in registers.
 #[inline(never)]
-fn push_while_room(
+fn push_while_room<T: Pod>(
     ends: &mut [usize],
-    store: &mut [u32],
+    store: &mut [T],
     chunk_mask: usize,
-    entries: &[u32],
+    events: &[T],
     steps: &[Step],
 ) -> usize {
-    let Some(mask) = ends.len().checked_sub(1) else { return 0 };
-    for (done, (&entry, &step)) in entries.iter().zip(steps).enumerate() {
+    let (Some(mask), width) = (ends.len().checked_sub(1), size_of::<T>() / size_of::<u32>()) else {
+        return 0;
+    };
+    for (done, (&event, &step)) in events.iter().zip(steps).enumerate() {
         let end = &mut ends[step as usize & mask];
         let at = *end;
         if at & chunk_mask == 0 {
             return done;
         }
-        *end += 1;
+        *end += width;
         // Large buffers are far from the cache. Asked for half a line early, a bucket's next line comes in time.
-        hints::prefetch(store, at + LANES / 2);
-        store[at] = entry;
+        hints::prefetch(store, (at + LANES / 2) / width);
+        store[at / width] = event;
     }
-    entries.len()
+    events.len()
 }
 
 #[cfg(test)]

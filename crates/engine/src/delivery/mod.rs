@@ -47,7 +47,8 @@ use self::queue::{InputQueue, QueueParts};
 use self::scaling::ScalingScratch;
 pub use self::spec::{InputKind, InputSpec};
 pub use self::stored::{DelayFormat, Format};
-use self::weights::{WeightScratch, Weights};
+use self::weights::WeightScratch;
+pub use self::weights::Weights;
 use crate::sums::{Sums, SumsPool};
 
 /// Input is gathered for at most this many steps after a block's last.

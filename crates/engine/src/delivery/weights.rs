@@ -46,7 +46,7 @@ pub struct Entries<'a> {
 
 impl Entries<'_> {
     #[inline(always)]
-    fn prefetch_next(&self, places: Range<usize>) {
+    pub fn prefetch_next(&self, places: Range<usize>) {
         for line in places.start / LANES..places.end.min(self.next.len()).div_ceil(LANES) {
             hints::prefetch(self.next, line * LANES);
         }
@@ -134,6 +134,20 @@ impl Weights {
         }
     }
 
+    /// Adds the count of each line to its target's sum.
+    #[inline(always)]
+    pub fn add_lines(lines: impl Iterator<Item = i64>, receptor: Receptor, sums: &mut Sums) {
+        let events = lines.map(Self::of_line);
+        match receptor {
+            Receptor::Index(receptor) => {
+                let sums = sums.of(receptor);
+                events.for_each(|(target, count)| sums[target as usize] += count);
+            }
+            Receptor::BySign => events
+                .for_each(|(target, count)| sums.of(receptor.index(count < 0))[target as usize] += count),
+        }
+    }
+
     /// Adds the weight of each entry to its target's sum.
     pub fn add(
         &self,
@@ -170,12 +184,11 @@ impl Weights {
                     sums.of(receptor.index(count < 0))[(entry & TARGET_MASK) as usize] += count;
                 }
             }
-            (Self::Explicit, Receptor::Index(receptor)) => {
-                let sums = sums.of(receptor);
-                explicit_events(entries).for_each(|(target, count)| sums[target as usize] += count);
-            }
-            (Self::Explicit, Receptor::BySign) => explicit_events(entries)
-                .for_each(|(target, count)| sums.of(receptor.index(count < 0))[target as usize] += count),
+            (Self::Explicit, _) => Self::add_lines(
+                entries.as_chunks::<2>().0.iter().map(|&pair| bytemuck::cast(pair)),
+                receptor,
+                sums,
+            ),
             (Self::Computed(_) | Self::Listed(_), _) => {
                 for (target, count) in entries.iter().map(|&entry| self.decode(entry)) {
                     sums.of(receptor.index(count < 0))[target as usize] += count;
@@ -183,11 +196,6 @@ impl Weights {
             }
         }
     }
-}
-
-/// The target and the count of each event of [`Weights::Explicit`].
-fn explicit_events(entries: &[u32]) -> impl Iterator<Item = (u32, i64)> {
-    entries.as_chunks::<2>().0.iter().map(|&pair| Weights::of_line(bytemuck::cast(pair)))
 }
 
 fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, scratch: &mut WeightScratch) {

@@ -88,9 +88,9 @@ impl EngineLayout {
         });
         let inputs = self.all_inputs().map(|(spec, targets, is_stored)| {
             if spec.is_ordered {
-                // An event in flight takes four times the room of a static one.
+                // An event in flight takes twice the room of a static one.
                 return stored_bytes(network, spec, targets.len())
-                    + 4.0 * self.buffer_bytes(spec, targets.len(), true);
+                    + 2.0 * self.buffer_bytes(spec, targets.len(), true);
             }
             let drawn = match &spec.kind {
                 InputKind::Tiles(tiling) => tile_bytes(network, spec, tiling, &targets),
@@ -103,8 +103,19 @@ impl EngineLayout {
         let archives = self.blocks.iter().map(|block| {
             let onto_it = self.inputs_onto(block).map(|(spec, ..)| &network.projections[spec.projection]);
             let awaited_ms = self.config.awaited_ms.get(block.population).copied().unwrap_or(0.0);
-            let spikes_a_step = self.spikes_each[block.population] * block.neurons.len() as f64;
-            spikes_a_step * ordered::archive_bytes(network, onto_it, awaited_ms)
+            block.neurons.len() as f64
+                * ordered::archive_bytes(network, onto_it, awaited_ms, self.spikes_each[block.population])
+        });
+        let mut targets_of = BTreeMap::<usize, (&InputSpec, usize)>::new();
+        for (spec, targets, _) in self.all_inputs().filter(|(spec, ..)| spec.is_ordered) {
+            targets_of.entry(spec.projection).or_insert((spec, 0)).1 += targets.len();
+        }
+        let traces = targets_of.into_values().map(|(spec, targets)| {
+            ordered::source_bytes(
+                &network.projections[spec.projection],
+                spec.synapses(targets),
+                spec.sources_near(targets),
+            )
         });
         let specs = self.targets.values().flat_map(|target| &target.inputs);
         let projections = specs.map(|spec| {
@@ -125,7 +136,13 @@ impl EngineLayout {
         let mut building = Vec::from_iter(building);
         building.sort_by(f64::total_cmp);
         neurons.sum::<usize>() as f64
-            + inputs.chain(archives).chain(projections).chain(weights).chain(histories).sum::<f64>()
+            + inputs
+                .chain(archives)
+                .chain(traces)
+                .chain(projections)
+                .chain(weights)
+                .chain(histories)
+                .sum::<f64>()
             + self.own_payload_bytes(network)
             + self.threads() as f64 * THREAD_BYTES
             + building.iter().rev().take(self.config.threads).sum::<f64>()
@@ -240,7 +257,6 @@ pub fn stored_bytes(network: &Network, spec: &InputSpec, targets: usize) -> f64 
             &network.projections[spec.projection],
             synapses,
             spec.sources_near(targets),
-            targets as f64,
             spec.lookahead == spec.reach,
         );
     }

@@ -52,6 +52,6 @@ pub fn read_values<'a, T, const N: usize>(
     Ok(column.ok_or_else(|| missing(states, name))?.values.as_chunks().0.iter().copied().map(from_bytes))
 }
 
-fn missing(states: &NeuronStates, name: &str) -> StateError {
+pub fn missing(states: &NeuronStates, name: &str) -> StateError {
     StateError::MissingColumn { neuron: states.neurons.start, column: name.to_owned() }
 }

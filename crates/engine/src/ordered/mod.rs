@@ -17,42 +17,54 @@ use ranvier_model::{
     SynapseModel, View, WeightAssignment, last_spike_ages,
 };
 
-use ranvier_wiring::{Listing, MOST_NEURONS, SynapseTable};
+use ranvier_wiring::{Listing, SynapseTable};
 
-pub use self::stdp::{SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, saved_synapses, weights_column};
-use self::stdp::{SWEEP_INTERVAL_MS, StdpInput, awaited_ms};
+pub use self::stdp::{
+    SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SourceTraces, Synapses, saved_synapses, weights_column,
+};
+use self::stdp::{SWEEP_INTERVAL_MS, StdpInput, StdpScratch, awaited_ms};
 use self::tsodyks::TsodyksInput;
 use crate::delivery::SpikeHistory;
 use crate::sums::Sums;
 use crate::{FaultKind, StateError};
 
+/// The size of a checkpoint is foretold for ranks with so many neurons of a population.
+const SMALL_RANK_NEURONS: usize = 1 << 16;
+
 /// Each method is called by one thread at a time, and those for a step exactly once and in the order of the steps.
 pub trait OrderedInput: Send {
-    /// The index of its projection.
-    fn projection(&self) -> usize;
+    /// The indices of its projections.
+    fn projections(&self) -> Vec<usize>;
 
     /// Adds what arrives in `step` to the block's `sums`, before its neurons take that step.
-    fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums);
+    fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch);
 
     /// Adds the same to the `sums`, but for what is assigned before that step, and leaves its state as it was.
-    fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums);
+    fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch);
 
-    /// Forgets all that [`load`](Self::load) does not replace, and takes the assignments of its `projection` anew.
-    fn clear(&mut self, projection: &Projection);
+    /// Forgets all that [`load`](Self::load) does not replace, and takes its assignments anew from the `network`.
+    fn clear(&mut self, network: &Network);
 
-    /// Takes one more assignment, which is for the last step that has been taken.
-    fn assign(&mut self, _assignment: &WeightAssignment) {
-        unreachable!("only weights that learn are assigned")
-    }
+    /// Takes one more assignment for a projection, if that is its own. It is for the last step that has been taken.
+    fn assign(&mut self, _projection: usize, _assignment: &WeightAssignment) {}
 
-    /// Its synapses from some `sources` onto some `targets`, with the weights that they have after the step `now` and its
+    /// Its synapses of a projection from some `sources` onto some `targets`, with the weights that they have after the step `now` and its
     /// assignments. Those of one pair of neurons are by delay and initial weight.
-    fn list(&self, _sources: &View, _targets: &View, _now: Step) -> Vec<Synapse> {
+    fn list(&self, _projection: usize, _sources: &View, _targets: &View, _now: Step) -> Vec<Synapse> {
         Vec::new()
     }
 
     /// Takes in the postsynaptic spikes: those that the block's neurons have fired in `step`.
     fn follow(&mut self, step: Step, fired: &[Spike]);
+
+    /// Drops the postsynaptic spikes that it no longer needs. It is called when all blocks have reached the
+    /// [next sweep](SourceTraces::next_sweep).
+    fn forget(&mut self, _step: Step, _traces: &SourceTraces) {}
+
+    /// Those of its synapses onto some of the block's `neurons` that need the [`SourceTraces`].
+    fn traced_synapses(&self, _neurons: &Range<NeuronId>) -> Vec<Synapses<'_>> {
+        Vec::new()
+    }
 
     /// Its state for some of the block's `neurons`, which is saved beside theirs.
     fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn>;
@@ -78,36 +90,54 @@ pub trait OrderedInput: Send {
     }
 }
 
-/// Builds the input for the synapses of a `listing`, as they are at time 0. Their projection must
-/// [have state](Projection::has_state).
-pub fn build(listing: &Listing) -> Result<Box<dyn OrderedInput>, ModelError> {
-    Ok(match &listing.network.projections[listing.index].synapse {
-        SynapseModel::Stdp(stdp) => Box::new(StdpInput::new(listing, stdp)?),
-        SynapseModel::Tsodyks(tsodyks) => Box::new(TsodyksInput::new(listing, tsodyks)?),
+/// A thread's working space.
+#[derive(Default)]
+pub struct OrderedScratch(Option<Box<StdpScratch>>);
+
+impl OrderedScratch {
+    fn stdp(&mut self) -> &mut StdpScratch {
+        self.0.get_or_insert_default()
+    }
+}
+
+/// Sorts the projections onto one population that [have state](Projection::has_state) into inputs. All that learn share one.
+pub fn grouped(network: &Network, projections: impl Iterator<Item = usize>) -> Vec<Vec<usize>> {
+    let (plastic, others): (Vec<_>, Vec<_>) =
+        projections.partition(|&it| network.projections[it].stdp().is_some());
+    others.into_iter().map(|index| vec![index]).chain((!plastic.is_empty()).then_some(plastic)).collect()
+}
+
+/// Builds the input for the synapses of one such group, as they are at time 0.
+pub fn build(listings: &[Listing]) -> Result<Box<dyn OrderedInput>, ModelError> {
+    Ok(match &listings[0].network.projections[listings[0].index].synapse {
+        SynapseModel::Stdp(_) => Box::new(StdpInput::new(listings)?),
+        SynapseModel::Tsodyks(tsodyks) => Box::new(TsodyksInput::new(&listings[0], tsodyks)?),
         SynapseModel::Static | SynapseModel::Bernoulli { .. } => unreachable!("these have no state"),
     })
 }
 
-/// The memory of an input and its table, for so many `synapses` of a `projection` from so many `sources` onto so many `targets`.
-pub fn bytes(projection: &Projection, synapses: f64, sources: f64, targets: f64, has_one_delay: bool) -> f64 {
+/// The memory of so many `synapses` of a `projection` from among so many `sources` onto one block.
+pub fn bytes(projection: &Projection, synapses: f64, sources: f64, has_one_delay: bool) -> f64 {
     let bytes_each =
-        if projection.stdp().is_some() { StdpInput::BYTES } else { [TsodyksInput::BYTES as f64, 0.0, 0.0] };
-    let ([of_synapse, of_row, of_target], rows) = (bytes_each, rows(synapses, sources));
-    SynapseTable::bytes(synapses, rows, has_one_delay)
-        + synapses * of_synapse
-        + rows * of_row
-        + targets * of_target
+        if projection.stdp().is_some() { StdpInput::SYNAPSE_BYTES } else { TsodyksInput::BYTES as f64 };
+    SynapseTable::bytes(synapses, sources, has_one_delay) + synapses * bytes_each
 }
 
-/// What a neuron takes beyond that for each spike that it fires in a step, if the projections `onto_it` await those of
-/// `awaited_ms`.
+/// What an engine takes beyond that for the sources of so many `synapses` of a `projection`.
+pub fn source_bytes(projection: &Projection, synapses: f64, sources: f64) -> f64 {
+    projection.stdp().map_or(0.0, |_| rows(synapses, sources).max(0.0) * SourceTraces::BYTES_EACH as f64)
+}
+
+/// What a neuron takes beyond that, if it fires so many `spikes_a_step` and the projections `onto_it` await those of `awaited_ms`.
 pub fn archive_bytes<'a>(
     network: &Network,
-    onto_it: impl Iterator<Item = &'a Projection>,
+    mut onto_it: impl Iterator<Item = &'a Projection>,
     awaited_ms: f64,
+    spikes_a_step: f64,
 ) -> f64 {
-    let unswept_ms = SWEEP_INTERVAL_MS * onto_it.filter_map(Projection::stdp).count() as f64;
-    (awaited_ms + unswept_ms) / network.dt_ms * StdpInput::FURTHER_SPIKE_BYTES
+    let spikes = spikes_a_step * (awaited_ms + SWEEP_INTERVAL_MS) / network.dt_ms;
+    let bytes = StdpInput::TARGET_BYTES + spikes * StdpInput::FURTHER_SPIKE_BYTES;
+    if onto_it.any(|projection| projection.stdp().is_some()) { bytes } else { 0.0 }
 }
 
 /// For each population, how much of a neuron's past its plastic synapses are expected to await at the step `end`, summed
@@ -126,30 +156,36 @@ pub fn awaited_ms_each(network: &Network, end: Step) -> Vec<f64> {
 
 /// About how much the ordered inputs add to a checkpoint, for each neuron of each population.
 pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
-    let mut bytes = vec![0.0; network.populations.len()];
+    let mut bytes = plastic_indegrees(network, |_| StdpInput::SAVED_TARGET_BYTES as f64);
     for projection in network.projections.iter().filter(|projection| projection.has_state()) {
-        let neurons = network.populations[projection.target].neurons.len() as f64;
-        // Each block saves the traces of its sources, so small blocks save the most. They are assumed here, since a rank
+        // Each rank saves the traces of its sources, so small ranks save the most. They are assumed here, since a rank
         // whose state exceeds this estimate has to wait for the store in the middle of copying it.
-        let in_block = neurons.min((MOST_NEURONS / 8).into());
-        let synapses = network.expected_synapses(projection) * in_block / neurons;
-        let rows = rows(synapses, network.ends(projection).sources.view.size().into());
+        let in_rank = network.populations[projection.target].neurons.len().min(SMALL_RANK_NEURONS) as f64;
+        let synapses = indegree(network, projection) * in_rank;
+        let rows = rows(synapses, network.ends(projection).sources.view.size().into()).max(0.0);
         let saved = match projection.stdp() {
-            Some(_) => StdpInput::saved_bytes(synapses, rows, in_block),
-            None => TsodyksInput::saved_bytes(synapses, in_block),
+            Some(_) => {
+                StdpInput::saved_bytes(synapses, in_rank) + rows * SourceTraces::SAVED_BYTES_EACH as f64
+            }
+            None => TsodyksInput::saved_bytes(synapses, in_rank),
         };
-        bytes[projection.target] += saved / in_block;
+        bytes[projection.target] += saved / in_rank;
     }
     bytes
 }
 
 /// What the archived spikes of a neuron of each population may add to that, if none of its sources fires rarely.
 pub fn usual_archive_bytes_each(network: &Network) -> Vec<f64> {
-    let mut bytes = vec![0.0; network.populations.len()];
+    plastic_indegrees(network, StdpInput::usual_archive_bytes)
+}
+
+/// For each population, the `bytes` for its mean number of plastic synapses a neuron, or 0 if it has no plastic projection.
+fn plastic_indegrees(network: &Network, bytes: impl Fn(f64) -> f64) -> Vec<f64> {
+    let mut indegrees = vec![None; network.populations.len()];
     for projection in network.projections.iter().filter(|projection| projection.stdp().is_some()) {
-        bytes[projection.target] += StdpInput::usual_archive_bytes(indegree(network, projection));
+        *indegrees[projection.target].get_or_insert(0.0) += indegree(network, projection);
     }
-    bytes
+    indegrees.into_iter().map(|indegree| indegree.map_or(0.0, &bytes)).collect()
 }
 
 /// The mean over all neurons of the target population.
@@ -166,18 +202,19 @@ fn rows(synapses: f64, sources: f64) -> f64 {
 pub struct RecentSpikes<'a> {
     pub(crate) histories: &'a [SpikeHistory],
     pub(crate) history_of: &'a BTreeMap<usize, usize>,
+    pub(crate) traces: &'a SourceTraces,
+    /// The step at which the threads next meet. No input may work ahead of it.
+    pub(crate) until: Step,
 }
 
 impl RecentSpikes<'_> {
     /// The spikes of one `population` in one `step`, in no order. While a block takes the step `t`, a projection onto it
     /// may ask for the steps from `t - longest delay` through `t - lookahead`, also just after a restart.
     pub fn of(&self, population: usize, step: Step) -> impl Iterator<Item = Spike> {
-        self.histories[self.history_of[&population]].spikes_of(step)
+        self.history(population).spikes_of(step)
     }
 
-    /// The row of each of those spikes that has one in a `table`.
-    pub fn rows(&self, population: usize, step: Step, table: &SynapseTable) -> impl Iterator<Item = usize> {
-        let spikes = (step > 0 && !table.sources.is_empty()).then(|| self.of(population, step));
-        spikes.into_iter().flatten().filter_map(|spike| table.row_of(spike.neuron))
+    fn history(&self, population: usize) -> &SpikeHistory {
+        &self.histories[self.history_of[&population]]
     }
 }

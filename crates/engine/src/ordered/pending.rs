@@ -1,21 +1,31 @@
 //! The weights that ordered synapses have passed on, and that have yet to reach their targets.
 //!
-//! A spike is taken through all of a source's synapses in the step in which the quickest of them could deliver it.
-//! What the slower ones pass on waits here. It cannot be made again from the spike, so it is part of the state.
+//! A spike is taken through all of a source's synapses at once, no later than the step in which the quickest of them
+//! delivers it. What they pass on waits here. It cannot be made again from the spike, so it is part of the state.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
-use ranvier_model::{ElementType, NeuronStates, StateColumn, Step};
+use ranvier_model::{ElementType, NeuronStates, Receptor, StateColumn, Step};
 
-use super::columns::{ColumnNames, list_column, read_lists};
+use super::columns::{list_column, missing, read_lists};
 use crate::StateError;
+use crate::delivery::{DelayBuffer, Weights};
+use crate::sums::Sums;
 
-const STEPS: &str = "pending_steps";
-const WEIGHTS: &str = "pending_weights";
+/// The buffer's chunks are sized for sources that fire so often in a step.
+const TYPICAL_SPIKES_EACH: f64 = 2e-4;
 
-/// For the coming step and each later one, the place of each event's target and its weight.
-pub struct PendingEvents(VecDeque<Vec<(u16, f64)>>);
+/// The events for one receptor of a block. Each is a [line](Weights::line).
+pub struct PendingEvents {
+    pub receptor: Receptor,
+    /// Of its two columns: the steps and the weights.
+    names: [String; 2],
+    buffer: DelayBuffer,
+    /// The number by which the buffer knows the coming step.
+    coming: Step,
+    len: usize,
+    quantum: f64,
+}
 
 impl PendingEvents {
     /// What an event takes in a checkpoint.
@@ -24,70 +34,92 @@ impl PendingEvents {
     /// How many columns they are saved in.
     pub const COLUMNS: usize = 2;
 
-    /// An empty queue for events that wait for at most so many `steps`.
-    pub fn new(steps: Step) -> Self {
-        Self(vec![Vec::new(); steps as usize + 1].into())
+    /// An empty queue for the events of so many `synapses`, which wait for at most so many `steps`. The names of its columns
+    /// begin with the `prefix`.
+    pub fn new(prefix: &str, receptor: Receptor, quantum: f64, synapses: usize, steps: Step) -> Self {
+        let buffer = DelayBuffer::new(synapses, steps + 1, 2.0 * TYPICAL_SPIKES_EACH * synapses as f64);
+        let names = ["steps", "weights"].map(|quantity| format!("{prefix}pending_{quantity}"));
+        Self { receptor, names, buffer, coming: 0, len: 0, quantum }
     }
 
-    /// Adds an event that is due so many steps `later` than the coming one.
+    /// Adds events that are each due so many steps `later` than the coming one. It overwrites those steps.
+    #[inline(always)]
+    pub fn push(&mut self, lines: &[i64], later: &mut [Step]) {
+        later.iter_mut().for_each(|step| *step = step.wrapping_add(self.coming));
+        self.buffer.push_each(lines, later);
+        // They are saved one by one, so none is added up ahead of its time.
+        self.buffer.overfull.clear();
+        self.len += lines.len();
+    }
+
+    /// Adds the events of the coming step to the `sums`, and moves on to the next.
     #[inline]
-    pub fn push(&mut self, later: u16, place: u16, weight: f64) {
-        self.0[later.into()].push((place, weight));
+    pub fn deliver(&mut self, sums: &mut Sums) {
+        let (bucket, before) = (self.buffer.bucket_of(self.coming), sums.events);
+        self.buffer.drain(bucket, |entries| {
+            let lines = bytemuck::cast_slice(&entries.room[..entries.len]);
+            entries.prefetch_next(0..entries.next.len());
+            add(self.receptor, lines, sums);
+        });
+        self.len -= (sums.events - before) as usize;
+        self.coming = self.coming.wrapping_add(1);
     }
 
-    /// Hands over the events of the coming step, and moves on to the next.
-    #[inline]
-    pub fn take_due(&mut self, mut take: impl FnMut(u16, f64)) {
-        self.0[0].drain(..).for_each(|(place, weight)| take(place, weight));
-        self.0.rotate_left(1);
-    }
-
-    /// A queue like this one, with only the events of the coming step.
-    pub fn only_due(&self) -> Self {
-        let mut copy = Self::new(self.0.len() as Step - 1);
-        copy.0[0].clone_from(&self.0[0]);
-        copy
+    /// Adds the same, and keeps them.
+    pub fn preview(&self, sums: &mut Sums) {
+        self.due(0).for_each(|lines| add(self.receptor, lines, sums));
     }
 
     pub fn clear(&mut self) {
-        self.0.iter_mut().for_each(Vec::clear);
+        (0..self.buffer.buckets()).for_each(|bucket| self.buffer.drain(bucket, |_| ()));
+        self.len = 0;
     }
 
-    pub fn len(&self) -> usize {
-        self.0.iter().map(Vec::len).sum()
+    /// About what those onto this `share` of the targets take in a checkpoint.
+    pub fn saved_bytes(&self, share: f64) -> usize {
+        (self.len as f64 * share) as usize * Self::SAVED_BYTES
     }
 
-    pub fn save(&self, names: &ColumnNames, places: &Range<usize>) -> [StateColumn; Self::COLUMNS] {
+    pub fn save(&self, places: &Range<usize>) -> [StateColumn; Self::COLUMNS] {
         let mut lists = vec![Vec::new(); places.len()];
-        for (later, events) in (0u32..).zip(&self.0) {
-            for &(place, weight) in events.iter().filter(|(place, _)| places.contains(&(*place).into())) {
-                lists[usize::from(place) - places.start].push((later, weight.to_bits()));
+        for later in 0..self.buffer.buckets() as Step {
+            for (place, count) in self.due(later).flatten().map(|&line| Weights::of_line(line)) {
+                let list = lists.get_mut((place as usize).wrapping_sub(places.start));
+                list.into_iter().for_each(|list| list.push((later, count)));
             }
         }
         // Spikes come in no order, and equal states should have equal bytes.
         lists.iter_mut().for_each(|list| list.sort_unstable());
         let lists = || lists.iter().map(Vec::as_slice);
         [
-            list_column(&names.of(STEPS), ElementType::U32, lists(), |event| event.0.to_le_bytes()),
-            list_column(&names.of(WEIGHTS), ElementType::F64, lists(), |event| event.1.to_le_bytes()),
+            list_column(&self.names[0], ElementType::U32, lists(), |event| event.0.to_le_bytes()),
+            list_column(&self.names[1], ElementType::F64, lists(), |event| {
+                (event.1 as f64 * self.quantum).to_le_bytes()
+            }),
         ]
     }
 
     /// Adds the events that were saved in `states`, whose first neuron has the place `first` in the block.
-    pub fn load(
-        &mut self,
-        names: &ColumnNames,
-        first: usize,
-        states: &NeuronStates,
-    ) -> Result<(), StateError> {
-        let steps = read_lists(states, &names.of(STEPS), u32::from_le_bytes)?;
-        let weights = read_lists(states, &names.of(WEIGHTS), f64::from_le_bytes)?;
-        for (place, (steps, weights)) in (first..).zip(steps.into_iter().zip(weights)) {
-            for (later, weight) in steps.into_iter().zip(weights) {
-                let events = self.0.get_mut(later as usize).ok_or_else(|| names.missing(STEPS, states))?;
-                events.push((place as u16, weight));
+    pub fn load(&mut self, first: usize, states: &NeuronStates) -> Result<(), StateError> {
+        let steps = read_lists(states, &self.names[0], u32::from_le_bytes)?;
+        let weights = read_lists(states, &self.names[1], f64::from_le_bytes)?;
+        for (place, (mut later, weights)) in (first as u32..).zip(steps.into_iter().zip(weights)) {
+            if later.len() != weights.len() || later.iter().any(|&it| it as usize >= self.buffer.buckets()) {
+                return Err(missing(states, &self.names[0]));
             }
+            let line = |weight: &f64| Weights::line(place, (weight / self.quantum).round_ties_even() as i64);
+            self.push(&Vec::from_iter(weights.iter().map(line)), &mut later);
         }
         Ok(())
     }
+
+    fn due(&self, later: Step) -> impl Iterator<Item = &[i64]> {
+        self.buffer.entries(self.buffer.bucket_of(self.coming.wrapping_add(later))).map(bytemuck::cast_slice)
+    }
+}
+
+/// Adds events to the `sums` of a `receptor`.
+pub fn add(receptor: Receptor, lines: &[i64], sums: &mut Sums) {
+    Weights::add_lines(lines.iter().copied(), receptor, sums);
+    sums.events += lines.len() as u64;
 }

@@ -3,16 +3,16 @@
 use std::ops::Range;
 
 use ranvier_model::{
-    End, ModelError, NeuronId, NeuronStates, Projection, Receptor, Spike, SpikeFactor, StateColumn, Step,
-    Tsodyks, Value,
+    End, ModelError, Network, NeuronId, NeuronStates, Spike, SpikeFactor, StateColumn, Step, Tsodyks, Value,
 };
 use ranvier_random::{InverseCdf, Purpose};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::columns::ColumnNames;
-use super::pending::PendingEvents;
-use super::{OrderedInput, RecentSpikes};
+use super::pending::{self, PendingEvents};
+use super::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::StateError;
+use crate::delivery::Weights;
 use crate::short_term::ResourceColumns;
 use crate::sums::Sums;
 
@@ -20,7 +20,6 @@ pub struct TsodyksInput {
     names: ColumnNames,
     source: usize,
     lookahead: Step,
-    receptor: Receptor,
     dt_ms: f64,
     counts_a_weight: f64,
     table: SynapseTable,
@@ -50,11 +49,16 @@ impl TsodyksInput {
             names: ColumnNames(listing.index),
             source: projection.source,
             lookahead: network.steps_to_sums(projection),
-            receptor: projection.receptor,
             dt_ms: network.dt_ms,
             counts_a_weight: listing.scale.quantum().recip(),
             resources,
-            pending: PendingEvents::new(network.delay_steps(projection).end() - table.least_delay),
+            pending: PendingEvents::new(
+                &ColumnNames(listing.index).of(""),
+                projection.receptor,
+                listing.scale.quantum(),
+                weights.len(),
+                network.delay_steps(projection).end() - table.least_delay,
+            ),
             table,
             weights,
             has_active_pool: distributions.has_active_pool,
@@ -77,6 +81,21 @@ impl TsodyksInput {
             y,
             u,
         })
+    }
+
+    /// The synapses whose spikes are taken in before `step`, each as often as its source has fired.
+    fn reached(&self, step: Step, sources: &RecentSpikes) -> Vec<usize> {
+        let fired = step.saturating_sub(self.lookahead);
+        let spikes = (fired > 0 && !self.weights.is_empty()).then(|| sources.of(self.source, fired));
+        spikes.into_iter().flatten().flat_map(|spike| self.table.row(spike.neuron)).collect()
+    }
+
+    /// Takes that spike through a synapse. Gives the line of its event, and so many steps later that is due.
+    fn transmit(&mut self, synapse: usize, step: Step) -> (i64, Step) {
+        let params = self.params_of(synapse);
+        let factor = self.resources.spike(synapse, &params, step - self.lookahead, self.dt_ms);
+        let count = (self.weights[synapse] * factor * self.counts_a_weight) as i64;
+        (Weights::line(self.table.place(synapse) as u32, count), self.table.extra_delay(synapse))
     }
 
     /// What so many `synapses` onto so many `targets` take in a checkpoint, without their pending events.
@@ -106,14 +125,16 @@ fn draw(
         let (key, extremes) = (key.child(Purpose::Parameter, numbers.next().unwrap_or(0)), value.extremes());
         (key, extremes, (extremes.0 < extremes.1).then(|| InverseCdf::new(value, 1.0)))
     });
-    for (row, &source) in table.sources.iter().enumerate() {
+    let mut places = Vec::new();
+    for (source, synapses) in table.rows() {
         let source = position(&ends.sources, projection.source, source);
         let of_source = samplers.map(|_, (key, extremes, sampler)| {
             (key.child(Purpose::Source, source), *extremes, sampler.as_ref())
         });
-        for pair in table.places[table.row(row)].chunk_by(PartialEq::eq) {
-            let target =
-                position(&ends.targets, projection.target, table.neurons.start + NeuronId::from(pair[0]));
+        places.clear();
+        places.extend(synapses.map(|synapse| table.place(synapse) as NeuronId));
+        for pair in places.chunk_by(PartialEq::eq) {
+            let target = position(&ends.targets, projection.target, table.neurons.start + pair[0]);
             for repeat in 0..pair.len() as u32 {
                 take(of_source.map(|_, &(key, (least, most), sampler)| match sampler {
                     Some(sampler) => {
@@ -130,39 +151,30 @@ fn draw(
 }
 
 impl OrderedInput for TsodyksInput {
-    fn projection(&self) -> usize {
-        self.names.0
+    fn projections(&self) -> Vec<usize> {
+        vec![self.names.0]
     }
 
-    fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums) {
-        let fired = step.saturating_sub(self.lookahead);
-        for synapse in sources.rows(self.source, fired, &self.table).flat_map(|row| self.table.row(row)) {
-            let params = self.params_of(synapse);
-            let weight = self.weights[synapse] * self.resources.spike(synapse, &params, fired, self.dt_ms);
-            let later = self.table.extra_delays.get(synapse).copied().unwrap_or(0);
-            self.pending.push(later, self.table.places[synapse], weight);
-        }
-        self.pending.take_due(|place, weight| {
-            sums.of(self.receptor.index(weight < 0.0))[usize::from(place)] +=
-                (weight * self.counts_a_weight) as i64;
-            sums.events += 1;
-        });
+    fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, _: &mut OrderedScratch) {
+        let (lines, mut later): (Vec<_>, Vec<_>) =
+            self.reached(step, sources).into_iter().map(|synapse| self.transmit(synapse, step)).unzip();
+        self.pending.push(&lines, &mut later);
+        self.pending.deliver(sums);
     }
 
-    fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums) {
-        let rows = sources.rows(self.source, step.saturating_sub(self.lookahead), &self.table);
+    fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, _: &mut OrderedScratch) {
         let held = |synapse: usize| (synapse, self.resources.values.each_ref().map(|column| column[synapse]));
-        let before = Vec::from_iter(rows.flat_map(|row| self.table.row(row)).map(held));
-        let due = self.pending.only_due();
-        let pending = std::mem::replace(&mut self.pending, due);
-        self.add(step, sources, sums);
-        self.pending = pending;
+        let before = Vec::from_iter(self.reached(step, sources).into_iter().map(held));
+        let events = before.iter().map(|&(synapse, _)| self.transmit(synapse, step));
+        let due = Vec::from_iter(events.filter(|&(_, later)| later == 0).map(|(line, _)| line));
+        pending::add(self.pending.receptor, &due, sums);
+        self.pending.preview(sums);
         for (synapse, values) in before {
             self.resources.values.iter_mut().zip(values).for_each(|(column, value)| column[synapse] = value);
         }
     }
 
-    fn clear(&mut self, _: &Projection) {
+    fn clear(&mut self, _: &Network) {
         self.pending.clear();
     }
 
@@ -177,11 +189,11 @@ impl OrderedInput for TsodyksInput {
         let columns = ResourceColumns::NAMES.iter().zip(&self.resources.values);
         let columns =
             columns.map(|(name, values)| self.table.save(&self.names.of(name), values, places.clone()));
-        columns.chain(self.pending.save(&self.names, &places)).collect()
+        columns.chain(self.pending.save(&places)).collect()
     }
 
     fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
-        let Some(own) = states.slice(&self.table.neurons).filter(|own| !own.is_supplement()) else {
+        let Some(own) = states.slice(&self.table.neurons) else {
             return Ok(());
         };
         for (name, values) in ResourceColumns::NAMES.iter().zip(&mut self.resources.values) {
@@ -189,13 +201,13 @@ impl OrderedInput for TsodyksInput {
                 .load(&self.names.of(name), values, &own)
                 .ok_or_else(|| self.names.missing(name, &own))?;
         }
-        self.pending.load(&self.names, self.table.places_of(&own.neurons).start, &own)
+        self.pending.load(self.table.places_of(&own.neurons).start, &own)
     }
 
     fn state_bytes(&self, neurons: &Range<NeuronId>) -> usize {
         let places = self.table.places_of(neurons);
         Self::saved_bytes(self.table.count_onto(&places) as f64, places.len() as f64) as usize
-            + self.pending.len() * PendingEvents::SAVED_BYTES * places.len() / self.table.neurons.len()
+            + self.pending.saved_bytes(places.len() as f64 / self.table.neurons.len() as f64)
     }
 
     fn synapses(&self) -> u64 {

@@ -130,7 +130,7 @@ impl Record {
                 for newcomers in edges.chunks(2).filter(|_| self.step > 0) {
                     let pieces =
                         self.states.iter().filter_map(|states| states.slice(&(newcomers[0]..newcomers[1])));
-                    pieces.rev().for_each(|states| engine.load(&states).unwrap());
+                    pieces.rev().for_each(|states| engine.load(&[states]).unwrap());
                 }
                 // Most of these runs are too short to come to store much by themselves.
                 if config.memory_bytes < u64::MAX {

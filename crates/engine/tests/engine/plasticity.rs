@@ -77,8 +77,7 @@ fn falling_silent(rule: Json) -> Arc<Network> {
 /// How many spikes each neuron of the second population has saved for the first projection, on average.
 fn archived_each(run: &Record) -> f64 {
     let states = &run.states[1];
-    (states.column("projections.0.spike_steps").unwrap().values.len() / 4) as f64
-        / states.neurons.len() as f64
+    (states.column("stdp.spike_steps").unwrap().values.len() / 4) as f64 / states.neurons.len() as f64
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn any_pieces_of_the_state_can_be_saved_and_loaded_in_any_order() {
         let states = first.save(&piece);
         assert_eq!(first.state_bytes(&piece), states.iter().map(NeuronStates::bytes).sum::<usize>());
         assert!(second.check_loaded().is_err());
-        states.iter().rev().for_each(|states| second.load(states).unwrap());
+        states.iter().rev().for_each(|states| second.load(std::slice::from_ref(states)).unwrap());
     }
     let [first, second] = [first, second].map(|mut engine| {
         let mut fired = Vec::new();
@@ -64,7 +64,7 @@ fn a_state_that_does_not_fit_is_refused() {
         (of_delta_neurons, StateError::MissingColumn { neuron: 0, column: "I_syn_ex".into() }),
     ] {
         let mut engine = engine(&network, slice::from_ref(&whole.neurons), 5);
-        let loaded = states.iter().try_for_each(|states| engine.load(states));
+        let loaded = engine.load(&states);
         assert_eq!(loaded.and_then(|()| engine.check_loaded()), Err(error));
     }
 }

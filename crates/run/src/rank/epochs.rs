@@ -254,11 +254,7 @@ impl Beginning<'_> {
 
     fn load(&mut self, engine: &mut dyn Engine, state: SavedState) -> Result<(), Interruption> {
         self.in_flight.extend(state.in_flight);
-        state
-            .states
-            .iter()
-            .try_for_each(|states| engine.load(states))
-            .map_err(|error| self.failure(error.into()))
+        engine.load(&state.states).map_err(|error| self.failure(error.into()))
     }
 
     /// Takes in the commands about windows that have come. Any other ends the epoch.

@@ -63,7 +63,7 @@ impl Replay {
         let mut reader = StateReader::of_start(history, neurons);
         while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
             for state in reader.next(store, part_bytes(&resources.machine), &[]).await? {
-                state.states.iter().try_for_each(|states| engine.load(states)).map_err(BuildError::from)?;
+                engine.load(&state.states).map_err(BuildError::from)?;
                 in_flight.extend(state.in_flight);
             }
         }
@@ -159,7 +159,7 @@ impl Replay {
             if step > 0 { recorder.state_of(&mut **engine, &stage.neurons) } else { SavedState::default() };
         let neurons = Vec::from_iter(network.populations.iter().map(|population| population.neurons.clone()));
         engine.restart(network.clone(), stage.seeds, &neurons, &stage.config, step, false)?;
-        state.states.iter().try_for_each(|states| engine.load(states))?;
+        engine.load(&state.states)?;
         engine.check_loaded()?;
         *recorder = Recorder::start(&network, &mut **engine, neurons, state.in_flight, stage.piece_bytes());
         Ok(())

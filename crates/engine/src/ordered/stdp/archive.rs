@@ -1,83 +1,84 @@
-//! The spikes of the targets, kept until no synapse can need them any more.
+//! The spikes of a block's neurons, kept until no synapse onto them can need them any more.
 
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 use ranvier_model::Step;
 
-use super::decay::{Decay, TracedSpike};
+use super::decay::TracedSpike;
 
-const NEWEST: usize = 8;
-
-/// The spike history of one postsynaptic neuron, as in NEST's archiving nodes. The steps of its newest spikes share a
-/// cache line, from which most searches are answered without a branch.
-#[derive(Clone)]
-#[repr(align(64))]
-pub struct Archive {
-    /// The steps of the last few spikes, and zeros if there are fewer.
-    newest: [Step; NEWEST],
-    /// The spikes, oldest first. The first item is a sentinel with the step 0 and no traces, so that each search finds one.
-    pub spikes: Vec<TracedSpike>,
+/// The spike histories of the postsynaptic neurons, as in NEST's archiving nodes. All projections onto a block share them.
+pub struct Archives {
+    /// By place.
+    pub latest: Vec<LatestSpikes>,
+    /// By place, oldest first. The first item is a sentinel with the step 0 and no traces, so that each search finds one.
+    pub all: Vec<Vec<TracedSpike>>,
 }
 
-/// What a presynaptic spike finds of its target's spikes.
-#[derive(Clone, Copy)]
-pub struct Seen {
-    /// The index of its first spike that has not reached the synapse.
-    pub end: u32,
-    /// The postsynaptic trace at that moment.
-    pub trace: f64,
+/// All that a synapse usually needs of its target, in one cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub struct LatestSpikes {
+    /// Newest first, and zeros if there are fewer.
+    pub steps: [Step; Self::STEPS],
+    /// The trace just after each of the first of them.
+    pub traces: [f64; Self::TRACES],
 }
 
-impl Archive {
-    /// It makes room for so many spikes at a time. Doubling would waste as much as the spikes take.
+impl LatestSpikes {
+    pub const STEPS: usize = 8;
+    pub const TRACES: usize = 4;
+
+    /// How many of them are later than `step`.
+    #[inline(always)]
+    pub fn later_than<S: Simd>(&self, simd: S, step: Step) -> u32 {
+        u32x8::from_slice(simd, &self.steps).simd_gt(step).to_bitmask().count_ones()
+    }
+
+    fn push(&mut self, spike: &TracedSpike) {
+        self.steps.copy_within(..Self::STEPS - 1, 1);
+        self.traces.copy_within(..Self::TRACES - 1, 1);
+        (self.steps[0], self.traces[0]) = (spike.step, spike.trace);
+    }
+}
+
+impl Archives {
+    /// A neuron gets room for so many spikes at a time. Doubling would waste as much as the spikes take.
     pub const GROWTH: usize = 8;
 
-    pub fn new(spikes: impl IntoIterator<Item = TracedSpike>) -> Self {
-        let mut archive = Self { newest: [0; NEWEST], spikes: vec![TracedSpike::default()] };
-        spikes.into_iter().for_each(|spike| archive.push(spike));
-        archive
-    }
-
-    pub fn push(&mut self, spike: TracedSpike) {
-        self.newest.rotate_right(1);
-        self.newest[0] = spike.step;
-        if self.spikes.len() == self.spikes.capacity() {
-            self.spikes.reserve_exact(Self::GROWTH.max(self.spikes.len() / 8));
+    pub fn new(neurons: usize) -> Self {
+        Self {
+            latest: vec![LatestSpikes::default(); neurons],
+            all: vec![vec![TracedSpike::default()]; neurons],
         }
-        self.spikes.push(spike);
     }
 
-    pub fn last(&self) -> &TracedSpike {
-        &self.spikes[self.spikes.len() - 1]
+    pub fn push(&mut self, place: usize, spike: TracedSpike) {
+        let all = &mut self.all[place];
+        if all.len() == all.capacity() {
+            all.reserve_exact(Self::GROWTH.max(all.len() / 8));
+        }
+        all.push(spike);
+        self.latest[place].push(&spike);
     }
 
-    /// The index of the first spike later than `step`, which is at least 1.
+    /// Gives a neuron these `spikes` in place of its own.
+    pub fn replace(&mut self, place: usize, spikes: impl IntoIterator<Item = TracedSpike>) {
+        (self.latest[place], self.all[place]) = (LatestSpikes::default(), vec![TracedSpike::default()]);
+        spikes.into_iter().for_each(|spike| self.push(place, spike));
+    }
+
+    /// The index of a neuron's first spike later than `step`. It is at least 1.
     #[inline(always)]
-    pub fn first_after<S: Simd>(&self, simd: S, step: Step) -> usize {
-        let later = u32x8::from_slice(simd, &self.newest).simd_gt(step).to_bitmask().count_ones();
-        if later as usize == NEWEST { self.search(step) } else { self.spikes.len() - later as usize }
+    pub fn first_after<S: Simd>(&self, simd: S, place: usize, step: Step) -> usize {
+        match self.latest[place].later_than(simd, step) as usize {
+            LatestSpikes::STEPS => self.last_through(place, step) + 1,
+            later => self.all[place].len() - later,
+        }
     }
 
-    /// What a presynaptic spike finds, if the neuron's spikes have reached the synapse through the step `now`.
-    #[inline(always)]
-    pub fn seen_at<S: Simd>(&self, simd: S, now: Step, decay: &Decay) -> Seen {
-        // A spike that reaches the synapse at the same moment has not yet left its trace.
-        let before = &self.spikes[self.first_after(simd, now.saturating_sub(1)) - 1];
-        Seen { end: self.first_after(simd, now) as u32, trace: before.trace * decay.after(now - before.step) }
-    }
-
+    /// The index of its last spike through a `step`, which has the traces of all before it.
     #[inline(never)]
-    fn search(&self, step: Step) -> usize {
-        self.spikes.partition_point(|spike| spike.step <= step)
-    }
-
-    /// The index of the last spike through a `step`. It has the traces of all before it.
-    pub fn last_through(&self, step: Step) -> usize {
-        self.search(step) - 1
-    }
-
-    /// Keeps only the spikes with these ascending `indices`.
-    pub fn keep(&mut self, indices: impl Iterator<Item = usize>) {
-        *self = Self::new(indices.map(|at| self.spikes[at]));
+    pub fn last_through(&self, place: usize, step: Step) -> usize {
+        self.all[place].partition_point(|spike| spike.step <= step) - 1
     }
 }

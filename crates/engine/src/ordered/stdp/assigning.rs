@@ -42,7 +42,7 @@ impl WeightAssignments {
             let outcome = assignment.apply(&indices, |visit| {
                 for (_, synapse) in self.chosen(table, &assignment.sources, &assignment.targets) {
                     let weight = &mut weights[synapse];
-                    visit(indices.start + u32::from(table.places[synapse]), weight);
+                    visit(indices.start + table.place(synapse) as u32, weight);
                     *weight = weight.clamp(self.bounds.0, self.bounds.1);
                 }
             });
@@ -65,13 +65,18 @@ impl WeightAssignments {
             // The next step reports one that does not fit.
             _ = self.apply(now, table, weights.to_mut());
         }
-        let synapses = self.chosen(table, sources, targets).map(|(row, synapse)| Synapse {
-            source: table.sources[row],
-            target: table.neurons.start + NeuronId::from(table.places[synapse]),
+        let synapses = self.chosen(table, sources, targets).map(|(source, synapse)| Synapse {
+            source,
+            target: table.neurons.start + table.place(synapse) as NeuronId,
             weight: weights[synapse],
             delay_steps: table.delay_steps(synapse),
         });
         synapses.collect()
+    }
+
+    /// The first step from `now` on after which one comes.
+    pub fn next(&self, now: Step) -> Step {
+        self.all.get(self.all.partition_point(|it| it.step < now)).map_or(Step::MAX, |it| it.step)
     }
 
     fn due(&self, now: Step) -> &[WeightAssignment] {
@@ -79,18 +84,18 @@ impl WeightAssignments {
         &self.all[first..end]
     }
 
-    /// The row and the number of each synapse from some `sources` onto some `targets`, in order.
+    /// The source and the number of each synapse from some `sources` onto some `targets`, in order.
     fn chosen(
         &self,
         table: &SynapseTable,
         sources: &View,
         targets: &View,
-    ) -> impl Iterator<Item = (usize, usize)> {
+    ) -> impl Iterator<Item = (NeuronId, usize)> {
         let (span, first) = (targets.span(), table.neurons.start - self.first_target);
         let places = table.places_of(&(self.first_target + span.start..self.first_target + span.end));
         let rows = (!places.is_empty()).then(|| table.rows_onto(places)).into_iter().flatten();
-        rows.filter(|&(row, _)| sources.position(table.sources[row] - self.first_source).is_some())
-            .flat_map(|(row, synapses)| synapses.map(move |synapse| (row, synapse)))
-            .filter(move |&(_, synapse)| targets.position(first + u32::from(table.places[synapse])).is_some())
+        rows.filter(|&(source, _)| sources.position(source - self.first_source).is_some())
+            .flat_map(|(source, synapses)| synapses.map(move |synapse| (source, synapse)))
+            .filter(move |&(_, synapse)| targets.position(first + table.place(synapse) as u32).is_some())
     }
 }

@@ -50,6 +50,10 @@ pub struct TracedSpike {
 }
 
 impl TraceDecay {
+    pub fn new([fast_ms, slow_ms]: [f64; 2], dt_ms: f64) -> Self {
+        Self { fast: Decay::new(fast_ms, dt_ms), slow: Decay::new(slow_ms, dt_ms) }
+    }
+
     /// A neuron's spike in this `step` with its traces, given the `last` spike of that neuron.
     #[inline]
     pub fn next(&self, last: &TracedSpike, step: Step) -> TracedSpike {

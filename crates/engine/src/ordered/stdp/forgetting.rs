@@ -8,12 +8,11 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Stdp, Step};
+use ranvier_model::{Network, Stdp, Step};
 use ranvier_simd::dispatch;
 
-use super::StdpInput;
-use super::archive::Archive;
 use super::decay::LIFETIME_TAUS;
+use super::{SourceTraces, StdpInput};
 
 /// The time from one sweep over the archives to the next.
 pub const SWEEP_INTERVAL_MS: f64 = 500.0;
@@ -37,48 +36,59 @@ pub fn awaited_ms(stdp: &Stdp, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 
     ages.iter().map(covered).sum()
 }
 
+/// The archives are swept after the multiples of this step.
+pub fn sweep_steps(network: &Network) -> Step {
+    network.round_to_steps(SWEEP_INTERVAL_MS).max(1)
+}
+
 impl StdpInput {
-    /// Sweeps the archives after this `step`.
-    pub(super) fn forget(&mut self, step: Step) {
+    /// Sweeps the archives after this `step`, which all blocks have reached.
+    pub(super) fn sweep(&mut self, step: Step, traces: &SourceTraces) {
+        let Self { archives, projections, sweep_steps, .. } = self;
         // Every second sweep looks back twice as far, every fourth four times, and so on. So an archive that grows slowly
         // has its turn rarely, and nobody has to remember when that last was.
-        let since = step - (self.sweep_steps << (step / self.sweep_steps).trailing_zeros());
-        let is_due = |archive: &Archive| {
-            let len = archive.spikes.len();
-            len > FEW_SPIKES && GROWTH_BEFORE_SWEEP * (len - 1 - archive.last_through(since)) >= len
-        };
-        if !self.archives.iter().any(is_due) {
+        let since = step - (*sweep_steps << (step / *sweep_steps).trailing_zeros());
+        // A presynaptic spike that is still to come may be earlier than the spikes after this step.
+        let reach = projections.iter().map(|it| it.lookahead + it.longest_delay + 1).max().unwrap_or(0);
+        let recent = step.saturating_sub(reach);
+        // For each spike that may be dropped, where the longest run of awaited spikes ends that begins with it.
+        let run_ends = archives.all.iter().enumerate().map(|(place, spikes)| {
+            let len = spikes.len();
+            let is_due = len > FEW_SPIKES
+                && GROWTH_BEFORE_SWEEP * (len - 1 - archives.last_through(place, since)) >= len;
+            vec![0u32; if is_due { archives.last_through(place, recent) } else { 0 }]
+        });
+        let mut run_ends = Vec::from_iter(run_ends);
+        if run_ends.iter().all(Vec::is_empty) {
             return;
         }
-        // A presynaptic spike that is still to come may be earlier than the spikes after this step.
-        let recent = step.saturating_sub(self.lookahead + self.longest_delay + 1);
-        // For each spike that may be dropped, where the longest run of awaited spikes ends that begins with it.
-        let run_ends = self
-            .archives
-            .iter()
-            .map(|archive| vec![0u32; if is_due(archive) { archive.last_through(recent) } else { 0 }]);
-        let mut run_ends = Vec::from_iter(run_ends);
-        dispatch!(self.level, simd => for (row, last) in self.last_spikes.iter().enumerate() {
-            let faded = last.step.saturating_add(self.pairing_steps(last));
-            for synapse in self.table.row(row) {
-                let place = usize::from(self.table.places[synapse]);
-                if run_ends[place].is_empty() {
-                    continue;
+        // Most sources have fired lately, and await all spikes since then. Of those, only the earliest matters.
+        let mut all_awaited_after = vec![Step::MAX; run_ends.len()];
+        for projection in projections.iter().filter(|projection| !projection.weights.is_empty()) {
+            let table = &projection.table;
+            dispatch!(projection.level, simd => traces.of(projection.index).visit_rows(table, #[inline(always)] |last, synapses| {
+                let faded = last.step.saturating_add(projection.pairing_steps(&projection.with_initial_traces(*last)));
+                for synapse in synapses {
+                    let (place, delay) = (table.place(synapse), table.delay_steps(synapse));
+                    if faded >= step {
+                        all_awaited_after[place] = last.step.saturating_sub(delay).min(all_awaited_after[place]);
+                    } else if !run_ends[place].is_empty() {
+                        let first = archives.first_after(simd, place, last.step.saturating_sub(delay));
+                        if let Some(end) = run_ends[place].get_mut(first) {
+                            *end = (archives.first_after(simd, place, faded.saturating_sub(delay)) as u32).max(*end);
+                        }
+                    }
                 }
-                let (archive, delay) = (&self.archives[place], self.table.delay_steps(synapse));
-                let first = archive.first_after(simd, last.step.saturating_sub(delay));
-                if let Some(end) = run_ends[place].get_mut(first) {
-                    *end = (archive.first_after(simd, faded.saturating_sub(delay)) as u32).max(*end);
-                }
-            }
-        });
-        for (archive, run_ends) in self.archives.iter_mut().zip(run_ends).filter(|it| !it.1.is_empty()) {
-            let mut end = 0;
-            let awaited = (0..run_ends.len()).filter(|&at| {
+            }));
+        }
+        for (place, run_ends) in run_ends.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
+            let kept_from = run_ends.len().min(archives.last_through(place, all_awaited_after[place]) + 1);
+            let (spikes, mut end) = (std::mem::take(&mut archives.all[place]), 0);
+            let awaited = (0..kept_from).filter(|&at| {
                 end = run_ends[at].max(end);
                 at < end as usize
             });
-            archive.keep(awaited.chain(run_ends.len()..archive.spikes.len()));
+            archives.replace(place, awaited.chain(kept_from..spikes.len()).map(|at| spikes[at]));
         }
     }
 }

@@ -22,10 +22,10 @@ enum ChosenSynapses {
     OneByOne(Vec<usize>),
     Histogram {
         bins: WeightBins,
-        /// Ranges of numbers that hold all of them, and perhaps others.
-        runs: Vec<Range<usize>>,
-        /// By place, whether that target is chosen.
-        has_target: Vec<bool>,
+        /// Their numbers.
+        runs: Vec<Range<u32>>,
+        /// By place, which of the chosen targets that is.
+        places: Vec<Option<u16>>,
     },
 }
 
@@ -47,18 +47,33 @@ impl WeightProbe {
         let end_place = has_target.iter().rposition(|&it| it).map_or(0, |last| last + 1);
         let runs = table
             .rows_onto(first_place..end_place)
-            .filter(|&(row, _)| record.sources.position(table.sources[row] - first_source).is_some())
+            .filter(|&(source, _)| record.sources.position(source - first_source).is_some())
             .map(|(_, synapses)| synapses);
+        let synapses = runs.flatten().filter(|&it| has_target[table.place(it)]);
         let chosen = match record.histogram {
-            Some(bins) => ChosenSynapses::Histogram { bins, runs: runs.collect(), has_target },
+            Some(bins) => {
+                let (mut runs, mut numbers) = (Vec::<Range<u32>>::new(), 0..);
+                for synapse in synapses.map(|it| it as u32) {
+                    match runs.last_mut() {
+                        Some(run) if run.end == synapse => run.end += 1,
+                        _ => runs.push(synapse..synapse + 1),
+                    }
+                }
+                let places = has_target.iter().map(|&is_chosen| is_chosen.then(|| numbers.next()).flatten());
+                ChosenSynapses::Histogram { bins, runs, places: places.collect() }
+            }
             None => {
-                let mut synapses =
-                    Vec::from_iter(runs.flatten().filter(|&it| has_target[usize::from(table.places[it])]));
-                synapses.sort_by_key(|&synapse| table.places[synapse]);
+                let mut synapses = Vec::from_iter(synapses);
+                synapses.sort_by_key(|&synapse| table.place(synapse));
                 ChosenSynapses::OneByOne(synapses)
             }
         };
         Self { variable, samples: Vec::new(), interval: record.interval_steps, chosen }
+    }
+
+    /// The first step from `step` on after which it takes samples.
+    pub fn next(&self, step: Step) -> Step {
+        step.checked_next_multiple_of(self.interval).unwrap_or(Step::MAX)
     }
 
     /// Takes its samples, if they are due after `step`.
@@ -70,19 +85,19 @@ impl WeightProbe {
             |place: usize, value| Sample { step, neuron: table.neurons.start + place as NeuronId, value };
         match &self.chosen {
             ChosenSynapses::OneByOne(synapses) => {
-                self.samples.extend(synapses.iter().map(|&it| sample(table.places[it].into(), weights[it])));
+                self.samples.extend(synapses.iter().map(|&it| sample(table.place(it), weights[it])));
             }
             ChosenSynapses::Histogram { runs, .. } if runs.is_empty() => {}
-            ChosenSynapses::Histogram { bins, runs, has_target } => {
-                let width = bins.count as usize;
-                let mut counts = vec![0; table.neurons.len() * width];
-                for synapse in runs.iter().cloned().flatten() {
-                    let (place, bin) = (usize::from(table.places[synapse]), bins.of(weights[synapse]));
-                    counts[place * width + bin as usize] += 1;
+            ChosenSynapses::Histogram { bins, runs, places } => {
+                let (width, chosen) = (bins.count as usize, places.iter().flatten().count());
+                let mut counts = vec![0; chosen * width];
+                for synapse in runs.iter().flat_map(|run| run.start as usize..run.end as usize) {
+                    if let Some(nth) = places[table.place(synapse)] {
+                        counts[usize::from(nth) * width + bins.of(weights[synapse]) as usize] += 1;
+                    }
                 }
-                for (place, counts) in
-                    counts.chunks(width).enumerate().filter(|&(place, _)| has_target[place])
-                {
+                let chosen = places.iter().enumerate().filter_map(|(place, nth)| nth.map(|_| place));
+                for (place, counts) in chosen.zip(counts.chunks(width)) {
                     let filled = (0..).zip(counts).filter(|(_, count)| **count > 0);
                     self.samples.extend(filled.map(|(bin, &count)| sample(place, bins.sample(bin, count))));
                 }

@@ -1,0 +1,93 @@
+//! Copying the blocks' state out and in, on all threads.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ranvier_model::{NeuronId, NeuronStates};
+
+use super::block::Block;
+use super::builder::in_parallel;
+use super::{CpuEngine, holding};
+use crate::StateError;
+use crate::ordered::Synapses;
+
+/// Copying so much state takes longer than starting a thread.
+const BYTES_FOR_A_THREAD: usize = 2 << 20;
+
+impl CpuEngine {
+    /// The blocks' own states in order, and then the supplements with the traces of their sources.
+    pub(super) fn copy_state(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates> {
+        let (threads, shared) = (self.threads_for(self.measure_state(neurons)), self.scheduler.read());
+        let tasks = neurons
+            .iter()
+            .flat_map(|wanted| holding(&shared.blocks, wanted).iter().map(move |block| (block, wanted)));
+        let tasks = Vec::from_iter(tasks);
+        let mut saved = in_parallel(threads, tasks.clone(), |(block, wanted)| block.state().save(wanted));
+        let count: usize = saved.iter().flatten().map(|states| states.neurons.len()).sum();
+        self.has_room_for_copy |= count == shared.blocks.iter().map(|block| block.ids.len()).sum::<usize>();
+        if !self.has_room_for_copy {
+            for (block, _) in tasks {
+                block.state().ordered.iter_mut().for_each(|input| input.free_saved());
+            }
+        }
+        let (network, traces) = (&*self.network, &*self.builder.traces);
+        saved.extend(in_parallel(threads, by_population(&shared.blocks, neurons), |(blocks, wanted)| {
+            with_traced_synapses(blocks, &wanted, |synapses| traces.save(network, wanted.clone(), synapses))
+        }));
+        saved.into_iter().flatten().collect()
+    }
+
+    pub(super) fn measure_state(&self, neurons: &[Range<NeuronId>]) -> usize {
+        let shared = self.scheduler.read();
+        let bytes = |(blocks, wanted): (&[Block], Range<NeuronId>)| {
+            blocks.iter().map(|block| block.state().state_bytes(&wanted)).sum::<usize>()
+                + with_traced_synapses(blocks, &wanted, |synapses| self.builder.traces.saved_bytes(synapses))
+        };
+        by_population(&shared.blocks, neurons).into_iter().map(bytes).sum()
+    }
+
+    pub(super) fn take_state(&mut self, states: &[NeuronStates]) -> Result<(), StateError> {
+        let (shared, mut by_block) = (self.scheduler.read(), BTreeMap::new());
+        let (supplements, own): (Vec<_>, Vec<_>) = states.iter().partition(|it| it.is_supplement());
+        for piece in own {
+            for block in holding(&shared.blocks, &piece.neurons) {
+                by_block.entry(block.ids.start).or_insert((block, Vec::new())).1.push(piece);
+            }
+        }
+        let load = |(block, pieces): (&Block, Vec<&NeuronStates>)| {
+            pieces.into_iter().try_for_each(|piece| block.state().load(piece))
+        };
+        let threads = self.threads_for(states.iter().map(NeuronStates::bytes).sum());
+        in_parallel(threads, by_block.into_values().collect(), load)
+            .into_iter()
+            .collect::<Result<(), _>>()?;
+        supplements.into_iter().try_for_each(|supplement| self.builder.traces.load(supplement))
+    }
+
+    fn threads_for(&self, bytes: usize) -> usize {
+        self.measured.threads().min(bytes / BYTES_FOR_A_THREAD)
+    }
+}
+
+/// Those of some `neurons` that the `blocks` have, in ranges of one population, each with its blocks.
+fn by_population<'a>(
+    blocks: &'a [Block],
+    neurons: &[Range<NeuronId>],
+) -> Vec<(&'a [Block], Range<NeuronId>)> {
+    let ranges = neurons.iter().flat_map(|wanted| {
+        let runs =
+            holding(blocks, wanted).chunk_by(|a, b| a.population == b.population && a.ids.end == b.ids.start);
+        runs.map(|run| (run, run[0].ids.start.max(wanted.start)..run[run.len() - 1].ids.end.min(wanted.end)))
+    });
+    ranges.collect()
+}
+
+fn with_traced_synapses<T>(
+    blocks: &[Block],
+    wanted: &Range<NeuronId>,
+    show: impl FnOnce(&[Synapses]) -> T,
+) -> T {
+    let states = Vec::from_iter(blocks.iter().map(Block::state));
+    let inputs = states.iter().flat_map(|state| &state.ordered);
+    show(&Vec::from_iter(inputs.flat_map(|input| input.traced_synapses(wanted))))
+}

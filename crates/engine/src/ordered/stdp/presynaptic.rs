@@ -1,0 +1,304 @@
+//! The last spike of each source with its traces, kept once for all of an engine's blocks.
+//!
+//! Blocks are at different steps, so none reads that table. The first to need a step notes beside each of its spikes what
+//! the table had, and the blocks read those notes. When the threads meet, the table is set to the step that all have
+//! reached, and can be saved.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::RwLock;
+
+use fixedbitset::FixedBitSet;
+use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, StateColumn, Stdp, Step};
+use ranvier_simd::hints;
+use ranvier_wiring::{RowIndex, SynapseTable};
+
+use super::decay::{TraceDecay, TracedSpike};
+use super::forgetting::sweep_steps;
+use super::saving::traced_spikes;
+use crate::StateError;
+use crate::delivery::SpikeHistory;
+use crate::ordered::columns::{ColumnNames, read_values};
+
+const COLUMNS: [&str; 4] = ["sources", "source_steps", "source_traces", "source_slow_traces"];
+const POISONED: &str = "no thread of the engine has panicked";
+
+/// The traces of all sources whose synapses onto an engine's neurons learn.
+#[derive(Default)]
+pub struct SourceTraces {
+    /// Projections with the same sources, lookahead and time constants share a table, which has the index of the first.
+    tables: BTreeMap<usize, TraceTable>,
+    /// By the index of a projection, that of its table.
+    table_of: BTreeMap<usize, usize>,
+    /// The targets' archives are swept at the multiples of this, if there are any.
+    sweep_steps: Option<Step>,
+}
+
+pub struct TraceTable {
+    names: ColumnNames,
+    population: Range<NeuronId>,
+    lookahead: Step,
+    decay: TraceDecay,
+    has_slow: bool,
+    /// Each source that has synapses here has one entry. Another's spikes may not even reach this engine.
+    index: RowIndex,
+    state: RwLock<TableState>,
+}
+
+struct TableState {
+    last: Vec<TracedSpike>,
+    /// The last step whose spikes `last` has seen.
+    through: Step,
+    /// Those since the threads met, by step.
+    fired: Vec<PresynapticSpike>,
+}
+
+#[derive(Clone, Copy)]
+pub struct PresynapticSpike {
+    pub source: NeuronId,
+    pub step: Step,
+    /// The source's spike before this one, with traces that began at 0.
+    pub previous: TracedSpike,
+}
+
+/// The synapses of a projection, given by its index, onto some places of a block.
+pub type Synapses<'a> = (usize, &'a SynapseTable, Range<usize>);
+
+/// The time constants of a projection's presynaptic traces. A rule without a slow one gets the fast one twice.
+pub fn time_constants_ms(stdp: &Stdp) -> [f64; 2] {
+    let fast_ms = stdp.params.get(stdp.rule().tau_plus);
+    [fast_ms, stdp.params.find("tau_plus_triplet").unwrap_or(fast_ms)]
+}
+
+pub fn has_slow_traces(stdp: &Stdp) -> bool {
+    stdp.params.find("tau_plus_triplet").is_some()
+}
+
+impl SourceTraces {
+    /// What a source takes in memory, and at most in a checkpoint.
+    pub const BYTES_EACH: usize = size_of::<TracedSpike>() + size_of::<u32>();
+    pub const SAVED_BYTES_EACH: usize = 24;
+
+    /// For these `synapses` after the step `now`. Sources that it shares with the `earlier` traces keep theirs.
+    pub fn new(network: &Network, synapses: &[Synapses], now: Step, earlier: &Self) -> Self {
+        let mut first_with = BTreeMap::new();
+        let table_of = network.projections.iter().enumerate().filter_map(|(index, projection)| {
+            let (stdp, lookahead) = (projection.stdp()?, network.steps_to_sums(projection));
+            let key = (
+                projection.source,
+                lookahead,
+                time_constants_ms(stdp).map(f64::to_bits),
+                has_slow_traces(stdp),
+            );
+            Some((index, *first_with.entry(key).or_insert(index)))
+        });
+        let mut traces = Self { table_of: table_of.collect(), ..Self::default() };
+        traces.sweep_steps = (!traces.table_of.is_empty()).then(|| sweep_steps(network));
+        for (index, sources) in traces.sources_of(network, synapses) {
+            let table = TraceTable::new(network, &network.projections[index], index, &sources, now);
+            if let Some(earlier) = earlier.tables.get(&index) {
+                table.set(earlier.last_spikes(sources.ones()).into_iter());
+            }
+            traces.tables.insert(index, table);
+        }
+        traces
+    }
+
+    /// The table of the projection with this index, which must have synapses here.
+    pub fn of(&self, projection: usize) -> &TraceTable {
+        &self.tables[&self.table_of[&projection]]
+    }
+
+    /// The first step after `now` at which the threads must meet, for the targets to forget old spikes.
+    pub fn next_sweep(&self, now: Step) -> Step {
+        self.sweep_steps.and_then(|steps| (now + 1).checked_next_multiple_of(steps)).unwrap_or(Step::MAX)
+    }
+
+    /// Call when all blocks are at the step `now`.
+    pub fn settle(&self, now: Step) {
+        self.tables.values().for_each(|table| table.settle(now.saturating_sub(table.lookahead)));
+    }
+
+    /// What some `synapses`, all onto these `neurons`, need in a checkpoint. It is a supplement to the neurons' own state.
+    pub fn save(
+        &self,
+        network: &Network,
+        neurons: Range<NeuronId>,
+        synapses: &[Synapses],
+    ) -> Option<NeuronStates> {
+        let sources = self.sources_of(network, synapses).into_iter();
+        let columns = Vec::from_iter(sources.flat_map(|(index, sources)| self.tables[&index].save(&sources)));
+        (!columns.is_empty()).then_some(NeuronStates { neurons, columns })
+    }
+
+    /// At most what that takes.
+    pub fn saved_bytes(&self, synapses: &[Synapses]) -> usize {
+        let mut counts = BTreeMap::<usize, usize>::new();
+        for (projection, table, places) in synapses {
+            *counts.entry(self.table_of[projection]).or_default() += table.count_onto(places);
+        }
+        let sources =
+            counts.iter().map(|(index, &count)| count.min(self.tables[index].index.synapses() as usize));
+        sources.sum::<usize>() * Self::SAVED_BYTES_EACH
+    }
+
+    /// Takes over the last spikes in a supplement.
+    pub fn load(&self, states: &NeuronStates) -> Result<(), StateError> {
+        let is_there = |table: &&TraceTable| states.column(&table.names.of(COLUMNS[0])).is_some();
+        self.tables.values().filter(is_there).try_for_each(|table| table.load(states))
+    }
+
+    /// For each table, those of its population that have any of the `synapses`.
+    fn sources_of(&self, network: &Network, synapses: &[Synapses]) -> BTreeMap<usize, FixedBitSet> {
+        let mut sources = BTreeMap::new();
+        for (projection, table, places) in synapses {
+            let all = &network.populations[network.projections[*projection].source].neurons;
+            let found = sources
+                .entry(self.table_of[projection])
+                .or_insert_with(|| FixedBitSet::with_capacity(all.len()));
+            table
+                .rows_onto(places.clone())
+                .for_each(|(source, _)| found.insert((source - all.start) as usize));
+        }
+        sources
+    }
+}
+
+impl TraceTable {
+    fn new(
+        network: &Network,
+        projection: &Projection,
+        index: usize,
+        sources: &FixedBitSet,
+        now: Step,
+    ) -> Self {
+        let (stdp, count) = (projection.stdp().expect("only such have a table"), sources.count_ones(..));
+        let mut entries = RowIndex::new(sources.len() as u32, count as f64);
+        sources.ones().for_each(|source| entries.extend(source as u32, &[1]));
+        let (lookahead, mut last) = (network.steps_to_sums(projection), hints::with_huge_pages(count));
+        last.resize(count, TracedSpike::default());
+        Self {
+            names: ColumnNames(index),
+            population: network.populations[projection.source].neurons.clone(),
+            lookahead,
+            decay: TraceDecay::new(time_constants_ms(stdp), network.dt_ms),
+            has_slow: has_slow_traces(stdp),
+            index: entries,
+            state: TableState { last, through: now.saturating_sub(lookahead), fired: Vec::new() }.into(),
+        }
+    }
+
+    /// Appends the spikes after the start of `steps` and through its end, by step. The `history` must have them all.
+    pub fn spikes(&self, history: &SpikeHistory, steps: Range<Step>, spikes: &mut Vec<PresynapticSpike>) {
+        if history.between(steps.start, steps.end).len() == 0 {
+            return;
+        }
+        let mut state = self.state.read().expect(POISONED);
+        if state.through < steps.end {
+            drop(state);
+            self.follow(&mut self.state.write().expect(POISONED), history, steps.end);
+            state = self.state.read().expect(POISONED);
+        }
+        let [first, end] =
+            [steps.start, steps.end].map(|step| state.fired.partition_point(|it| it.step <= step));
+        spikes.extend_from_slice(&state.fired[first..end]);
+    }
+
+    /// Shows `visit` the last spike of the source of each row of a `table`. The blocks must be at rest.
+    #[inline(always)]
+    pub fn visit_rows(&self, table: &SynapseTable, mut visit: impl FnMut(&TracedSpike, Range<usize>)) {
+        let state = self.state.read().expect(POISONED);
+        for (source, synapses) in table.rows() {
+            visit(&state.last[self.entry(source).expect("it has a row")], synapses);
+        }
+    }
+
+    #[inline(always)]
+    fn entry(&self, source: NeuronId) -> Option<usize> {
+        let entry = self.index.of(source.wrapping_sub(self.population.start));
+        (!entry.is_empty()).then_some(entry.start as usize)
+    }
+
+    /// Takes in the spikes `through` a step, unless another thread just has.
+    fn follow(&self, state: &mut TableState, history: &SpikeHistory, through: Step) {
+        let TableState { last, fired, through: seen } = state;
+        let first = fired.len();
+        // Each lookup misses the cache twice. In passes, they wait for memory together.
+        for spike in (*seen + 1..=through).flat_map(|step| history.spikes_of(step)) {
+            self.index.prefetch(spike.neuron - self.population.start);
+            fired.push(PresynapticSpike {
+                source: spike.neuron,
+                step: spike.step,
+                previous: TracedSpike::default(),
+            });
+        }
+        fired[first..]
+            .iter()
+            .filter_map(|it| self.entry(it.source))
+            .for_each(|entry| hints::prefetch(last, entry));
+        let mut kept = first;
+        for at in first..fired.len() {
+            let Some(entry) = self.entry(fired[at].source) else { continue };
+            fired[kept] = PresynapticSpike { previous: last[entry], ..fired[at] };
+            last[entry] = self.decay.next(&last[entry], fired[at].step);
+            kept += 1;
+        }
+        fired.truncate(kept);
+        *seen = through.max(*seen);
+    }
+
+    /// Makes the table that of the `cut`. A preview may have taken it further, and steps without spikes may not have moved it.
+    fn settle(&self, cut: Step) {
+        let TableState { last, through, fired } = &mut *self.state.write().expect(POISONED);
+        for spike in fired.drain(..).rev().take_while(|spike| spike.step > cut) {
+            last[self.entry(spike.source).expect("it was noted")] = spike.previous;
+        }
+        *through = cut;
+    }
+
+    /// Those of some `sources`, counted from the start of the population, that are known here to have fired.
+    fn last_spikes(&self, sources: impl Iterator<Item = usize>) -> Vec<(NeuronId, TracedSpike)> {
+        let state = self.state.read().expect(POISONED);
+        let sources = sources.map(|source| self.population.start + source as NeuronId);
+        let spikes = sources.filter_map(|source| Some((source, state.last[self.entry(source)?])));
+        spikes.filter(|(_, spike)| spike.step > 0).collect()
+    }
+
+    fn set(&self, spikes: impl Iterator<Item = (NeuronId, TracedSpike)>) {
+        let mut state = self.state.write().expect(POISONED);
+        for (source, spike) in spikes {
+            self.entry(source).into_iter().for_each(|entry| state.last[entry] = spike);
+        }
+    }
+
+    fn save(&self, sources: &FixedBitSet) -> Vec<StateColumn> {
+        let spikes = self.last_spikes(sources.ones());
+        let column = |nth: usize, element, bytes: Vec<u8>| {
+            StateColumn::of_common(&self.names.of(COLUMNS[nth]), element, bytes)
+        };
+        let mut columns = vec![
+            column(0, ElementType::U32, spikes.iter().flat_map(|it| it.0.to_le_bytes()).collect()),
+            column(1, ElementType::U32, spikes.iter().flat_map(|it| it.1.step.to_le_bytes()).collect()),
+            column(2, ElementType::F64, spikes.iter().flat_map(|it| it.1.trace.to_le_bytes()).collect()),
+        ];
+        if self.has_slow {
+            columns.push(column(
+                3,
+                ElementType::F64,
+                spikes.iter().flat_map(|it| it.1.slow.to_le_bytes()).collect(),
+            ));
+        }
+        columns
+    }
+
+    fn load(&self, states: &NeuronStates) -> Result<(), StateError> {
+        let [sources, steps, traces, slow] = COLUMNS.map(|quantity| self.names.of(quantity));
+        let spikes = traced_spikes(
+            read_values(states, &steps, u32::from_le_bytes)?,
+            read_values(states, &traces, f64::from_le_bytes)?,
+            read_values(states, if self.has_slow { &slow } else { &traces }, f64::from_le_bytes)?,
+        );
+        self.set(read_values(states, &sources, u32::from_le_bytes)?.zip(spikes));
+        Ok(())
+    }
+}
