@@ -19,7 +19,7 @@ def network() -> rv.Model:
     model.add_spike_source("cue", [[]] * SIZE)
     model.connect("noise", "iaf", rv.FixedIndegree(5), weight=30, delay=1, synapse_model="stdp_synapse")
     edges = np.random.default_rng(1).integers(0, SIZE, (2, 400))
-    model.connect("cue", "adex", rv.FromArrays(*edges, weight=np.linspace(1, 9, 400)), delay=0.5)
+    model.connect("cue", "adex", rv.FromArrays(edges[0], edges[1], np.linspace(1, 9, 400)), delay=0.5)
     model.connect("adex", "iaf", rv.FixedIndegree(5), weight=20, delay=2)
     return model
 

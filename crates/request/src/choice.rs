@@ -117,8 +117,8 @@ impl Experiment {
         }
         if committed > until && (has_unasked_end || self.change_at.is_none()) {
             warnings.push(format!(
-                "the store already holds {} ms of this run, and keeps all of it although the duration is {} ms; \
-                 read only that part, or use another store",
+                "the store already holds {} ms of this run, and keeps all of it; its first {} ms are what was asked \
+                 for here",
                 ms(committed),
                 ms(until)
             ));
