@@ -41,3 +41,7 @@ edited model's whole check, and is never read. Spikes, samples, states and answe
 
 **What needs a restart.** A `refractory_source`, whose past is kept with the log. A rate with a `start` or a `stop`. Numbers with units onto equations. The first `V_min` of a part.
 A listed weight that passes the bound, or gets the other sign. A restart keeps stored rows, lists and the tables of plastic synapses, unless their projection has changed.
+
+**How well the tests see.** Of 23 faults that were put into the edits and restarts by hand, the tests of editing at first found 15. None changed a model's weights
+for a living engine, so six ways to keep stale rows or tables passed, and so did stale initial values at step 0. Those have tests now. One fault is left: forgetting the past two steps
+too soon, which would show only if a block were split within those steps.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use ranvier_engine::{Config, CpuEngine, Engine, values_at_start};
 use ranvier_model::{
-    Answer, Edit, Edited, Editor, GivenValue, ListColumns, Model, Network, Query, Seeds, Step, SynapseChoice,
-    arbitrary,
+    Answer, Continuation, Edit, Edited, Editor, GivenValue, ListColumns, Model, Network, Query, Seeds, Step,
+    SynapseChoice, arbitrary,
 };
 use serde_json::{Value as Json, json};
 
@@ -48,11 +48,17 @@ proptest! {
         let model = dice.extend(&model, folder.path());
         let mut network = Arc::new(model.check().unwrap());
         prop_assume!(ranvier_engine::check(&network).is_ok());
-        let mut editor = Editor::new(model, Network::clone(&network));
+        let mut editor = Editor::new(model.clone(), Network::clone(&network));
         let mut members = splits[0].of(&network);
         let (mut living, mut reference) = (Record::default().restarted(&network, seeds, &members), Record::default());
         for _ in 0..6 {
             let now = living.step;
+            let may_follow = |it: &Model| it.may_continue(editor.model(), Continuation::Fork).is_ok();
+            if let Some(revised) = dice.revise(editor.model()).filter(may_follow) {
+                let network = Arc::new(revised.check().unwrap());
+                editor = Editor::new(revised, Network::clone(&network));
+                living = living.restarted(&network, seeds, &members);
+            }
             for _ in 0..dice.below(8) {
                 let edit = dice.edit(editor.network(), now, |query| living.read(query));
                 let edit = Edit::from_bytes(&edit.to_bytes()).unwrap();
@@ -83,7 +89,10 @@ proptest! {
             living.assert_same(&reference, &format!("through step {until}"));
         }
 
-        // Another trial of the network as it has become, on the same build.
+        // Another trial on the same build, of the network as it has become or as it was.
+        if dice.one_in(2) {
+            network = Arc::new(model.check().unwrap());
+        }
         members.iter_mut().for_each(|member| member.origin = Origin::RolledBack);
         let (seeds, engines) = (Seeds { seed, trial: 2 }, living.engines);
         let again = Record { engines, ..Record::default() }.continued(&network, seeds, &members, reference.step);
@@ -177,6 +186,19 @@ fn parameters_are_set_for_any_part_and_drawn_again() {
 }
 
 #[test]
+fn initial_values_follow_parameters_that_are_set_before_the_first_step() {
+    let leaky = json!({"equations": "dv/dt = (rest - v)/tau : 1", "initial": "v = rest", "params": {"rest": 1, "tau": 5}});
+    let mut living = Living::new(json!({
+        "neuron_models": {"leaky": leaky},
+        "populations": [{"name": "E", "size": 2, "model": "leaky", "params": {"rest": [1, 2]}}],
+    }));
+    living.set(Some(&[1]), &[("rest", json!(7))]).unwrap();
+    assert_eq!(living.get("v"), [1.0, 7.0]);
+    living.advance(1).set(Some(&[0]), &[("rest", json!(3))]).unwrap();
+    assert_eq!(living.get("v"), [1.0, 7.0]);
+}
+
+#[test]
 fn a_current_holds_the_spike_that_has_just_arrived_and_an_assignment_replaces_it() {
     let cue = json!({"name": "cue", "size": 1, "model": "spike_source", "params": {"times": [[1]]}});
     let mut living = Living::new(json!({
@@ -256,6 +278,18 @@ fn a_model_file_assigns_weights_at_its_times_and_a_list_of_the_wrong_length_ends
         assert_eq!((fault.step, fault.index), (51, 1));
         assert!(fault.to_string().contains("gives it 1 weights for 2 synapses"), "{fault}");
     }
+}
+
+#[test]
+fn another_trial_has_only_its_own_assignments_of_weights() {
+    let folder = tempfile::tempdir().unwrap();
+    let scaled =
+        |factor: f64| metered_list(folder.path(), json!({"assignments": [{"time": 0, "factor": factor}]}));
+    let mut living = Living::new(scaled(2.0));
+    assert_eq!(living.advance(3).weights(), [2.0, 4.0, 8.0, 16.0]);
+    let other = Arc::new(Model::from_tree(scaled(2.5)).unwrap().check().unwrap());
+    living.engine.restart(other, 1.into(), &[0..2, 2..4], &Config::default(), 0, false).unwrap();
+    assert_eq!(living.advance(3).weights(), [2.5, 5.0, 10.0, 20.0]);
 }
 
 #[test]

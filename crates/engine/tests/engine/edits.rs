@@ -85,6 +85,25 @@ impl Dice {
         Model::from_tree(tree).unwrap()
     }
 
+    /// The `model` with other weights or another rate of learning in one projection, if that is a valid one.
+    pub fn revise(&mut self, model: &Model) -> Option<Model> {
+        let (mut tree, network) = (serde_json::to_value(model).unwrap(), model.check().unwrap());
+        let projection = self.pick(&Vec::from_iter(&network.projections))?;
+        let table = &mut tree["projections"][projection.number];
+        // The greater factor gives the targets' sums another scale.
+        let weight = projection.weight.quantile(0.5) * if self.one_in(2) { 0.8 } else { 6.0 };
+        if projection.stdp().is_some() {
+            table["learning"] = (table["learning"] == false).into();
+        } else if table["weight"].is_number() == self.one_in(3) {
+            let [min, max] = [weight.min(weight / 2.0), weight.max(weight / 2.0)];
+            table["weight"] = json!({"uniform": {"min": min, "max": max}});
+        } else {
+            table["weight"] = weight.into();
+        }
+        let revised = Model::from_tree(tree).ok()?;
+        revised.check().is_ok_and(|network| ranvier_engine::check(&network).is_ok()).then_some(revised)
+    }
+
     pub fn query(&mut self, network: &Network) -> Query {
         let population = self.below(network.populations.len());
         let (size, dynamics) =
