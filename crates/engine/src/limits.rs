@@ -1,6 +1,7 @@
 //! The few valid models that exceed the engine's number formats.
 
 use std::collections::HashMap;
+use std::sync::{Mutex, PoisonError};
 
 use ranvier_model::{Distribution, DrawEnds, Family, Network, Projection, Value};
 use ranvier_wiring::{self as wiring, ComputedWeights, MOST_SYNAPSES};
@@ -18,9 +19,14 @@ const FEWEST_QUANTA: f64 = 50.0;
 /// About so many rows of a list are in memory at a time.
 const ROWS_AT_ONCE: f64 = 1e7;
 
+/// The listed projections of the last network that has passed, each with its quantum. Its trials need not read them again.
+static UNDISTORTED: Mutex<Vec<(Projection, f64)>> = Mutex::new(Vec::new());
+
 /// Refuses a network that the engine could not simulate faithfully.
 pub fn check(network: &Network) -> Result<(), BuildError> {
     network.check_partners()?;
+    let undistorted = || UNDISTORTED.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut lists = Vec::new();
     for (target, incoming) in network.populations.iter().zip(wiring::incoming(network)) {
         let quantum = wiring::fixed_point_scale(network, &incoming).quantum();
         for index in incoming {
@@ -32,7 +38,11 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
                 return Err(BuildError::Indegree { projection: index, indegree, limit: MOST_SYNAPSES });
             }
             check_formula(projection)?;
-            if quantum > wiring::coarsest_quantum(projection) || distorts_list(network, projection, quantum)?
+            let listed = projection.rule.list().map(|_| (projection.clone(), quantum));
+            let is_known = listed.as_ref().is_some_and(|listed| undistorted().contains(listed));
+            lists.extend(listed);
+            if quantum > wiring::coarsest_quantum(projection)
+                || (!is_known && distorts_list(network, projection, quantum)?)
             {
                 return Err(BuildError::TinyWeight {
                     projection: index,
@@ -44,6 +54,7 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
             check_tails(projection)?;
         }
     }
+    *undistorted() = lists;
     Ok(())
 }
 
@@ -85,7 +96,7 @@ fn check_tails(Projection { number, weight, rule, .. }: &Projection) -> Result<(
 }
 
 /// Whether some neuron gets only weights from a list that are too light for the `quantum`. Beside a neuron's heavier
-/// ones, light weights do not matter. This reads the list, but hardly any model has so coarse a quantum.
+/// ones, light weights do not matter. This reads the list, but few models have so coarse a quantum.
 fn distorts_list(network: &Network, projection: &Projection, quantum: f64) -> Result<bool, BuildError> {
     let Some(list) = projection.rule.list().filter(|list| list.has_weights && quantum > HARMLESS_QUANTUM)
     else {

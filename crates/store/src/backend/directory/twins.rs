@@ -44,7 +44,7 @@ impl Directory {
                 break;
             }
         }
-        match best.filter(|twin| list.id.is_in(Path::new(&super::way::path_of(twin)))) {
+        match best.filter(|twin| list.id.was_seen_in(Path::new(&super::way::path_of(twin)))) {
             Some(twin) => temp_file.replace_by_link_to(&twin).map(|()| true),
             None => Ok(false),
         }
