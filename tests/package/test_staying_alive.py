@@ -124,6 +124,22 @@ def test_a_script_does_not_notice_kills(
     assert rv.open("store").status()["state"] == "finished"
 
 
+def test_nor_that_all_machines_die_after_one_was_stopped(
+    undisturbed: list[object], ours: Callable[[str], list[int]]
+) -> None:
+    with rv.Simulation(network(), "store", progress=False, **THREE_MACHINES) as simulation:
+        seen: list[object] = []
+        for checksum in rounds(simulation, ROUNDS):
+            seen.append(checksum)
+            if len(seen) == 10:
+                os.kill(ours("serve")[0], signal.SIGTERM)
+                wait_until(lambda: len(ours("serve")) == 2)
+            elif len(seen) == 30:
+                for machine in ours("serve"):
+                    os.kill(machine, signal.SIGKILL)
+        assert [*seen, simulation.results.digest] == undisturbed
+
+
 def test_nor_a_machine_that_hangs_and_comes_back(
     undisturbed: list[object], ours: Callable[[str], list[int]]
 ) -> None:

@@ -267,7 +267,7 @@ mod tests {
     fn an_end_that_is_long_in_coming_gives_way_to_an_earlier_one_and_never_to_a_later() {
         for is_held in [false, true] {
             let length = WindowLength { steps: None, time: Some(WINDOW_TIME) };
-            let mut scheduler = WindowScheduler::new(length, Step::MAX, Schedule::default(), None);
+            let mut scheduler = WindowScheduler::new(length, OPEN_END - 1, Schedule::default(), None);
             let began = Instant::now();
             assert!(ends_after(&mut scheduler, began, 0, 1).is_empty());
             if is_held {
@@ -285,7 +285,7 @@ mod tests {
     /// How many seconds pass from each request to the next, if saving the window between them stalls the ranks so.
     fn window_times_s(stalls_ms: &[u64]) -> Vec<u64> {
         let length = WindowLength { steps: None, time: Some(WINDOW_TIME) };
-        let mut scheduler = WindowScheduler::new(length, Step::MAX, Schedule::default(), None);
+        let mut scheduler = WindowScheduler::new(length, OPEN_END - 1, Schedule::default(), None);
         let situation = |now, step, proposal| Situation {
             now,
             committed: step,

@@ -48,7 +48,7 @@ pub enum News {
     Failed(u8),
     /// A machine has seen another launch commit.
     Overtaken,
-    /// All are gone without a word. Launching again starts others.
+    /// The last is gone without a word. Launching again starts others.
     Died,
 }
 
@@ -77,7 +77,7 @@ struct Launch {
     /// Known once a machine has opened it, so that guests can take the model from the store.
     run: Option<RunId>,
     interrupt: Option<Interrupt>,
-    /// The exit code of the last machine that has left it.
+    /// The exit code of the last machine that has left it, unless that one died.
     exit: Option<u8>,
 }
 
@@ -234,9 +234,11 @@ impl Machines {
             }
             ConnectionEvent::Closed => {
                 let machine = self.connections.remove(&id).and_then(|connection| connection.machine);
-                return Ok(machine
-                    .filter(|machine| machine.given == self.number)
-                    .and_then(|_| self.end_if_deserted()));
+                let Some(machine) = machine.filter(|it| it.given == self.number) else { return Ok(None) };
+                if let Some(launch) = self.launch.as_mut().filter(|_| machine.ended < self.number) {
+                    launch.exit = None;
+                }
+                return Ok(self.end_if_deserted());
             }
             ConnectionEvent::Message(message) => message,
         };
