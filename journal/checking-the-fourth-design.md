@@ -13,7 +13,7 @@ two to six times as many busy threads as cores. No real machines took part.
 | stores of formats 1 to 3, retired four deep and restored | one of each | none |
 | S3 behind a proxy: odd prefixes, tokens that expire at any call, redirects, false dates, versioning | 33 cases | none |
 | random scripts on a living `Simulation`, held to themselves on other ranks, run again, repaired and forked, and to the release before | 48 seeds, twice | the two below |
-| the campaign | see below | none |
+| the campaign | at 79140358: 16 scenarios, 3 of them on S3, with 319 faults. 2,400 commits, 30 million rows and 7,500 rounds of a loop were compared | none |
 
 ## What it found
 
