@@ -75,7 +75,7 @@ def is_distribution(value: object) -> bool:
 def distributions_in(value: object) -> list[Tree]:
     """Return the tables of all distributions in a piece of a model's tree. A schedule may have many."""
     if isinstance(value, ByNeuron):
-        return distributions_in([it for it, _ in value.drawn])
+        return [table for it, _ in value.drawn for table in distributions_in(it)]
     if isinstance(value, dict):
         items = list(value.values())
         return (

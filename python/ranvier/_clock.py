@@ -21,7 +21,7 @@ class Clock:
 
     def ms(self, step: int) -> float:
         """Return the time at which a step ends."""
-        return float(self.all_ms(np.array([step]))[0])
+        return _native.time_ms(self.dt, int(step))
 
     def all_ms(self, steps: NDArray[np.integer]) -> NDArray[np.float64]:
         """Return the times at which steps end."""
@@ -29,12 +29,15 @@ class Clock:
 
     def time(self, value: Any) -> float:
         """Return in ms a time that a script gives, perhaps with a unit or in single precision."""
+        if type(value) in (int, float):
+            return float(value)
         ms: float = plain(on_grid(value, self.dt), "ms")
         return ms
 
     def end_of(self, duration: float) -> float:
         """Return the time at which a run of this duration ends, which the command rounds up to the grid."""
-        return self.ms(math.ceil(duration / self.dt - 1e-6))
+        steps = math.ceil(duration / self.dt - 1e-6)
+        return self.ms(steps) if 0 <= steps < 2**32 else duration
 
     def steps_until(self, times: ArrayLike) -> NDArray[np.uint32]:
         """Return the first step that ends at each time or later, which is the one that fires a spike."""

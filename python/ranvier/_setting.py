@@ -86,7 +86,7 @@ def edit_of(model: Contents, part: Population, values: Mapping[str, Any]) -> _na
 def next_draw(model: Contents, population: str, name: str) -> int:
     """Return a number for a new distribution of this parameter that none of its earlier ones has had."""
     entry = model._entries[population]
-    present = distributions_in([entry.get(table, {}).get(name) for table in ("params", "initial")])
+    present = distributions_in(entry.get("params", {}).get(name) or entry.get("initial", {}).get(name))
     return max([model._draws.get((population, name), 0), *(it.get("draw", 0) + 1 for it in present)])
 
 
@@ -179,24 +179,20 @@ class _Change:
 
     def _copy_of(self, name: str, value: Any) -> Any:
         """Return a number as it is, plain numbers by neuron as an array, and anything else as a tree."""
-        value = on_grid(value, self.model.dt) if not _units.holds_unit(value) else value
+        if type(value) in (int, float, np.float64):
+            return value if type(value) is int else float(value)
         is_by_neuron = name in self.names.params or name in self.names.variables
-        if is_by_neuron and type(value) in (np.ndarray, list) and np.shape(value[:1]) == (1,):
+        if is_by_neuron and type(value) in (np.ndarray, list) and not _units.holds_unit(value):
+            # A list of lists may be ragged.
             with contextlib.suppress(ValueError):
-                array = np.asarray(value)
+                array = np.asarray(on_grid(value, self.model.dt))
                 if (
                     array.dtype.kind in "iuf"
                     and array.shape == (self.part.size,)
                     and np.isfinite(array).all()
                 ):
                     return array.astype(np.float64)
-        if isinstance(value, float):
-            return float(value)
-        return (
-            value
-            if type(value) is int
-            else as_tree(as_signal(value) if self.is_source else value, self.model.dt)
-        )
+        return as_tree(as_signal(value) if self.is_source else value, self.model.dt)
 
     def _assignments(self) -> list[Assignment]:
         return [Assignment(self.part.name, *it, self.part._spelt) for it in self.variables.items()]

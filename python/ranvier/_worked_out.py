@@ -18,7 +18,7 @@ NOTES = "worked_out_from"
 
 def note_values(entry: Tree, part: Population, paths: Collection[str]) -> None:
     """Note that a `part` of the population of this `entry`, or all of it, has been given values."""
-    if part._holds_all:
+    if part._holds_all and NOTES in entry:
         forget(entry, paths)
     if _follows(part) == "positions":
         _note(entry, "positions", paths)

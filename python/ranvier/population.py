@@ -7,6 +7,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import accumulate, groupby
 from typing import Protocol, Self, TypeAlias
 
@@ -35,6 +36,28 @@ class _Owner(Protocol):
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None: ...
 
 
+@dataclass
+class _Known:
+    """What a population or a part consists of at one `revision` of its model. A loop asks at each step."""
+
+    revision: int
+    everyone: range
+    # The indices of a part.
+    own: Places | None
+
+    @cached_property
+    def places(self) -> Places:
+        return range(len(self.everyone)) if self.own is None else self.own
+
+    @cached_property
+    def holds_all(self) -> bool:
+        return len(self.places) == len(self.everyone) and ascends(self.places)
+
+    @cached_property
+    def for_ranks(self) -> NDArray[np.uint32] | None:
+        return None if self.holds_all else as_array(self.places).astype(np.uint32)
+
+
 class Population:
     """Neurons of one kind, or some of them.
 
@@ -53,18 +76,17 @@ class Population:
     _layout: str | None
     # The region or the slice that chose this part from the whole, if it follows changes of the model.
     _choice: Mask | slice | None = None
-    # A revision of the model, and at that revision the numbers of all neurons and the indices of a part.
-    _known: tuple[int, range, Places | None]
+    _known: _Known
 
     def __init__(
         self, name: str, neurons: range, *, _model: _Owner | None = None, _layout: str | None = None
     ) -> None:
-        known = _model._revision if _model else 0, neurons, None
+        known = _Known(_model._revision if _model else 0, neurons, None)
         vars(self).update(name=name, _model=_model, _layout=_layout, _known=known)
 
     def __getitem__(self, indices: Indices) -> Population:
         places = self._is_inside(indices) if isinstance(indices, Mask) else indices
-        places, (_, everyone, own) = chosen(self.size, places, f'"{self.name}"'), self._present()
+        places, own = chosen(self.size, places, f'"{self.name}"'), self._present().own
         if isinstance(indices, slice) and (indices.start or 0, indices.stop, indices.step or 1) == (
             0,
             None,
@@ -73,7 +95,7 @@ class Population:
             return self
         if own is not None:
             return self._with(taken(own, places))
-        is_following = isinstance(indices, Mask) or follows_size(indices, len(everyone))
+        is_following = isinstance(indices, Mask) or follows_size(indices, self.size)
         # A script may go on to move the array that is a region's anchor.
         return self._with(places, deepcopy(indices) if is_following else None)  # type: ignore[arg-type]
 
@@ -122,7 +144,7 @@ class Population:
     @property
     def size(self) -> int:
         """How many neurons there are."""
-        return len(self._places)
+        return len(self._present().places)
 
     @property
     def area(self) -> str:
@@ -169,28 +191,27 @@ class Population:
     @property
     def _everyone(self) -> range:
         """The numbers of the neurons of the whole population."""
-        return self._present()[1]
+        return self._present().everyone
 
     @property
     def _places(self) -> Places:
         """The same as `indices`, without making a list."""
-        _, everyone, own = self._present()
-        return range(len(everyone)) if own is None else own
+        return self._present().places
 
     @property
     def _for_ranks(self) -> NDArray[np.uint32] | None:
         """The indices as a living simulation takes them. `None` is all."""
-        return None if self._holds_all else as_array(self._places).astype(np.uint32)
+        return self._present().for_ranks
 
     @property
     def _is_part(self) -> bool:
         """Whether it was chosen from a population. It may still happen to hold all neurons."""
-        return self._known[2] is not None
+        return self._known.own is not None
 
     @property
     def _holds_all(self) -> bool:
         """Whether it has all neurons of its population, in their order."""
-        return self.size == len(self._everyone) and ascends(self._places)
+        return self._present().holds_all
 
     @property
     def _spelt(self) -> Indices | None:
@@ -203,14 +224,13 @@ class Population:
             return slice(int(places[0]), None, int(self._choice.step or 1))
         return self._choice or (range(self.size) if self._holds_all else places)
 
-    def _present(self) -> tuple[int, range, Places | None]:
+    def _present(self) -> _Known:
         """Return what is `_known`, once that has followed any change of the model."""
-        revision, _, own = self._known
-        if self._model and revision != self._model._revision and self.name in self._model._numbers:
-            everyone = self._model._numbers[self.name]
-            if own is not None:
-                own = self._model._populations[self.name][self._choice or own]._places
-            vars(self)["_known"] = self._model._revision, everyone, own
+        known, model = self._known, self._model
+        if model is None or known.revision == model._revision or self.name not in model._numbers:
+            return known
+        own = None if known.own is None else model._populations[self.name][self._choice or known.own]._places
+        vars(self)["_known"] = _Known(model._revision, model._numbers[self.name], own)
         return self._known
 
     def _own_model(self) -> _Owner:
@@ -236,7 +256,8 @@ class Population:
     def _with(self, places: Places | None, choice: Mask | slice | None = None) -> Population:
         """Return other neurons of the same population, or with `None` all of them."""
         part = object.__new__(Population)
-        vars(part).update(vars(self), _known=(*self._present()[:2], places), _choice=choice)
+        known = self._present()
+        vars(part).update(vars(self), _known=_Known(known.revision, known.everyone, places), _choice=choice)
         return part
 
     def _ascending(self) -> Population:

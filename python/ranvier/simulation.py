@@ -100,7 +100,8 @@ class Simulation:
 
     def get(self, neurons: Neurons, name: str) -> NDArray[np.float64]:
         """Return the present value of a variable or a parameter for each of these neurons, in their order."""
-        return np.concatenate([np.empty(0), *(self._get(it, name) for it in self._model._members(neurons))])
+        values = [self._get(it, name) for it in self._model._members(neurons)]
+        return values[0] if len(values) == 1 else np.concatenate([np.empty(0), *values])
 
     def set(
         self, neurons: Neurons, values: Mapping[str, NeuronValue] | None = None, /, **named: NeuronValue

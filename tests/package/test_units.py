@@ -107,6 +107,9 @@ def test_a_part_takes_a_list_of_values_with_units() -> None:
     cells = rv.Model().add_population("E", 3, params={"I_e": 5})
     cells[[2, 0]].set(I_e=[1 * pq.nA, "20*pA"])
     assert cells.get("I_e").tolist() == [20, 5, 1000]
+    cells[:2].set(I_e=[2 * pq.nA, 3 * pq.nA], V_m=[-0.06, -0.05] * pq.V)
+    assert (cells.get("I_e").tolist(), cells.get("V_m").tolist()) == ([2000, 3000, 1000], [-60, -50, -70])
+    assert cells.set(I_e=[4 * pq.nA] * 3).get("I_e").tolist() == [4000] * 3
     with pytest.raises(rv.ModelError, match="differ in their units"):
         cells[:2].set(I_e=["1*nA", "1*mV"])
 

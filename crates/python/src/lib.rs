@@ -47,7 +47,7 @@ mod native {
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};
     #[pymodule_export]
-    use crate::time_grid::{last_step_by, times_ms};
+    use crate::time_grid::{last_step_by, time_ms, times_ms};
     #[pymodule_export]
     use crate::weights::ChosenWeights;
 

@@ -15,6 +15,11 @@ pub fn times_ms<'py>(
 }
 
 #[pyfunction]
+pub fn time_ms(dt_ms: f64, step: Step) -> f64 {
+    TimeGrid::new(dt_ms).ms(step)
+}
+
+#[pyfunction]
 pub fn last_step_by(dt_ms: f64, ms: f64) -> Step {
     TimeGrid::new(dt_ms).last_step_by(ms)
 }
