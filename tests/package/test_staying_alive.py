@@ -43,6 +43,13 @@ def stat_of(pid: int) -> list[str] | None:
     return None if fields[0] == "Z" else fields
 
 
+def words_of(pid: int) -> list[str]:
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+    except OSError:
+        return []
+
+
 def below(ancestor: int, word: str = "") -> list[int]:
     """The descendants that have this word on their command line, but for any shell."""
     pids = (int(it.name) for it in Path("/proc").iterdir() if it.name.isdecimal())
@@ -50,8 +57,7 @@ def below(ancestor: int, word: str = "") -> list[int]:
     found, level = [], [ancestor]
     while level := [pid for pid, parent in parents.items() if parent in level]:
         found += level
-    words = {pid: Path(f"/proc/{pid}/cmdline").read_text().split("\0") for pid in found}
-    return sorted(pid for pid in found if not word or (word in words[pid] and words[pid][0] != "sh"))
+    return sorted(pid for pid in found if not word or (word in (words := words_of(pid)) and words[0] != "sh"))
 
 
 @pytest.fixture
