@@ -88,6 +88,9 @@ fn list(
     Ok(())
 }
 
+/// Takes synapses some at a time, and may reorder them.
+type Chunks<'a> = dyn FnMut(&mut [Synapse]) + 'a;
+
 /// The synapses of one projection onto some neurons of its target population.
 pub struct Listing<'a> {
     /// What they are part of.
@@ -128,16 +131,22 @@ impl<'a> Listing<'a> {
         }
     }
 
-    pub(crate) fn emit(&self, emit: &mut impl FnMut(Synapse)) -> Result<(), ModelError> {
+    fn emit(&self, emit: &mut impl FnMut(Synapse)) -> Result<(), ModelError> {
+        self.emit_chunks(1, &mut |chunk| chunk.iter().copied().for_each(&mut *emit))
+    }
+
+    /// Hands over the synapses in chunks, from so many tiles `together`. If that is all of them, and there are at most
+    /// [`MOST_NEURONS`] targets, each chunk has all synapses of its sources, and later chunks have later sources.
+    pub(crate) fn emit_chunks(&self, together: usize, emit: &mut Chunks) -> Result<(), ModelError> {
         match Wiring::of(self.network, &self.network.projections[self.index]) {
-            Wiring::Drawn(tiling) => self.drawn(tiling, emit),
+            Wiring::Drawn(tiling) => self.drawn(tiling, together, emit),
             Wiring::Listed(list) => self.listed(list, emit)?,
             Wiring::Spatial(_) => self.spatial(emit),
         }
         Ok(())
     }
 
-    fn drawn(&self, tiling: Tiling, emit: &mut impl FnMut(Synapse)) {
+    fn drawn(&self, tiling: Tiling, together: usize, emit: &mut Chunks) {
         let Self { network, seed, index, source, ref targets, scale, method, level } = *self;
         let projection = &network.projections[index];
         let [first_source, first] =
@@ -149,45 +158,53 @@ impl<'a> Listing<'a> {
         if wanted.is_empty() || own_sources.is_empty() {
             return;
         }
-        let (mut scratch, mut synapses) = (TileScratch::default(), Vec::new());
-        for tile in tiles(level, network, seed, index, tiling, &wanted, &crate::in_turn) {
+        let (mut scratch, mut synapses, mut chunk) = (TileScratch::default(), Vec::new(), Vec::new());
+        for tiles in tiles(level, network, seed, index, tiling, &wanted, &crate::in_turn).chunks(together) {
             // A chunk may have neighbours of the sources too.
-            for sources in tile.tiling().source_chunks(own_sources.clone(), tile.targets.len()) {
-                match method {
-                    Method::Kernels(_) => tile.list(sources, &tile.targets, &mut scratch, &mut synapses),
-                    Method::Definition => {
-                        synapses.extend(sources.flat_map(|source| tile.defined_synapses(source)))
+            let width = tiles.iter().map(|tile| tile.targets.len()).sum();
+            for sources in tiles[0].tiling().source_chunks(own_sources.clone(), width) {
+                for tile in tiles {
+                    match method {
+                        Method::Kernels(_) => {
+                            tile.list(sources.clone(), &tile.targets, &mut scratch, &mut synapses)
+                        }
+                        Method::Definition => {
+                            synapses.extend(sources.clone().flat_map(|it| tile.defined_synapses(it)))
+                        }
+                    }
+                    for synapse in synapses.drain(..) {
+                        let target = tile.targets.start + (synapse.entry & TARGET_MASK);
+                        if wanted.contains(&target) && ends.sources.own().contains(&synapse.source) {
+                            chunk.push(Synapse {
+                                source: first_source + ends.sources.index(synapse.source),
+                                target: first + ends.targets.index(target),
+                                weight: count_of(synapse.entry) as f64 * scale.quantum(),
+                                delay_steps: synapse.delay,
+                            });
+                        }
                     }
                 }
-                for synapse in synapses.drain(..) {
-                    let target = tile.targets.start + (synapse.entry & TARGET_MASK);
-                    if wanted.contains(&target) && ends.sources.own().contains(&synapse.source) {
-                        emit(Synapse {
-                            source: first_source + ends.sources.index(synapse.source),
-                            target: first + ends.targets.index(target),
-                            weight: count_of(synapse.entry) as f64 * scale.quantum(),
-                            delay_steps: synapse.delay,
-                        });
-                    }
-                }
+                emit(&mut chunk);
+                chunk.clear();
             }
         }
     }
 
-    fn listed(&self, list: &ConnectionList, emit: &mut impl FnMut(Synapse)) -> Result<(), ModelError> {
+    fn listed(&self, list: &ConnectionList, emit: &mut Chunks) -> Result<(), ModelError> {
         let Self { network, seed, index, scale, .. } = *self;
         // A plastic weight is rounded only when it is passed on.
         let is_exact = network.projections[index].stdp().is_some();
         for part in self.parts(2 * MOST_NEURONS) {
-            for synapse in listed_synapses(network, seed, index, list, part, scale)? {
-                let rounded = scale.count(synapse.weight) as f64 * scale.quantum();
-                emit(if is_exact { synapse } else { Synapse { weight: rounded, ..synapse } });
+            let mut synapses = listed_synapses(network, seed, index, list, part, scale)?;
+            for synapse in synapses.iter_mut().filter(|_| !is_exact) {
+                synapse.weight = scale.count(synapse.weight) as f64 * scale.quantum();
             }
+            emit(&mut synapses);
         }
         Ok(())
     }
 
-    fn spatial(&self, emit: &mut impl FnMut(Synapse)) {
+    fn spatial(&self, emit: &mut Chunks) {
         let Self { network, seed, index, scale, method, level, .. } = *self;
         let projection = &network.projections[index];
         let [first_source, first] =
@@ -201,24 +218,23 @@ impl<'a> Listing<'a> {
                 continue;
             }
             let patch = wiring.patch(targets);
-            let mut show = |TileSynapse { source, delay, entry, .. }| {
-                let (source, target) = (first_source + source, part.start + (entry & TARGET_MASK));
-                emit(Synapse {
-                    source,
-                    target,
-                    weight: count_of(entry) as f64 * scale.quantum(),
-                    delay_steps: delay,
-                });
+            let shown = |TileSynapse { source, delay, entry, .. }| Synapse {
+                source: first_source + source,
+                target: part.start + (entry & TARGET_MASK),
+                weight: count_of(entry) as f64 * scale.quantum(),
+                delay_steps: delay,
             };
             if let Method::Definition = method {
-                patch.defined_synapses().into_iter().for_each(&mut show);
+                emit(&mut Vec::from_iter(patch.defined_synapses().into_iter().map(shown)));
                 continue;
             }
-            let only = |source: u32| Vec::from_iter(Some(source..source + 1));
+            let (only, mut chunk) = (|source: u32| Vec::from_iter(Some(source..source + 1)), Vec::new());
             for sources in self.source.map_or_else(|| patch.sources(), only) {
                 patch.generate(sources.map(|source| (source, 0)), &mut scratch, &mut |batch| {
-                    (0..batch.len).for_each(|at| show(batch.synapse(at)));
+                    chunk.extend((0..batch.len).map(|at| shown(batch.synapse(at))));
                 });
+                emit(&mut chunk);
+                chunk.clear();
             }
         }
     }

@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step};
+use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step, Synapse};
 use ranvier_simd::hints;
 
 use crate::listing::Listing;
@@ -41,61 +41,61 @@ pub struct SynapseTable {
 
 impl SynapseTable {
     /// The synapses of a `listing`, and the initial weight of each.
-    ///
-    /// They are made twice, first to count them, so that no more memory is needed than the table takes in the end.
     pub fn new(listing: &Listing) -> Result<(Self, Vec<f64>), ModelError> {
         let (network, neurons) = (listing.network, listing.targets.clone());
         assert!(neurons.len() <= MOST_NEURONS as usize, "a place has 13 bits");
         let projection = &network.projections[listing.index];
         let delays = network.delay_steps(projection);
-        let (mut lengths, mut onto_earlier) = (SourceCounts::default(), vec![0; neurons.len() + 1]);
-        listing.emit(&mut |synapse| {
-            lengths.add(synapse.source);
-            onto_earlier[(synapse.target - neurons.start) as usize + 1] += 1;
+        let (has_one_delay, least_delay) = (delays.start() == delays.end(), *delays.start());
+        // Room that stays unused takes no memory, and room that has to grow gets no huge pages.
+        let share = neurons.len() as f64 / network.populations[projection.target].neurons.len() as f64;
+        let expected = if projection.rule.list().is_some() {
+            0.0
+        } else {
+            network.expected_synapses(projection) * share
+        };
+        let room = (expected + 6.0 * expected.sqrt()) as usize;
+        let mut words: Vec<u16> = hints::with_huge_pages(if has_one_delay { room } else { 2 * room });
+        let (mut weights, mut onto_earlier) = (hints::with_huge_pages(room), vec![0; neurons.len() + 1]);
+        let (mut lengths, mut spare) = (Vec::<(NeuronId, u32)>::new(), Vec::new());
+        listing.emit_chunks(usize::MAX, &mut |chunk| {
+            let sorted = sort(chunk, &mut spare, neurons.start);
+            let is_in_order =
+                lengths.last().zip(sorted.first()).is_none_or(|(last, first)| last.0 < first.source);
+            assert!(is_in_order, "each source has one chunk");
+            lengths.extend(
+                sorted.chunk_by(|a, b| a.source == b.source).map(|row| (row[0].source, row.len() as u32)),
+            );
+            let place = |synapse: &Synapse| (synapse.target - neurons.start) as u16;
+            match has_one_delay {
+                true => words.extend(sorted.iter().map(place)),
+                false => words
+                    .extend(sorted.iter().flat_map(|it| [place(it), (it.delay_steps - least_delay) as u16])),
+            }
+            weights.extend(sorted.iter().map(|synapse| synapse.weight));
+            sorted.iter().for_each(|synapse| onto_earlier[usize::from(place(synapse)) + 1] += 1);
         })?;
-        (1..onto_earlier.len()).for_each(|place| onto_earlier[place] += onto_earlier[place - 1]);
-        let (rows, count) = (lengths.into_rows(), onto_earlier[neurons.len()]);
-        if count > u32::MAX as usize {
+        if weights.len() > u32::MAX as usize {
+            let (number, count, targets) = (projection.number, weights.len(), neurons.len());
             return Err(ModelError::invalid(
                 format!(
-                    "the projection {} has {count} synapses with a state onto {} neurons, and one thread holds 2³² at most",
-                    projection.number,
-                    neurons.len()
+                    "projection {number} has {count} synapses with a state onto {targets} neurons, too many for one thread"
                 ),
                 "give the run more threads or ranks",
             ));
         }
-        let first_source = rows.first().map_or(0, |row| row.0);
-        let index = |length: fn(usize) -> u32| {
-            let mut index =
-                RowIndex::new(rows.last().map_or(1, |row| row.0 - first_source + 1), rows.len() as f64);
-            rows.iter().for_each(|&(source, len)| index.extend(source - first_source, &[length(len)]));
-            index
-        };
-        let (has_one_delay, least_delay) = (delays.start() == delays.end(), *delays.start());
-        let mut table = Self {
-            words: zeros(if has_one_delay { count } else { 2 * count }),
-            rows: index(|len| len as u32),
-            last_saved: HashMap::new(),
-            neurons,
-            least_delay,
-            has_one_delay,
-            onto_earlier,
-            first_source,
-        };
-        let (row_numbers, mut weights) = (index(|_| 1), zeros(count));
-        drop(rows);
-        let mut ends = Vec::from_iter(table.rows.rows().map(|(_, synapses)| synapses.start));
-        listing.emit(&mut |synapse| {
-            let end = &mut ends[row_numbers.of(synapse.source - first_source).start as usize];
-            let (place, extra_delay) =
-                (synapse.target - table.neurons.start, synapse.delay_steps - least_delay);
-            set(&mut table.words, has_one_delay, *end as usize, place as u16, extra_delay as u16);
-            weights[*end as usize] = synapse.weight;
-            *end += 1;
-        })?;
-        table.sort_rows(&mut weights);
-        Ok((table, weights))
+        (1..onto_earlier.len()).for_each(|place| onto_earlier[place] += onto_earlier[place - 1]);
+        let first_source = lengths.first().map_or(0, |row| row.0);
+        let mut rows =
+            RowIndex::new(lengths.last().map_or(1, |row| row.0 - first_source + 1), lengths.len() as f64);
+        lengths.into_iter().for_each(|(source, len)| rows.extend(source - first_source, &[len]));
+        words.shrink_to(2 * room);
+        weights.shrink_to(room);
+        let last_saved = HashMap::new();
+        Ok((
+            Self { neurons, least_delay, words, has_one_delay, onto_earlier, first_source, rows, last_saved },
+            weights,
+        ))
     }
 
     /// The memory that a table takes with so many `synapses` from among so many `sources`, without their state.
@@ -224,76 +224,37 @@ impl SynapseTable {
     fn indegrees(&self, places: Range<usize>) -> impl Iterator<Item = u32> {
         places.map(|place| self.count_onto(&(place..place + 1)) as u32)
     }
-
-    fn sort_rows(&mut self, weights: &mut [f64]) {
-        let are_alike = self.has_one_delay && weights.iter().all(|weight| *weight == weights[0]);
-        let mut sorted = Vec::new();
-        for (_, synapses) in self.rows.rows() {
-            let synapses = synapses.start as usize..synapses.end as usize;
-            if are_alike {
-                self.words[synapses].sort_unstable();
-                continue;
-            }
-            let key = |at: usize| {
-                (self.place(at) as u128) << 80
-                    | u128::from(self.extra_delay(at)) << 64
-                    | u128::from(weights[at].to_bits())
-            };
-            sorted.extend(synapses.clone().map(key));
-            sorted.sort_unstable();
-            for (at, key) in synapses.zip(sorted.drain(..)) {
-                set(&mut self.words, self.has_one_delay, at, (key >> 80) as u16, (key >> 64) as u16);
-                weights[at] = f64::from_bits(key as u64);
-            }
-        }
-    }
 }
 
-#[inline(always)]
-fn set(words: &mut [u16], has_one_delay: bool, synapse: usize, place: u16, extra_delay: u16) {
-    match has_one_delay {
-        true => words[synapse] = place,
-        false => words.as_chunks_mut().0[synapse] = [place, extra_delay],
+/// Puts synapses in the order of a table whose targets begin with `first`. The result may be in the `spare` room.
+fn sort<'a>(synapses: &'a mut [Synapse], spare: &'a mut Vec<Synapse>, first: NeuronId) -> &'a [Synapse] {
+    /// Counting is for chunks that fit in the cache, and have enough synapses to repay the counters.
+    const COUNTED: Range<usize> = 512..1 << 16;
+    let order = |it: &Synapse| (it.source, it.target, it.delay_steps, it.weight.to_bits());
+    let (least, most) =
+        synapses.iter().fold((NeuronId::MAX, 0), |(a, b), it| (it.source.min(a), it.source.max(b)));
+    if !COUNTED.contains(&synapses.len()) || most - least >= MOST_NEURONS {
+        synapses.sort_unstable_by_key(order);
+        return synapses;
     }
+    spare.resize(spare.len().max(synapses.len()), synapses[0]);
+    let spare = &mut spare[..synapses.len()];
+    counting_sort(synapses, spare, |it| it.target - first);
+    counting_sort(spare, synapses, |it| it.source - least);
+    let repeats = synapses.chunk_by_mut(|a, b| (a.source, a.target) == (b.source, b.target));
+    repeats.filter(|pair| pair.len() > 1).for_each(|pair| pair.sort_unstable_by_key(order));
+    synapses
 }
 
-/// How many synapses each source has. Its memory follows the sources that have any, and not their population.
-#[derive(Default)]
-struct SourceCounts {
-    counts: Vec<(NeuronId, usize)>,
-    /// So many of the first ascend, and have each source once.
-    merged: usize,
-}
-
-impl SourceCounts {
-    /// Fewer counts are not worth merging before the end.
-    const FEW: usize = 1 << 16;
-
-    fn add(&mut self, source: NeuronId) {
-        match self.counts.last_mut() {
-            Some((last, count)) if *last == source => *count += 1,
-            _ => self.counts.push((source, 1)),
-        }
-        if self.counts.len() > Self::FEW + 2 * self.merged {
-            self.merge();
-        }
-    }
-
-    fn merge(&mut self) {
-        // Sources come in long ascending runs, of which the stable sort makes use.
-        self.counts.sort_by_key(|&(source, _)| source);
-        self.counts.dedup_by(|later, earlier| {
-            let is_same = later.0 == earlier.0;
-            earlier.1 += if is_same { later.1 } else { 0 };
-            is_same
-        });
-        self.merged = self.counts.len();
-    }
-
-    /// The sources in order, each with its count.
-    fn into_rows(mut self) -> Vec<(NeuronId, usize)> {
-        self.merge();
-        self.counts
+/// It is stable. Keys are below [`MOST_NEURONS`].
+fn counting_sort(synapses: &[Synapse], sorted: &mut [Synapse], key: impl Fn(&Synapse) -> u32) {
+    let (mut next, mut end) = ([0u16; MOST_NEURONS as usize], 0);
+    let key = |synapse| (key(synapse) % MOST_NEURONS) as usize;
+    synapses.iter().for_each(|synapse| next[key(synapse)] += 1);
+    next.iter_mut().for_each(|count| end += std::mem::replace(count, end));
+    for synapse in synapses {
+        sorted[usize::from(next[key(synapse)])] = *synapse;
+        next[key(synapse)] += 1;
     }
 }
 

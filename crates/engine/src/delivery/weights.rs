@@ -78,6 +78,7 @@ impl Weights {
     }
 
     /// One line for [`Self::Listed`].
+    #[inline(always)]
     pub fn line(target: u32, count: i64) -> i64 {
         // A weight just below a power of two can be rounded up to one count more than a line has bits for.
         const MOST: i64 = i64::MAX / MOST_NEURONS as i64;

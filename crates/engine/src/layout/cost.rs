@@ -35,7 +35,7 @@ const NEAR_SYNAPSE_NS: f64 = 15.0;
 const STORE_NS: f64 = 18.0;
 /// Changing a plastic weight and passing it on, and making such a synapse.
 const PLASTIC_NS: f64 = 12.0;
-const PLASTIC_BUILD_NS: f64 = 60.0;
+const PLASTIC_BUILD_NS: f64 = 100.0;
 
 pub fn neuron_ns(population: &Population) -> f64 {
     let (drives, currents) = population.dynamics.stimulus();

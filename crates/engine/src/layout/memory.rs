@@ -283,7 +283,7 @@ pub fn building_bytes(spec: &InputSpec, targets: usize, is_stored: bool) -> f64 
         // As they are read, and as they are sorted.
         InputKind::List => spec.synapses(targets) * (size_of::<Synapse>() + size_of::<TileSynapse>()) as f64,
         // As they are drawn, and as they are sorted.
-        _ if spec.is_ordered => at_hand * 2.0 * size_of::<TileSynapse>() as f64,
+        _ if spec.is_ordered => at_hand * (size_of::<TileSynapse>() + 2 * size_of::<Synapse>()) as f64,
         // A cell, an entry and a delay for each.
         _ if is_stored => at_hand * 10.0,
         _ => 0.0,
