@@ -11,6 +11,12 @@ use super::{BlockLayout, EngineLayout, FINEST_GRAIN, balance};
 /// even shares, but cut through fewer tiles, each of which both neighbours have to draw.
 const GRAINS: [u32; 4] = [MOST_NEURONS, 2048, 512, FINEST_GRAIN];
 
+/// Threads cannot share a block's ordered input, and to split it later means building it again. So a thread's share is
+/// cut into so many blocks, which a hot spot can spread over others...
+const ORDERED_BLOCKS_A_SHARE: f64 = 4.0;
+/// ...unless that leaves a source fewer synapses than this on one of them.
+const LEAST_ORDERED_ROW: f64 = 16.0;
+
 impl EngineLayout {
     /// Makes its blocks cover just these `pieces`, which are in order.
     pub(super) fn cut(&mut self, pieces: Vec<PopulationRange>) {
@@ -26,13 +32,26 @@ impl EngineLayout {
             kept.iter().map(|block| block.step_ns).chain(uncovered.iter().map(|piece| piece.1)).sum();
         let threads = self.threads_for(total_ns);
         let candidates = GRAINS.into_iter().map(|grain| {
-            let mut blocks = self.shares(&uncovered, total_ns / threads as f64, grain);
+            let share_ns = total_ns / threads as f64;
+            let shares = self.shares(&uncovered, share_ns, grain);
+            let mut blocks =
+                Vec::from_iter(shares.iter().flat_map(|it| self.parts(it, self.ordered_parts(it, share_ns))));
             blocks.extend(kept.iter().cloned());
             blocks.sort_by_key(|block| block.neurons.start);
             blocks.iter_mut().for_each(|block| block.thread = block.thread.min(threads - 1));
             (balance::share_out(&mut blocks, threads), blocks)
         });
         self.blocks = candidates.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are grains").1;
+    }
+
+    /// Into how many parts a block is cut for the sake of its ordered inputs.
+    fn ordered_parts(&self, block: &BlockLayout, share_ns: f64) -> u32 {
+        let ordered = self.inputs_onto(block).filter(|(spec, ..)| spec.is_ordered && !spec.is_list());
+        let (synapses, sources) = ordered.fold((0.0, 0.0), |(synapses, sources), (spec, targets, _)| {
+            (synapses + spec.synapses(targets.len()), sources + spec.sources_near(targets.len()))
+        });
+        let for_threads = (ORDERED_BLOCKS_A_SHARE * block.step_ns / share_ns).round();
+        for_threads.min(synapses / f64::max(sources, 1.0) / LEAST_ORDERED_ROW) as u32
     }
 
     /// Gives one thread after the other about `share_ns` of some pieces, each of which comes with its time.
