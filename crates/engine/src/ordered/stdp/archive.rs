@@ -2,9 +2,17 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
-use ranvier_model::Step;
+use ranvier_model::{Network, Step};
 
 use super::decay::TracedSpike;
+
+/// The time from one sweep over the archives to the next.
+pub const SWEEP_INTERVAL_MS: f64 = 500.0;
+
+/// The archives are swept after the multiples of this step.
+pub fn sweep_steps(network: &Network) -> Step {
+    network.round_to_steps(SWEEP_INTERVAL_MS).max(1)
+}
 
 /// The spike histories of the postsynaptic neurons, as in NEST's archiving nodes. All projections onto a block share them.
 pub struct Archives {

@@ -62,3 +62,12 @@ impl TraceDecay {
         TracedSpike { step, trace: trace + 1.0, slow: slow + 1.0 }
     }
 }
+
+/// The spikes whose fields are in these columns.
+pub fn traced_spikes(
+    steps: impl IntoIterator<Item = u32>,
+    traces: impl IntoIterator<Item = f64>,
+    slow: impl IntoIterator<Item = f64>,
+) -> impl Iterator<Item = TracedSpike> {
+    steps.into_iter().zip(traces).zip(slow).map(|((step, trace), slow)| TracedSpike { step, trace, slow })
+}

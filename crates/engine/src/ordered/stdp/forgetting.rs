@@ -8,14 +8,12 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Network, Stdp, Step};
+use ranvier_model::{Stdp, Step};
 use ranvier_simd::dispatch;
 
 use super::decay::LIFETIME_TAUS;
 use super::{SourceTraces, StdpInput};
 
-/// The time from one sweep over the archives to the next.
-pub const SWEEP_INTERVAL_MS: f64 = 500.0;
 /// Whatever is known of its sources, a target is given room for so many awaited spikes...
 pub const USUALLY_AWAITED: usize = 64;
 /// ...and for one more for so many of its synapses, since the more sources it has, the longer one of them is silent.
@@ -34,11 +32,6 @@ pub fn awaited_ms(stdp: &Stdp, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 
         -length * libm::expm1(-lifetimes / length)
     };
     ages.iter().map(covered).sum()
-}
-
-/// The archives are swept after the multiples of this step.
-pub fn sweep_steps(network: &Network) -> Step {
-    network.round_to_steps(SWEEP_INTERVAL_MS).max(1)
 }
 
 impl StdpInput {

@@ -32,12 +32,13 @@ use ranvier_model::{
 };
 use ranvier_wiring::Listing;
 
-use self::archive::{Archives, LatestSpikes};
+pub use self::archive::SWEEP_INTERVAL_MS;
+use self::archive::{Archives, LatestSpikes, sweep_steps};
 pub use self::batch::StdpScratch;
 use self::batch::Targets;
 use self::decay::{TraceDecay, TracedSpike};
-pub use self::forgetting::{SWEEP_INTERVAL_MS, awaited_ms};
-use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED, sweep_steps};
+pub use self::forgetting::awaited_ms;
+use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 pub use self::presynaptic::{SourceTraces, Synapses};
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, stdp_of};
 pub use self::saving::{SPIKE_BYTES, saved_synapses, weights_column};

@@ -13,9 +13,8 @@ use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, St
 use ranvier_simd::hints;
 use ranvier_wiring::{RowIndex, SynapseTable};
 
-use super::decay::{TraceDecay, TracedSpike};
-use super::forgetting::sweep_steps;
-use super::saving::traced_spikes;
+use super::archive::sweep_steps;
+use super::decay::{TraceDecay, TracedSpike, traced_spikes};
 use crate::StateError;
 use crate::delivery::SpikeHistory;
 use crate::ordered::columns::{ColumnNames, read_values};

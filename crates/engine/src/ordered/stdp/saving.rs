@@ -9,14 +9,14 @@ use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn, Synapse};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::StdpInput;
-use super::decay::TracedSpike;
+use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use super::projection::initial_synapses;
 use crate::ordered::columns::{ColumnNames, list_column, read_lists};
 use crate::{BuildError, StateError};
 
 const WEIGHTS: &str = "weights";
-/// The columns for the fields of the targets' [`TracedSpike`]s.
+/// The columns for the fields of the targets' spikes.
 const ARCHIVES: [&str; 3] = ["stdp.spike_steps", "stdp.spike_traces", "stdp.spike_slow_traces"];
 /// What a checkpoint takes for a spike with its traces.
 pub const SPIKE_BYTES: usize = 20;
@@ -112,12 +112,4 @@ fn load_weights(
     states: &NeuronStates,
 ) -> Result<(), StateError> {
     table.load(&names.of(WEIGHTS), weights, states).ok_or_else(|| names.missing(WEIGHTS, states))
-}
-
-pub fn traced_spikes(
-    steps: impl IntoIterator<Item = u32>,
-    traces: impl IntoIterator<Item = f64>,
-    slow: impl IntoIterator<Item = f64>,
-) -> impl Iterator<Item = TracedSpike> {
-    steps.into_iter().zip(traces).zip(slow).map(|((step, trace), slow)| TracedSpike { step, trace, slow })
 }
