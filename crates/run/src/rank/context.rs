@@ -39,7 +39,7 @@ impl RankContext {
         loop {
             match self.commands.try_recv().map(|command| command.unless_for(windows, step)) {
                 Ok(None) => {}
-                Ok(Some(other)) => return Err(Interruption::Command(other)),
+                Ok(Some(other)) => return Err(Interruption::Command(other.into())),
                 Err(mpsc::TryRecvError::Empty) => return Ok(()),
                 Err(mpsc::TryRecvError::Disconnected) => return Err(Interruption::Dismissed),
             }
@@ -49,7 +49,7 @@ impl RankContext {
 
 /// Why a rank leaves an epoch. Reaching the end is no reason: it may still have to forward.
 pub enum Interruption {
-    Command(Command),
+    Command(Box<Command>),
     LinkBroken(Rank),
     DeadEnd(DeadEnd),
     /// A file has failed the rank, but may serve one that is started afresh.

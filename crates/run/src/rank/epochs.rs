@@ -140,7 +140,7 @@ impl Beginning<'_> {
             let command = self.commands.pop_front().or_else(|| context.watch.receive(&context.commands));
             match command.ok_or(Interruption::Dismissed)?.unless_for(&mut self.windows, self.assignment.start)
             {
-                Some(command) if command.ends_epoch() => return Err(Interruption::Command(command)),
+                Some(command) if command.ends_epoch() => return Err(Interruption::Command(command.into())),
                 other => others.extend(other),
             }
         }
@@ -246,7 +246,7 @@ impl Beginning<'_> {
                     context.send(Message::Event(RankEvent::Loaded { epoch, neurons }));
                 }
                 Some(Command::Start) => return Ok(()),
-                Some(other) => return Err(Interruption::Command(other)),
+                Some(other) => return Err(Interruption::Command(other.into())),
                 None => {}
             }
         }
@@ -279,7 +279,7 @@ impl Beginning<'_> {
         let (context, epoch) = (self.context, self.assignment.epoch);
         context.rank_progress.clear();
         let event = match interruption {
-            Interruption::Command(command) => return Some(command),
+            Interruption::Command(command) => return Some(*command),
             Interruption::Dismissed => return None,
             Interruption::LinkBroken(peer) => RankEvent::LinkBroken { epoch, peer },
             Interruption::DeadEnd(dead_end) => RankEvent::DeadEnd(dead_end),
