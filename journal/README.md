@@ -114,6 +114,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Units: factors in one coherent set, and a check that infers](units.md)
 - [The exact method leaves its matrix to one instruction](matrix-exponential.md)
 - [Recording any variable](recording-variables.md)
+- [What is recorded can change within a store](changing-what-is-recorded.md)
 - [Python starts the command, and only reads natively](python-starts-the-command.md)
 - [A change between runs is a record with the whole new model](changes-between-runs.md)
 - [An input is an edit of the model, and no part of the state](editing-in-place.md)
@@ -130,4 +131,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [SONATA circuits mean what PointNet makes of them](sonata-circuits.md)
 - [The JSON Schema is made from the checks' own lists of keys](json-schema.md)
 - [A sweep gives each run one or two threads, and widens the last by resuming them](packing-a-sweep.md)
+- [Runs lie side by side, and a second log says which is current](runs-side-by-side.md)
+- [A record names those 1, 2, 4… before it](one-history.md)
+- [Trials share a list by a hard link](sharing-lists.md)
 - [Provenance lies beside the log, and a store's directory says who may write](provenance-and-sharing.md)

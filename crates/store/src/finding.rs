@@ -3,8 +3,7 @@
 use futures::{StreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{FOLDERS, HEADERS, LOG, RUN_LOG, is_header};
-use crate::old::FIRST_RECORD;
+use crate::layout::{FIRST_RECORD, FOLDERS, HEADERS, LOG, RUN_LOG, is_header};
 use crate::{BackendError, Result, Store, StoreError};
 
 /// The outcome of a search.

@@ -8,7 +8,6 @@ use ranvier_model::{ListId, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::RunId;
-use crate::old::FIRST_RECORD;
 
 pub const RUN_LOG: &str = "run-log";
 pub const LOG: &str = "log";
@@ -25,6 +24,8 @@ pub const PROVENANCE: &str = "provenance";
 pub const FOLDERS: [&str; 11] =
     [RUN_LOG, LOG, HEADERS, LOG_CHECKPOINTS, SPIKES, STATE, INPUTS, LISTS, HEARTBEATS, PROBES, PROVENANCE];
 
+/// The run header of the formats 1 to 3.
+pub const FIRST_RECORD: &str = "log/0000000000.json";
 /// The name of the run's note, in the folder [`PROVENANCE`].
 pub const NOTE: &str = "note";
 /// The last note that came with a launch. If the run's note is another, it was written by hand.

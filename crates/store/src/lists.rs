@@ -55,6 +55,7 @@ impl Store {
                     share().await;
                 }
             } else if let Some(copy) = self.list_path(run, &list.id).filter(|copy| *copy != list.path)
+                && !list.id.was_seen_in(&copy)
                 && !holds(&copy, &list.id)?
             {
                 // Ranks read a directory's copy, and the original may go while they run.
@@ -135,7 +136,9 @@ impl Store {
         for key in &keys {
             copies.extend(self.plain_file(key).await.ok().flatten());
         }
-        if let Some(path) = copies.into_iter().chain([list.path.clone()]).find(|path| list.id.is_in(path)) {
+        if let Some(path) =
+            copies.into_iter().chain([list.path.clone()]).find(|path| list.id.was_seen_in(path))
+        {
             return Ok(path);
         }
         for key in keys.iter().filter(|_| !self.is_directory()) {

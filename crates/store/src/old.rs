@@ -7,13 +7,10 @@
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 
-use crate::layout::record_key;
+use crate::layout::{FIRST_RECORD, record_key};
 use crate::part::SectionKind;
 use crate::seal::unseal;
 use crate::{Part, Parts, Result, RunId, Store};
-
-/// The run header.
-pub const FIRST_RECORD: &str = "log/0000000000.json";
 
 /// How the names of the marks begin that format 3 has left among the probes.
 pub const MARKS: [&str; 4] = ["being-removed", "being-forked", "discarded-by-", "run-removed"];

@@ -8,6 +8,8 @@ use ranvier_store::{LaunchRecord, Provenance, Store};
 use crate::output::{date, machines_in_use, print_json, print_table, results_table, too_few};
 use crate::{Exit, args};
 
+const MOST_RETIRED_SHOWN: usize = 20;
+
 pub async fn status(args: args::StatusArgs) -> Result<Exit> {
     let status = StatusReport::of(&Store::open(&args.store)?).await?;
     if args.json {
@@ -46,7 +48,12 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
         rows.extend(status.machines.iter().map(|machine| ("machine", describe(machine))));
     }
     rows.extend(provenance_table(&status.provenance));
-    rows.extend(status.retired.iter().map(|run| ("retired", describe_retired(run))));
+    let (latest, older) = status.retired.split_at(status.retired.len().min(MOST_RETIRED_SHOWN));
+    rows.extend(latest.iter().map(|run| ("retired", describe_retired(run))));
+    if !older.is_empty() {
+        let size = ByteSize(older.iter().map(|run| run.bytes).sum());
+        rows.push(("retired", format!("{} more, of {size} together; --json lists all", older.len())));
+    }
     rows
 }
 

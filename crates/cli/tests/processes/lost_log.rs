@@ -74,6 +74,17 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
     }
 }
 
+#[test]
+fn nor_is_one_whose_run_log_names_a_run_of_which_only_the_parts_are_left() {
+    let lab = Lab::new();
+    lab.run("store", 40.0, "--window 20");
+    ["store/headers", "store/log"].iter().for_each(|folder| fs::remove_dir_all(lab.path(folder)).unwrap());
+    for line in ["run model --out store --duration 40", "status store"] {
+        assert!(refusal_without_a_write(&lab, line).contains("has lost the header"), "{line}");
+    }
+    lab.run("store", 10.0, "--overwrite");
+}
+
 /// `mv` goes by name, and spends its time on the spikes. What it has left cannot be read, and must not be deleted.
 #[test]
 fn a_launch_deletes_nothing_of_a_run_whose_move_was_cut_short() {

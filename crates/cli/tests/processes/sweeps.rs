@@ -420,20 +420,16 @@ fn a_sweep_goes_on_after_its_warm_up_has_lost_its_oldest_files() {
     );
 }
 
-/// Without its header it cannot be retired, and `--overwrite` deletes nothing.
 #[test]
-fn a_run_that_has_lost_its_oldest_files_is_replaced_only_once_it_is_removed() {
+fn a_run_that_has_lost_its_oldest_files_is_replaced_only_with_overwrite() {
     let lab = Lab::with_model(MODEL);
     let before = lab.json(&sweep("--duration 50"));
     lab.purge("runs/seed=1");
     let listed = lab.command("list runs").output().unwrap();
     assert!(String::from_utf8_lossy(&listed.stderr).contains("has lost the header"), "{listed:?}");
-    for options in ["--duration 50", "--duration 50 --overwrite"] {
-        let (table, _) = with_failures(&lab, options);
-        assert!(table["runs"][0]["error"].as_str().unwrap().contains("has lost the header"), "{table}");
-    }
-    lab.stdout("remove runs/seed=1");
-    let after = lab.json(&sweep("--duration 50"));
+    let (table, _) = with_failures(&lab, "--duration 50");
+    assert!(table["runs"][0]["error"].as_str().unwrap().contains("has lost the header"), "{table}");
+    let after = lab.json(&sweep("--duration 50 --overwrite"));
     assert_eq!(after["runs"][0]["spike_digest"], before["runs"][0]["spike_digest"]);
 }
 

@@ -197,6 +197,13 @@ impl<'a, S> Opening<'a, S> {
                 Ok(Some(opened)) => return Ok(opened),
                 Ok(None) => {}
                 // A run that cannot be read cannot be resumed either, but it can be retired.
+                Err(Error::Store(StoreError::LostLog { run, .. }))
+                    if self.may_replace.get()
+                        && unreadable.is_none()
+                        && self.store.run_id().await?.is_none() =>
+                {
+                    (*current, *unreadable) = (None, Some(run))
+                }
                 Err(Error::Store(StoreError::DamagedLog { .. } | StoreError::LostLog { .. }))
                     if self.may_replace.get()
                         && unreadable.is_none()

@@ -82,6 +82,12 @@ fn schedules_that_need_the_memory_of_all_their_machines_finish() {
     }
 }
 
+/// In this one a machine went on from a record that a paused leader had added to their removed run.
+#[test]
+fn a_late_record_does_not_keep_a_removed_run_alive() {
+    assert_eq!(play(3_000_001_809, None).breaches, []);
+}
+
 /// In this one a power cut brought back the records of a run whose removal had been repeated.
 #[test]
 fn a_run_begins_after_a_removal_and_a_power_cut() {

@@ -89,12 +89,10 @@ pub async fn tidy(store: &Store) -> Result<Option<String>, Error> {
     let bytes = store.bytes_by_run().await?;
     let size = ByteSize(retired.iter().filter_map(|run| bytes.get(&run.id)).sum());
     let runs = match retired.len() {
-        1 => format!("the retired run takes {size}; `ranvier restore {store}` brings it back"),
-        count => {
-            format!("{count} retired runs take {size}; `ranvier restore {store}` brings the latest back")
-        }
+        1 => "the retired run takes".to_owned(),
+        count => format!("{count} retired runs take"),
     };
-    Ok(Some(format!("{runs}, and `ranvier remove {store} --retired` frees the room")))
+    Ok(Some(format!("{runs} {size}, which `ranvier remove {store} --retired` frees")))
 }
 
 /// Whether [`restore`] could give this run its parts again, with this release and on this machine.

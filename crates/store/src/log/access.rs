@@ -5,12 +5,11 @@ use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::Number;
 
-use super::chain::{Links, OF_ANOTHER_BRANCH, link};
+use super::links::{Links, OF_ANOTHER_BRANCH, link};
 use super::{FORMAT_VERSION, History, LogFold, LogSummary, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::error::unless_damaged;
-use crate::layout::{LOG, parse_record_name, record_key, record_name};
-use crate::old::FIRST_RECORD;
+use crate::layout::{FIRST_RECORD, LOG, parse_record_name, record_key, record_name};
 use crate::seal::{checksum_of, seal, unseal};
 use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
 
@@ -62,7 +61,9 @@ impl Store {
     /// Applies any new records to `log`, and returns whether there were any. This is cheap enough to poll. It
     /// fails if the run is gone, or if a copy that lacks its last record has taken its place.
     pub async fn refresh(&self, log: &mut impl LogFold) -> Result<bool> {
-        let (run, bookmark) = (log.summary().run(), log.summary().bookmark());
+        // The machines of a launch poll often, and their leader looks for its last record whenever it appends.
+        let (run, bookmark) =
+            (log.summary().run(), if self.is_of_a_launch { (0, 0) } else { log.summary().bookmark() });
         Ok(try_join(self.confirm_bookmark(run, bookmark), self.read_new_records(log)).await?.1)
     }
 
@@ -132,14 +133,21 @@ impl Store {
 
     /// Reads the header of the run that this handle means. `None` if there is none.
     pub async fn header(&self) -> Result<Option<RunHeader>> {
-        let runs = self.runs().await?;
-        let run = match (self.expected, runs.current) {
-            (Some(expected), _) if runs.has(expected.id) => expected.id,
-            (Some(_), _) => return Err(self.gone()),
-            (None, Some(run)) if Some(run) == self.replaced => return Ok(None),
-            (None, Some(run)) => run,
-            (None, None) => return self.check_holds_no_run(&runs).await.map(|()| None),
+        if let Some(expected) = self.expected {
+            return Ok(Some(try_join(self.confirm(expected.id), self.header_of(expected.id)).await?.1));
+        }
+        let runs = self.glance_at_runs().await?;
+        let header = async {
+            match runs.current {
+                None => self.check_holds_no_run(&runs).await.map(|()| None),
+                Some(run) if Some(run) == self.replaced => Ok(None),
+                Some(run) => self.header_of(run).await.map(Some),
+            }
         };
+        Ok(try_join(self.believe(&runs), header).await?.1)
+    }
+
+    async fn header_of(&self, run: RunId) -> Result<RunHeader> {
         let entry = match self.entry(run, 0).await {
             Ok(Some(entry)) => entry,
             Err(error) if error.is_transient() => return Err(error),
@@ -152,9 +160,7 @@ impl Store {
             }
         };
         match entry.record {
-            Record::Header(header) if run.is_old() || header.id == run => {
-                Ok(Some(RunHeader { id: run, ..header }))
-            }
+            Record::Header(header) if run.is_old() || header.id == run => Ok(RunHeader { id: run, ..header }),
             _ => Err(damaged(run, 0, "is not the header of its run")),
         }
     }

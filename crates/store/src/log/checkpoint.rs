@@ -12,7 +12,8 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::access::{Entry, decode};
-use super::chain::{check_links, link, with_vouchers};
+use super::chain::check_links;
+use super::links::{link, with_vouchers};
 use super::summary::{Numbered, RepairEntry};
 use super::{FORMAT_VERSION, LogSummary, Record, RunHeader};
 use crate::layout::{LOG_CHECKPOINTS, checkpoint_key, parse_record_name, record_key, target_of};

@@ -101,23 +101,34 @@ impl Store {
                  another; choose one with `ranvier restore {self} RUN`"
             )));
         }
+        if let Some(run) = runs.headless.filter(|&run| Some(run) != self.replaced)
+            && let Some(keys) = self.objects_by_run().await?.get(&run)
+            && let Some(key) = keys.iter().find(|key| key.starts_with(SPIKES))
+        {
+            return Err(self.lost_header(run, key));
+        }
         let (names, mut seen) = (self.backend.list(LOG).await?, HashSet::new());
         let records = names.iter().filter(|name| parse_record_name(name).is_some());
-        let mut unknown =
-            records.filter_map(|name| Some((owner_of(name).filter(|&it| !runs.knows(it))?, name)));
+        let mut unknown = records.filter_map(|name| {
+            Some((owner_of(name).filter(|&it| !runs.knows(it) && Some(it) != self.replaced)?, name))
+        });
         // A paused leader may add one record to a run that has been removed, so it takes two. And since the runs were
         // read, that one may have begun, or its removal may have ended.
         if let Some((run, name)) = unknown.find(|&(run, _)| !seen.insert(run))
             && !self.runs().await?.knows(run)
             && self.exists(&format!("{LOG}/{name}")).await?
         {
-            let why = format!(
-                "has lost the header of a run, but still holds `{LOG}/{name}`; restore what is missing from a \
-                 backup, or delete the rest with `ranvier remove`"
-            );
-            return Err(StoreError::LostLog { run, location: self.to_string(), why });
+            return Err(self.lost_header(run, &format!("{LOG}/{name}")));
         }
         Ok(())
+    }
+
+    fn lost_header(&self, run: RunId, evidence: &str) -> StoreError {
+        let why = format!(
+            "has lost the header of a run, but still holds `{evidence}`; restore what is missing from a backup, or \
+             delete the rest with `ranvier remove`"
+        );
+        StoreError::LostLog { run, location: self.to_string(), why }
     }
 
     /// The folder of the earliest epoch, beyond the first `epochs`, that has written parts.

@@ -7,7 +7,7 @@ use ranvier_model::{Digest, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::chain::Links;
+use super::links::Links;
 use super::{Activity, Commit, EpochRecord, Handover, ModelChange, Parts, Record, Repair, RunHeader, Share};
 use crate::{Author, EditSummary, LogViolation, RunId};
 

@@ -58,7 +58,7 @@ struct Entry {
 }
 
 impl Store {
-    /// What the last record says.
+    /// What the last record says. It may not be durable yet.
     pub(super) async fn recorded_runs(&self) -> Result<Runs> {
         let mut missed = None;
         loop {
@@ -68,15 +68,21 @@ impl Store {
             let (tip, number) = (first.runs.tip, first.runs.tip.numbers_in(&names).pop_last().unwrap_or(1));
             let last = if number == 1 { Some(first) } else { self.run_log_entry(tip, number).await? };
             match last {
-                Some(Entry { runs, .. }) if runs.tip == self.seen().tip => return Ok(runs),
-                Some(Entry { runs, .. }) => {
-                    return Ok(self.backend.make_durable(&tip.key(number)).await.map(|()| runs)?);
-                }
+                Some(Entry { runs, .. }) => return Ok(runs),
                 None if missed.replace(number) == Some(number) => return Err(self.vanished(&tip.key(number))),
                 // A removal has deleted the run log since it was listed.
                 None => {}
             }
         }
+    }
+
+    /// Makes sure that the record of these `runs` outlives a power cut, and remembers them.
+    pub(crate) async fn believe(&self, runs: &Runs) -> Result<()> {
+        if runs.tip.number > 0 && runs.tip != self.seen().runs.tip {
+            self.backend.make_durable(&runs.tip.key(runs.tip.number)).await?;
+        }
+        self.seen().runs.clone_from(runs);
+        Ok(())
     }
 
     /// Tries to append these `runs` at their tip, and tells whether this call has done it.
@@ -106,15 +112,13 @@ impl Store {
         Ok(())
     }
 
-    /// The keys of the records of this run log and of earlier ones, with the first record first.
+    /// The keys of the records of this run log and of earlier ones.
     pub(super) async fn run_log_keys(&self) -> Result<Vec<String>> {
         let is_record = |name: &str| {
             let name = crate::layout::target_of(name);
             parse_record_name(name.split_once('-').map_or(name, |(_, rest)| rest)).is_some()
         };
-        let mut keys = self.keys_where(RUN_LOG, is_record).await?;
-        keys.sort_by_key(|key| *key != Tip::default().next_key());
-        Ok(keys)
+        self.keys_where(RUN_LOG, is_record).await
     }
 
     async fn run_log_entry(&self, log: Tip, number: u64) -> Result<Option<Entry>> {

@@ -31,6 +31,9 @@ pub struct Runs {
     /// The record that says so.
     #[serde(skip)]
     tip: Tip,
+    /// The run that is current by that record, if neither its header nor its log is there.
+    #[serde(skip)]
+    pub(crate) headless: Option<RunId>,
     /// Whether some of the runs were found in the store, and are not in that record.
     #[serde(skip)]
     has_unrecorded: bool,
@@ -87,12 +90,10 @@ impl Runs {
 }
 
 /// What a handle and its clones remember of the run log.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Seen {
-    /// The last record that was read.
-    tip: Tip,
-    /// The current run by that record.
-    current: Option<RunId>,
+    /// What they have last read.
+    runs: Runs,
     /// The current run by the last record that they have written.
     begun: Option<RunId>,
 }
@@ -100,6 +101,12 @@ pub(crate) struct Seen {
 impl Store {
     /// Reads which runs the store holds.
     pub async fn runs(&self) -> Result<Runs> {
+        let runs = self.glance_at_runs().await?;
+        self.believe(&runs).await.map(|()| runs)
+    }
+
+    /// The same for a caller that will [believe](Store::believe) them beside its next read.
+    pub(crate) async fn glance_at_runs(&self) -> Result<Runs> {
         let listing = async { Ok(self.backend.list(HEADERS).await?) };
         let (mut runs, names, old) = try_join3(self.recorded_runs(), listing, self.old_run()).await?;
         let headers = names.iter().filter(|name| is_header(name)).filter_map(|name| owner_of(name));
@@ -115,12 +122,10 @@ impl Store {
             && try_join(self.exists(&header_key(run)), self.exists(&record_key(run, 1))).await?
                 == (false, false)
         {
-            runs.current = None;
+            runs.headless = runs.current.take();
         }
         let unknown: Vec<_> = found.into_iter().filter(|&run| !runs.knows(run)).collect();
         self.take_in(&mut runs, &unknown, old).await?;
-        let mut seen = self.seen();
-        (seen.tip, seen.current) = (runs.tip, runs.current);
         Ok(runs)
     }
 
@@ -132,7 +137,7 @@ impl Store {
     /// Fails with [`StoreError::RunGone`] if the run has been removed or moved. The handle of a launch also fails, with
     /// [`StoreError::RunRetired`], if it is no longer current. That usually takes two small reads.
     pub async fn confirm(&self, run: RunId) -> Result<()> {
-        if try_join(self.is_still_current(run), self.exists(&header_key(run))).await? == (true, true) {
+        if try_join(self.is_still_there(run), self.exists(&header_key(run))).await? == (true, true) {
             return Ok(());
         }
         let runs = self.runs().await?;
@@ -148,10 +153,14 @@ impl Store {
         Self { is_of_a_launch: true, ..self.clone() }.confirm(run).await
     }
 
-    /// Whether this handle has last seen `run` as the current one, and the run log has not grown since.
-    pub(crate) async fn is_still_current(&self, run: RunId) -> Result<bool> {
-        let Seen { tip, current, .. } = *self.seen();
-        Ok(current == Some(run) && !self.exists(&tip.next_key()).await?)
+    /// Whether this handle has last seen `run` as one that it may use, and the run log has not grown since.
+    async fn is_still_there(&self, run: RunId) -> Result<bool> {
+        let next_key = {
+            let runs = &self.seen().runs;
+            (runs.current == Some(run) || !self.is_of_a_launch && runs.has(run)).then(|| runs.tip.next_key())
+        };
+        let Some(key) = next_key else { return Ok(false) };
+        Ok(!self.exists(&key).await?)
     }
 
     /// An object that is missing is no damage, and a write that fails no outage, if the run is gone or trimmed.
@@ -186,7 +195,7 @@ impl Store {
         };
         let mut found = try_join_all(unknown.iter().map(progress)).await?;
         // A late deletion by an earlier removal may have taken the record by which this handle knows its run.
-        let ours = self.seen().current;
+        let ours = self.seen().runs.current;
         found.retain(|&(records, run)| records > 0 || [old, ours].contains(&Some(run)));
         if found.is_empty() {
             return Ok(());

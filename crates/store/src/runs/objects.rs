@@ -9,11 +9,11 @@ use ranvier_model::Digest;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    FAREWELL, HEADERS, HEARTBEATS, INPUTS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS, NOTE, OUTDATED_NOTE,
-    PROBES, PROVENANCE, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, name_in, owner_of,
-    parse_part_name, parse_record_name, record_name,
+    FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, INPUTS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS, NOTE,
+    OUTDATED_NOTE, PROBES, PROVENANCE, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, name_in,
+    owner_of, parse_part_name, parse_record_name, record_name,
 };
-use crate::old::{FIRST_RECORD, MARKS};
+use crate::old::MARKS;
 use crate::{Author, Result, RunId, Store};
 
 /// Whether a run could have given this name, after its identity, to an object in some folder.

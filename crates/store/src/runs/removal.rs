@@ -5,6 +5,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
 use super::{Kept, Runs};
 use crate::backend::CALLS_IN_FLIGHT;
@@ -42,8 +43,7 @@ impl Store {
             self.delete_run_log(records).await?;
         }
         let is_left_over = |name: &str| owner_of(name).is_none() && is_probe(final_name(name));
-        if had_any {
-            self.delete_all(self.keys_where(PROBES, is_left_over).await?).await?;
+        if self.delete_all(self.keys_where(PROBES, is_left_over).await?).await? > 0 || had_any {
             self.remove_empty_folders().await?;
         }
         Ok(had_any)
@@ -54,12 +54,12 @@ impl Store {
         self.delete_run_log(self.run_log_keys().await?).await
     }
 
-    /// The first record goes first, which ends the run log in one step.
+    /// The first record goes first, which ends the run log in one step. A power cut must not bring it back alone.
     async fn delete_run_log(&self, keys: Vec<String>) -> Result<()> {
-        for key in keys {
-            self.backend.delete(&key).await?;
-        }
+        let (first, later): (Vec<_>, _) = keys.into_iter().partition(|key| *key == Tip::default().next_key());
+        self.delete_all(first).await?;
         self.backend.file_system().make_deletions_durable(RUN_LOG).await?;
+        self.delete_all(later).await?;
         self.backend.file_system().remove_empty_folder(RUN_LOG).await;
         Ok(())
     }

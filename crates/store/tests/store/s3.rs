@@ -160,6 +160,7 @@ async fn a_listing_can_begin_after_a_name() {
     for key in ["a/1", "a/2", "a/2~draft", "a/3", "b/4"] {
         bucket.put(key, Vec::new()).await.unwrap();
     }
+    assert_eq!(bucket.sizes("a").await.unwrap().len(), 4);
     assert_eq!(bucket.list_after("a", "2").await.unwrap(), ["2~draft", "3"]);
     assert_eq!(bucket.list_after("a", "").await.unwrap().len(), 4);
     let borders = ["1", "15", "2"].map(String::from);

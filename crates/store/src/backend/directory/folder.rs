@@ -6,6 +6,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
@@ -99,7 +100,7 @@ impl Folder {
 
     /// The same for a file that is open, and may lie in another folder.
     pub fn link_to(&self, file: &File, new: &str) -> io::Result<()> {
-        Ok(linkat(AT_FDCWD, super::way::path_of(file).as_str(), &self.0, new, AtFlags::AT_SYMLINK_FOLLOW)?)
+        Ok(linkat(AT_FDCWD, path_of(file).as_str(), &self.0, new, AtFlags::AT_SYMLINK_FOLLOW)?)
     }
 
     pub fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -221,4 +222,9 @@ fn refusal(name: &str, what: &str) -> io::Error {
         ErrorKind::InvalidData,
         format!("`{name}` {what}; delete it, or put the real one in its place"),
     )
+}
+
+/// A path that leads to an open file, whatever has become of its name.
+pub fn path_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
 }

@@ -11,7 +11,7 @@ use std::sync::{Mutex, PoisonError};
 
 use ranvier_model::ConnectionList;
 
-use super::folder::Folder;
+use super::folder::{Folder, path_of};
 use super::temp_file::TempFile;
 use super::{Directory, acl};
 use crate::layout::bare;
@@ -44,7 +44,7 @@ impl Directory {
                 break;
             }
         }
-        match best.filter(|twin| list.id.was_seen_in(Path::new(&super::way::path_of(twin)))) {
+        match best.filter(|twin| list.id.was_seen_in(Path::new(&path_of(twin)))) {
             Some(twin) => temp_file.replace_by_link_to(&twin).map(|()| true),
             None => Ok(false),
         }

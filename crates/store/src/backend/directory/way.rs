@@ -7,7 +7,6 @@
 use std::ffi::{CString, OsStr};
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -20,7 +19,7 @@ use nix::unistd::{User, geteuid, getgrouplist};
 
 use super::acl::{self, WRITE, Who};
 use super::container::ANYBODY;
-use super::folder::Folder;
+use super::folder::{Folder, path_of};
 use super::sharing::STICKY;
 
 /// As many as Linux follows.
@@ -176,11 +175,6 @@ fn may_change(link: &Metadata, target: &File) -> io::Result<bool> {
         Who::Others => true,
     };
     Ok(rights.into_iter().any(|(who, rights)| rights & WRITE != 0 && is_writer(who)))
-}
-
-/// A path that leads to an open file, whatever has become of its name.
-pub fn path_of(file: &File) -> String {
-    format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
 fn is_member(user: u32, group: u32) -> bool {
