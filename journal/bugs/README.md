@@ -103,6 +103,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A run resumed with another record of a union](another-record-of-a-union.md)
 - [An edited script or sweep got the results of the old one](another-runs-results.md)
 - [A reader spliced its run with a backup that had gone another way](a-reader-spliced-a-backup.md)
+- [Replacing a run could lose it](replacing-could-lose-a-run.md)
 - [A mirror mixed two branches of a run](a-mirror-mixed-two-branches.md)
 - [A mirror kept a change that had been abandoned](a-mirror-kept-an-abandoned-change.md)
 - [A mirror showed a run that had been overwritten](a-mirror-showed-an-overwritten-run.md)

@@ -13,10 +13,5 @@
 
 **Cost.** One more field in a checkpoint, which earlier builds pass over. No further call on the store.
 
-**What is left.** If all that the last checkpoint names lies after the seam, or if an earlier build wrote it, only reading the whole log shows the seam. A read that does not cross it then gives one branch, and a launch on a log of over 128 records goes on.
-`nor_is_anything_read_before_an_old_seam` is expected to fail. A checksum of each record's predecessor would not help, since it too fails only at the seam. One does help with [a change that a copy has skipped](a-mirror-kept-an-abandoned-change.md).
-
-No fix is possible for that short of reading the whole log each time. A copy may have skipped any one record, and a reader that does not read that record gets the very bytes that a sound store would give it.
-Reading all would take one call for each window of the run, for every `status`, every poll of a follower and every entry of a `list`, on all stores. `verify` does just that, so give it once after each mirroring.
-
-A tester of the operator's tools found that the README's advice for `aws s3 sync` holds only for downloads, and it now says so.
+**What was left.** A read that did not cross an old seam gave one branch or the other. We thought that only reading the whole log could show that. But a read need not see the seam: it only has to
+refuse the records of the other branch, which [format 4 does](../one-history.md). That has replaced the checkpoint's second checksum.
