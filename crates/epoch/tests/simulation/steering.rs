@@ -70,7 +70,7 @@ struct Round {
 /// The script's rounds, in which each edit depends on the answer before it, and the run that they make.
 fn rehearse(world: &World, rng: &mut Rng) -> (Vec<Round>, Reference) {
     let network = &world.experiment.network;
-    let mut neurons = Neurons::new(network, &[(0..network.neuron_count())], 0);
+    let mut neurons = Neurons::new(network, std::slice::from_ref(&(0..network.neuron_count())), 0);
     let (mut rounds, mut reference, mut answer) = (Vec::new(), Reference::at_start(&neurons), 0);
     while neurons.step < world.physics.until {
         let (step, edit) = (neurons.step, (rng.u8(..4) > 0).then(|| bytes(answer)));
@@ -209,7 +209,7 @@ async fn close_the_loop(mut story: Story) -> (u32, usize) {
 
 /// Those of odd seeds have windows of a fixed length.
 fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<(u32, usize)>> {
-    play_story(1..=4, if seed % 2 == 0 { BY_CLOCK + seed } else { seed }, bug, async |story, _| {
+    play_story(1..=4, if seed.is_multiple_of(2) { BY_CLOCK + seed } else { seed }, bug, async |story, _| {
         close_the_loop(story).await
     })
 }
