@@ -27,6 +27,8 @@ use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, u
 
 #[cfg(feature = "mpi")]
 pub use self::external::serve_as_external_rank;
+#[cfg(feature = "mpi")]
+pub use self::hangs::HangDetector;
 pub use self::list_copies::ListCopies;
 pub use self::node::{ExternalRank, MpiNode};
 use self::planning::MachineSurvey;
