@@ -13,6 +13,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A model stays a tree until it is checked](model-as-a-tree.md)
 - [A change of a model is checked by itself](building-a-model.md)
 - [A script's changes reach its ranks as edits, or as a whole model](a-script-and-its-ranks.md)
+- [A CI that builds twice, and runs its suites side by side](a-quicker-ci.md)
 - [The field's words, and one library for system calls](names-and-libraries.md)
 
 **The engine**
@@ -24,6 +25,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Memory orderings are checked by loom, on the real files](memory-orderings.md)
 - [State is saved as named columns](state-as-named-columns.md)
 - [A plastic row is updated once, when its source fires, and saved by target](plastic-synapses.md)
+- [The plastic path, built around what an event touches](the-plastic-path.md)
 - [An engine that follows what it measures](following-the-run.md)
 - [One kind of delay buffer, and where the engine stands against its aims](one-delay-buffer.md)
 - [A spike's factor is worked out at its source, and saved as that neuron's state](payloads.md)

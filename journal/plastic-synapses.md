@@ -4,6 +4,8 @@
 through the whole row in the step in which the projection's shortest delay could deliver it. What slower synapses pass on waits in buckets that are part of
 the state. Weights are saved as a list for each target, and the last spike of each source once for each piece of state (4c0b030).
 
+The layout in memory, and where the traces of sources are kept, [have changed since](the-plastic-path.md).
+
 ## The problem
 
 Static input is prepared by any thread in any order, and delivered again after a restart. A plastic update must happen once. It also needs two things

@@ -83,6 +83,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=20, help="how many fresh seeds to draw")
     parser.add_argument("--seeds", type=int, nargs="+", help="in place of fresh ones")
     parser.add_argument("--plain", action="store_true", help="only the networks of family.py --plain")
+    parser.add_argument("--learning", action="store_true", help="those of family.py --learning")
     parser.add_argument(
         "--model", type=Path, nargs="+", default=[], help="model files, in place of the family"
     )
@@ -98,6 +99,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         for seed in args.seeds or fresh:
             options = [str(seed), "--duration", str(args.duration), *["--plain"] * args.plain]
+            options += ["--learning"] * args.learning
             model = Path(folder) / f"family-{seed}.json"
             model.write_bytes(subprocess.check_output([sys.executable, FAMILY, *options]))
             seconds[f"seed {seed}"] = compare(f"seed {seed}", model, args)
