@@ -171,6 +171,8 @@ WRONG: list[tuple[Change, str]] = [
     (text("edges.csv", "edge_type_id delay\n1 2\n", "utf-16"), "edges.csv, line 1: .*not UTF-8"),
     (text("edges.csv", "edge_type_id delay\n2 2\n"), "type 1: no row of .*edges.csv has this edge_type_id"),
     (text("edges.csv", "edge_type_id delay\n1 0.01\n"), "edges.csv, line 2: .* rounds to 0 steps"),
+    (text("edges.csv", "edge_type_id delay,\n1 2.0,\n"), "edges.csv, line 1: the header mixes separators"),
+    (text("edges.csv", "edge_type_id delay;note\n1 2.0;a\n"), 'mixes separators, in "delay;note"'),
     (text("edges.csv", ""), "edges.csv is empty"),
     (text("lgn.csv", "node_type_id kind\n1 virtual\n"), 'lgn.csv, line 2: .* no "model_type"'),
     (

@@ -57,6 +57,8 @@ class Table:
                 f"cannot read {path} as a table: {cause}; check its separators and quotes"
             ) from None
         for name in self.rows.columns.difference([*required, *optional]):
+            if not set(re.split(r"[,;|]", name)).isdisjoint(optional):
+                self.refuse(-1, f'the header mixes separators, in "{name}"; use one kind throughout')
             if (meant := re.sub(r"[\s-]", "_", name.strip().lower())) in optional and meant not in self.rows:
                 warn(
                     f'{path}: the column "{name}" has no effect, as in PointNet; write "{meant}" if it should'
