@@ -24,7 +24,7 @@ else
 JOBS := 1
 endif
 
-.PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
+.PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-paused test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
 .PHONY: mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-install build package
 
 demo: build
@@ -65,10 +65,14 @@ $(PYNN): | $(BIN)/maturin
 	tar --extract --file $(PYNN).tar.gz --directory target
 
 # Apart from `make test`, since they take Ceph from Debian's packages. Each has a Ceph of its own.
-test-s3: test-s3-store test-s3-python test-s3-faults
+test-s3: test-s3-store test-s3-paused test-s3-python test-s3-faults
 
 test-s3-store: ceph
-	$(QUIET_CORES) tools/ceph/with-ceph.sh cargo test $(TEST_BUILD) --test store s3 -- --ignored
+	$(QUIET_CORES) tools/ceph/with-ceph.sh cargo test $(TEST_BUILD) --test store s3 -- --ignored --skip paused_at_any_call
+
+# These make some 400,000 requests, and would hold up the tests that need the cluster to themselves.
+test-s3-paused: ceph
+	$(QUIET_CORES) tools/ceph/with-ceph.sh cargo test $(TEST_BUILD) --test store paused_at_any_call -- --ignored
 
 test-s3-python: package ceph
 	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/package/test_s3.py

@@ -94,13 +94,23 @@ async fn a_log_that_is_lost_from_its_end_is_noticed() {
 #[tokio::test]
 #[ignore = "needs Ceph"]
 async fn a_process_that_is_paused_at_any_call_leaves_the_next_run_alone() {
+    pause_each_process(Fate::Overwritten).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn a_process_that_is_paused_at_any_call_leaves_the_run_that_retired_its_own_alone() {
+    pause_each_process(Fate::Retired).await;
+}
+
+async fn pause_each_process(fate: Fate) {
     let _shared = CLUSTER.read().await;
     let place = || -> Place {
         let bucket = Arc::new(bucket_at(&fresh_location()).with_retries());
         Box::new(move || bucket.clone())
     };
     for process in [Process::Launch, Process::Leader, Process::Repair, Process::Removal, Process::Reader] {
-        pause_at_each_call(place, process, RUN, &[Fate::Retired, Fate::Overwritten]).await;
+        pause_at_each_call(place, process, RUN, &[fate]).await;
     }
 }
 
