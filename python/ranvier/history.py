@@ -3,10 +3,15 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import UTC, datetime
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from ranvier._counting import count_windows
+from ranvier._opened import OpenedRun
+from ranvier.errors import UsageError
 
 
 @dataclass(frozen=True)
@@ -80,3 +85,47 @@ class Timing:
     exchange: NDArray[np.float64]
     wait: NDArray[np.float64]
     commit: NDArray[np.float64]
+
+
+def epochs_of(run: OpenedRun) -> list[Epoch]:
+    """Return those that began before the end of these results."""
+    last, ms = run._last_step(), run._clock.ms
+    records = [it for it in run._log.epochs() if it["start"] < run._step_limit]
+    ends = [*(it["start"] for it in records), last][1:]
+    return [
+        Epoch(
+            number=it["number"],
+            start=ms(it["start"]),
+            stop=ms(end),
+            ranks=it["ranks"],
+            hosts=it["hosts"],
+            reason=it["reason"],
+            began=_when(it),
+            working_machines=it["working_machines"],
+            working_ranks=it["working_ranks"],
+            standing_by=it["standing_by"],
+        )
+        for it, end in zip(records, ends, strict=True)
+    ]
+
+
+def windows_of(run: OpenedRun) -> list[Window]:
+    """Return those that were committed, with the last cut to the end of these results."""
+    last, ms = run._last_step(), run._clock.ms
+    records = run._log.windows(0, last)
+    if records and (cut := records[-1])["end"] > last:
+        if not all(map(run._recording.spikes_in(cut["start"], last).has_all_of, run.populations)):
+            raise UsageError(
+                f"these results end within a window, at {ms(last):g} ms, and not all of its spikes were "
+                "recorded; use `ranvier.open` for the whole windows of the store"
+            )
+        counts = count_windows(run, list(run.populations.values()), cut["start"], last)[1][:, 0]
+        records[-1] = {**cut, "end": last, "counts": counts}
+    return [
+        Window(ms(it["start"]), ms(it["end"]), it["epoch"], _when(it), np.array(it["counts"], np.int64))
+        for it in records
+    ]
+
+
+def _when(record: dict[str, Any]) -> datetime:
+    return datetime.fromtimestamp(record["unix_ms"] / 1e3, UTC)

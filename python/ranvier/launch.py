@@ -55,7 +55,7 @@ class Layout(TypedDict, total=False):
         exchange: Whether spikes go from rank to rank, or within groups and through forwarders.
         placement: Whether densely wired populations stay together, or each rank has a slice of all.
             Only `"auto"` lets machines stand by that would not make the run faster.
-        pattern: How the ranks of a group share their spikes. `"butterfly"` now means `"mesh"`.
+        pattern: How the ranks of a group share their spikes.
     """
 
     ranks: int
@@ -65,7 +65,7 @@ class Layout(TypedDict, total=False):
     synapses: Literal["auto", "stored", "drawn"]
     exchange: Literal["auto", "direct", "group"]
     placement: Literal["auto", "area", "interleaved"]
-    pattern: Literal["auto", "hub", "mesh", "butterfly"]
+    pattern: Literal["auto", "hub", "mesh"]
 
 
 class Options(Layout, total=False):

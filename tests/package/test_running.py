@@ -322,11 +322,6 @@ def test_a_plan_uses_fewer_machines_on_a_slower_network(model: rv.Model) -> None
     assert quick["working_machines"] > slow["working_machines"]
 
 
-def test_a_butterfly_is_a_mesh(model: rv.Model) -> None:
-    plan = rv.plan(model, ranks=4, placement="interleaved", exchange="group", pattern="butterfly")
-    assert plan["pattern"] == "mesh"
-
-
 def test_a_plan_needs_more_memory_for_a_longer_window(model: rv.Model) -> None:
     short, long = (rv.plan(model, window=window) for window in (10, 1000))
     assert (short["window_ms"], long["window_ms"]) == (10, 1000)

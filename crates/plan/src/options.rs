@@ -41,7 +41,7 @@ macro_rules! choice {
             fn from_str(word: &str) -> Result<Self, UnknownChoice> {
                 match word {
                     "auto" => Ok(Self::Auto),
-                    $($word $(| $alias)? => Ok(Self::$variant),)*
+                    $($word => Ok(Self::$variant),)*
                     _ => Err(UnknownChoice { word: word.to_owned(), choices: &["auto", $($word),*] }),
                 }
             }
@@ -83,8 +83,7 @@ choice! {
     Pattern {
         /// Up to one rank and down again: the fewest messages.
         Hub = "hub",
-        /// Everyone to everyone: the fewest hops. Older commands and logs may still ask for a butterfly,
-        /// which was never faster.
+        /// Everyone to everyone: the fewest hops. The logs of older runs may call it a butterfly.
         Mesh = "mesh" | "butterfly",
     }
 }

@@ -88,7 +88,7 @@ fn every_way_to_exchange_gives_the_digest_of_tcp() {
         ("-n 2", "--threads 2"),
         ("-n 5", "--exchange direct"),
         ("-n 7", "--exchange group --pattern hub"),
-        ("-n 6", "--exchange group --pattern butterfly --placement interleaved"),
+        ("-n 6", "--exchange group --pattern mesh --placement interleaved"),
     ];
     for (store, (ranks, options)) in ways.into_iter().enumerate() {
         let summary = mpirun(&lab, ranks).run(&store.to_string(), 150.0, options);

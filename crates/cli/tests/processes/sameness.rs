@@ -32,7 +32,7 @@ fn any_rank_count_with_either_exchange() {
 #[test]
 fn any_placement_and_pattern() {
     let patterns = |placement| {
-        ["hub", "mesh", "butterfly"]
+        ["hub", "mesh"]
             .map(|pattern| format!("--ranks 7 --exchange group --placement {placement} --pattern {pattern}"))
     };
     assert_layouts_agree(["auto", "area", "interleaved"].into_iter().flat_map(patterns));

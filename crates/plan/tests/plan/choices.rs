@@ -216,7 +216,11 @@ fn projections_without_synapses_make_no_links() {
 #[test]
 fn a_misspelt_choice_lists_the_right_ones() {
     assert_eq!("interleaved".parse(), Ok(Placement::Interleaved));
-    assert_eq!("butterfly".parse(), Ok(Pattern::Mesh), "commands that were valid stay so");
+    assert_eq!(
+        serde_json::from_str("\"butterfly\"").ok(),
+        Some(Pattern::Mesh),
+        "the logs of older runs have it"
+    );
     let error = "tree".parse::<ExchangeMode>().unwrap_err();
     assert_eq!(error.to_string(), "`tree` is not one of auto, direct, group");
 }

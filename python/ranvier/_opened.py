@@ -1,0 +1,122 @@
+"""What all of a `Run`'s ways of reading share: its log, its span of time, and what was recorded in it."""
+
+from __future__ import annotations
+
+import os
+from typing import Any, Self
+
+from ranvier import _command, _native
+from ranvier._clock import Clock
+from ranvier._recorded import Recording
+from ranvier._temporary import TemporaryStore
+from ranvier.activity import Spikes
+from ranvier.errors import StoreError, UsageError
+from ranvier.population import Population, Selection, bounds, select
+
+
+class OpenedRun:
+    """One run of a store, as far as a given time or else as far as it has come."""
+
+    def __init__(self, store: str | os.PathLike[str], run: str | None = None) -> None:
+        self.store = _command.location(store)
+        self._log = _native.Log(self.store, run)
+        origin = self._log.origin()
+        self.seed: int = origin["seed"]
+        self.trial: int = origin["trial"]
+        self.version: str = origin["version"]
+        self.dt: float = origin["dt_ms"]
+        self._clock, self._first = Clock(self.dt), origin["start"]
+        self.start = self._clock.ms(self._first)
+        self.parent: str | None = origin["parent"]
+        self.populations = {
+            it["name"]: Population(
+                it["name"], range(it["neurons"]["start"], it["neurons"]["end"]), _layout=layout
+            )
+            for it, layout in zip(origin["populations"], self._log.layouts(), strict=True)
+        }
+        self._numerics: int = origin["numerics"]
+        self._known_recording: Recording | None = None
+        self.summary: dict[str, Any] = {}
+        self._temporary = TemporaryStore.holding(self.store)
+        # The time at which these results end, in ms, if that is not wherever the store has come to.
+        self._end: float | None = None
+
+    def _name(self) -> dict[str, Any]:
+        """Return how a request names this run at its own time."""
+        return {"location": self.store, "at_ms": self._end, "run_id": self._identity()}
+
+    def _identity(self) -> str:
+        """Return what tells the command which run is meant. A backup has its identity too."""
+        return self._log.name
+
+    def _call(self, verb: str, arguments: list[str], failure: type[StoreError] = StoreError) -> None:
+        """Have the command work on this run, and on no other that may be in its store by then."""
+        try:
+            _command.call([verb, f"--run-id={self._identity()}", *arguments], failure)
+        except failure:
+            # This raises the error of a run that is gone.
+            self._log.refresh()
+            raise
+
+    def _ending_at(self, time: float | None) -> Self:
+        """Have these results end at this time, in ms, or else wherever the store has come to."""
+        self._end = None if time is None else self._clock.ms(round(time / self.dt))
+        return self
+
+    @property
+    def _step_limit(self) -> int:
+        """The last step that these results can ever have."""
+        return 2**32 - 1 if self._end is None else round(self._end / self.dt)
+
+    def _last_step(self) -> int:
+        """Return the last step that these results have now."""
+        return min(self._log.refresh(), self._step_limit)
+
+    def _end_time(self) -> float:
+        """Return the time at which that step ends."""
+        return self._clock.ms(self._last_step())
+
+    def _is_passed(self) -> bool:
+        """Return whether these results have an end, and the store has gone further."""
+        return self._log.refresh() > self._step_limit
+
+    def _totals(self) -> dict[str, Any]:
+        """Return what a summary says of the spikes, as far as these results go. `None` is what is unknown."""
+        totals = dict.fromkeys(["spikes", "spike_digest", "rates_hz", "mean_rate_hz"])
+        known = self._log.results_through(self._step_limit) or totals
+        return {name: known[name] for name in totals}
+
+    def _weights(self, source: Selection, target: Selection, projection: int | None) -> _native.ChosenWeights:
+        self._log.refresh()
+        sources, targets = (bounds(select(self.populations, it)) for it in (source, target))
+        return self._log.weights(sources, targets, projection)
+
+    def _has_slice(self, chosen: list[Population]) -> bool:
+        return any(it.size < self.populations[it.name].size for it in chosen)
+
+    def _span(self, start: float | None, stop: float | None) -> tuple[int, int]:
+        return self._clock.span(start, stop, self._first, self._last_step())
+
+    @property
+    def _recording(self) -> Recording:
+        if not (self._known_recording and self._known_recording.holds_for(self._step_limit)):
+            self._known_recording = Recording(self._log, self.populations, self._step_limit)
+        return self._known_recording
+
+    def _with_spikes(self, selection: Selection, after: int, through: int) -> list[Population]:
+        recorded = self._recording.spikes_in(after, through)
+        return recorded.narrow(select(self.populations, recorded.names if selection is None else selection))
+
+    def _with_all_spikes(self, selection: Selection, after: int, through: int) -> list[Population]:
+        """Return the same for counting, which would take a time without recording for silence."""
+        chosen = self._with_spikes(selection, after, through)
+        if changes := self._recording.changes(chosen, after, through):
+            ms = f"{self._clock.ms(changes[-1][0]):.15g}"
+            raise UsageError(f"other spikes are recorded from {ms} ms on; give start={ms} or stop={ms}")
+        return chosen
+
+    def _spikes(self, chosen: list[Population], after: int, through: int) -> Spikes:
+        steps, neurons = self._log.spikes(after, through, bounds(chosen))
+        start, stop = self._clock.ms(after), self._clock.ms(through)
+        has_gaps = bool(self._recording.changes(chosen, after, through))
+        return Spikes(steps, neurons, chosen, start, stop, self.dt, has_gaps)

@@ -1,0 +1,64 @@
+"""Reading a run's recorded variables."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier import _native
+from ranvier._opened import OpenedRun
+from ranvier._recorded import Trace
+from ranvier.activity import Samples
+from ranvier.errors import UsageError
+from ranvier.population import Population, Selection, bounds, hold_any, name_of, select, terms
+
+
+def samples_of(
+    run: OpenedRun, variable: str | None, selection: Selection, start: float | None, stop: float | None
+) -> Samples:
+    """Read a variable, or else the membrane potential, which may have several names."""
+    after, through = run._span(start, stop)
+    everything, voltages, variables = run._recording.traces
+    traces = [trace for trace in everything if trace[0] == variable] if variable else voltages
+    chosen = _with_traces(run, variable := variable or "V_m", traces, selection)
+    traces = [trace for trace in traces if hold_any(chosen, trace[2])]
+    names, units = {name for name, _, _ in traces}, {unit for _, unit, _ in traces}
+    if len(units) > 1 and len({_native.held_unit(unit or "1") for unit in units}) > 1:
+        raise UsageError(f"these populations hold {variable} in different units; read them one at a time")
+
+    def read(name: str) -> tuple[NDArray[Any], ...]:
+        neurons = neurons_of([trace for trace in traces if trace[0] == name])
+        owners = [it for it in chosen if hold_any([it], neurons)]
+        return run._log.samples(after, through, bounds(owners), (name, variables.index(name)))
+
+    if len(names) > 1:
+        columns = [np.concatenate(column) for column in zip(*map(read, names), strict=True)]
+        order = np.lexsort((columns[1], columns[0]))
+        steps, neurons, values = (column[order] for column in columns)
+    else:
+        steps, neurons, values = read(variable := min(names, default=variable))
+    span = run._clock.ms(after), run._clock.ms(through)
+    return Samples(steps, neurons, chosen, *span, run.dt, values, variable, min(units, default=""))
+
+
+def neurons_of(traces: list[Trace]) -> list[int]:
+    """Return those of all traces, one trace after the other."""
+    return [neuron for *_, neurons in traces for neuron in neurons]
+
+
+def _with_traces(
+    run: OpenedRun, variable: str, traces: list[Trace], selection: Selection
+) -> list[Population]:
+    what, option = ("voltage", "`record_V_m`") if variable == "V_m" else (variable, "it in `record`")
+    fix = f"give the population {option}, and run the model again"
+    if not (traced := neurons_of(traces)):
+        names = dict.fromkeys(name for name, _, _ in run._recording.traces[0])
+        others = f" (`samples` can read {', '.join(names)})" if names else ""
+        raise UsageError(f"no {what} of any neuron was recorded{others}; {fix}")
+    wanted = None if selection is None else terms(selection)
+    for term in wanted or []:
+        if bounds(meant := select(run.populations, term)) and not hold_any(meant, traced):
+            raise UsageError(f'no {what} of the chosen neurons of "{name_of(term)}" was recorded; {fix}')
+    return select(run.populations, wanted)
