@@ -9,7 +9,7 @@ and 48 µs to receive it (the example `round` in `crates/exchange` at 27081bd, o
 
 ## What was built
 
-Each direction of a link gets a ring in a memfd (1ce7408; the bytes are in `docs/wire.md`). The TCP connection stays, and with it
+Each direction of a link gets a ring in a memfd (1ce7408; the bytes are in `crates/exchange/WIRE.md`). The TCP connection stays, and with it
 the handshake and all that we had learnt about [dead and paused peers](lost-or-busy.md). The fault tests pass unchanged.
 
 **A full ring overflows to the socket.** The first plan was a byte stream through the ring, with the rest waiting in the outbox.

@@ -1,7 +1,7 @@
 //! Moves spikes between ranks, and says how far a rank may compute: on what has arrived, and ahead of the slowest.
 //!
 //! [`Exchange`] is the protocol, without I/O or clocks. A [`Transport`] carries its frames without looking
-//! inside. `docs/wire.md` describes the bytes.
+//! inside. `WIRE.md` describes the bytes.
 
 mod exchange;
 mod inlet;
