@@ -1,6 +1,7 @@
 """Random scripts of a closed loop. However their changes reach the ranks, the results must be the same."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -108,3 +109,34 @@ def test_edits_whole_models_and_a_repeated_script_agree(seed: int) -> None:
     edited = script(seed, "edited")
     assert script(seed, "whole", by_whole_models=True, ranks=2) == edited
     assert script(seed, "edited", ranks=3) == edited
+
+
+TWO_MACHINES: dict[str, Any] = {
+    "launcher": ["sh", "-c", 'for machine in a b; do "$@" & done; wait', "launcher"],
+    "machines": 2,
+    "min_machines": 2,
+    "address": "127.0.0.1",
+    "placement": "interleaved",
+}
+
+
+def test_so_do_several_machines() -> None:
+    assert script(4, "machines", **TWO_MACHINES) == script(4, "here")
+
+
+def trials(place: str, **options: Any) -> list[list[int]]:
+    """Return the spikes of three trials with other lesions, each in a store of its own below this place."""
+    model, fired = network(), []
+    with rv.Simulation(model, f"{place}/0", threads=1, progress=False, **options) as simulation:
+        for trial in range(3):
+            simulation.reset(f"{place}/{trial}", trial=trial)
+            simulation.set_weights(0, source=model.populations["cue"][trial::3])
+            simulation.fire("cue", 5)
+            fired.append(simulation.advance(30).neurons.tolist())
+    assert [rv.open(f"{place}/{trial}").spikes().neurons.tolist() for trial in range(3)] == fired
+    return fired
+
+
+def test_trials_on_several_machines_leave_only_their_stores() -> None:
+    assert trials("machines", **TWO_MACHINES) == trials("here")
+    assert not list(Path().rglob(".ranvier-*"))
