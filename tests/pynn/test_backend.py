@@ -576,3 +576,41 @@ def test_a_stepped_current_at_half_steps_keeps_all_its_samples(dt: float, first:
 def test_amplitudes_of_a_current_that_no_step_shows_are_reported() -> None:
     with pytest.warns(UserWarning, match="1 amplitudes .* have no effect, the first at 0.41 ms"):
         sim.StepCurrentSource(times=[0.41, 0.42, 0.86], amplitudes=[0.5, -0.5, 0.5])
+
+
+@pytest.mark.parametrize(
+    ("kind", "first", "then"),
+    [
+        ("DCSource", {"amplitude": 1, "start": 1, "stop": 3}, {"amplitude": 2}),
+        ("ACSource", {"amplitude": 0, "offset": 1, "start": 1, "stop": 3}, {"offset": 2}),
+        ("NoisyCurrentSource", {"mean": 1, "stdev": 0, "start": 1, "stop": 3, "dt": 0.1}, {"mean": 2}),
+        ("StepCurrentSource", {"times": [1, 3], "amplitudes": [1, 0]}, {"amplitudes": [2, 0]}),
+    ],
+)
+def test_a_current_that_is_changed_when_it_is_over_acts_only_after_a_reset(
+    kind: str, first: dict[str, Any], then: dict[str, Any]
+) -> None:
+    cells, source = meters(2), getattr(sim, kind)(**first)
+    source.inject_into(cells[:1])
+    sim.run(5)
+    source.set_parameters(**then)
+    sim.run(5)
+    source.inject_into(cells[1:])
+    sim.run(5)
+    assert signal(cells)[-1] == pytest.approx([2, 0], abs=1e-4)
+    sim.reset()
+    sim.run(5)
+    assert signal(cells)[-1] == pytest.approx([4, 4], abs=1e-4)
+
+
+@pytest.mark.parametrize("durations", [[20, 20], [20, 1000]])
+def test_a_rate_that_is_changed_when_it_is_over_acts_only_after_a_reset(durations: list[float]) -> None:
+    sources = sim.Population(2, sim.SpikeSourcePoisson(rate=0, duration=durations))
+    sources.record("spikes")
+    sim.run(30)
+    sources[:1].set(rate=900)
+    sim.run(30)
+    sim.reset()
+    sim.run(30)
+    counts = [len(it.spiketrains[0]) for it in sources.get_data().segments]
+    assert counts[0] == 0 < counts[1]

@@ -57,6 +57,7 @@ class CurrentSource(Untranslated):
         if not all(population.celltype.injectable for population, _ in parts):
             raise TypeError("Can't inject current into a spike source.")
         self._injections += parts
+        self._changed_at = simulator.state.step
         simulator.state.connect_current()
 
     def record(self) -> None:
@@ -65,7 +66,7 @@ class CurrentSource(Untranslated):
 
     def rewind(self) -> None:
         """Go back to time 0."""
-        self._trace = np.empty(0)
+        self._trace, self._changed_at = np.empty(0), 0
 
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step. The current at a time flows in the step after it."""
@@ -75,10 +76,14 @@ class CurrentSource(Untranslated):
             self._trace = np.concatenate([past, self._current(np.arange(now, until + 1))])
 
     def native_currents(self) -> Iterator[tuple[Population, Tree]]:
-        """Yield an entry of `currents` for each population that it flows into."""
-        first = 0
+        """Yield an entry of `currents` for each population that it flows into.
+
+        A model must not bring something new only to the past, so one that was changed too late does nothing.
+        """
+        first, is_too_late = 0, "stop" in self._values and 0 < self._changed_at >= self._steps()[1]
         for population, indices in self._injections:
-            yield population, {**self._native(slice(first, first + len(indices))), "neurons": part(indices)}
+            current = {"amplitude": 0} if is_too_late else self._native(slice(first, first + len(indices)))
+            yield population, {**current, "neurons": part(indices)}
             first += len(indices)
 
     def _native(self, cells: slice) -> Tree:
@@ -98,6 +103,7 @@ class CurrentSource(Untranslated):
                 np.array(ArrayParameter(value).value, float) if lazy.dtype is not float else float(value)
             )
         self._values, simulator.state.is_edited = self._on_grid(values), True
+        self._changed_at = simulator.state.step
 
     def _on_grid(self, values: dict[str, Any]) -> dict[str, Any]:
         return values
@@ -202,6 +208,10 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
         if len(self.times) == len(self.amplitudes) == 0:
             return {"amplitude": 0}
         times, amplitudes = self._schedule()
+        if self._changed_at and len(times) == len(amplitudes):
+            steps = grid.nearest_steps(times, simulator.state.dt).astype(np.int64)
+            steps = np.unique(np.maximum(steps, self._changed_at))
+            times, amplitudes = Clock(simulator.state.dt).all_ms(steps), self._current(steps)
         return {"amplitude": {"times": times.tolist(), "values": (amplitudes * PA_PER_NA).tolist()}}
 
     def _current(self, steps: NDArray[np.int64]) -> NDArray[np.float64]:

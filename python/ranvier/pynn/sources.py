@@ -62,6 +62,25 @@ class RateHistory:
         ]
 
 
+class TimelyParameters:
+    """The parameters of some sources, without the past if they were changed after one of them had stopped."""
+
+    def __init__(self) -> None:
+        self._given: Parameters = {}
+        self._since = 0.0
+
+    def of(self, current: Parameters, now: float) -> Parameters:
+        """Return what a model is to have `now`. It must not bring something new only to the past."""
+        stop = _stop(current)
+        if not all(np.array_equal(self._given.get(it, ()), current[it]) for it in current):
+            self._given = {name: values.copy() for name, values in current.items()}
+            self._since = now if stop.min() <= now else 0.0
+        if not self._since:
+            return current
+        start = np.maximum(current["start"], self._since)
+        return {**current, "start": start, "duration": np.maximum(stop - start, 0)}
+
+
 def switched_rate(span: RateSpan) -> Tree:
     """Spell the rate of neurons that each have their own start and stop."""
     rate, start, stop = span

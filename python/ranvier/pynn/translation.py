@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import warnings
-from collections import Counter
+from collections import Counter, defaultdict
 
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
@@ -11,7 +11,7 @@ from ranvier.model import Model
 from ranvier.pynn import native_projections
 from ranvier.pynn.drives import Drive
 from ranvier.pynn.protocols import CurrentSource, Population
-from ranvier.pynn.sources import SpikeSourcePoisson
+from ranvier.pynn.sources import SpikeSourcePoisson, TimelyParameters
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron
 from ranvier.pynn.wiring import NativeProjection, Wiring
@@ -39,6 +39,7 @@ class Translation:
         self._drives = [it for it in drives if uses[it.source] == 1]
         # Those whose sources have come to fire themselves, in that order.
         self._ended: list[Drive] = []
+        self._timely: defaultdict[Population, TimelyParameters] = defaultdict(TimelyParameters)
 
     def model(self, now: float, current_sources: list[CurrentSource]) -> Model:
         """Return the network as it is `now`, in ms."""
@@ -47,7 +48,7 @@ class Translation:
         populations = [it for it in self._populations if it not in replaced] + [
             it.source for it in self._ended
         ]
-        entries = {it: self._entry(it) for it in populations}
+        entries = {it: self._entry(it, now) for it in populations}
         definitions = {
             it["model"]: found for population, it in entries.items() if (found := _definition(population, it))
         }
@@ -90,12 +91,14 @@ class Translation:
         """Return the sources that the first model lacked, each with its projection, as doing nothing."""
         return [it.silent_entries(*self.running[it.projection].values()) for it in self._ended]
 
-    def _entry(self, population: Population) -> Tree:
-        celltype = population.celltype
+    def _entry(self, population: Population, now: float) -> Tree:
+        celltype, parameters = population.celltype, population.parameters
+        if "duration" in parameters:
+            parameters = dict(self._timely[population].of(parameters, now))
         entry = {
             "name": population.name,
             "size": int(population.size),
-            **celltype.native_entry(population.parameters),
+            **celltype.native_entry(parameters),
         }
         entry["record"] = population.recorder.native_record()
         if isinstance(celltype, SpikeSourcePoisson):
