@@ -47,6 +47,9 @@ osd_pool_default_pg_num = 8
 bluestore_block_size = ${CEPH_DISK_SIZE:-4G}
 osd_memory_target = 1G
 
+# By default a monitor does not start below 5% of free disk, however large that is.
+mon_data_avail_crit = 1
+
 # Far below the usual 5G, so that a test can exceed it.
 rgw_max_put_size = ${CEPH_LARGEST_PUT:-64M}
 
