@@ -120,6 +120,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Python starts the command, and only reads natively](python-starts-the-command.md)
 - [A change between runs is a record with the whole new model](changes-between-runs.md)
 - [An input is an edit of the model, and no part of the state](editing-in-place.md)
+- [A script steers ranks that stay alive, and keeps what is not yet committed](staying-alive.md)
 - [The PyNN backend](pynn-backend.md)
 - [Running a cell again](running-again.md)
 - [Matrices, and neurons in any order, end in Python](arrays-and-order.md)

@@ -41,5 +41,4 @@ A script ran 100 neurons for 10 ms, 400 times. These are from a machine with abo
 
 The aim was 20 ms, and has not been shown. Since then a single rank is sized without a pool of threads, which leaves 15 threads and processes of 46 to start.
 The growth came from listing `state/`, where each launch left the folder of its epoch. What is left is the
-launch itself, which takes 17 to 30 ms there without Python: an epoch, the build and a commit, each made durable. Keeping the ranks alive between runs would
-remove most of it, and would make a script's pause something that the search for hangs must know of.
+launch itself, which takes 17 to 30 ms there without Python: an epoch, the build and a commit, each made durable. [A loop's steps need none of these](staying-alive.md).

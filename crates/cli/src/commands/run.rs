@@ -49,7 +49,7 @@ impl Ended {
 }
 
 /// Whether the launch is an MPI job.
-pub fn uses_mpi(args: &LaunchArgs) -> bool {
+fn uses_mpi(args: &LaunchArgs) -> bool {
     let is_mpirun = || Launcher::detect().is_some_and(|launcher| !launcher.is_srun);
     args.transport.map_or_else(is_mpirun, |transport| transport == TransportChoice::Mpi)
 }

@@ -14,7 +14,7 @@ use ranvier_run::{Invitation, Served, Server};
 use ranvier_store::{RunId, Store};
 
 use super::interrupts::{exit_after, interrupts};
-use super::run::{Ended, launch, uses_mpi};
+use super::run::{Ended, launch};
 use crate::args::{Cli, CliCommand, JoinArgs, LaunchArgs, Requested};
 use crate::exit::Exit;
 use crate::output::{note, redirect};
@@ -52,8 +52,8 @@ async fn serve_launches(
     command: Vec<OsString>,
     signals: impl Stream<Item = Interrupt>,
 ) -> Result<Exit> {
-    let (mut signals, mut signal, mut is_spent) = (pin!(signals), None, false);
-    while signal.is_none() && !is_spent {
+    let (mut signals, mut signal) = (pin!(signals), None);
+    while signal.is_none() {
         let served = tokio::select! {
             biased;
             Some(interrupt) = signals.next() => {
@@ -71,8 +71,6 @@ async fn serve_launches(
             let parsed = Cli::try_parse_from([String::new()].into_iter().chain(words))?;
             let CliCommand::RunRequest(args) = parsed.command else { bail!("a script can only launch runs") };
             let Requested { mut request, mut how } = *args;
-            // A process can be part of only one MPI job. The script starts others for its next launch.
-            is_spent = uses_mpi(&how);
             if let Some(guest) = &guest {
                 let store = Store::open(&guest.store)?;
                 ensure!(store.run_id().await? == run, "the script's run is not the one in {store}");
