@@ -21,10 +21,19 @@ The other options were reasoned about and not built, unless it says so.
 
 ## What it costs
 
-MEASURED
+`python -m tools.benchmarks.closed_loop` reads ten voltages, sets ten currents and goes on for 1 ms, on one thread. The machine had 32 cores and was never idle, so these are no results.
+Each is the median of 500 turns in ms, first at a load of about 40 and then of about 75:
+
+| neurons | Ranvier | NEST |
+|--:|--:|--:|
+| 100 | 0.54, 0.88 | 0.46, 0.56 |
+| 10,000 | 1.2, 1.3 | 11, 18 |
+
+The aim was 0.3 ms beyond the computing at any size, and never to be slower than NEST. Neither has been shown. Of a turn with 100 neurons, about 0.15 ms are the calls of `get` and `set`, mostly in Python,
+and 0.2 ms or more are the threads that wake each other. With 10,000 neurons a turn took about 1 ms beyond its computing, and we have not found why that is more. A further `run` took 30 to 140 ms at these loads.
 
 Trials of a list of 15 million edges at first spent 1.7 s each before their first step, although the ranks kept the synapses. The check of light weights read the list again, and so did the store
-before it linked to another trial's copy. Both remember it now, which leaves 0.13 s.
+before it linked to another trial's copy. Both remember it now, which leaves 0.13 s. The aim of 30 trials in 30 s is missed all the same, since a trial's computing took 1.8 to 2 s on four threads at a load of 40.
 
 ## What the tests found
 
