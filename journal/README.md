@@ -31,6 +31,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A spike's factor is worked out at its source, and saved as that neuron's state](payloads.md)
 - [One cost model for the engine](engine-cost-model.md)
 - [What was left to gain on the large models](tuning-the-large-models.md)
+- [How far static synapses are from the hardware](roofline-of-static-synapses.md)
 - [Thousands of populations, and where a static step spends its time](many-populations.md)
 - [Sums, weights and the precision of neurons](sums-and-weights.md)
 - [Long schedules of input](long-schedules.md)

@@ -48,7 +48,13 @@ pub trait Word: Copy {
     fn offset(self, by: u32) -> Self;
     /// One round, which rotates by `turn` bits.
     fn mix(self, other: Self, turn: u32) -> (Self, Self);
+    /// Maps words one to one, in a way that the `key` chooses. It takes a fifth of the time of [`Key::words`], but is no
+    /// generator: the word has to be random already.
+    fn scramble(self, key: Key) -> Self;
 }
+
+/// Those of the best hash of two multiplications that is listed with Wellons's hash prospector.
+const SCRAMBLING_FACTORS: [u32; 2] = [0x21f0_aaad, 0x735a_2d97];
 
 impl Word for u32 {
     #[inline(always)]
@@ -59,6 +65,14 @@ impl Word for u32 {
     #[inline(always)]
     fn mix(self, other: Self, turn: u32) -> (Self, Self) {
         (self.wrapping_add(other), other.rotate_left(turn) ^ self.wrapping_add(other))
+    }
+
+    #[inline(always)]
+    fn scramble(self, Key([first, second]): Key) -> Self {
+        let x = self ^ first;
+        let x = (x ^ x >> 16).wrapping_mul(SCRAMBLING_FACTORS[0]).wrapping_add(second);
+        let x = (x ^ x >> 15).wrapping_mul(SCRAMBLING_FACTORS[1]);
+        x ^ x >> 15
     }
 }
 
@@ -72,6 +86,16 @@ impl<S: Simd> Word for Wide<u32x16<S>> {
     fn mix(self, other: Self, turn: u32) -> (Self, Self) {
         let sum = wide!(|i| self[i] + other[i]);
         (sum, wide!(|i| ((other[i] << turn) | (other[i] >> (32 - turn))) ^ sum[i]))
+    }
+
+    #[inline(always)]
+    fn scramble(self, Key([first, second]): Key) -> Self {
+        wide!(|i| {
+            let x = self[i] ^ first;
+            let x = (x ^ (x >> 16)) * SCRAMBLING_FACTORS[0] + second;
+            let x = (x ^ (x >> 15)) * SCRAMBLING_FACTORS[1];
+            x ^ (x >> 15)
+        })
     }
 }
 
@@ -185,5 +209,29 @@ mod tests {
         assert_eq!(Key([!0, !0]).words([!0, !0]), [0xfd36_d048, 0x2d17_272c]);
         let pi = Key([0x1319_8a2e, 0x0370_7344]).words([0x243f_6a88, 0x85a3_08d3]);
         assert_eq!(pi, [0xba3e_4725, 0xf27d_669e]);
+    }
+
+    /// Targets come from the highest bits of a word, and the usual weights from the bits below those.
+    #[test]
+    fn a_scrambled_word_is_independent_of_the_word_and_of_other_scramblings() {
+        const WORDS: u32 = 1 << 18;
+        const CELLS: usize = 1 << 12;
+        for seed in 0..100 {
+            let [words, first, second] = [0, 1, 2].map(|nth| Key::root(seed).child(Purpose::Value, nth));
+            let mut tables = [[0u32; CELLS]; 6];
+            for word in (0..WORDS).map(|nth| words.words([nth, 0])[0]) {
+                let [ours, theirs] = [first, second].map(|key| word.scramble(key));
+                let others = [word, word << 7, word << 13, word << 26, theirs, theirs << 13];
+                for (table, other) in tables.iter_mut().zip(others) {
+                    table[(ours >> 26 << 6 | other >> 26) as usize] += 1;
+                }
+            }
+            for table in tables {
+                let (expected, freedom) = (f64::from(WORDS) / CELLS as f64, CELLS as f64 - 1.0);
+                let chi_square: f64 =
+                    table.iter().map(|&n| (f64::from(n) - expected).powi(2) / expected).sum();
+                assert!((chi_square - freedom).abs() < 5.0 * (2.0 * freedom).sqrt(), "{seed}: {chi_square}");
+            }
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ranvier_model::{ConnectionList, End, ModelError, Network, NeuronId, Synapse, Value};
-use ranvier_random::{Key, Purpose};
+use ranvier_random::Purpose;
 
 use crate::FixedPointScale;
 use crate::bands::DelaySampler;
@@ -43,11 +43,10 @@ pub fn listed_synapses(
     synapses.sort_unstable_by_key(|it| (it.target, it.source, it.delay_steps, it.weight.to_bits()));
     for pair in synapses.chunk_by_mut(|a, b| (a.target, a.source) == (b.target, b.source)) {
         let target = position(&ends.targets, projection.target, pair[0].target);
-        let of_target = |key: Key| key.child(Purpose::Synapses, target);
-        let (key, value_keys) = (of_target(key), value_keys.map(of_target));
+        let key = key.child(Purpose::Synapses, target);
         let source = position(&ends.sources, projection.source, pair[0].source);
         for (repeat, synapse) in (0..).zip(pair) {
-            let [weight_word, delay_word] = value_keys.words([repeat, source], key.words([repeat, source]));
+            let [weight_word, delay_word] = value_keys.words(key.words([repeat, source]));
             if let Some(weights) = &weights {
                 let word = if is_by_share { middle_of_share(weight_word) } else { weight_word };
                 synapse.weight = weights.draw_whole(word) as f64 * scale.quantum();

@@ -1,10 +1,10 @@
 //! The keys of weights and delays that have streams of their own.
 //!
-//! Without such a stream, a value comes from the random words that also place the synapse, which costs nothing more.
-//! With one, it comes from the same counter under another key, and so it changes nothing else.
+//! Without such a stream, a value comes straight from the random words that also place the synapse. With one, such a word
+//! is first scrambled under the stream's key. So another stream gives another value, and changes nothing else.
 
 use ranvier_model::Projection;
-use ranvier_random::{Key, Word};
+use ranvier_random::{Key, Purpose, Word};
 
 /// `None` for a value that is drawn with the pairs, or not at all.
 #[derive(Clone, Copy)]
@@ -14,31 +14,27 @@ pub struct ValueKeys {
 }
 
 impl ValueKeys {
+    /// The two keys differ also if the streams are equal, since both values may come from one word.
     pub fn of(projection: &Projection, seed: u64) -> Self {
-        Self { weight: projection.value_key(seed, "weight"), delay: projection.value_key(seed, "delay") }
+        let key = |name, nth| Some(projection.value_key(seed, name)?.child(Purpose::Value, nth));
+        Self { weight: key("weight", 0), delay: key("delay", 1) }
     }
 
-    /// Derives further keys from both, as those of a tile from those of its projection.
-    pub fn map(self, derive: impl Fn(Key) -> Key) -> Self {
-        Self { weight: self.weight.map(&derive), delay: self.delay.map(&derive) }
-    }
-
-    /// Whether either value has a stream of its own.
-    pub fn any(&self) -> bool {
-        self.weight.is_some() || self.delay.is_some()
-    }
-
-    /// The random words of the weight and the delay at a `counter`. A value without a key keeps its `usual` word.
-    ///
-    /// A weight takes a key's first word and a delay its second, so they are independent also if their streams are equal.
+    /// The random bits of a weight: its `usual` ones, or with a key those that follow from the synapse's whole `word`.
     #[inline(always)]
-    pub fn words<W: Word>(&self, counter: [W; 2], mut usual: [W; 2]) -> [W; 2] {
-        if let Some(key) = self.weight {
-            usual[0] = key.words(counter)[0];
-        }
-        if let Some(key) = self.delay {
-            usual[1] = key.words(counter)[1];
-        }
-        usual
+    pub fn weight_bits<W: Word>(&self, word: W, usual: W) -> W {
+        if let Some(key) = self.weight { word.scramble(key) } else { usual }
+    }
+
+    /// The same for a delay.
+    #[inline(always)]
+    pub fn delay_word<W: Word>(&self, word: W, usual: W) -> W {
+        if let Some(key) = self.delay { word.scramble(key) } else { usual }
+    }
+
+    /// Both, for a synapse that has a whole word for each.
+    #[inline(always)]
+    pub fn words<W: Word>(&self, [weight, delay]: [W; 2]) -> [W; 2] {
+        [self.weight_bits(weight, weight), self.delay_word(delay, delay)]
     }
 }

@@ -45,7 +45,9 @@ impl Tile {
             Some(target) => (target, word),
             None => ((product >> 32) as u32, product as u32),
         };
-        let [weight_bits, delay_word] = self.value_keys.words([source, number], [weight_bits, delay_word]);
+        let keys = &self.value_keys;
+        let (weight_bits, delay_word) =
+            (keys.weight_bits(word, weight_bits), keys.delay_word(word, delay_word));
         let delay = rest_delays.map_or(self.bands().delays.start() + band, |delays| delays.draw(delay_word));
         TileSynapse { source, number, delay, entry: weight_bits & !TARGET_MASK | target }
     }

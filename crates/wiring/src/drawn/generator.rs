@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x16, u32x16};
-use ranvier_random::Draws;
+use ranvier_random::{Draws, Word};
 use ranvier_simd::{self as simd, LANES, WIDE, Wide, dispatch, wide};
 
 use super::pairs::PairBatch;
@@ -79,7 +79,7 @@ impl Tile {
 
     /// Whether one random word gives both the target and the weight, as [`Self::generate_pairs`] needs.
     fn has_quick_way(&self) -> bool {
-        matches!(self.sampler, TargetSampler::Uniform) && self.value_keys.weight.is_none()
+        matches!(self.sampler, TargetSampler::Uniform)
     }
 
     /// The quick way through rows with single delays and uniform targets. It gives each synapse's entry, and if
@@ -238,11 +238,16 @@ impl Tile {
                 wide!(|i| delays.set(at + i * LANES, second[i]));
             } else {
                 words = wide!(|i| numbers[i].simd_eq(counters[i]).select(second[i], words[i]));
+                if let Some(key) = self.value_keys.delay {
+                    let delay_words = words.scramble(key);
+                    wide!(|i| delays.set(at + i * LANES, delay_words[i]));
+                }
             }
             let (targets, weight_bits) = match self.sampler {
                 TargetSampler::Uniform => self.split_words(words),
                 _ => (simd::load_wide(simd, &batch.entries[..], at), words),
             };
+            let weight_bits = self.value_keys.weight_bits(words, weight_bits);
             if is_sifted {
                 wide!(|i| rejected[at / LANES + i] =
                     (!self.wanted(request.block, sources[i], targets[i])).to_bitmask());
@@ -252,9 +257,6 @@ impl Tile {
                 &mut batch.entries[..],
                 at,
             );
-        }
-        if self.value_keys.any() {
-            self.draw_apart(batch, delays);
         }
         if let Some(sampler) = self.shared.rest_delays.as_ref().filter(|_| request.is_rest) {
             sampler.add_each(simd, delays, batch.len, &mut batch.steps[..]);
@@ -266,22 +268,6 @@ impl Tile {
                 |_, at| mask32x16::from_bitmask(simd, !rejected[at / LANES]),
             );
         }
-    }
-
-    /// Draws the weights and the delays that have streams of their own. It is kept out of the usual kernel.
-    #[inline(never)]
-    fn draw_apart(&self, batch: &mut SynapseBatch, delays: &mut Draws) {
-        let keys = self.value_keys;
-        dispatch!(self.level, simd => for at in (0..batch.len).step_by(WIDE) {
-            let counters = [simd::load_wide(simd, &batch.sources[..], at), simd::load_wide(simd, &batch.numbers[..], at)];
-            let entries = simd::load_wide(simd, &batch.entries[..], at);
-            let [weight_bits, delay_words] = keys.words(counters, [entries; 2]);
-            let entries = wide!(|i| (weight_bits[i] & !TARGET_MASK) | (entries[i] & TARGET_MASK));
-            simd::store_wide(entries, &mut batch.entries[..], at);
-            if keys.delay.is_some() {
-                wide!(|i| delays.set(at + i * LANES, delay_words[i]));
-            }
-        });
     }
 
     /// Appends the entries of the first `count` of these pairs to `batch`.
@@ -298,6 +284,10 @@ impl Tile {
         let [first, second] = self.key.words([sources, counters]);
         let ((first_targets, first_bits), (second_targets, second_bits)) =
             (self.split_words(first), self.split_words(second));
+        let (first_bits, second_bits) = (
+            self.value_keys.weight_bits(first, first_bits),
+            self.value_keys.weight_bits(second, second_bits),
+        );
         let firsts = wide!(|i| self.entry(block, first_targets[i], first_bits[i]));
         let seconds = wide!(|i| self.entry(block, second_targets[i], second_bits[i]));
         let mut has_second = wide!(|i| lasts[i].simd_eq(counters[i]));

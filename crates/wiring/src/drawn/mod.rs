@@ -71,7 +71,7 @@ pub fn tiles(
             level,
             shared: Arc::clone(&shared),
             key: key.child(Purpose::Synapses, 0),
-            value_keys: value_keys.map(|key| key.child(Purpose::Tile, number)),
+            value_keys,
             lengths,
             sampler: TargetSampler::new(
                 shared.tiling.rule.targets,

@@ -34,9 +34,8 @@ impl Tile {
         };
         let delays = DelaySampler::new(projection.delay_ms, network.dt_ms, self.bands().delays.clone());
         let key = self.key.child(Purpose::Replacement, 0);
-        let value_keys = self.value_keys.map(|key| key.child(Purpose::Replacement, 0));
         let synapse = |(number, (source, target))| {
-            let [weight_bits, delay_word] = value_keys.words([number, 0], key.words([number, 0]));
+            let [weight_bits, delay_word] = self.value_keys.words(key.words([number, 0]));
             TileSynapse {
                 source,
                 number,

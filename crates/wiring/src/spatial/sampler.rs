@@ -48,7 +48,7 @@ pub fn time_of(arrival: u64) -> u32 {
 }
 
 /// From a `key` of a whole projection of the model, that of one of its pairs of populations.
-pub fn of_populations(key: Key, pair: &Projection) -> Key {
+fn of_populations(key: Key, pair: &Projection) -> Key {
     key.child(Purpose::SourcePopulation, pair.source as u32)
         .child(Purpose::TargetPopulation, pair.target as u32)
 }

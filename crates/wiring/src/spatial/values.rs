@@ -7,7 +7,7 @@ use ranvier_random::{Draws, InverseCdf, Key, Purpose, Word};
 use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
 use ranvier_space::{Formula, Offsets};
 
-use super::sampler::{Sampler, of_populations};
+use super::sampler::Sampler;
 use super::thinning::Candidates;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::SynapseBatch;
@@ -67,14 +67,14 @@ impl SynapseValues {
         let weight = sampler.rule.weight.as_ref().zip(ComputedWeights::of(projection));
         let weight =
             weight.map(|(formula, weights)| (Computed::new(formula, &projection.weight), weights.to_unit()));
-        let own_keys = ValueKeys::of(projection, seed).map(|key| of_populations(key, projection));
+        let own_keys = ValueKeys::of(projection, seed);
         Self { level: sampler.level, key: sampler.key.child(Purpose::Synapses, 0), own_keys, weight, delay }
     }
 
     /// The two random words of a synapse's `counter`: one for its weight, and one for its delay.
     #[inline(always)]
     pub fn words<W: Word>(&self, counter: [W; 2]) -> [W; 2] {
-        self.own_keys.words(counter, self.key.words(counter))
+        self.own_keys.words(self.key.words(counter))
     }
 
     /// Fills a `batch` with the delay of each candidate as its step, and its weight.
