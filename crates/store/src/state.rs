@@ -250,15 +250,4 @@ impl Store {
             Err(error) => error,
         }
     }
-
-    /// Reads all of the state that `log` has committed, as a fork would, to see that it is sound.
-    pub async fn check_state(&self, log: &LogSummary) -> Result<()> {
-        let everything = SectionFilter::all(&[SectionKind::States, SectionKind::Spikes]);
-        for (key, part) in log.state().into_iter().flat_map(|state| state.files(STATE)).collect::<Vec<_>>() {
-            if let Err(error) = self.read_part(&key, part, &everything).await {
-                return Err(self.unless_superseded(log, error).await);
-            }
-        }
-        Ok(())
-    }
 }
