@@ -82,10 +82,11 @@ async fn a_stop_deletes_a_download_whose_thread_has_yet_to_notice() {
     let network = Arc::new(model.unwrap().check().unwrap());
     drop(file);
 
-    let list = RunId::new(1).list_name(&network.lists().next().unwrap().id);
+    let run = RunId::new(1);
+    let list = run.list_name(&network.lists().next().unwrap().id);
     let bucket = Arc::new(Bucket { list, is_read: Notify::new(), hold: Mutex::default() });
     let _held = bucket.hold.lock().await;
-    let copies = ListCopies::new(&Store::new(bucket.clone(), 1), &network).unwrap();
+    let copies = ListCopies::new(&Store::new(bucket.clone(), 1).of_run(run), &network).unwrap();
     tokio::select! {
         outcome = copies.stand_in(&network) => panic!("it was not held up: {:?}", outcome.err()),
         () = bucket.is_read.notified() => {}
