@@ -249,6 +249,21 @@ def test_other_inputs_than_the_committed_ones_are_refused_or_begin_a_new_run(
     assert len(rv.open("store").status()["retired"]) == 1
 
 
+def test_a_new_run_that_parts_within_a_loop_needs_no_list_of_the_processes_that_made_the_old() -> None:
+    script = f"""
+from closed_loop import network, rounds, rv
+with rv.Simulation(network(), {str(Path("store").resolve())!r}) as simulation:
+    list(rounds(simulation, 40))
+    for _ in range(int(input())):
+        simulation.model.stimulate("I", rv.Current(5))
+        simulation.run(10)
+"""
+    command, folder = [sys.executable, "-B", "-c", script], Path(closed_loop.__file__).parent
+    for stages in "0", "1":
+        subprocess.run(command, cwd=folder, input=stages, text=True, check=True)
+    assert play("store", ROUNDS, gain=2, after=33, overwrite=True) == play(None, ROUNDS, gain=2, after=33)
+
+
 def test_a_script_that_mixes_loops_stages_and_other_models_can_be_run_again_from_any_point() -> None:
     def mixed(out: str | None, parts: int, **options: Any) -> list[object]:
         seen: list[object] = []

@@ -70,6 +70,12 @@ impl Model {
         Self { tree, file: None }
     }
 
+    /// The same model, which reads each list that `other` has too from the file that `other` names.
+    pub fn with_list_files_of(mut self, other: &Self) -> Self {
+        list::take_files(&mut self.tree, &other.tree);
+        self
+    }
+
     pub(crate) fn summarise_lists(&mut self, which: list::Summarise) -> Result<()> {
         let folder = self.file.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
         list::summarise(&mut self.tree, folder, which).map_err(|error| error.in_file(self.file.clone()))

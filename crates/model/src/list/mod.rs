@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::Path;
 
 pub use summary::ListSummary;
-pub(crate) use summary::{Summarise, are_summarised, summarise};
+pub(crate) use summary::{Summarise, are_summarised, summarise, take_files};
 pub use writer::ListColumns;
 
 use self::scan::{Recent, Scan};

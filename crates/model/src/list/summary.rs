@@ -137,6 +137,19 @@ pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Re
     Ok(())
 }
 
+/// Points each list of a `model` to the file of the same projection of `other`, if that has the same rows.
+pub(crate) fn take_files(model: &mut Json, other: &Json) {
+    let id = |list: &Json| ListSummary::deserialize(list).ok().map(|summary| summary.id());
+    for index in 0..model["projections"].as_array().map_or(0, Vec::len) {
+        let pointer = format!("/projections/{index}/rule/list");
+        if let (Some(ours), Some(theirs)) = (model.pointer_mut(&pointer), other.pointer(&pointer))
+            && id(ours).is_some_and(|ours| Some(ours) == id(theirs))
+        {
+            ours["file"] = theirs["file"].clone();
+        }
+    }
+}
+
 /// Whether [`summarise`] would find no list in a model that is new to it.
 pub(crate) fn are_summarised(model: &Json) -> bool {
     let projections = model["projections"].as_array().into_iter().flatten();

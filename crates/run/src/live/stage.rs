@@ -42,6 +42,8 @@ impl Stage {
 
     /// Begins again at `step`, with the `model` that the edits before that step have led to. Those at `step` stay edits.
     pub fn restate(&mut self, model: Model, step: Step, folder: &Path) -> Result<(), Error> {
+        // The store's model names the files of an earlier process.
+        let model = model.with_list_files_of(&self.experiment().model);
         let restated = Self::of_model(&model, step, folder)?;
         let mut loaded = self.loaded.take().expect("it has been compared");
         loaded.experiment.model = model;
