@@ -50,5 +50,7 @@ before it linked to another trial's copy. Both remember it now, which leaves 0.1
 
 ## What is left
 
+- A fired spike that is still to come when `run` begins is an ordinary one in that launch's model. If nothing else has changed, no change is logged, so the store later forgets the spike
+  and the script does not, and is [refused](../docs/known-issues.md). The stage should keep its `Editor` across `run`, or the launch should log the change.
 - Only the Python package has a controller, and it is built without MPI. So a loop's ranks use TCP and shared memory.
 - The parts of inputs that a failed epoch leaves behind go only with a collection of the whole store.
