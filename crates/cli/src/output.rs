@@ -162,3 +162,8 @@ pub fn machines_in_use(working: usize, all: usize) -> String {
         format!("all {all} are in use")
     }
 }
+
+/// What a run does that has read this `share` of its saved state.
+pub fn loading_text(share: f64) -> String {
+    format!("loading its saved state ({:.0}%)", (100.0 * share).floor())
+}

@@ -40,10 +40,13 @@ pub(crate) struct Heartbeat {
     /// The machines that it watches and exchanges no hints with, in ascending order.
     #[serde(default)]
     pub links_down: Vec<u64>,
-    /// The latest epoch that it has seen. The next twelve fields speak of that epoch.
+    /// The latest epoch that it has seen. The next thirteen fields speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
     pub step: Option<Step>,
+    /// How much of a large state it has read for them, until they have begun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loaded_share: Option<f64>,
     pub waiting_for: Option<Rank>,
     #[serde(default)]
     pub position: Option<Position>,
@@ -145,6 +148,7 @@ impl Heartbeat {
             links_down: Vec::new(),
             epoch: 0,
             step: None,
+            loaded_share: None,
             waiting_for: None,
             position: None,
             schedule: None,
@@ -182,6 +186,7 @@ impl Heartbeat {
     }
 
     pub fn enter(&mut self, epoch: u64) {
+        self.loaded_share = None;
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
         (self.standstill, self.must_load_again, self.must_build_again) =
             (Standstill::default(), false, false);

@@ -39,6 +39,11 @@ pub enum Event {
         /// Why the last one ended, for people.
         reason: String,
     },
+    /// This machine's ranks are built, and take in a large saved state.
+    Loading {
+        /// How much of it has been read, from 0 to 1.
+        share: f64,
+    },
     /// This machine's ranks have got this far.
     Progress {
         /// The last step that all of them have taken.

@@ -19,6 +19,8 @@ use crate::{Epoch, EpochMetadata, OPEN_END, Process, ProcessState};
 pub struct Status {
     /// Whether it runs, waits, has finished or is stopped.
     pub state: State,
+    /// While a large saved state is loaded: how much of it the slowest machine has read, from 0 to 1.
+    pub loaded_share: Option<f64>,
     /// The rank at the end of the chain of waiting, and its machine.
     pub waited_for: Option<(Rank, Process)>,
     /// The members of the last epoch, then any other machines that are alive.
@@ -242,7 +244,18 @@ pub async fn status(
             Some((rank, epoch.member_with(rank)?.process.clone()))
         });
     let lacks_heartbeat = !missing.is_empty() || state == State::Stopped && log.epoch_count() == 0;
-    Ok(Status { state, waited_for, machines, unheard, lacks_heartbeat, epoch: epoch.cloned(), log })
+    let loaded_share =
+        alive.iter().filter_map(|it| it.loaded_share).reduce(f64::min).filter(|_| state == State::Running);
+    Ok(Status {
+        state,
+        loaded_share,
+        waited_for,
+        machines,
+        unheard,
+        lacks_heartbeat,
+        epoch: epoch.cloned(),
+        log,
+    })
 }
 
 fn lacks_longer_launch(epoch: Option<&Epoch>, log: &LogSummary) -> bool {

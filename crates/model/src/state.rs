@@ -108,6 +108,33 @@ impl NeuronStates {
         halves.flat_map(|half| half.split_by_neuron(most_bytes)).collect()
     }
 
+    /// Whether the `next` piece has the same columns for the following neurons, so that the two can be [joined](Self::join).
+    pub fn is_followed_by(&self, next: &Self) -> bool {
+        let are_alike = |(ours, theirs): (&StateColumn, &StateColumn)| {
+            (&ours.name, ours.element, ours.list_offsets.is_some())
+                == (&theirs.name, theirs.element, theirs.list_offsets.is_some())
+                && !(ours.is_common || theirs.is_common)
+        };
+        self.neurons.end == next.neurons.start
+            && self.columns.len() == next.columns.len()
+            && self.columns.iter().zip(&next.columns).all(are_alike)
+    }
+
+    /// Undoes [`split`](Self::split), by a copy. There must be a piece, and each must be [followed](Self::is_followed_by) by the next.
+    pub fn join(pieces: &[Self]) -> Self {
+        let [first, .., last] = pieces else { return pieces[0].clone() };
+        let columns = first.columns.iter().enumerate().map(|(nth, column)| {
+            let parts = || pieces.iter().map(|piece| &piece.columns[nth]);
+            let values = Vec::from_iter(parts().map(|part| &part.values[..])).concat();
+            if column.list_offsets.is_none() {
+                return StateColumn::of_values(&column.name, column.element, values);
+            }
+            let lengths = parts().flat_map(|part| part.list_lengths().into_iter().flatten());
+            StateColumn::of_lists(&column.name, column.element, lengths, values)
+        });
+        Self { neurons: first.neurons.start..last.neurons.end, columns: columns.collect() }
+    }
+
     /// Whether it has only common columns, and perhaps only some of their values. Its neurons are then in another
     /// piece too, which has their own state.
     pub fn is_supplement(&self) -> bool {
@@ -205,5 +232,24 @@ impl StateColumn {
             list_offsets: self.list_offsets.as_ref().map(|offsets| offsets.slice(offset_bytes)),
             is_common: false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_are_joined_to_what_was_split() {
+        let bytes = |count: u32| Vec::from_iter((0..count).flat_map(u32::to_le_bytes));
+        let columns = vec![
+            StateColumn::of_values("each", ElementType::U32, bytes(5)),
+            StateColumn::of_lists("lists", ElementType::U32, [3, 0, 7, 1, 9], bytes(20)),
+        ];
+        let whole = NeuronStates { neurons: 10..15, columns };
+        let pieces = whole.split(1);
+        assert!(pieces.len() == 5 && pieces.is_sorted_by(NeuronStates::is_followed_by));
+        assert!(!pieces[0].is_followed_by(&pieces[2]));
+        assert_eq!(NeuronStates::join(&pieces), whole);
     }
 }

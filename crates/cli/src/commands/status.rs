@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use ranvier_run::{MachineStatus, RetiredReport, StatusReport};
 use ranvier_store::{LaunchRecord, Provenance, Store};
 
-use crate::output::{date, machines_in_use, print_json, print_table, results_table, too_few};
+use crate::output::{date, loading_text, machines_in_use, print_json, print_table, results_table, too_few};
 use crate::{Exit, args};
 
 const MOST_RETIRED_SHOWN: usize = 20;
@@ -24,6 +24,8 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
     let is_certain = status.unheard_machines.is_empty();
     let state =
         if is_certain { status.state } else { "stopped, or else paused or unable to write to its store" };
+    let loading = status.loaded_share.map(loading_text);
+    let state = loading.as_deref().unwrap_or(state);
     let state = match (&status.waiting, status.until_ms) {
         (Some(why), _) => format!("waiting {why}"),
         (None, Some(until_ms)) if state != "finished" => format!("{state}, on the way to {until_ms} ms"),

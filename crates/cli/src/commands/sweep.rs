@@ -5,11 +5,12 @@ use std::path::Path;
 use std::pin::pin;
 
 use anyhow::{Result, anyhow, ensure};
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
+use ranvier_epoch::Interrupt;
 use ranvier_request::RunRequest;
 use ranvier_sweep::{Design, PointParameters, ResultTable, SlurmOptions, Sweep, SweepPoint, SweepRequest};
 
-use super::interrupts::{exit_after, interrupts};
+use super::interrupts::{exit_after, interrupts, last_words};
 use crate::args::{DesignArgs, SweepPlacementArgs};
 use crate::exit::Exit;
 use crate::output::{note, print_columns, print_json};
@@ -36,9 +37,13 @@ pub async fn sweep(request: RunRequest, args: DesignArgs, command: Vec<OsString>
     };
 
     let mut progress = SweepProgress::new(args.progress);
-    let mut sweep = tokio::select! {
-        sweep = Sweep::prepare(request, |event| progress.show(event)) => sweep?,
-        Some(interrupt) = interrupts.next() => return Ok(exit_after(interrupt)),
+    let prepared = tokio::select! {
+        sweep = Sweep::prepare(request, |event| progress.show(event)) => Ok(sweep?),
+        Some(interrupt) = interrupts.next() => Err(interrupt),
+    };
+    let mut sweep = match prepared {
+        Ok(sweep) => sweep,
+        Err(interrupt) => return Ok(stop(progress, None, interrupt, interrupts).await),
     };
     let interrupt = match slurm {
         true => {
@@ -48,39 +53,64 @@ pub async fn sweep(request: RunRequest, args: DesignArgs, command: Vec<OsString>
         }
         false => sweep.run_here(&mut interrupts, |event| progress.show(event)).await?,
     };
-    drop(progress);
     if let Some(interrupt) = interrupt {
         let what = if slurm {
             "Slurm goes on; the same command watches it again"
         } else {
             "the same command resumes"
         };
-        note(format_args!(
+        let words = format!(
             "stopped with {} of {} runs finished; {what}",
             sweep.tally().finished,
             sweep.tally().runs
-        ));
-        return Ok(exit_after(interrupt));
+        );
+        return Ok(stop(progress, Some(words), interrupt, interrupts).await);
     }
 
     let table = tokio::select! {
         table = sweep.table(args.statistics_from) => table,
-        Some(interrupt) = interrupts.next() => return Ok(exit_after(interrupt)),
+        Some(interrupt) = interrupts.next() => return Ok(stop(progress, None, interrupt, interrupts).await),
     };
-    let printed = if args.json { print_json(&table) } else { print_briefly(&table) };
-    if let Some(csv) = csv {
-        if is_table_named {
-            table.save(&csv).await?;
-        } else if let Some(kept) = table.save_sparing_others(&csv).await? {
-            note(format_args!("the older table has other results, and is now {}", kept.display()));
-        }
-        note(format_args!("the whole table is in {}", csv.display()));
+    let saved = match &csv {
+        Some(csv) if is_table_named => table.save(csv).await.map(|()| None),
+        Some(csv) => table.save_sparing_others(csv).await,
+        None => Ok(None),
+    };
+    let mut notes = Vec::new();
+    if let Some((csv, kept)) = csv.zip(saved.as_ref().ok()) {
+        notes.extend(
+            kept.iter().map(|it| format!("the older table has other results, and is now {}", it.display())),
+        );
+        notes.push(format!("the whole table is in {}", csv.display()));
     }
+    let print = move || {
+        drop(progress);
+        let printed = if args.json { print_json(&table) } else { print_briefly(&table) };
+        notes.into_iter().for_each(note);
+        printed
+    };
+    let Some(printed) = last_words(print, Vec::new(), interrupts).await else { return Ok(Exit::Failed) };
+    saved?;
     let tally = sweep.tally();
     ensure!(tally.failed == 0, "{} of {} runs failed; the table says why", tally.failed, tally.runs);
     // Only now, since a closed pipe counts as success.
     printed?;
     Ok(Exit::Done)
+}
+
+/// Ends after an `interrupt`, even if nobody reads what is left to say.
+async fn stop(
+    progress: SweepProgress,
+    words: Option<String>,
+    interrupt: Interrupt,
+    interrupts: impl Stream<Item = Interrupt>,
+) -> Exit {
+    let print = move || {
+        drop(progress);
+        words.into_iter().for_each(note);
+    };
+    last_words(print, vec![(interrupt, tokio::time::Instant::now())], interrupts).await;
+    exit_after(interrupt)
 }
 
 fn design(args: &DesignArgs) -> Result<Design> {

@@ -131,6 +131,7 @@ impl RunProgress {
                 }
             }
             Event::Opened(_) => return,
+            Event::Loading { share } => tracker.report.loaded_share = Some(share),
             Event::Progress { step, waiting_for } => {
                 tracker.reach(step, Instant::now());
                 tracker.report.waiting_for_rank = waiting_for;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use indicatif::HumanDuration;
 use ranvier_sweep::{RunCounts, SweepEvent};
 
+use super::printer::{Output, Printer};
 use super::{BAR_LENGTH, Display, JsonLine, LINE_EVERY};
 use crate::args::ProgressStyle;
 use crate::output::{note, printable};
@@ -14,6 +15,8 @@ use crate::output::{note, printable};
 const JSON_EVERY: Duration = Duration::from_millis(200);
 
 pub struct SweepProgress {
+    /// It is dropped first, so that all is written before a bar is cleared.
+    printer: Printer,
     display: Display,
     /// When the first progress event came, and the share of the sweep that earlier launches had already done.
     first: Option<(Instant, f64)>,
@@ -25,7 +28,13 @@ pub struct SweepProgress {
 
 impl SweepProgress {
     pub fn new(style: ProgressStyle) -> Self {
-        Self { display: Display::new(style), first: None, last_json: None, warnings: HashSet::new() }
+        Self {
+            printer: Printer::new(),
+            display: Display::new(style),
+            first: None,
+            last_json: None,
+            warnings: HashSet::new(),
+        }
     }
 
     pub fn show(&mut self, event: SweepEvent) {
@@ -36,11 +45,15 @@ impl SweepProgress {
             SweepEvent::Failed { run, message } => format!("{run} failed: {message}"),
             SweepEvent::Submitted { job, runs } => format!("submitted {runs} runs to Slurm as job {job}"),
         };
-        match &self.display {
-            Display::Json => note(JsonLine { event: &event, text }),
-            Display::Bar(bar) => bar.println(printable(text)),
-            Display::Lines { .. } | Display::Quiet => note(text),
-        }
+        let write: Box<dyn FnOnce() + Send> = match &self.display {
+            Display::Json => line(JsonLine { event: &event, text }.to_string()),
+            Display::Bar(bar) => {
+                let bar = bar.clone();
+                Box::new(move || bar.println(printable(text)))
+            }
+            Display::Lines { .. } | Display::Quiet => line(text),
+        };
+        self.printer.print(Output { write, is_report: false });
     }
 
     fn show_tally(
@@ -61,22 +74,30 @@ impl SweepProgress {
         {
             text += &format!(", about {} left", HumanDuration(left));
         }
-        match &mut self.display {
+        let write: Box<dyn FnOnce() + Send> = match &mut self.display {
             Display::Bar(bar) => {
-                bar.set_position((share * BAR_LENGTH as f64) as u64);
-                bar.set_message(text);
+                let bar = bar.clone();
+                Box::new(move || {
+                    bar.set_position((share * BAR_LENGTH as f64) as u64);
+                    bar.set_message(text);
+                })
             }
             Display::Lines { last } if is_first || last.elapsed() >= LINE_EVERY => {
                 *last = Instant::now();
-                note(text);
+                line(text)
             }
             Display::Json
                 if running == 0 || self.last_json.is_none_or(|last| last.elapsed() >= JSON_EVERY) =>
             {
                 self.last_json = Some(Instant::now());
-                note(JsonLine { event, text });
+                line(JsonLine { event, text }.to_string())
             }
-            _ => {}
-        }
+            _ => return,
+        };
+        self.printer.print(Output { write, is_report: true });
     }
+}
+
+fn line(text: String) -> Box<dyn FnOnce() + Send> {
+    Box::new(move || note(text))
 }

@@ -9,7 +9,7 @@ use ranvier_model::{Network, Step, TimeGrid};
 use ranvier_plan::Rank;
 use serde::Serialize;
 
-use crate::output::too_few;
+use crate::output::{loading_text, too_few};
 
 /// The speed is averaged over about this long.
 const RECENT: Duration = Duration::from_secs(15);
@@ -28,6 +28,8 @@ pub struct ProgressReport {
     pub machines_used: usize,
     pub machines_wanted: usize,
     pub waiting_for_rank: Option<Rank>,
+    /// How much of a large saved state this machine has read, until its ranks have begun.
+    pub loaded_share: Option<f64>,
     /// Why the whole run is paused.
     pub waiting: Option<String>,
 }
@@ -62,11 +64,12 @@ impl ProgressTracker {
         self.spikes = self.spikes.filter(|_| is_same_commit).or((committed == 0).then_some(0));
         self.recent.clear();
         (self.report.simulated_ms, self.report.committed_ms) = (start_ms, committed_ms);
-        self.report.waiting_for_rank = None;
+        (self.report.waiting_for_rank, self.report.loaded_share) = (None, None);
     }
 
     pub fn reach(&mut self, step: Step, now: Instant) {
         let report = &mut self.report;
+        report.loaded_share = None;
         report.simulated_ms = report.simulated_ms.max(self.grid.ms(step));
         self.recent.push_back((now, report.simulated_ms));
         while self.recent.get(1).is_some_and(|&(then, _)| now - then > RECENT) {
@@ -99,6 +102,9 @@ impl fmt::Display for ProgressReport {
         }
         if let Some(reason) = &self.waiting {
             return write!(f, ", waiting {reason}");
+        }
+        if let Some(share) = self.loaded_share {
+            return write!(f, ", {}", loading_text(share));
         }
         if let (Some(pace), Some(left_s)) = (self.wall_s_per_bio_s, self.left_s) {
             let left = HumanDuration(Duration::try_from_secs_f64(left_s).unwrap_or_default());

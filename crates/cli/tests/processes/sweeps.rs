@@ -592,3 +592,14 @@ fn a_sweep_finds_its_retired_runs_although_their_parent_has_gone_on() {
     lab.run("warm", 60.0, "");
     assert_eq!(from("warm"), first);
 }
+
+#[test]
+fn a_sweep_goes_on_and_heeds_signals_while_nobody_reads_its_stderr() {
+    let (lab, (_reader, mut writer)) = (Lab::with_model(MODEL), std::io::pipe().unwrap());
+    let capacity = nix::fcntl::fcntl(&writer, nix::fcntl::F_GETPIPE_SZ).unwrap();
+    std::io::Write::write_all(&mut writer, &vec![0; capacity as usize]).unwrap();
+    let mut job = Job::of(lab.command(&sweep(&format!("--duration {FOR_EVER_MS}"))).stderr(writer));
+    lab.await_commit("runs/seed=1");
+    job.signal(Signal::SIGINT);
+    assert_eq!(job.exit_code(), Some(130));
+}

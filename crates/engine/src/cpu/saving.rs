@@ -51,11 +51,18 @@ impl CpuEngine {
         let (supplements, own): (Vec<_>, Vec<_>) = states.iter().partition(|it| it.is_supplement());
         for piece in own {
             for block in holding(&shared.blocks, &piece.neurons) {
-                by_block.entry(block.ids.start).or_insert((block, Vec::new())).1.push(piece);
+                by_block
+                    .entry(block.ids.start)
+                    .or_insert((block, Vec::new()))
+                    .1
+                    .extend(piece.slice(&block.ids));
             }
         }
-        let load = |(block, pieces): (&Block, Vec<&NeuronStates>)| {
-            pieces.into_iter().try_for_each(|piece| block.state().load(piece))
+        // Synapses lie by source and are saved by target, so each piece costs a search in all rows of its block.
+        let load = |(block, mut pieces): (&Block, Vec<NeuronStates>)| {
+            pieces.sort_by_key(|piece| piece.neurons.start);
+            let mut runs = pieces.chunk_by(NeuronStates::is_followed_by);
+            runs.try_for_each(|run| block.state().load(&NeuronStates::join(run)))
         };
         let threads = self.threads_for(states.iter().map(NeuronStates::bytes).sum());
         in_parallel(threads, by_block.into_values().collect(), load)

@@ -9,6 +9,8 @@ pub const PARTS_IN_BATCH: u64 = PARTS_IN_FLIGHT / 2;
 
 pub(super) struct Loading {
     reader: StateReader,
+    /// The length of all parts that are to be read.
+    bytes: u64,
     /// How many neurons' states the ranks have been sent and have not taken in.
     unacknowledged: u64,
     /// How many were in the last batch.
@@ -17,7 +19,7 @@ pub(super) struct Loading {
 
 impl Loading {
     pub fn new(reader: StateReader) -> Self {
-        Self { reader, unacknowledged: 0, last_batch: 0 }
+        Self { bytes: reader.unread_bytes(), reader, unacknowledged: 0, last_batch: 0 }
     }
 
     pub fn is_superseded_in(&self, log: &LogSummary) -> bool {
@@ -33,7 +35,12 @@ impl Loading {
     pub fn after(self, batch: &[SavedState], reader: StateReader) -> Option<Self> {
         let last_batch = batch.iter().map(SavedState::neuron_count).sum();
         let unacknowledged = self.unacknowledged + last_batch;
-        (!reader.is_finished()).then_some(Self { reader, unacknowledged, last_batch })
+        (!reader.is_finished()).then_some(Self { reader, unacknowledged, last_batch, ..self })
+    }
+
+    /// How much of the state has been read, from 0 to 1.
+    pub fn share(&self) -> f64 {
+        1.0 - self.reader.unread_bytes() as f64 / self.bytes as f64
     }
 
     pub fn acknowledge(&mut self, neurons: u64) {

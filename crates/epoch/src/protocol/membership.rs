@@ -144,6 +144,11 @@ impl Membership {
         let Some(current) = &mut self.current else { return };
         let Some(loading) = current.loading.take() else { return };
         current.loading = loading.after(&batch, reader);
+        // A state that comes in one batch is not worth a word.
+        let share =
+            current.loading.as_ref().map(Loading::share).or(known.heartbeat.loaded_share.and(Some(1.0)));
+        known.heartbeat.loaded_share = share;
+        share.into_iter().for_each(|share| known.report(Event::Loading { share }));
         batch.into_iter().for_each(|state| known.command(Command::Load(state)));
         if current.loading.is_none() {
             known.command(Command::Start);
@@ -322,7 +327,7 @@ impl Participation {
     /// All ranks have taken `step`. If that is further than before, whatever held them up has passed.
     fn note_step(&mut self, Knowledge { heartbeat, news, .. }: &mut Knowledge, step: Step) {
         if Some(step) > heartbeat.step {
-            (heartbeat.step, heartbeat.waiting_for) = (Some(step), None);
+            (heartbeat.step, heartbeat.waiting_for, heartbeat.loaded_share) = (Some(step), None, None);
             if heartbeat.unreachable.is_empty() {
                 self.stall = Stall::beginning_now();
                 news.is_unwritten |= !std::mem::take(&mut heartbeat.unanswered).is_empty();

@@ -9,7 +9,7 @@ use std::{iter, mem, thread};
 use ranvier_engine::{BuildError, Config, Engine};
 use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
 use ranvier_exchange::{Exchange, Transport, pace_neighbours};
-use ranvier_model::{ErrorKind, ModelError, Network, NeuronId, Seeds, Spike, Step};
+use ranvier_model::{ErrorKind, ModelError, Network, NeuronId, NeuronStates, Seeds, Spike, Step};
 use ranvier_plan::Routes;
 use ranvier_store::SavedState;
 
@@ -226,7 +226,7 @@ impl Beginning<'_> {
                 (built.map_err(|error| self.failure(error))?, arrived)
             }
         };
-        arrived.into_iter().try_for_each(|state| self.load(&mut *engine, state))?;
+        self.load(&mut *engine, arrived)?;
         if matches!(assignment.origin, Origin::Store) {
             self.load_from_store(&mut *engine)?;
         }
@@ -235,26 +235,41 @@ impl Beginning<'_> {
         Ok(engine)
     }
 
+    /// The engine loads its blocks side by side, and is quickest with whole ones. So the state is gathered first, in the room
+    /// that the rank has for a snapshot. Half of that is left for the engine's copies.
     fn load_from_store(&mut self, engine: &mut dyn Engine) -> Result<(), Interruption> {
-        let (context, &Assignment { epoch, start, .. }) = (self.context, self.assignment);
+        let (context, &Assignment { epoch, start, ref plan, ref ranks, .. }) =
+            (self.context, self.assignment);
+        let Setup { network, resources, .. } = &context.setup;
+        let room = resources.outbox_bytes(network, plan, ranks.start) / 2;
+        let (mut gathered, mut bytes) = (Vec::new(), 0);
         loop {
             let command = self.commands.pop_front().or_else(|| context.watch.receive(&context.commands));
             match command.ok_or(Interruption::Dismissed)?.unless_for(&mut self.windows, start) {
                 Some(Command::Load(state)) => {
                     let neurons = state.neuron_count();
-                    self.load(engine, state)?;
+                    bytes += state.states.iter().map(NeuronStates::bytes).sum::<usize>();
+                    gathered.push(state);
+                    if bytes >= room {
+                        self.load(engine, mem::take(&mut gathered))?;
+                        bytes = 0;
+                    }
                     context.send(Message::Event(RankEvent::Loaded { epoch, neurons }));
                 }
-                Some(Command::Start) => return Ok(()),
+                Some(Command::Start) => return self.load(engine, gathered),
                 Some(other) => return Err(Interruption::Command(other.into())),
                 None => {}
             }
         }
     }
 
-    fn load(&mut self, engine: &mut dyn Engine, state: SavedState) -> Result<(), Interruption> {
-        self.in_flight.extend(state.in_flight);
-        engine.load(&state.states).map_err(|error| self.failure(error.into()))
+    fn load(&mut self, engine: &mut dyn Engine, saved: Vec<SavedState>) -> Result<(), Interruption> {
+        let mut all = Vec::new();
+        for SavedState { states, in_flight, .. } in saved {
+            all.extend(states);
+            self.in_flight.extend(in_flight);
+        }
+        engine.load(&all).map_err(|error| self.failure(error.into()))
     }
 
     /// Takes in the commands about windows that have come. Any other ends the epoch.

@@ -17,6 +17,8 @@ pub struct StatusReport {
     pub results: Results,
     /// `running`, `waiting`, `finished` or `stopped`.
     pub state: &'static str,
+    /// While a running one loads a large saved state: how much of that the slowest machine has read, from 0 to 1.
+    pub loaded_share: Option<f64>,
     /// Why the run is waiting.
     pub waiting: Option<String>,
     /// The machines of a stopped run that have not signed off. They may only be paused, or cut off from the store.
@@ -111,6 +113,7 @@ impl StatusReport {
         Ok(Self {
             results: Results::of(&seen.log),
             state,
+            loaded_share: seen.loaded_share,
             waiting,
             unheard_machines: seen.unheard.iter().map(ToString::to_string).collect(),
             waiting_for_rank,
