@@ -23,6 +23,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Delay buffers, and reading stored rows](delay-buffers.md)
 - [Threads without a barrier](scheduling-blocks.md)
 - [Memory orderings are checked by loom, on the real files](memory-orderings.md)
+- [A rank loads whole blocks](loading-by-blocks.md)
 - [State is saved as named columns](state-as-named-columns.md)
 - [A plastic row is updated once, when its source fires, and saved by target](plastic-synapses.md)
 - [The plastic path, built around what an event touches](the-plastic-path.md)

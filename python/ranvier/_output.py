@@ -56,7 +56,9 @@ class Output:
             case {"event": _}:
                 return told
             case {"spike_digest": _}:
-                self.summary = self.summary if self.summary.get("finished") else told
+                # A stage that follows `advance` first ends the launch of that, which has a summary too.
+                is_later = told["finished"] and told["committed_ms"] > self.summary.get("committed_ms", 0)
+                self.summary = told if is_later or not self.summary.get("finished") else self.summary
             case _ if line.startswith("warning: ") or ": warning: " in line:
                 return {"event": "warning", "text": line[line.index("warning: ") :].rstrip()}
             case _:

@@ -117,17 +117,19 @@ def test_ranks_whose_list_is_sound_need_no_folder_for_downloads(model: rv.Model)
     subprocess.run([sys.executable, "-m", "ranvier", "plan", f"{url}-short"], env=environment, check=True)
 
 
-def test_overwriting_on_s3_spares_a_live_run_and_a_neighbour(model: rv.Model) -> None:
+def test_overwriting_on_s3_retires_a_live_run_and_spares_a_neighbour(model: rv.Model) -> None:
     url = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}"
-    with rv.start(model, url, 1e8, window=1000, threads=1) as job:
-        next(job.follow())
-        with pytest.raises(rv.UsageError, match="is live"):
-            rv.run(model, url, 20, overwrite=True, threads=1)
-        job.stop()
+    job = rv.start(model, url, 1e8, window=1000, threads=1)
+    first = next(job.follow())
     neighbours = [rv.run(model, url + suffix, 20, threads=1) for suffix in ("-2", "/inside")]
     replaced = rv.run(model, url, 20, seed=2, overwrite=True, threads=1)
     assert replaced.digest == rv.run(model, 20, seed=2, threads=1).digest
-    for run in replaced, *neighbours:
+    with pytest.raises(rv.RanvierError, match="retired"):
+        job.wait(progress=False)
+    replaced.verify()
+    restored = rv.restore(url)
+    assert restored.spikes(stop=first.stop).times.tolist() == first.times.tolist()
+    for run in restored, *neighbours:
         run.verify()
 
 
