@@ -14,6 +14,10 @@ two to six times as many busy threads as cores. No real machines took part.
 | S3 behind a proxy: odd prefixes, tokens that expire at any call, redirects, false dates, versioning | 33 cases | none |
 | random scripts on a living `Simulation`, held to themselves on other ranks, run again, repaired and forked, and to the release before | 48 seeds, twice | the two below |
 | the campaign | at 79140358: 16 scenarios, 3 of them on S3, with 319 faults. 2,400 commits, 30 million rows and 7,500 rounds of a loop were compared | none |
+| the campaign again | at fdc2c2da: 19 scenarios, none on S3, with 214 faults. 608 commits, 27 million rows and 4,700 rounds of a loop were compared | none |
+
+The second pass has the new path for STDP, but not the scrambling of value streams, which came later. Its three scenarios on S3 never began: Ceph does not start
+with 5% of the disk free. `many` and `forty` have not been run on format 4.
 
 ## What it found
 
