@@ -17,3 +17,5 @@ No test, schedule, limit or seed changed. The first run of the new layout took 1
 **A wrong guess.** We expected the tests with faults to fail beside other suites. They passed at a load of 100 without cores of their own. Those stay, since one pass shows little.
 
 **What failed.** In a clone on `/dev/shm`, two tests of memory failed: they take the mapped files off a process's peak, and a program on tmpfs counts as shared memory. A clone has to lie on a disk.
+
+On an otherwise idle machine, with the dependencies already compiled, all of `.ci/run` took 8.1 minutes at bbe88e9d. Of these 2.4 were the builds, and 5.3 the test that pauses processes on Ceph, which is the longest.

@@ -35,6 +35,15 @@ and 0.2 ms or more are the threads that wake each other. With 10,000 neurons a t
 Trials of a list of 15 million edges at first spent 1.7 s each before their first step, although the ranks kept the synapses. The check of light weights read the list again, and so did the store
 before it linked to another trial's copy. Both remember it now, which leaves 0.13 s. The aim of 30 trials in 30 s is missed all the same, since a trial's computing took 1.8 to 2 s on four threads at a load of 40.
 
+The same benchmarks on the idle machine, at bbe88e9d, show that the load had caused about half of a turn's time. These are the medians of three runs, in ms:
+
+| neurons | Ranvier | of which beyond its computing (mean) | NEST |
+|--:|--:|--:|--:|
+| 100 | 0.29, 0.34, 0.30 | 0.30, 0.39, 0.33 | 0.28, 0.27, 0.35 |
+| 10,000 | 0.55, 0.83, 0.60 | 0.40, 0.74, 0.47 | 9.9, 14.1, 13.0 |
+
+So both aims for a turn are still missed, by less. All 30 trials took 46.5 s in one run, and 149 MB of disk. The last four computed for 1.4 to 1.6 s each, so what is left is the kernel's.
+
 ## What the tests found
 
 `crates/epoch/tests/simulation/steering.rs` plays a loop under all the faults of the deterministic simulation, and `tests/package/test_staying_alive.py` kills real processes.
