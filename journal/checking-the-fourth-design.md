@@ -41,3 +41,14 @@ that for a wrong row at first, and now names the time, as the manual advises.
 
 The first version of the repeated scripts read every store in a sweep's folder, and so also those of an earlier sweep. It also began the next attempt while a killed sweep still held its lock.
 Both looked like faults of the product.
+
+## Fault tests whose limit, timing or workload changed
+
+A reading of the diff against 7a0b10e0 found four. None should be taken for as strict as before.
+
+| test | change | why |
+|---|---|---|
+| `lopsided.rs`, the dead end of a stopped machine | The dead end is set before the stop. Eight moments are tried, and one must meet it | It failed when the number of store calls moved its phase. Its time limit is the same |
+| `forks.rs`, a fork beside a copy that was given up | The parent stops at step 20, not 600 | A fork now names its step. A parent that goes on has a test of its own, but without the dead copy |
+| `replacement.rs` | A late deletion need no longer take the next run's first record | Runs no longer share that key |
+| the campaign's `course.py`, a fork of a live run | It may take 150 s to begin, not 60 | It now forks at any step, which may be computed again. A state that was kept should get 60 s again |
