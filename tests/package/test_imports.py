@@ -28,9 +28,7 @@ def test_the_modules_of_the_package_form_no_circle() -> None:
     package, imports = ROOT / "python", {}
     files = {".".join(module_of(file.relative_to(package))): file for file in package.rglob("*.py")}
     for module, file in files.items():
-        # In PyNN each object knows the simulator, which lists them all, so annotations may form circles.
-        indent = "" if "pynn" in module else " *"
-        found = re.findall(rf"^{indent}from (ranvier\S*) import (\w*)", file.read_text(), re.MULTILINE)
+        found = re.findall(r"^ *from (ranvier\S*) import (\w*)", file.read_text(), re.MULTILINE)
         imports[module] = {f"{it}.{name}" if f"{it}.{name}" in files else it for it, name in found}
     # The root only gathers the public names.
     del imports["ranvier"]

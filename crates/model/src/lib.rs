@@ -6,6 +6,7 @@
 mod activity;
 #[cfg(feature = "arbitrary-models")]
 pub mod arbitrary;
+pub mod catalog;
 mod check;
 mod compare;
 mod continuation;

@@ -91,12 +91,29 @@ pub(crate) const HISTOGRAM: Keys = &["sources", "targets", "interval", "bins", "
 /// The `params` that every neuron model has, for the traces by which its synapses learn.
 pub(crate) const TRACE_PARAMS: Keys = &["tau_minus", "tau_minus_triplet"];
 pub(crate) const STATIC_SYNAPSE: &str = "static_synapse";
-/// The other synapse models whose weights stay as they are, with their `params`.
-const SHORT_TERM_SYNAPSES: &[(&str, Keys)] = &[
-    ("tsodyks_synapse", &["U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u"]),
-    ("tsodyks2_synapse", &["U", "tau_rec", "tau_fac", "x", "u"]),
-    ("bernoulli_synapse", &["p_transmit"]),
+/// The other synapse models whose weights stay as they are, with their `params` and the defaults of those.
+const SHORT_TERM_SYNAPSES: &[(&str, &[(&str, f64)])] = &[
+    (
+        "tsodyks_synapse",
+        &[
+            ("U", 0.5),
+            ("tau_rec", 800.0),
+            ("tau_fac", 0.0),
+            ("tau_psc", 3.0),
+            ("x", 1.0),
+            ("y", 0.0),
+            ("u", 0.0),
+        ],
+    ),
+    // As in NEST, the default of u does not follow U.
+    ("tsodyks2_synapse", &[("U", 0.5), ("tau_rec", 800.0), ("tau_fac", 0.0), ("x", 1.0), ("u", 0.5)]),
+    ("bernoulli_synapse", &[("p_transmit", 1.0)]),
 ];
+
+/// Those of one of the [`SHORT_TERM_SYNAPSES`]. Any other model has none here.
+pub(crate) fn short_term_defaults(model: &str) -> &'static [(&'static str, f64)] {
+    SHORT_TERM_SYNAPSES.iter().find(|(name, _)| *name == model).map_or(&[], |(_, params)| params)
+}
 
 /// What a projection's `synapse_model` can be.
 pub(crate) fn synapse_models() -> Vec<&'static str> {
@@ -106,11 +123,9 @@ pub(crate) fn synapse_models() -> Vec<&'static str> {
 
 /// The `params` of one of the [`synapse_models`].
 pub(crate) fn synapse_params(model: &str) -> Vec<&'static str> {
-    if let Some((_, params)) = SHORT_TERM_SYNAPSES.iter().find(|(name, _)| *name == model) {
-        return params.to_vec();
-    }
+    let short_term = short_term_defaults(model).iter().map(|&(name, _)| name);
     let rule = LEARNING_RULES.iter().find(|rule| rule.name == model);
-    rule.iter().flat_map(|rule| rule.parameters).map(|parameter| parameter.name).collect()
+    short_term.chain(rule.iter().flat_map(|rule| rule.parameters).map(|parameter| parameter.name)).collect()
 }
 
 pub(crate) const POSITIONS: Keys = &["extent", "center", "wrap", "grid", "drawn", "points", "seed"];

@@ -14,6 +14,7 @@ mod records;
 mod request;
 mod space;
 mod statistics;
+mod text;
 mod time_grid;
 mod waiting;
 mod weights;
@@ -39,13 +40,15 @@ mod native {
     use crate::log::Log;
     #[pymodule_export]
     use crate::model::{
-        check, check_launch, held_unit, ignored_keys, load, neuron_values, overridden, projections, scaled,
-        suggest, synapses, text,
+        check, check_launch, held_unit, ignored_keys, load, neuron_models, neuron_values, overridden,
+        projections, recordables, scaled, suggest, synapse_models, synapses, text,
     };
     #[pymodule_export]
     use crate::request::{parse_name, retire, start_ms};
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};
+    #[pymodule_export]
+    use crate::text::event_lines;
     #[pymodule_export]
     use crate::time_grid::{last_step_by, time_ms, times_ms};
     #[pymodule_export]

@@ -7,7 +7,9 @@ use numpy::IntoPyArray;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use ranvier_model::{Connectivity, Dynamics, Model, ModelError, NeuronId, NeuronValue, Projection, Synapse};
+use ranvier_model::{
+    Connectivity, Dynamics, Model, ModelError, NeuronId, NeuronValue, Projection, Synapse, catalog,
+};
 use ranvier_run::ModelSource;
 
 use crate::error::{Result, for_a_script};
@@ -58,6 +60,30 @@ pub fn neuron_values(model: &str) -> Result<(NamedNumbers, NamedNumbers, Vec<Str
         initial.map(|(name, value)| (name.to_owned(), value.as_ref().map_or_else(|| stated(name), numbers)));
     let variables = dynamics.assignable_variables().into_iter().map(str::to_owned);
     Ok((params.collect(), initial.collect(), variables.collect()))
+}
+
+/// What can be recorded of a model's first population, and the names of its receptors if it has equations.
+#[pyfunction]
+pub fn recordables(model: &str) -> Result<(Vec<String>, Vec<String>)> {
+    let network = Model::from_json(model)?.check_populations()?;
+    let dynamics = &network.populations[0].dynamics;
+    let receptors = match dynamics {
+        Dynamics::Equations(model) => model.compiled.receptors.clone(),
+        _ => Vec::new(),
+    };
+    Ok((dynamics.recordables().into_iter().map(|(name, _)| name.to_owned()).collect(), receptors))
+}
+
+/// [`catalog::neuron_models`] as JSON.
+#[pyfunction]
+pub fn neuron_models() -> String {
+    serde_json::Value::from(catalog::neuron_models()).to_string()
+}
+
+/// [`catalog::synapse_models`] as JSON.
+#[pyfunction]
+pub fn synapse_models() -> String {
+    serde_json::Value::from(catalog::synapse_models()).to_string()
 }
 
 /// Gives the model back, with a summary in the place of each new list.

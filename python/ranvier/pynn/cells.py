@@ -6,8 +6,9 @@ from typing import ClassVar, NamedTuple
 
 from pyNN.standardmodels import cells
 
+from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
-from ranvier.pynn.values import Parameters, Untranslated, as_matrix, by_neuron, native_factor
+from ranvier.pynn.values import Parameters, Untranslated, as_matrix, native_factor
 
 __all__ = [
     "EIF_cond_alpha_isfa_ista",

@@ -6,11 +6,11 @@ import numpy as np
 from pyNN.connectors import OneToOneConnector
 from pyNN.standardmodels.synapses import StaticSynapse
 
+from ranvier._fronts.spelling import by_neuron, part
 from ranvier._tree import Tree, given
 from ranvier.pynn.distributions import Distribution
 from ranvier.pynn.protocols import Population
 from ranvier.pynn.sources import RateHistory, RateSpan, SpikeSourcePoisson, switched_rate
-from ranvier.pynn.values import by_neuron, part
 from ranvier.pynn.wiring import NativeProjection, Wiring
 
 

@@ -14,11 +14,12 @@ from pyNN.parameters import ArrayParameter, ParameterSpace
 from pyNN.standardmodels import electrodes
 
 from ranvier._clock import Clock
+from ranvier._fronts.spelling import by_neuron, nearest_steps, part
 from ranvier._tree import Tree
-from ranvier.pynn import grid, simulator
+from ranvier.pynn import simulator
 from ranvier.pynn.protocols import Population
 from ranvier.pynn.units import in_pynn_units, units_of
-from ranvier.pynn.values import Untranslated, by_neuron, native_factor, part
+from ranvier.pynn.values import Untranslated, native_factor
 
 PA_PER_NA = native_factor("nA")
 
@@ -193,7 +194,7 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
         # A script may set the two one after the other.
         if len(times) != len(amplitudes):
             return values
-        steps = grid.nearest_steps(times, simulator.state.dt).astype(np.int64)
+        steps = nearest_steps(times, simulator.state.dt).astype(np.int64)
         is_last = np.diff(steps, append=np.inf) > 0
         is_lost = ~is_last & (np.diff(amplitudes, append=0) != 0)
         if is_lost.any():
@@ -209,7 +210,7 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
             return {"amplitude": 0}
         times, amplitudes = self._schedule()
         if self._changed_at and len(times) == len(amplitudes):
-            steps = grid.nearest_steps(times, simulator.state.dt).astype(np.int64)
+            steps = nearest_steps(times, simulator.state.dt).astype(np.int64)
             steps = np.unique(np.maximum(steps, self._changed_at))
             times, amplitudes = Clock(simulator.state.dt).all_ms(steps), self._current(steps)
         return {"amplitude": {"times": times.tolist(), "values": (amplitudes * PA_PER_NA).tolist()}}
@@ -221,7 +222,7 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
 def _amplitudes_at(
     steps: NDArray[np.int64], times: NDArray[np.float64], amplitudes: NDArray[np.float64]
 ) -> NDArray[np.float64]:
-    passed = np.searchsorted(grid.nearest_steps(times, simulator.state.dt), steps, side="right")
+    passed = np.searchsorted(nearest_steps(times, simulator.state.dt), steps, side="right")
     return np.append(0.0, amplitudes)[passed]
 
 

@@ -8,9 +8,9 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._fronts.spelling import member
 from ranvier.model import Model
 from ranvier.pynn.protocols import Population
-from ranvier.pynn.values import part
 
 
 class CellSet:
@@ -70,7 +70,4 @@ class CellSet:
 
     def native_end(self) -> list[object]:
         """Spell the cells as the source or the target of a projection."""
-        return [
-            it.name if len(indices) == it.size else {"population": it.name, "neurons": part(indices)}
-            for it, indices in self.parts()
-        ]
+        return [member(it.name, it.size, indices) for it, indices in self.parts()]

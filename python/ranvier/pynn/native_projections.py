@@ -7,13 +7,13 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._fronts.spelling import mixed
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
 from ranvier.pynn.cells import Input
 from ranvier.pynn.distributions import Shared
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.segment import Segment
-from ranvier.pynn.streams import mixed
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import NativeProjection, Wiring
 from ranvier.rules import FromArrays

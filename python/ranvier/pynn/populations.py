@@ -12,13 +12,13 @@ from numpy.typing import NDArray
 from pyNN import common, errors
 from pyNN.parameters import LazyArray, ParameterSpace, simplify
 
+from ranvier._fronts.spelling import by_neuron, part
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree
 from ranvier.pynn import blocks, files, simulator
 from ranvier.pynn.recording import Recorder
 from ranvier.pynn.units import in_pynn_units, in_unit, units_of
 from ranvier.pynn.unsupported import refuse
-from ranvier.pynn.values import by_neuron, part
 from ranvier.values import reusable
 
 

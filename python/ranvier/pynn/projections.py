@@ -13,10 +13,10 @@ from pyNN.space import Space
 from pyNN.standardmodels.base import check_weights
 
 from ranvier._clock import Clock
-from ranvier.pynn import grid, native_projections, simulator
+from ranvier._fronts.spelling import mixed, nearest_steps
+from ranvier.pynn import native_projections, simulator
 from ranvier.pynn.distributions import Distribution, Shared
 from ranvier.pynn.rules import Rule
-from ranvier.pynn.streams import mixed
 from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
 from ranvier.pynn.table import Table, check_indices
 from ranvier.pynn.units import in_pynn_units, in_unit, units_of
@@ -259,7 +259,7 @@ class Projection(common.Projection):
             if self._has_weights_of_one_sign and not self.post.conductance_based:
                 check_weights(array, self)
         if name == "delay":
-            steps = grid.nearest_steps(array, dt)
+            steps = nearest_steps(array, dt)
             if not np.all(steps >= 1):
                 raise errors.ConnectionError(f"A delay of {array.min()} ms rounds to no step of {dt} ms")
             return Clock(dt).all_ms(steps.astype(np.int64).ravel()).reshape(array.shape)

@@ -11,10 +11,10 @@ import quantities as pq
 from numpy.typing import NDArray
 from pyNN import recording
 
+from ranvier._fronts.spelling import part
 from ranvier._tree import Tree
 from ranvier.pynn import blocks, files, simulator
 from ranvier.pynn.units import in_unit
-from ranvier.pynn.values import part
 
 
 class Recorder(recording.Recorder):

@@ -10,11 +10,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._fronts import segments
 from ranvier._tree import Tree
 from ranvier.activity import Events, Samples
 from ranvier.errors import ModelError, UsageError
 from ranvier.model import Model
-from ranvier.pynn import stores
 from ranvier.pynn.edits import Edits, edits_between
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
@@ -56,7 +56,7 @@ class Segment:
     ) -> Segment:
         """Begin a script's segment, counting from 0. Each is another trial, and so has other noise."""
         trial = _trial(options.get("trial"), number)
-        return cls(stores.place_of(folder, number), {"progress": False, **options, "trial": trial}, earlier)
+        return cls(segments.place_of(folder, number), {"progress": False, **options, "trial": trial}, earlier)
 
     @property
     def time(self) -> float:
@@ -77,7 +77,7 @@ class Segment:
         """Go on to this time, with a new `model` if the network was edited."""
         edits = None
         if model and self.time == 0:
-            self._simulations = [self._begun(model.copy())]
+            self._simulations = [segments.begin(model.copy(), self._store, self._options, self._built)]
         elif model and self._with_room:
             parent, self._with_room = self._with_room, None
             store = self._store and f"{self._store}-from-{self.time:.15g}ms"
@@ -113,15 +113,6 @@ class Segment:
         self._simulations[-1].model = model.copy()
         return None
 
-    def _begun(self, model: Model) -> Simulation:
-        if (simulation := self._built) is None:
-            return Simulation(model, self._store, **self._options)
-        options: dict[str, Any] = {"start_from": None, **self._options}
-        del options["progress"]
-        simulation.reset(self._store, **options)
-        simulation.model = model
-        return simulation
-
     def allow_for(self, added: list[tuple[Tree, Tree]]) -> None:
         """Prepare for a model with more sources than the first had. `added` has all of them, silent.
 
@@ -136,7 +127,7 @@ class Segment:
     def retire_others(self) -> None:
         """After a script's first run, `overwrite` also retires the segments of earlier scripts."""
         if self._store and self._options.get("overwrite"):
-            stores.retire_all_but(self._store)
+            segments.retire_all_but(self._store)
 
     def _repeated_in(self, other: Segment, sources: list[tuple[Tree, Tree]]) -> Run:
         """Take another segment to the present time, by the same models with these further `sources`."""

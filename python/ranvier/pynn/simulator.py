@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 from pyNN import common
 
 from ranvier._clock import Clock
+from ranvier._fronts.spelling import nearest_steps
 from ranvier._lists import Lists
 from ranvier.errors import UsageError
-from ranvier.pynn import grid
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
 from ranvier.pynn.protocols import CurrentSource, Population
@@ -94,7 +94,7 @@ class State(common.control.BaseState):
 
     def steps_of(self, ms: float) -> int:
         """Round a time to the grid."""
-        return int(grid.nearest_steps(ms, self.dt))
+        return int(nearest_steps(ms, self.dt))
 
     def step_at(self, time: float) -> int:
         """Return the step at which a run up to this time ends. That must take whole steps."""

@@ -8,10 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 from pyNN.standardmodels import cells
 
+from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
 from ranvier.pynn import grid
 from ranvier.pynn.unsupported import refuse
-from ranvier.pynn.values import Parameters, Untranslated, as_matrix, by_neuron
+from ranvier.pynn.values import Parameters, Untranslated, as_matrix
 
 __all__ = [
     "SpikeSourceArray",

@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-import hashlib
-import json
 from collections import Counter
 from copy import deepcopy
 from typing import Any
 
 from pyNN import connectors
 from pyNN.random import NumpyRNG
+
+from ranvier._fronts.spelling import mixed
 
 # That of the generator which PyNN gives to a connector without one.
 _DEFAULT_SEED = connectors._get_rng(None).seed
@@ -48,9 +48,3 @@ class Streams:
         """Return a new stream at each call, for the thing with this `name`."""
         self._uses[name, seed] += 1
         return mixed(seed, self._uses[name, seed])
-
-
-def mixed(*parts: object) -> int:
-    """Return a stream that depends on all `parts`, and is unrelated to each."""
-    text = json.dumps(parts, default=lambda numpys: numpys.tolist())
-    return int.from_bytes(hashlib.sha256(text.encode()).digest()[:4])

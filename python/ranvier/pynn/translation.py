@@ -5,6 +5,7 @@ from __future__ import annotations
 import warnings
 from collections import Counter, defaultdict
 
+from ranvier._fronts.spelling import by_neuron
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.model import Model
@@ -13,7 +14,6 @@ from ranvier.pynn.drives import Drive
 from ranvier.pynn.protocols import CurrentSource, Population
 from ranvier.pynn.sources import SpikeSourcePoisson, TimelyParameters
 from ranvier.pynn.unsupported import refuse
-from ranvier.pynn.values import by_neuron
 from ranvier.pynn.wiring import NativeProjection, Wiring
 
 # A source fires at most once in a step, which lowers the variance of its counts by its probability to fire.

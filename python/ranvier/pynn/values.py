@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, TypeAlias
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 from pyNN.errors import InvalidParameterValueError
 from pyNN.standardmodels import build_translations
 
@@ -21,25 +21,11 @@ def native_factor(unit: str) -> float:
     return 1000.0 if unit in ("nA", "nF", "uS") else 1.0
 
 
-def by_neuron(values: ArrayLike) -> Any:
-    """Spell a value for each neuron: as one number if all are equal, or else as a list."""
-    array = np.atleast_1d(np.asarray(values, np.float64))
-    return float(array[0]) if (array == array[0]).all() else array.tolist()
-
-
 def as_matrix(name: str, sequences: NDArray[Any]) -> NDArray[np.float64]:
     """Return a row for each neuron, from a parameter that is a `Sequence` or an `ArrayParameter` for each."""
     if len({it.value.size for it in sequences}) > 1:
         raise InvalidParameterValueError(f"{name} must be equally long for all neurons of a population")
     return np.array([it.value for it in sequences])
-
-
-def part(indices: NDArray[np.int64]) -> Any:
-    """Spell ascending indices: as a slice if they are evenly spaced, or else as a list."""
-    gaps = np.unique(np.diff(indices))
-    if len(gaps) > 1:
-        return indices.tolist()
-    return {"start": int(indices[0]), "stop": int(indices[-1]) + 1, "step": int(gaps.max(initial=1))}
 
 
 class Untranslated(TakesUnits):

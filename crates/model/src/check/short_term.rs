@@ -7,7 +7,7 @@ use crate::error::Result;
 use crate::node::Node;
 use crate::{
     Dynamics, EquationModel, Network, NmdaGating, Projection, Receptor, SpikeFactor, SynapseModel, Tsodyks,
-    Value,
+    Value, schema,
 };
 
 /// The parameters of its sources that an NMDA receptor follows.
@@ -16,12 +16,12 @@ pub(super) const NMDA_PARAMS: [&str; 3] = ["alpha", "tau_rise_NMDA", "tau_decay_
 /// The synapse model of a `projection`, if its `name` is one of those that this file knows.
 pub(super) fn synapse_model(projection: Node, name: &str) -> Result<Option<SynapseModel>> {
     Ok(Some(match name {
-        "tsodyks_synapse" => SynapseModel::Tsodyks(Box::new(tsodyks(projection, true)?)),
-        "tsodyks2_synapse" => SynapseModel::Tsodyks(Box::new(tsodyks(projection, false)?)),
+        "tsodyks_synapse" | "tsodyks2_synapse" => SynapseModel::Tsodyks(Box::new(tsodyks(projection, name)?)),
         "bernoulli_synapse" => {
             let probability =
                 |p: Node| p.number_that(|p| (0.0..=1.0).contains(&p), "one probability from 0 to 1");
-            let p_transmit = parameter(projection, "p_transmit").map_or(Ok(1.0), probability)?;
+            let p_transmit =
+                parameter(projection, "p_transmit").map_or(Ok(default(name, "p_transmit")), probability)?;
             SynapseModel::Bernoulli { p_transmit }
         }
         _ => return Ok(None),
@@ -32,9 +32,16 @@ fn parameter<'a>(projection: Node<'a>, name: &str) -> Option<Node<'a>> {
     projection.get("params")?.get(name)
 }
 
-fn tsodyks(projection: Node, has_active_pool: bool) -> Result<Tsodyks<Value>> {
-    let read = |name: &str, default: f64, (holds, wanted): (fn(f64) -> bool, &str)| {
-        let Some(node) = parameter(projection, name) else { return Ok(Value::Constant(default)) };
+/// It is 0 for a parameter that this synapse `model` lacks.
+fn default(model: &str, name: &str) -> f64 {
+    schema::short_term_defaults(model).iter().find(|it| it.0 == name).map_or(0.0, |it| it.1)
+}
+
+fn tsodyks(projection: Node, model: &str) -> Result<Tsodyks<Value>> {
+    let read = |model: &str, name: &str, (holds, wanted): (fn(f64) -> bool, &str)| {
+        let Some(node) = parameter(projection, name) else {
+            return Ok(Value::Constant(default(model, name)));
+        };
         let value = value(node)?;
         match <[f64; 2]>::from(value.extremes()).into_iter().find(|&extreme| !holds(extreme)) {
             Some(extreme) => node.refuse(
@@ -47,15 +54,14 @@ fn tsodyks(projection: Node, has_active_pool: bool) -> Result<Tsodyks<Value>> {
     let share: (fn(f64) -> bool, _) = (|x| (0.0..=1.0).contains(&x), "from 0 to 1");
     let time_constant: (fn(f64) -> bool, _) = (|ms| ms > 0.0, "above 0");
     let tsodyks = Tsodyks {
-        has_active_pool,
-        u_increment: read("U", 0.5, share)?,
-        tau_rec_ms: read("tau_rec", 800.0, time_constant)?,
-        tau_fac_ms: read("tau_fac", 0.0, (|ms| ms >= 0.0, "at 0 or above"))?,
-        tau_psc_ms: read("tau_psc", 3.0, time_constant)?,
-        x: read("x", 1.0, share)?,
-        y: read("y", 0.0, share)?,
-        // As in NEST, this default does not follow U.
-        u: read("u", if has_active_pool { 0.0 } else { 0.5 }, share)?,
+        has_active_pool: model == "tsodyks_synapse",
+        u_increment: read(model, "U", share)?,
+        tau_rec_ms: read(model, "tau_rec", time_constant)?,
+        tau_fac_ms: read(model, "tau_fac", (|ms| ms >= 0.0, "at 0 or above"))?,
+        tau_psc_ms: read("tsodyks_synapse", "tau_psc", time_constant)?,
+        x: read(model, "x", share)?,
+        y: read(model, "y", share)?,
+        u: read(model, "u", share)?,
     };
     if tsodyks.x.extremes().1 + tsodyks.y.extremes().1 > 1.0 {
         let problem = "x and y are shares of the same resources, and add up to more than 1";

@@ -1,12 +1,15 @@
-"""The folder that `setup` was given, with a store for each segment."""
+"""A script's segments. Each runs from time 0, in a store of its own below the folder given to `setup`."""
 
 from __future__ import annotations
 
 import os
 import re
+from typing import Any
 
 from ranvier import _command, _native
 from ranvier.catalog import list_runs
+from ranvier.model import Model
+from ranvier.simulation import Simulation
 
 _NAME = re.compile(r"segment\d{3,}(-again|-to-[\d.e+-]+ms)?(-from-[\d.e+-]+ms)?")
 
@@ -14,6 +17,17 @@ _NAME = re.compile(r"segment\d{3,}(-again|-to-[\d.e+-]+ms)?(-from-[\d.e+-]+ms)?"
 def place_of(folder: str | os.PathLike[str] | None, segment: int) -> str | None:
     """Return the store in which a segment begins. Without a folder it is a temporary one."""
     return f"{os.fspath(folder).rstrip('/')}/segment{segment:03}" if folder else None
+
+
+def begin(model: Model, store: str | None, options: dict[str, Any], earlier: Simulation | None) -> Simulation:
+    """Return a segment's simulation, which takes over the processes and the synapses of an `earlier` one."""
+    if earlier is None:
+        return Simulation(model, store, **options)
+    options = {"start_from": None, **options}
+    del options["progress"]
+    earlier.reset(store, **options)
+    earlier.model = model
+    return earlier
 
 
 def retire_all_but(store: str) -> None:

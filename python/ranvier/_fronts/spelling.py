@@ -1,0 +1,44 @@
+"""A script's arrays and times, as a model file wants them."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+
+def by_neuron(values: ArrayLike) -> Any:
+    """Spell a value for each neuron: as one number if all are equal, or else as a list."""
+    array = np.atleast_1d(np.asarray(values, np.float64))
+    return float(array[0]) if (array == array[0]).all() else array.tolist()
+
+
+def part(indices: NDArray[np.int64]) -> Any:
+    """Spell ascending indices: as a slice if they are evenly spaced, or else as a list."""
+    gaps = np.diff(indices)
+    if (gaps != gaps[:1]).any():
+        return indices.tolist()
+    return {"start": int(indices[0]), "stop": int(indices[-1]) + 1, "step": int(gaps.max(initial=1))}
+
+
+def member(population: str, size: int, indices: NDArray[np.int64]) -> object:
+    """Spell some neurons of a population, by their ascending indices, as a member of a projection's end."""
+    return population if len(indices) == size else {"population": population, "neurons": part(indices)}
+
+
+def nearest_steps(ms: ArrayLike, step_ms: float) -> NDArray[np.float64]:
+    """Round times to whole steps. Halves go up, also those that the division left a hair short.
+
+    Rounding them to the even step would put two times that are one step apart onto the same.
+    """
+    steps = np.asarray(ms, np.float64) / step_ms
+    return np.asarray(np.floor(steps + 0.5 + np.clip(1e-15 * steps, 1e-9, 1e-3)))
+
+
+def mixed(*parts: object) -> int:
+    """Return a stream that depends on all `parts`, and is unrelated to each."""
+    text = json.dumps(parts, default=lambda numpys: numpys.tolist())
+    return int.from_bytes(hashlib.sha256(text.encode()).digest()[:4])
