@@ -1,8 +1,9 @@
-//! Times one rank of a large run by itself, on one thread. All other neurons fire at their expected rates.
+//! Times one rank of a large run by itself, on one thread. All other neurons fire at random, at their expected rates.
 //!
-//! `cargo run --release --example one_rank -- MODEL FIRST_NEURON NEURONS STEPS auto|stored|drawn`
+//! `cargo run --release --example one_rank -- MODEL FIRST_NEURON NEURONS STEPS auto|stored|drawn [best|avx2|portable]`
 
 use std::error::Error;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,7 +13,7 @@ use ranvier_model::{Model, Network, NeuronId, Spike, Step};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
-    let [model, first, neurons, steps, synapses] = &args[..] else {
+    let [model, first, neurons, steps, synapses, rest @ ..] = &args[..] else {
         return Err("see the top of one_rank.rs".into());
     };
     let network = Arc::new(Model::load(model.as_ref())?.check()?);
@@ -23,33 +24,45 @@ fn main() -> Result<(), Box<dyn Error>> {
         synapses: synapses.parse()?,
         rates_hz: ranvier_model::stationary_rates_hz(&network),
         steps_left: steps,
+        instructions: rest.first().map_or("best", String::as_str).parse()?,
         ..Config::default()
     };
     let heard: Vec<_> =
         (1..=steps).map(|step| others_spikes(&network, &config.rates_hz, &owned, step)).collect();
+    let lookahead = network.projections.iter().map(|it| network.steps_to_sums(it)).min().unwrap_or(1);
 
     let launch = Instant::now();
     let mut engine = CpuEngine::build(Arc::clone(&network), 1, &[owned], &config, 0)?;
     let (build_s, mut fired) = (launch.elapsed().as_secs_f64(), Vec::new());
-    for (step, spikes) in (1..).zip(&heard) {
-        engine.advance(step, &mut fired).unwrap();
-        engine.receive(spikes);
-    }
-    let (run_s, tally) = (launch.elapsed().as_secs_f64() - build_s, engine.tally());
+    let mut run = |heard: &[Vec<Spike>]| {
+        for spikes in heard.chunks(lookahead as usize) {
+            engine.advance(engine.step() + spikes.len() as Step, &mut fired).unwrap();
+            spikes.iter().for_each(|spikes| engine.receive(spikes));
+        }
+        (Instant::now(), engine.tally())
+    };
+    let (first_half, second_half) = heard.split_at(heard.len() / 2);
+    let ((midway, before), (end, after)) = (run(first_half), run(second_half));
+    let run_s = (end - midway).as_secs_f64();
     println!(
-        "{} synapses stored, build {build_s:.3} s, {:.2} ns an event, {:.3} s a biological second",
-        tally.stored_synapses,
-        run_s * 1e9 / tally.synaptic_events as f64,
-        run_s / (f64::from(steps) * network.dt_ms / 1000.0),
+        "{} synapses stored, build {build_s:.3} s, {} spikes; in the second half {:.2} ns an event, {:.3} s a biological second",
+        after.stored_synapses,
+        fired.len(),
+        run_s * 1e9 / (after.synaptic_events - before.synaptic_events) as f64,
+        run_s / (second_half.len() as f64 * network.dt_ms / 1000.0),
     );
     Ok(())
 }
 
-/// Every so many neurons of each population fire, and each step starts elsewhere among them.
+/// The gaps between the neurons that fire in a step are geometric.
 fn others_spikes(network: &Network, rates_hz: &[f64], owned: &Range<NeuronId>, step: Step) -> Vec<Spike> {
     let firing = network.populations.iter().zip(rates_hz).flat_map(|(population, rate_hz)| {
-        let spacing = (1000.0 / (rate_hz * network.dt_ms)).max(1.0) as usize;
-        population.neurons.clone().skip(step as usize * 7919 % spacing).step_by(spacing)
+        let next_from = move |neuron: NeuronId| {
+            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((step, neuron));
+            let gap = -(hash as f64 / u64::MAX as f64).ln() * 1000.0 / (rate_hz * network.dt_ms);
+            Some(neuron.saturating_add(gap as u32)).filter(|it| population.neurons.contains(it))
+        };
+        std::iter::successors(next_from(population.neurons.start), move |last| next_from(last + 1))
     });
     firing.filter(|neuron| !owned.contains(neuron)).map(|neuron| Spike { step, neuron }).collect()
 }

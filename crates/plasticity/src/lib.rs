@@ -7,9 +7,11 @@
 //! whichever others it is updated with, and on every CPU.
 
 mod kernels;
+mod math;
 mod rule;
 mod rules;
 
-pub use kernels::{Kernels, LANES, Pairings};
+pub use kernels::{Kernels, LANES, SLOTS, Traces, gather};
+pub use math::exp2;
 pub use rule::{Allowed, RuleParameter, RuleValues};
 pub use rules::{RULES, RuleKind};

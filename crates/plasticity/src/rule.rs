@@ -2,14 +2,13 @@
 
 use fearless_simd::f64x8;
 use fearless_simd::prelude::*;
-use ranvier_equations::math;
 use serde::{Deserialize, Serialize};
 
 /// The formulas of a rule. Weights are magnitudes here: they have the sign of `Wmax` everywhere else.
 ///
 /// A *trace* rises by 1 at each spike of a neuron, and decays exponentially. A *slow* trace is a second one, with a
 /// time constant of its own, and is read just before the spike that it goes with.
-pub(crate) trait LearningRule: Send + Sync + 'static {
+pub(crate) trait LearningRule: Copy + Send + Sync + 'static {
     /// NEST's name for the synapse model.
     const NAME: &str;
     /// With NEST's names and defaults. Each rule has a `Wmax` and a `Kplus`, the first value of the presynaptic trace.
@@ -66,16 +65,6 @@ impl RuleValues {
     /// If the model has no such parameter.
     pub fn get(&self, name: &str) -> f64 {
         self.find(name).unwrap_or_else(|| panic!("the synapse model has no {name}"))
-    }
-}
-
-/// A `base` of 0 or more to an `exponent` of 0 or more. The usual exponents need no logarithm.
-#[inline(always)]
-pub(crate) fn power<S: Simd>(base: f64x8<S>, exponent: f64) -> f64x8<S> {
-    match exponent {
-        0.0 => f64x8::splat(base.simd, 1.0),
-        1.0 => base,
-        _ => math::exp(math::log(base) * exponent),
     }
 }
 

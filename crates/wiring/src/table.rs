@@ -9,13 +9,16 @@
 //!
 //! Neither order depends on how the targets are cut into tables. Synapses that tie are the same in every respect.
 
+mod sorting;
+
 use std::collections::HashMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step, Synapse};
+use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step};
 use ranvier_simd::hints;
 
+use self::sorting::SortedRows;
 use crate::listing::Listing;
 use crate::{MOST_NEURONS, RowIndex};
 
@@ -55,26 +58,17 @@ impl SynapseTable {
             network.expected_synapses(projection) * share
         };
         let room = (expected + 6.0 * expected.sqrt()) as usize;
-        let mut words: Vec<u16> = hints::with_huge_pages(if has_one_delay { room } else { 2 * room });
-        let (mut weights, mut onto_earlier) = (hints::with_huge_pages(room), vec![0; neurons.len() + 1]);
-        let (mut lengths, mut spare) = (Vec::<(NeuronId, u32)>::new(), Vec::new());
-        listing.emit_chunks(usize::MAX, &mut |chunk| {
-            let sorted = sort(chunk, &mut spare, neurons.start);
-            let is_in_order =
-                lengths.last().zip(sorted.first()).is_none_or(|(last, first)| last.0 < first.source);
-            assert!(is_in_order, "each source has one chunk");
-            lengths.extend(
-                sorted.chunk_by(|a, b| a.source == b.source).map(|row| (row[0].source, row.len() as u32)),
-            );
-            let place = |synapse: &Synapse| (synapse.target - neurons.start) as u16;
-            match has_one_delay {
-                true => words.extend(sorted.iter().map(place)),
-                false => words
-                    .extend(sorted.iter().flat_map(|it| [place(it), (it.delay_steps - least_delay) as u16])),
-            }
-            weights.extend(sorted.iter().map(|synapse| synapse.weight));
-            sorted.iter().for_each(|synapse| onto_earlier[usize::from(place(synapse)) + 1] += 1);
+        let mut rows = SortedRows {
+            words: hints::with_huge_pages(if has_one_delay { room } else { 2 * room }),
+            weights: hints::with_huge_pages(room),
+            indegrees: vec![0; neurons.len()],
+            ..SortedRows::default()
+        };
+        listing.emit_chunks(usize::MAX, &mut |chunk| match has_one_delay {
+            true => rows.append::<1>(chunk, neurons.start, least_delay),
+            false => rows.append::<2>(chunk, neurons.start, least_delay),
         })?;
+        let SortedRows { mut words, mut weights, lengths, indegrees, .. } = rows;
         if weights.len() > u32::MAX as usize {
             let (number, count, targets) = (projection.number, weights.len(), neurons.len());
             return Err(ModelError::invalid(
@@ -84,6 +78,7 @@ impl SynapseTable {
                 "give the run more threads or ranks",
             ));
         }
+        let mut onto_earlier = Vec::from_iter(std::iter::once(0).chain(indegrees));
         (1..onto_earlier.len()).for_each(|place| onto_earlier[place] += onto_earlier[place - 1]);
         let first_source = lengths.first().map_or(0, |row| row.0);
         let mut rows =
@@ -223,38 +218,6 @@ impl SynapseTable {
 
     fn indegrees(&self, places: Range<usize>) -> impl Iterator<Item = u32> {
         places.map(|place| self.count_onto(&(place..place + 1)) as u32)
-    }
-}
-
-/// Puts synapses in the order of a table whose targets begin with `first`. The result may be in the `spare` room.
-fn sort<'a>(synapses: &'a mut [Synapse], spare: &'a mut Vec<Synapse>, first: NeuronId) -> &'a [Synapse] {
-    /// Counting is for chunks that fit in the cache, and have enough synapses to repay the counters.
-    const COUNTED: Range<usize> = 512..1 << 16;
-    let order = |it: &Synapse| (it.source, it.target, it.delay_steps, it.weight.to_bits());
-    let (least, most) =
-        synapses.iter().fold((NeuronId::MAX, 0), |(a, b), it| (it.source.min(a), it.source.max(b)));
-    if !COUNTED.contains(&synapses.len()) || most - least >= MOST_NEURONS {
-        synapses.sort_unstable_by_key(order);
-        return synapses;
-    }
-    spare.resize(spare.len().max(synapses.len()), synapses[0]);
-    let spare = &mut spare[..synapses.len()];
-    counting_sort(synapses, spare, |it| it.target - first);
-    counting_sort(spare, synapses, |it| it.source - least);
-    let repeats = synapses.chunk_by_mut(|a, b| (a.source, a.target) == (b.source, b.target));
-    repeats.filter(|pair| pair.len() > 1).for_each(|pair| pair.sort_unstable_by_key(order));
-    synapses
-}
-
-/// It is stable. Keys are below [`MOST_NEURONS`].
-fn counting_sort(synapses: &[Synapse], sorted: &mut [Synapse], key: impl Fn(&Synapse) -> u32) {
-    let (mut next, mut end) = ([0u16; MOST_NEURONS as usize], 0);
-    let key = |synapse| (key(synapse) % MOST_NEURONS) as usize;
-    synapses.iter().for_each(|synapse| next[key(synapse)] += 1);
-    next.iter_mut().for_each(|count| end += std::mem::replace(count, end));
-    for synapse in synapses {
-        sorted[usize::from(next[key(synapse)])] = *synapse;
-        next[key(synapse)] += 1;
     }
 }
 

@@ -97,6 +97,21 @@ impl DelayBuffer {
         }
     }
 
+    /// The same for events that are all due in one `step`.
+    pub fn push_all<T: Pod>(&mut self, mut entries: &[T], step: Step) {
+        let (bucket, width) = (self.bucket_of(step), size_of::<T>() / size_of::<u32>());
+        while let Some(&first) = entries.first() {
+            let end = self.ends[bucket];
+            let len = entries.len().min((end.wrapping_neg() & self.chunk_mask()) / width);
+            bytemuck::cast_slice_mut(&mut self.lines)[end / width..][..len].copy_from_slice(&entries[..len]);
+            self.ends[bucket] += len * width;
+            if len == 0 {
+                self.begin_chunk(bucket, first);
+            }
+            entries = &entries[len.max(1)..];
+        }
+    }
+
     /// The same for runs: each is a vector of entries, how many of its lanes are in use, and their step.
     #[inline(always)]
     pub fn push_runs<S: Simd>(&mut self, mut runs: impl Iterator<Item = (u32x16<S>, usize, Step)>) {

@@ -52,6 +52,17 @@ impl PendingEvents {
         self.len += lines.len();
     }
 
+    /// The same for events that are in the order of their steps, and many of which share one.
+    pub fn push_sorted(&mut self, mut lines: &[i64], mut later: &[Step]) {
+        self.len += lines.len();
+        while let Some(&first) = later.first() {
+            let len = later.partition_point(|&step| step == first);
+            self.buffer.push_all(&lines[..len], first.wrapping_add(self.coming));
+            (lines, later) = (&lines[len..], &later[len..]);
+        }
+        self.buffer.overfull.clear();
+    }
+
     /// Adds the events of the coming step to the `sums`, and moves on to the next.
     #[inline]
     pub fn deliver(&mut self, sums: &mut Sums) {

@@ -3,9 +3,11 @@
 
 use fearless_simd::{Simd, f64x8};
 
+use crate::math::power;
 use crate::rule::Allowed::{NotNegative, Positive, TimeConstant};
-use crate::rule::{LearningRule, RuleParameter, RuleValues, not_negative, parameter, power};
+use crate::rule::{LearningRule, RuleParameter, RuleValues, not_negative, parameter};
 
+#[derive(Clone, Copy)]
 pub struct PowerLaw {
     lambda: f64,
     alpha: f64,

@@ -6,6 +6,7 @@ use fearless_simd::{Simd, f64x8};
 use crate::rule::Allowed::{NotNegative, NotZero, TimeConstant};
 use crate::rule::{LearningRule, RuleParameter, RuleValues, at_most, not_negative, parameter};
 
+#[derive(Clone, Copy)]
 pub struct Triplet {
     a_plus: f64,
     a_minus: f64,

@@ -1,7 +1,5 @@
 //! The spikes of a block's neurons, kept until no synapse onto them can need them any more.
 
-use fearless_simd::prelude::*;
-use fearless_simd::u32x8;
 use ranvier_model::{Network, Step};
 
 use super::decay::TracedSpike;
@@ -14,50 +12,82 @@ pub fn sweep_steps(network: &Network) -> Step {
     network.round_to_steps(SWEEP_INTERVAL_MS).max(1)
 }
 
+/// So many of each neuron's newest spikes are also kept in columns, for kernels to read in vectors...
+pub const DEPTH: usize = 16;
+/// ...and so many of those with their trace.
+const TRACED_DEPTH: usize = 4;
+/// Steps in those columns are *shifted* by more than any delay. So a step less a delay is still above 0, which stands for no spike.
+pub const SHIFT: Step = 1 << 16;
+
 /// The spike histories of the postsynaptic neurons, as in NEST's archiving nodes. All projections onto a block share them.
+///
+/// There is a column for the newest spike of all neurons, another for the one before, and so on. Each is read about half as
+/// often as the last, so those that matter stay in the cache, at 4 bytes a neuron.
 pub struct Archives {
-    /// By place.
-    pub latest: Vec<LatestSpikes>,
     /// By place, oldest first. The first item is a sentinel with the step 0 and no traces, so that each search finds one.
     pub all: Vec<Vec<TracedSpike>>,
+    steps: ByDepth<Step>,
+    traces: ByDepth<f64>,
+    /// It has no columns unless a rule needs them.
+    slow_traces: ByDepth<f64>,
 }
 
-/// All that a synapse usually needs of its target, in one cache line.
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(64))]
-pub struct LatestSpikes {
-    /// Newest first, and zeros if there are fewer.
-    pub steps: [Step; Self::STEPS],
-    /// The trace just after each of the first of them.
-    pub traces: [f64; Self::TRACES],
+/// Columns with an item for each neuron.
+struct ByDepth<T> {
+    items: Vec<T>,
+    len: usize,
 }
 
-impl LatestSpikes {
-    pub const STEPS: usize = 8;
-    pub const TRACES: usize = 4;
+impl<T: Copy + Default> ByDepth<T> {
+    /// Without this gap, one neuron's items would all fall into the same set of the cache.
+    const GAP: usize = 16;
 
-    /// How many of them are later than `step`.
-    #[inline(always)]
-    pub fn later_than<S: Simd>(&self, simd: S, step: Step) -> u32 {
-        u32x8::from_slice(simd, &self.steps).simd_gt(step).to_bitmask().count_ones()
+    fn new(depth: usize, len: usize) -> Self {
+        Self { items: vec![T::default(); depth * (len + Self::GAP)], len }
     }
 
-    fn push(&mut self, spike: &TracedSpike) {
-        self.steps.copy_within(..Self::STEPS - 1, 1);
-        self.traces.copy_within(..Self::TRACES - 1, 1);
-        (self.steps[0], self.traces[0]) = (spike.step, spike.trace);
+    #[inline(always)]
+    fn column(&self, depth: usize) -> &[T] {
+        &self.items[depth * (self.len + Self::GAP)..][..self.len]
+    }
+
+    /// Gives a place these `items`, newest first.
+    fn set(&mut self, place: usize, items: impl Iterator<Item = T>) {
+        let own = self.items.iter_mut().skip(place).step_by(self.len + Self::GAP);
+        own.zip(items).for_each(|(own, item)| *own = item);
     }
 }
 
 impl Archives {
     /// A neuron gets room for so many spikes at a time. Doubling would waste as much as the spikes take.
     pub const GROWTH: usize = 8;
+    /// What the columns take for a neuron, at most.
+    pub const COLUMN_BYTES: usize = DEPTH * size_of::<Step>() + (DEPTH + TRACED_DEPTH) * size_of::<f64>();
 
-    pub fn new(neurons: usize) -> Self {
+    pub fn new(neurons: usize, has_slow_traces: bool) -> Self {
         Self {
-            latest: vec![LatestSpikes::default(); neurons],
             all: vec![vec![TracedSpike::default()]; neurons],
+            steps: ByDepth::new(DEPTH, neurons),
+            traces: ByDepth::new(TRACED_DEPTH, neurons),
+            slow_traces: ByDepth::new(if has_slow_traces { DEPTH } else { 0 }, neurons),
         }
+    }
+
+    /// By place, the shifted step of the spike that has so many newer ones.
+    #[inline(always)]
+    pub fn steps(&self, depth: usize) -> &[Step] {
+        self.steps.column(depth)
+    }
+
+    /// The trace just after that spike.
+    #[inline(always)]
+    pub fn traces(&self, depth: usize) -> &[f64] {
+        self.traces.column(depth)
+    }
+
+    #[inline(always)]
+    pub fn slow_traces(&self, depth: usize) -> &[f64] {
+        self.slow_traces.column(depth)
     }
 
     pub fn push(&mut self, place: usize, spike: TracedSpike) {
@@ -66,27 +96,43 @@ impl Archives {
             all.reserve_exact(Self::GROWTH.max(all.len() / 8));
         }
         all.push(spike);
-        self.latest[place].push(&spike);
+        self.update_columns(place);
     }
 
     /// Gives a neuron these `spikes` in place of its own.
     pub fn replace(&mut self, place: usize, spikes: impl IntoIterator<Item = TracedSpike>) {
-        (self.latest[place], self.all[place]) = (LatestSpikes::default(), vec![TracedSpike::default()]);
-        spikes.into_iter().for_each(|spike| self.push(place, spike));
+        self.all[place] = std::iter::once(TracedSpike::default()).chain(spikes).collect();
+        self.all[place].shrink_to_fit();
+        self.update_columns(place);
     }
 
-    /// The index of a neuron's first spike later than `step`. It is at least 1.
+    /// No search goes deeper than the sentinel, so what lies below it does not matter.
+    fn update_columns(&mut self, place: usize) {
+        let spikes = self.all[place].iter().rev();
+        self.steps.set(place, spikes.clone().map(|it| if it.step > 0 { it.step + SHIFT } else { 0 }));
+        self.traces.set(place, spikes.clone().map(|it| it.trace));
+        self.slow_traces.set(place, spikes.map(|it| it.slow));
+    }
+
+    /// The shifted step and the trace of a neuron's last spike before the shifted step `now`, which is not its newest.
     #[inline(always)]
-    pub fn first_after<S: Simd>(&self, simd: S, place: usize, step: Step) -> usize {
-        match self.latest[place].later_than(simd, step) as usize {
-            LatestSpikes::STEPS => self.last_through(place, step) + 1,
-            later => self.all[place].len() - later,
+    pub fn last_before(&self, place: usize, now: Step) -> (Step, f64) {
+        if let Some(depth) = (1..TRACED_DEPTH).find(|&depth| self.steps(depth)[place] < now) {
+            return (self.steps(depth)[place], self.traces(depth)[place]);
         }
+        let spike = &self.all[place][self.last_through(place, now.saturating_sub(SHIFT + 1))];
+        ((spike.step + SHIFT).min(now), spike.trace)
     }
 
     /// The index of its last spike through a `step`, which has the traces of all before it.
     #[inline(never)]
     pub fn last_through(&self, place: usize, step: Step) -> usize {
-        self.all[place].partition_point(|spike| spike.step <= step) - 1
+        // Most are among the newest, so the search gallops back from there.
+        let (spikes, mut reach) = (&self.all[place], 4);
+        while reach < spikes.len() && spikes[spikes.len() - reach].step > step {
+            reach *= 4;
+        }
+        let first = spikes.len().saturating_sub(reach);
+        first + spikes[first..].partition_point(|spike| spike.step <= step) - 1
     }
 }

@@ -1,111 +1,83 @@
 //! What presynaptic spikes do to the weights of their rows.
 //!
-//! The rows of several spikes are laid end to end in a batch of columns, which goes through short loops:
+//! The rows of several spikes are laid end to end in a batch of columns, which goes through short loops of vectors:
 //!
 //! ```text
-//! fetch ─► look at the targets ─► postsynaptic spikes, in rounds ─► the presynaptic spike ─► store, and pass on
+//! read ─► find the pairings ─► their traces ─► the rule at each ─► the rule at the presynaptic spike ─► write, and pass on
 //! ```
-//!
-//! Each synapse has some number of postsynaptic spikes to catch up with, mostly 0, 1 or 2. A loop for each would be
-//! mispredicted, and could not use vectors. So they go in rounds: the first spike of all synapses that have one, then
-//! the second, and so on. Each synapse still sees its own spikes in order.
-
-use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::u32x16;
+use fearless_simd::{u16x16, u32x16};
 use ranvier_model::{NeuronId, Step};
-use ranvier_plasticity::{self as plasticity, Kernels, Pairings};
-use ranvier_simd::{self as simd, Aligned, LANES, dispatch, hints};
+use ranvier_plasticity::{Kernels, SLOTS, Traces, gather};
+use ranvier_simd::{self as simd, LANES, dispatch};
 
-use super::archive::{Archives, LatestSpikes};
-use super::decay::{Decay, TracedSpike};
+use super::archive::{Archives, SHIFT};
+use super::decay::Decay;
+use super::pairing::{Pairings, SPARE_KEY, Search, gather_by_place, place_and_slot};
 use super::presynaptic::PresynapticSpike;
 use super::projection::PlasticProjection;
+use super::rows::{BATCH, Column, RowPart, Rows, Slots, Upcoming, column};
 use crate::FaultKind;
 use crate::delivery::Weights;
 
-/// The most synapses in a batch.
-const BATCH: usize = 512;
-/// The memory of a synapse is asked for so many synapses before it is read.
-const FETCHED_AHEAD: usize = 128;
-
-/// Kernels write whole vectors, so a column has one to spare.
-type Column<T> = Aligned<[T; BATCH + LANES]>;
+/// The next batch's memory is asked for during about so many passes over this one.
+const PREFETCHING_PASSES: usize = 4;
 
 /// A thread's working space.
+#[derive(Default)]
 pub struct StdpScratch {
     pub spikes: Vec<PresynapticSpike>,
+    rows: Rows,
     batch: Batch,
 }
 
 struct Batch {
-    len: usize,
-    /// Of each synapse: its number, its spike's place among all, and that spike's step.
-    synapses: Column<u32>,
-    spikes: Column<u32>,
-    fired: Column<Step>,
-    /// The step of the source's spike before that, and the last in which a postsynaptic one still pairs with it.
-    previous: Column<Step>,
-    paired_through: Column<Step>,
+    slots: Slots,
+    /// Of each synapse: its [words](ranvier_wiring::SynapseTable::words), and the place and the delay that they stand for.
+    words: Column<u32>,
     places: Column<u32>,
     delays: Column<Step>,
+    /// The step in which its source has fired.
+    fired: Column<Step>,
     weights: Column<f64>,
-    /// The trace that the postsynaptic spikes find what is left of, and the one that the presynaptic spike finds.
+    /// The trace of its source after the spike before that one, and its target's trace as this one finds it.
     pre_traces: Column<f64>,
     post_traces: Column<f64>,
     /// The source's slow trace, if the rule has one.
     slow_traces: Column<f64>,
-    /// The synapses that have yet to see spikes among their target's latest, and those that must first see older ones.
-    waiting: Column<Backlog>,
-    far_behind: Vec<OldBacklog>,
-    /// What a rule's kernel works on in a round.
-    round: [Column<f64>; 3],
+    search: Search,
+    /// With the targets' recent spikes, and one round with older ones.
+    pairings: Pairings,
+    old_pairings: Pairings,
+    /// What the spike of each pairing finds of the presynaptic trace, and its own slow trace.
+    paired_traces: Vec<f64>,
+    paired_slow_traces: Vec<f64>,
     lines: Column<i64>,
-}
-
-/// A synapse of the batch, with the index of the next spike that it has to see in [`LatestSpikes`], and how many are left.
-#[derive(Clone, Copy, Default)]
-#[repr(C)]
-struct Backlog {
-    synapse: u16,
-    next: u8,
-    left: u8,
-}
-
-/// A synapse of the batch, with the indices of the spikes that it has to see in its target's whole archive.
-struct OldBacklog {
-    synapse: usize,
-    spikes: Range<usize>,
 }
 
 /// Takes the [lines](Weights::line) of some events, each with how many steps after the coming one it is due.
 pub type PassOn<'a> = dyn FnMut(&[i64], &mut [Step]) + 'a;
 
-impl Default for StdpScratch {
+impl Default for Batch {
     fn default() -> Self {
-        fn column<T: Copy + Default>() -> Column<T> {
-            Aligned([T::default(); _])
-        }
-        let batch = Batch {
-            len: 0,
-            synapses: column(),
-            spikes: column(),
-            fired: column(),
-            previous: column(),
-            paired_through: column(),
+        Self {
+            slots: Slots::default(),
+            words: column(),
             places: column(),
             delays: column(),
+            fired: column(),
             weights: column(),
             pre_traces: column(),
             post_traces: column(),
             slow_traces: column(),
-            waiting: column(),
-            far_behind: Vec::new(),
-            round: [column(), column(), column()],
+            search: Search::default(),
+            pairings: Pairings::with_room(Pairings::MOST),
+            old_pairings: Pairings::with_room(SLOTS),
+            paired_traces: vec![0.0; Pairings::MOST],
+            paired_slow_traces: vec![0.0; Pairings::MOST],
             lines: column(),
-        };
-        Self { spikes: Vec::new(), batch }
+        }
     }
 }
 
@@ -120,279 +92,199 @@ pub struct Targets<'a> {
 impl PlasticProjection {
     /// Takes the spikes in the `scratch` through their synapses, in order.
     pub(super) fn transmit(&mut self, targets: &Targets, scratch: &mut StdpScratch, pass_on: &mut PassOn) {
-        let StdpScratch { spikes, batch } = scratch;
-        spikes.iter().for_each(|spike| self.table.prefetch_row(spike.source));
+        let StdpScratch { spikes, rows, batch } = scratch;
+        rows.find(self.level, &self.table, spikes);
+        Upcoming::new(rows.lines_of(0), &self.table, &self.weights, 1).fetch_rest();
+        for (parts, next_lines) in rows.batches() {
+            self.read(batch, parts, spikes);
+            let calls = PREFETCHING_PASSES * batch.slots.len / LANES;
+            let mut upcoming = Upcoming::new(next_lines, &self.table, &self.weights, calls);
+            if let Some(rule) = &self.rule {
+                self.learn(&**rule, batch, targets, &mut upcoming);
+            }
+            upcoming.fetch_rest();
+            self.check_limit(batch, spikes);
+            if self.rule.is_some() {
+                batch.slots.write(&batch.weights[..], &mut self.weights);
+            }
+            self.make_events(batch, targets.coming);
+            pass_on(&batch.lines[..batch.slots.len], &mut batch.fired[..batch.slots.len]);
+        }
+    }
+
+    /// Fills a `batch` with the synapses of some `parts` of rows.
+    fn read(&self, batch: &mut Batch, parts: &[RowPart], spikes: &[PresynapticSpike]) {
         dispatch!(self.level, simd => {
-            let mut first_step = Step::MAX;
-            for (nth, spike) in spikes.iter().enumerate() {
-                let mut row = self.table.row(spike.source);
-                if row.is_empty() {
-                    continue;
-                }
-                // A synapse must not be in a batch twice.
-                let mut is_due = spike.previous.step >= first_step;
-                while !row.is_empty() {
-                    if std::mem::take(&mut is_due) || batch.len == BATCH {
-                        self.work_off(batch, spikes, targets, pass_on);
-                    }
-                    if batch.len == 0 {
-                        first_step = spike.step;
-                    }
-                    row.start = self.append(simd, batch, nth, spike, &row);
-                }
+            let Batch { slots, fired, search, pre_traces, .. } = &mut *batch;
+            slots.assign(simd, parts, #[inline(always)] |at, spike| {
+                let (step, previous) = (spikes[spike].step, self.with_initial_traces(spikes[spike].previous));
+                // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
+                let span = (step - previous.step).min(self.pairing_steps(&previous));
+                let seen = if span > 0 { previous.step } else { step };
+                simd::store(u32x16::splat(simd, step), &mut fired[..], at);
+                simd::store(u32x16::splat(simd, seen + SHIFT), &mut search.seen[..], at);
+                simd::store(u32x16::splat(simd, span), &mut search.spans[..], at);
+                pre_traces[at..at + LANES].fill(previous.trace);
+            });
+        });
+        if self.has_slow_traces {
+            for (part, slots) in batch.slots.by_part() {
+                let spike = &spikes[part.spike as usize];
+                let traces = self.decay.next(&self.with_initial_traces(spike.previous), spike.step);
+                batch.slow_traces[slots].fill(traces.slow - 1.0);
+            }
+        }
+        let ((words, has_one_delay), room) =
+            (self.table.words(), bytemuck::cast_slice_mut(&mut batch.words[..]));
+        match has_one_delay {
+            true => batch.slots.read(words, room),
+            false => batch.slots.read(words.as_chunks::<2>().0, room.as_chunks_mut().0),
+        }
+        room[batch.slots.len << u32::from(!has_one_delay)..][..2 * LANES].fill(0);
+        batch.slots.read(&self.weights, &mut batch.weights[..]);
+        dispatch!(self.level, simd => {
+            let (Batch { slots, words, places, delays, search, .. }, least_delay) = (&mut *batch, self.table.least_delay);
+            for at in (0..slots.len.min(BATCH).div_ceil(LANES)).map(|vector| vector * LANES) {
+                let both = if has_one_delay {
+                    let halves = u16x16::from_slice(simd, &bytemuck::cast_slice(&words[..])[at..at + LANES]);
+                    let (low, high) = simd.widen_u16x16(halves);
+                    simd.combine_u32x8(low, high)
+                } else {
+                    simd::load(simd, &words[..], at)
+                };
+                let delay = (both >> 16) + least_delay;
+                simd::store(both & 0xffff, &mut places[..], at);
+                simd::store(delay, &mut delays[..], at);
+                simd::store((both << 16) + simd::lane_numbers(simd) + at as u32, &mut search.keys[..], at);
+                // A synapse sees a spike of its target a delay late. So in the target's time its own spikes come a delay early.
+                simd::store(simd::load(simd, &search.seen[..], at) - delay, &mut search.seen[..], at);
             }
         });
-        self.work_off(batch, spikes, targets, pass_on);
     }
 
-    /// Appends as much of the `row` of the `nth` spike as fits. Gives the first synapse that is left.
-    #[inline(always)]
-    fn append<S: Simd>(
-        &self,
-        simd: S,
-        batch: &mut Batch,
-        nth: usize,
-        spike: &PresynapticSpike,
-        row: &Range<usize>,
-    ) -> usize {
-        let (previous, len) = (self.with_initial_traces(spike.previous), row.len().min(BATCH - batch.len));
-        // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
-        let paired_through = spike.step.min(previous.step.saturating_add(self.pairing_steps(&previous)));
-        for done in (0..len).step_by(LANES) {
-            let at = batch.len + done;
-            simd::store(simd::lane_numbers(simd) + (row.start + done) as u32, &mut batch.synapses[..], at);
-            simd::store(u32x16::splat(simd, nth as u32), &mut batch.spikes[..], at);
-            simd::store(u32x16::splat(simd, spike.step), &mut batch.fired[..], at);
-            simd::store(u32x16::splat(simd, previous.step), &mut batch.previous[..], at);
-            simd::store(u32x16::splat(simd, paired_through), &mut batch.paired_through[..], at);
-            batch.pre_traces[at..at + LANES].fill(previous.trace);
+    fn learn(&self, rule: &dyn Kernels, batch: &mut Batch, targets: &Targets, upcoming: &mut Upcoming) {
+        let (len, archives) = (batch.slots.len, targets.archives);
+        let keys = &batch.search.keys[..len.next_multiple_of(LANES)];
+        gather_by_place(archives.traces(0), keys, &mut batch.post_traces[..], upcoming);
+        batch.search.run(self.level, len, archives, &mut batch.pairings, upcoming);
+        self.find_post_traces(batch, targets, upcoming);
+
+        let Batch { weights, pre_traces, search, pairings, old_pairings, paired_traces, .. } = batch;
+        let mut pair = |pairings: &Pairings, own_slow: &[f64]| {
+            self.find_pre_traces(pairings, pre_traces, paired_traces, upcoming);
+            // What is left in the spare slots would grow from batch to batch.
+            weights[SPARE_KEY as usize] = 0.0;
+            let traces = Traces { other: paired_traces, own_slow };
+            rule.after_post(self.level, weights, &pairings.keys[..pairings.len], traces);
+        };
+        let slow_traces = &mut batch.paired_slow_traces;
+        while search.next_old_round(archives, old_pairings, |at, spike| slow_traces[at] = spike.slow - 1.0) {
+            pair(old_pairings, slow_traces);
         }
-        if self.has_slow_traces {
-            batch.slow_traces[batch.len..][..len].fill(self.decay.next(&previous, spike.step).slow - 1.0);
+        for (depth, round) in pairings.rounds().enumerate().filter(|_| self.has_slow_traces) {
+            let of_targets = archives.slow_traces(depth);
+            round.for_each(|at| slow_traces[at] = of_targets[place_and_slot(pairings.keys[at]).0] - 1.0);
         }
-        batch.len += len;
-        row.start + len
+        pair(pairings, slow_traces);
+
+        weights[len..len + LANES].fill(0.0);
+        let traces = Traces { other: &batch.post_traces[..], own_slow: &batch.slow_traces[..] };
+        rule.after_pre(self.level, &mut weights[..len.next_multiple_of(LANES)], traces);
     }
 
-    #[inline(never)]
-    fn work_off(
-        &mut self,
-        batch: &mut Batch,
-        spikes: &[PresynapticSpike],
-        targets: &Targets,
-        pass_on: &mut PassOn,
-    ) {
-        let (len, padded) = (batch.len, batch.len.next_multiple_of(plasticity::LANES));
-        if len == 0 {
-            return;
-        }
-        match self.table.words() {
-            (words, true) => self.fetch(batch, targets, words.as_chunks::<1>().0),
-            (words, false) => self.fetch(batch, targets, words.as_chunks::<2>().0),
-        }
-        if let Some(rule) = &self.rule {
-            let waiting = self.look_at_targets(batch, targets);
-            self.see_old_spikes(&**rule, batch, targets.archives);
-            self.see_latest_spikes(&**rule, batch, targets.archives, waiting);
-            // What is left in the spare lanes would grow from batch to batch.
-            batch.weights[len..padded].fill(0.0);
-            let (traces, own_slow) = (&batch.post_traces[..], &batch.slow_traces[..]);
-            rule.after_pre(self.level, Pairings { weights: &mut batch.weights[..padded], traces, own_slow });
-        }
-        self.check_limit(batch, spikes);
-        if self.rule.is_some() {
-            let weights = &mut self.weights[..];
-            for (&synapse, &weight) in batch.synapses[..len].iter().zip(&*batch.weights) {
-                weights[synapse as usize] = weight;
+    /// Works out what each presynaptic spike finds of its target's trace.
+    fn find_post_traces(&self, batch: &mut Batch, targets: &Targets, upcoming: &mut Upcoming) {
+        dispatch!(self.level, simd => {
+            let (Batch { slots, places, delays, fired, post_traces, search, .. }, archives) = (&mut *batch, targets.archives);
+            let (Search { keys: too_new, spans: lags, newest, .. }, len) = (search, slots.len.min(BATCH));
+            let mut count = 0;
+            for at in (0..len.div_ceil(LANES)).map(|vector| vector * LANES) {
+                let now = simd::load(simd, &fired[..], at) + SHIFT - simd::load(simd, &delays[..], at);
+                let newest = simd::load(simd, &newest[..], at);
+                simd::store(now - newest, &mut lags[..], at);
+                // A spike that reaches the synapse at the same moment has not yet left its trace.
+                count += simd::store_kept(simd::lane_numbers(simd) + at as u32, newest.simd_ge(now), &mut too_new[..], count);
             }
-        }
+            for slot in too_new[..count].iter().map(|&slot| slot as usize).take_while(|&slot| slot < len) {
+                let now = fired[slot] + SHIFT - delays[slot];
+                let (step, trace) = archives.last_before(places[slot] as usize, now);
+                (lags[slot], post_traces[slot]) = (now - step, trace);
+            }
+            let (decay, mut ahead) = (*targets.decay, *upcoming);
+            let vectors = post_traces.as_chunks_mut::<LANES>().0.iter_mut().zip(lags.as_chunks::<LANES>().0);
+            for (traces, lags) in vectors.take(len.div_ceil(LANES)) {
+                ahead.fetch_some();
+                for (traces, lags) in traces.as_chunks_mut().0.iter_mut().zip(lags.as_chunks().0) {
+                    *traces = (decay.after_each(simd, lags) * fearless_simd::f64x8::load_array(simd, *traces)).to_array();
+                }
+            }
+            *upcoming = ahead;
+        });
+    }
 
-        // An event is due after its delay, and after the lag of the targets' input.
-        let (lag, counts_a_weight) = (self.lookahead - self.table.least_delay, self.counts_a_weight);
+    /// Works out what the spike of each of some `pairings` finds of the `traces` in the slots.
+    fn find_pre_traces(
+        &self,
+        pairings: &Pairings,
+        traces: &Column<f64>,
+        found: &mut [f64],
+        upcoming: &mut Upcoming,
+    ) {
+        dispatch!(self.level, simd => {
+            let (decay, mut ahead, traces) = (self.decay.fast, *upcoming, &**traces);
+            let pairs = pairings.keys[..pairings.len].as_chunks().0.iter().zip(pairings.lags.as_chunks().0);
+            for (nth, ((keys, lags), found)) in pairs.zip(found.as_chunks_mut().0).enumerate() {
+                if nth % 2 == 0 {
+                    ahead.fetch_some();
+                }
+                *found = (decay.after_each(simd, lags) * gather(simd, traces, keys)).to_array();
+            }
+            *upcoming = ahead;
+        });
+    }
+
+    /// Gives each synapse its line, and in place of its spike's step how long after the `coming` one that is due.
+    fn make_events(&self, batch: &mut Batch, coming: Step) {
         dispatch!(self.level, _ => {
-            for ((line, &weight), &place) in batch.lines[..padded].iter_mut().zip(&*batch.weights).zip(&*batch.places) {
+            let Batch { slots, lines, weights, places, fired, delays, .. } = &mut *batch;
+            let (padded, counts_a_weight) = (slots.len.next_multiple_of(LANES), self.counts_a_weight);
+            for ((line, &weight), &place) in lines[..padded].iter_mut().zip(&**weights).zip(&**places) {
                 // No weight has 2⁵¹ quanta, so adding this rounds it and leaves the count in the low bits.
                 const ROUNDER: f64 = (3u64 << 51) as f64;
                 let count = ((weight * counts_a_weight + ROUNDER).to_bits() as i64).wrapping_sub(ROUNDER.to_bits() as i64);
                 *line = Weights::line(place, count);
             }
-            for (due, &delay) in batch.fired[..padded].iter_mut().zip(&*batch.delays) {
-                *due = due.wrapping_add(delay + lag).wrapping_sub(targets.coming);
+            // An event is due after its delay, and after the lag of the targets' input.
+            let offset = (self.lookahead - self.table.least_delay).wrapping_sub(coming);
+            for (due, &delay) in fired[..padded].iter_mut().zip(&**delays) {
+                *due = due.wrapping_add(delay).wrapping_add(offset);
             }
         });
-        pass_on(&batch.lines[..len], &mut batch.fired[..len]);
-        batch.len = 0;
-    }
-
-    /// Reads the synapses from memory. Their `words` are a place each, and perhaps an extra delay.
-    #[inline(never)]
-    fn fetch<const N: usize>(&self, batch: &mut Batch, targets: &Targets, words: &[[u16; N]]) {
-        let (weights, least_delay, len) =
-            (&self.weights[..words.len()], self.table.least_delay, batch.len.min(BATCH));
-        let prefetch = |synapse: u32| {
-            hints::prefetch(weights, synapse as usize);
-            hints::prefetch(words, synapse as usize);
-        };
-        batch.synapses[..len.min(FETCHED_AHEAD)].iter().step_by(2).for_each(|&synapse| prefetch(synapse));
-        for at in 0..len {
-            if at % 2 == 0 {
-                prefetch(batch.synapses[(at + FETCHED_AHEAD).min(len - 1)]);
-            }
-            let synapse = batch.synapses[at] as usize;
-            let (place, extra_delay) = (words[synapse][0], if N > 1 { words[synapse][N - 1] } else { 0 });
-            hints::prefetch(&targets.archives.latest, place.into());
-            batch.weights[at] = weights[synapse];
-            (batch.places[at], batch.delays[at]) = (place.into(), least_delay + Step::from(extra_delay));
-        }
-    }
-
-    /// Finds each synapse's postsynaptic trace, and the spikes that it has to catch up with. Says how many are `waiting`.
-    #[inline(always)]
-    fn look_at_targets(&self, batch: &mut Batch, &Targets { archives, decay, .. }: &Targets) -> usize {
-        // Only the whole archive has the slow traces.
-        let usable = if self.has_slow_traces { 0 } else { LatestSpikes::STEPS as u32 };
-        let (latest, len, mut waiting) = (&archives.latest[..], batch.len.min(BATCH), 0);
-        dispatch!(self.level, simd => {
-            // A synapse sees a spike of its target a delay late. So in the target's time its own spikes come a delay early.
-            let [mut now, mut since, mut through] = [[0; BATCH]; 3];
-            for at in 0..len.next_multiple_of(LANES).min(BATCH) {
-                now[at] = batch.fired[at].saturating_sub(batch.delays[at]);
-                since[at] = batch.previous[at].saturating_sub(batch.delays[at]);
-                through[at] = batch.paired_through[at].saturating_sub(batch.delays[at]);
-            }
-            for at in 0..len {
-                let place = batch.places[at] as usize;
-                let target = &latest[place];
-                // A spike that reaches the synapse at the same moment has not yet left its trace.
-                let newer = target.later_than(simd, now[at].saturating_sub(1)) as usize;
-                let (step, trace) = match newer < LatestSpikes::TRACES {
-                    true => (target.steps[newer], target.traces[newer]),
-                    false => last_before(archives, place, now[at]),
-                };
-                batch.post_traces[at] = trace * decay.after(now[at] - step);
-
-                let (mut unseen, too_late) = (target.later_than(simd, since[at]), target.later_than(simd, through[at]));
-                if unseen >= usable && unseen > 0 {
-                    note_old_spikes(&mut batch.far_behind, archives, at, place, since[at]..through[at], usable);
-                    unseen = usable;
-                }
-                let (next, left) = (unseen.wrapping_sub(1) as u8, unseen.wrapping_sub(too_late) as u8);
-                batch.waiting[waiting] = Backlog { synapse: at as u16, next, left };
-                waiting += usize::from(unseen > too_late);
-            }
-        });
-        waiting
-    }
-
-    /// What a postsynaptic spike of this `step` finds of the presynaptic trace at a synapse of the batch.
-    #[inline(always)]
-    fn pre_trace(&self, batch: &Batch, synapse: usize, step: Step) -> f64 {
-        batch.pre_traces[synapse]
-            * self.decay.fast.after(step + batch.delays[synapse] - batch.previous[synapse])
-    }
-
-    #[inline(never)]
-    fn see_old_spikes(&self, rule: &dyn Kernels, batch: &mut Batch, archives: &Archives) {
-        while !batch.far_behind.is_empty() {
-            for (at, OldBacklog { synapse, spikes }) in batch.far_behind.iter().enumerate() {
-                let post = &archives.all[batch.places[*synapse] as usize][spikes.start];
-                (batch.round[0][at], batch.round[2][at]) = (batch.weights[*synapse], post.slow - 1.0);
-                batch.round[1][at] = self.pre_trace(batch, *synapse, post.step);
-            }
-            self.round(rule, &mut batch.round, batch.far_behind.len());
-            let mut weights = batch.round[0].iter();
-            batch.far_behind.retain_mut(|backlog| {
-                batch.weights[backlog.synapse] = *weights.next().expect("each had a part in the round");
-                backlog.spikes.start += 1;
-                !backlog.spikes.is_empty()
-            });
-        }
-    }
-
-    #[inline(never)]
-    fn see_latest_spikes(
-        &self,
-        rule: &dyn Kernels,
-        batch: &mut Batch,
-        archives: &Archives,
-        mut waiting: usize,
-    ) {
-        let latest = &archives.latest[..];
-        while waiting > 0 {
-            let len = std::mem::take(&mut waiting).min(BATCH);
-            for at in 0..len {
-                let Backlog { synapse, next, .. } = batch.waiting[at];
-                let synapse = usize::from(synapse) % BATCH;
-                let step =
-                    latest[batch.places[synapse] as usize].steps[usize::from(next) % LatestSpikes::STEPS];
-                (batch.round[0][at], batch.round[1][at]) =
-                    (batch.weights[synapse], self.pre_trace(batch, synapse, step));
-            }
-            self.round(rule, &mut batch.round, len);
-            for at in 0..len {
-                let Backlog { synapse, next, left } = batch.waiting[at];
-                batch.weights[usize::from(synapse) % BATCH] = batch.round[0][at];
-                batch.waiting[waiting % BATCH] =
-                    Backlog { synapse, next: next.wrapping_sub(1), left: left - 1 };
-                waiting += usize::from(left > 1);
-            }
-        }
-    }
-
-    /// Shows one postsynaptic spike to each of the first `len` synapses of a round.
-    #[inline(always)]
-    fn round(&self, rule: &dyn Kernels, [weights, traces, own_slow]: &mut [Column<f64>; 3], len: usize) {
-        weights[len..len + plasticity::LANES].fill(0.0);
-        let weights = &mut weights[..len.next_multiple_of(plasticity::LANES)];
-        rule.after_post(self.level, Pairings { weights, traces: &traces[..], own_slow: &own_slow[..] });
     }
 
     /// A weight beyond the limit ends the run. Until the threads next meet it is held there, so that no sum overflows.
     fn check_limit(&mut self, batch: &mut Batch, spikes: &[PresynapticSpike]) {
-        let (Some(limit), weights) = (self.limit, &mut batch.weights[..batch.len]) else { return };
+        let (Some(limit), weights) = (self.limit, &mut batch.weights[..batch.slots.len]) else { return };
         if dispatch!(self.level, _ => weights.iter().fold(true, |all, weight| all & (weight.abs() <= limit)))
         {
             return;
         }
-        for (at, weight) in weights.iter_mut().enumerate().filter(|(_, it)| it.is_nan() || it.abs() > limit) {
-            let (weight, spike) = (std::mem::replace(weight, limit), &spikes[batch.spikes[at] as usize]);
-            let kind = FaultKind::RunawayWeight {
-                projection: self.number,
-                presynaptic: spike.source,
-                weight,
-                limit,
-            };
-            let target: NeuronId = self.table.neurons.start + batch.places[at];
-            self.fault.get_or_insert((spike.step + self.lookahead, target, kind));
+        for (part, slots) in batch.slots.by_part() {
+            for at in slots {
+                if weights[at].abs() <= limit {
+                    continue;
+                }
+                let (weight, spike) =
+                    (std::mem::replace(&mut weights[at], limit), &spikes[part.spike as usize]);
+                let kind = FaultKind::RunawayWeight {
+                    projection: self.number,
+                    presynaptic: spike.source,
+                    weight,
+                    limit,
+                };
+                let target: NeuronId = self.table.neurons.start + batch.places[at];
+                self.fault.get_or_insert((spike.step + self.lookahead, target, kind));
+            }
         }
     }
-}
-
-/// The step and the trace of a target's last spike before the step `now`.
-#[cold]
-fn last_before(archives: &Archives, place: usize, now: Step) -> (Step, f64) {
-    let TracedSpike { step, trace, .. } =
-        archives.all[place][archives.last_through(place, now.saturating_sub(1))];
-    (step, trace)
-}
-
-/// Notes the spikes that a `synapse` has to see of its target, but for the `usable` latest: those after the start of
-/// `steps` and through its end.
-#[inline(never)]
-fn note_old_spikes(
-    far_behind: &mut Vec<OldBacklog>,
-    archives: &Archives,
-    synapse: usize,
-    place: usize,
-    steps: Range<Step>,
-    usable: u32,
-) {
-    let old = &archives.all[place][..archives.all[place].len() - usable as usize];
-    // Most are among the last few.
-    let after = |step| match old.iter().rev().take(LatestSpikes::STEPS).position(|spike| spike.step <= step) {
-        Some(later) => old.len() - later,
-        None => old.partition_point(|spike| spike.step <= step),
-    };
-    let spikes = after(steps.start)..after(steps.end);
-    far_behind.extend((!spikes.is_empty()).then_some(OldBacklog { synapse, spikes }));
 }

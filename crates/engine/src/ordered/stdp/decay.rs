@@ -1,44 +1,54 @@
 //! The share of a trace that is left after some steps.
 
+use std::f64::consts::LOG2_E;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{f64x8, u32x8};
 use ranvier_model::Step;
+use ranvier_plasticity::{LANES, exp2};
+use ranvier_simd::unrolled;
 
 /// After so many time constants less than 10⁻¹⁷ of a trace is left, and it counts as gone. That is what lets a neuron
 /// forget its old spikes.
 pub const LIFETIME_TAUS: f64 = 40.0;
-const FINE_STEPS: usize = 128;
 
-/// An exponential decay, tabulated by steps. It is the product of two small tables, which stay in the cache where one
-/// large one would not.
+/// An exponential decay. It is computed, since a table would not stay in the first cache and could not be read in vectors.
+#[derive(Clone, Copy)]
 pub struct Decay {
     /// The first number of steps after which nothing is left.
     pub lifetime: Step,
-    fine: [f64; FINE_STEPS],
-    /// For multiples of [`FINE_STEPS`]. The last is 0.
-    coarse: Vec<f64>,
+    /// The binary logarithm of what is left after one step.
+    doublings: f64,
 }
 
 impl Decay {
     pub fn new(tau_ms: f64, dt_ms: f64) -> Self {
-        let left = |steps: usize| libm::exp(-(steps as f64) * dt_ms / tau_ms);
-        let strides = (LIFETIME_TAUS * tau_ms / dt_ms / FINE_STEPS as f64).ceil().max(1.0) as usize;
-        Self {
-            lifetime: (strides * FINE_STEPS) as Step,
-            fine: std::array::from_fn(left),
-            coarse: (0..strides).map(|stride| left(stride * FINE_STEPS)).chain([0.0]).collect(),
-        }
+        let taus_a_step = (dt_ms / tau_ms).min(LIFETIME_TAUS);
+        Self { lifetime: (LIFETIME_TAUS / taus_a_step).ceil() as Step, doublings: -LOG2_E * taus_a_step }
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn after(&self, steps: Step) -> f64 {
-        let steps = steps.min(self.lifetime) as usize;
-        self.coarse[steps / FINE_STEPS] * self.fine[steps % FINE_STEPS]
+        if steps < self.lifetime { libm::exp2(f64::from(steps) * self.doublings) } else { 0.0 }
+    }
+
+    /// The same for a vector, but for the last bits.
+    #[inline(always)]
+    pub fn after_each<S: Simd>(&self, simd: S, steps: &[Step; LANES]) -> f64x8<S> {
+        let steps = u32x8::load_array(simd, *steps).min(self.lifetime).to_array();
+        let steps = f64x8::load_array(
+            simd,
+            unrolled!(for lane in [0, 1, 2, 3, 4, 5, 6, 7] f64::from(steps[lane] as i32)),
+        );
+        steps.simd_lt(f64::from(self.lifetime)).select(exp2(steps, self.doublings), f64x8::splat(simd, 0.0))
     }
 }
 
 /// How the two traces of one side of a synapse decay.
 pub struct TraceDecay {
     pub fast: Decay,
-    pub slow: Decay,
+    /// `None` if no rule reads it. It then stays at 0.
+    pub slow: Option<Decay>,
 }
 
 /// A spike, and the two traces of its neuron just after it.
@@ -50,16 +60,16 @@ pub struct TracedSpike {
 }
 
 impl TraceDecay {
-    pub fn new([fast_ms, slow_ms]: [f64; 2], dt_ms: f64) -> Self {
-        Self { fast: Decay::new(fast_ms, dt_ms), slow: Decay::new(slow_ms, dt_ms) }
+    pub fn new((fast_ms, slow_ms): (f64, Option<f64>), dt_ms: f64) -> Self {
+        Self { fast: Decay::new(fast_ms, dt_ms), slow: slow_ms.map(|tau_ms| Decay::new(tau_ms, dt_ms)) }
     }
 
     /// A neuron's spike in this `step` with its traces, given the `last` spike of that neuron.
     #[inline]
     pub fn next(&self, last: &TracedSpike, step: Step) -> TracedSpike {
         let interval = step - last.step;
-        let (trace, slow) = (last.trace * self.fast.after(interval), last.slow * self.slow.after(interval));
-        TracedSpike { step, trace: trace + 1.0, slow: slow + 1.0 }
+        let slow = self.slow.map_or(0.0, |decay| last.slow * decay.after(interval) + 1.0);
+        TracedSpike { step, trace: last.trace * self.fast.after(interval) + 1.0, slow }
     }
 }
 

@@ -9,7 +9,6 @@
 use std::ops::Range;
 
 use ranvier_model::{Stdp, Step};
-use ranvier_simd::dispatch;
 
 use super::decay::LIFETIME_TAUS;
 use super::{SourceTraces, StdpInput};
@@ -41,9 +40,13 @@ impl StdpInput {
         // Every second sweep looks back twice as far, every fourth four times, and so on. So an archive that grows slowly
         // has its turn rarely, and nobody has to remember when that last was.
         let since = step - (*sweep_steps << (step / *sweep_steps).trailing_zeros());
+        // Most sources have fired lately. What they await is kept without a look at their synapses.
+        let lately = step.saturating_sub(
+            projections.iter().map(|it| it.decay.fast.lifetime).fold(*sweep_steps, Step::min),
+        );
         // A presynaptic spike that is still to come may be earlier than the spikes after this step.
         let reach = projections.iter().map(|it| it.lookahead + it.longest_delay + 1).max().unwrap_or(0);
-        let recent = step.saturating_sub(reach);
+        let recent = lately.saturating_sub(reach);
         // For each spike that may be dropped, where the longest run of awaited spikes ends that begins with it.
         let run_ends = archives.all.iter().enumerate().map(|(place, spikes)| {
             let len = spikes.len();
@@ -55,24 +58,29 @@ impl StdpInput {
         if run_ends.iter().all(Vec::is_empty) {
             return;
         }
-        // Most sources have fired lately, and await all spikes since then. Of those, only the earliest matters.
+        // Many others await all spikes from their last until those. Of these, only the earliest matters.
         let mut all_awaited_after = vec![Step::MAX; run_ends.len()];
         for projection in projections.iter().filter(|projection| !projection.weights.is_empty()) {
             let table = &projection.table;
-            dispatch!(projection.level, simd => traces.of(projection.index).visit_rows(table, #[inline(always)] |last, synapses| {
-                let faded = last.step.saturating_add(projection.pairing_steps(&projection.with_initial_traces(*last)));
-                for synapse in synapses {
+            traces.of(projection.index).visit_rows(table, |last, synapses| {
+                let faded = last
+                    .step
+                    .saturating_add(projection.pairing_steps(&projection.with_initial_traces(*last)));
+                for synapse in synapses.take_while(|_| last.step < lately.min(faded)) {
                     let (place, delay) = (table.place(synapse), table.delay_steps(synapse));
-                    if faded >= step {
-                        all_awaited_after[place] = last.step.saturating_sub(delay).min(all_awaited_after[place]);
-                    } else if !run_ends[place].is_empty() {
-                        let first = archives.first_after(simd, place, last.step.saturating_sub(delay));
-                        if let Some(end) = run_ends[place].get_mut(first) {
-                            *end = (archives.first_after(simd, place, faded.saturating_sub(delay)) as u32).max(*end);
-                        }
+                    if run_ends[place].is_empty() {
+                        continue;
+                    }
+                    let first_after =
+                        |step: Step| archives.last_through(place, step.saturating_sub(delay)) + 1;
+                    if faded >= lately {
+                        all_awaited_after[place] =
+                            last.step.saturating_sub(delay).min(all_awaited_after[place]);
+                    } else if let Some(end) = run_ends[place].get_mut(first_after(last.step)) {
+                        *end = (first_after(faded) as u32).max(*end);
                     }
                 }
-            }));
+            });
         }
         for (place, run_ends) in run_ends.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
             let kept_from = run_ends.len().min(archives.last_through(place, all_awaited_after[place]) + 1);

@@ -18,9 +18,11 @@ mod assigning;
 mod batch;
 mod decay;
 mod forgetting;
+mod pairing;
 mod presynaptic;
 mod projection;
 mod recording;
+mod rows;
 mod saving;
 
 use std::collections::BTreeMap;
@@ -33,7 +35,7 @@ use ranvier_model::{
 use ranvier_wiring::Listing;
 
 pub use self::archive::SWEEP_INTERVAL_MS;
-use self::archive::{Archives, LatestSpikes, sweep_steps};
+use self::archive::{Archives, sweep_steps};
 pub use self::batch::StdpScratch;
 use self::batch::Targets;
 use self::decay::{TraceDecay, TracedSpike};
@@ -64,7 +66,7 @@ impl StdpInput {
     /// The memory for the state of a synapse, and for that of a target, with the spikes that a sweep usually leaves.
     pub const SYNAPSE_BYTES: f64 =
         size_of::<f64>() as f64 + size_of::<TracedSpike>() as f64 / SYNAPSES_A_SPIKE as f64;
-    pub const TARGET_BYTES: f64 = (size_of::<LatestSpikes>()
+    pub const TARGET_BYTES: f64 = (Archives::COLUMN_BYTES
         + size_of::<Vec<TracedSpike>>()
         + (USUALLY_AWAITED + Archives::GROWTH) * size_of::<TracedSpike>())
         as f64;
@@ -88,8 +90,8 @@ impl StdpInput {
         });
         let neurons = projections[0].table.neurons.clone();
         Ok(Self {
-            archives: Archives::new(neurons.len()),
-            decay: TraceDecay::new([stdp.tau_minus_ms, stdp.tau_minus_triplet_ms], network.dt_ms),
+            archives: Archives::new(neurons.len(), projections.iter().any(|it| it.has_slow_traces)),
+            decay: TraceDecay::new((stdp.tau_minus_ms, Some(stdp.tau_minus_triplet_ms)), network.dt_ms),
             sweep_steps: sweep_steps(network),
             pending: pending.collect(),
             neurons,
@@ -126,6 +128,15 @@ impl OrderedInput for StdpInput {
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
         let (targets, scratch) =
             (Targets { archives: &self.archives, decay: &self.decay.fast, coming: step }, scratch.stdp());
+        // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
+        for projection in self.projections.iter().filter(|it| it.steps_done == 0 && !it.weights.is_empty()) {
+            let history = sources.history(projection.source);
+            let last = projection.last_to_learn(step, history.complete(), sources.until);
+            sources
+                .traces
+                .of(projection.index)
+                .try_follow(history, last.saturating_sub(projection.lookahead));
+        }
         for projection in &mut self.projections {
             if projection.steps_done > 0 {
                 projection.steps_done -= 1;
@@ -148,7 +159,11 @@ impl OrderedInput for StdpInput {
             find_spikes(projection, sources, step..last + 1, scratch);
             if !scratch.spikes.is_empty() {
                 let pending = self.pending.get_mut(&projection.receptor).expect("each receptor has a queue");
-                projection.transmit(&targets, scratch, &mut |lines, later| pending.push(lines, later));
+                let has_one_delay = projection.longest_delay == projection.table.least_delay;
+                projection.transmit(&targets, scratch, &mut |lines, later| match has_one_delay {
+                    true => pending.push_sorted(lines, later),
+                    false => pending.push(lines, later),
+                });
             }
         }
         self.pending.values_mut().for_each(|pending| pending.deliver(sums));

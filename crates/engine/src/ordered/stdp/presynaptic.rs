@@ -6,8 +6,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::RwLock;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{RwLock, TryLockError};
 
+use crossbeam_utils::{Backoff, CachePadded};
 use fixedbitset::FixedBitSet;
 use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, StateColumn, Stdp, Step};
 use ranvier_simd::hints;
@@ -38,16 +41,15 @@ pub struct TraceTable {
     population: Range<NeuronId>,
     lookahead: Step,
     decay: TraceDecay,
-    has_slow: bool,
     /// Each source that has synapses here has one entry. Another's spikes may not even reach this engine.
     index: RowIndex,
-    state: RwLock<TableState>,
+    state: CachePadded<RwLock<TableState>>,
+    /// The last step whose spikes the `state` has seen. It changes only under the lock.
+    through: CachePadded<AtomicU32>,
 }
 
 struct TableState {
     last: Vec<TracedSpike>,
-    /// The last step whose spikes `last` has seen.
-    through: Step,
     /// Those since the threads met, by step.
     fired: Vec<PresynapticSpike>,
 }
@@ -63,14 +65,9 @@ pub struct PresynapticSpike {
 /// The synapses of a projection, given by its index, onto some places of a block.
 pub type Synapses<'a> = (usize, &'a SynapseTable, Range<usize>);
 
-/// The time constants of a projection's presynaptic traces. A rule without a slow one gets the fast one twice.
-pub fn time_constants_ms(stdp: &Stdp) -> [f64; 2] {
-    let fast_ms = stdp.params.get(stdp.rule().tau_plus);
-    [fast_ms, stdp.params.find("tau_plus_triplet").unwrap_or(fast_ms)]
-}
-
-pub fn has_slow_traces(stdp: &Stdp) -> bool {
-    stdp.params.find("tau_plus_triplet").is_some()
+/// The time constant of a projection's presynaptic trace, and that of its slow one if it has one.
+pub fn time_constants_ms(stdp: &Stdp) -> (f64, Option<f64>) {
+    (stdp.params.get(stdp.rule().tau_plus), stdp.params.find("tau_plus_triplet"))
 }
 
 impl SourceTraces {
@@ -83,12 +80,8 @@ impl SourceTraces {
         let mut first_with = BTreeMap::new();
         let table_of = network.projections.iter().enumerate().filter_map(|(index, projection)| {
             let (stdp, lookahead) = (projection.stdp()?, network.steps_to_sums(projection));
-            let key = (
-                projection.source,
-                lookahead,
-                time_constants_ms(stdp).map(f64::to_bits),
-                has_slow_traces(stdp),
-            );
+            let (fast_ms, slow_ms) = time_constants_ms(stdp);
+            let key = (projection.source, lookahead, fast_ms.to_bits(), slow_ms.map(f64::to_bits));
             Some((index, *first_with.entry(key).or_insert(index)))
         });
         let mut traces = Self { table_of: table_of.collect(), ..Self::default() };
@@ -181,9 +174,9 @@ impl TraceTable {
             population: network.populations[projection.source].neurons.clone(),
             lookahead,
             decay: TraceDecay::new(time_constants_ms(stdp), network.dt_ms),
-            has_slow: has_slow_traces(stdp),
             index: entries,
-            state: TableState { last, through: now.saturating_sub(lookahead), fired: Vec::new() }.into(),
+            state: RwLock::new(TableState { last, fired: Vec::new() }).into(),
+            through: AtomicU32::new(now.saturating_sub(lookahead)).into(),
         }
     }
 
@@ -192,12 +185,17 @@ impl TraceTable {
         if history.between(steps.start, steps.end).len() == 0 {
             return;
         }
-        let mut state = self.state.read().expect(POISONED);
-        if state.through < steps.end {
-            drop(state);
-            self.follow(&mut self.state.write().expect(POISONED), history, steps.end);
-            state = self.state.read().expect(POISONED);
-        }
+        // Whoever has the table is done within microseconds, which is far sooner than a sleeping thread would wake.
+        let backoff = Backoff::new();
+        let state = loop {
+            self.try_follow(history, steps.end);
+            match self.state.try_read() {
+                Ok(state) if self.through.load(Relaxed) >= steps.end => break state,
+                Err(TryLockError::Poisoned(_)) => panic!("{POISONED}"),
+                other => drop(other),
+            }
+            backoff.snooze();
+        };
         let [first, end] =
             [steps.start, steps.end].map(|step| state.fired.partition_point(|it| it.step <= step));
         spikes.extend_from_slice(&state.fired[first..end]);
@@ -218,12 +216,16 @@ impl TraceTable {
         (!entry.is_empty()).then_some(entry.start as usize)
     }
 
-    /// Takes in the spikes `through` a step, unless another thread just has.
-    fn follow(&self, state: &mut TableState, history: &SpikeHistory, through: Step) {
-        let TableState { last, fired, through: seen } = state;
+    /// Takes in the spikes `through` a step, unless it has them or another thread has the table. The `history` must have them all.
+    pub fn try_follow(&self, history: &SpikeHistory, through: Step) {
+        let Some(Ok(mut state)) = (self.through.load(Relaxed) < through).then(|| self.state.try_write())
+        else {
+            return;
+        };
+        let (TableState { last, fired }, seen) = (&mut *state, self.through.load(Relaxed));
         let first = fired.len();
         // Each lookup misses the cache twice. In passes, they wait for memory together.
-        for spike in (*seen + 1..=through).flat_map(|step| history.spikes_of(step)) {
+        for spike in (seen + 1..=through).flat_map(|step| history.spikes_of(step)) {
             self.index.prefetch(spike.neuron - self.population.start);
             fired.push(PresynapticSpike {
                 source: spike.neuron,
@@ -243,16 +245,16 @@ impl TraceTable {
             kept += 1;
         }
         fired.truncate(kept);
-        *seen = through.max(*seen);
+        self.through.store(through.max(seen), Relaxed);
     }
 
     /// Makes the table that of the `cut`. A preview may have taken it further, and steps without spikes may not have moved it.
     fn settle(&self, cut: Step) {
-        let TableState { last, through, fired } = &mut *self.state.write().expect(POISONED);
+        let TableState { last, fired } = &mut *self.state.write().expect(POISONED);
         for spike in fired.drain(..).rev().take_while(|spike| spike.step > cut) {
             last[self.entry(spike.source).expect("it was noted")] = spike.previous;
         }
-        *through = cut;
+        self.through.store(cut, Relaxed);
     }
 
     /// Those of some `sources`, counted from the start of the population, that are known here to have fired.
@@ -280,7 +282,7 @@ impl TraceTable {
             column(1, ElementType::U32, spikes.iter().flat_map(|it| it.1.step.to_le_bytes()).collect()),
             column(2, ElementType::F64, spikes.iter().flat_map(|it| it.1.trace.to_le_bytes()).collect()),
         ];
-        if self.has_slow {
+        if self.decay.slow.is_some() {
             columns.push(column(
                 3,
                 ElementType::F64,
@@ -295,7 +297,7 @@ impl TraceTable {
         let spikes = traced_spikes(
             read_values(states, &steps, u32::from_le_bytes)?,
             read_values(states, &traces, f64::from_le_bytes)?,
-            read_values(states, if self.has_slow { &slow } else { &traces }, f64::from_le_bytes)?,
+            read_values(states, if self.decay.slow.is_some() { &slow } else { &traces }, f64::from_le_bytes)?,
         );
         self.set(read_values(states, &sources, u32::from_le_bytes)?.zip(spikes));
         Ok(())

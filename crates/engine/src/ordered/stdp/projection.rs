@@ -7,7 +7,7 @@ use ranvier_wiring::{Listing, SynapseTable};
 
 use super::assigning::WeightAssignments;
 use super::decay::{TraceDecay, TracedSpike};
-use super::presynaptic::{has_slow_traces, time_constants_ms};
+use super::presynaptic::time_constants_ms;
 use super::recording::WeightProbe;
 use crate::FaultKind;
 
@@ -60,7 +60,7 @@ impl PlasticProjection {
             rule: stdp.is_learning.then(|| (stdp.rule().kernels)(&stdp.params)),
             limit: (!stdp.rule().is_bounded).then_some(stdp.w_max().abs()),
             decay: TraceDecay::new(time_constants_ms(stdp), network.dt_ms),
-            has_slow_traces: has_slow_traces(stdp),
+            has_slow_traces: time_constants_ms(stdp).1.is_some(),
             initial_traces: [stdp.params.get("Kplus"), stdp.params.find("Kplus_triplet").unwrap_or(0.0)],
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: records
@@ -97,7 +97,7 @@ impl PlasticProjection {
             [trace, slow] => TracedSpike {
                 step: spike.step,
                 trace: spike.trace + trace * self.decay.fast.after(spike.step),
-                slow: spike.slow + slow * self.decay.slow.after(spike.step),
+                slow: spike.slow + slow * self.decay.slow.map_or(0.0, |decay| decay.after(spike.step)),
             },
         }
     }
