@@ -167,7 +167,7 @@ impl FailureDetector {
             }
             let before = state(&peer.link);
             peer.link.receive(hint.hears_you, now);
-            peer.heard = Some(at);
+            (peer.heard, peer.lived) = (Some(at), Some(at));
             peer.has_news |= hint.heartbeat > peer.heartbeat().map_or(0, |known| known.number);
             peer.has_news || state(&peer.link) != before
         })
@@ -184,15 +184,21 @@ impl FailureDetector {
                 peer.heartbeat().zip(found.as_ref()).is_none_or(|(old, new)| new.number > old.number);
             if let Some(heartbeat) = &found {
                 peer.hint_address = heartbeat.process.hint_address;
-                peer.heard = (is_new && peer.reading.is_some()).then_some(at).or(peer.heard);
+                // A machine's last heartbeat may be read long after its death, so this read's time proves nothing.
+                let written_after = peer.reading.as_ref().filter(|_| is_new).map(|it| it.last_began);
+                peer.lived = peer.lived.max(written_after);
+                peer.heard = written_after.and(Some(at)).or(peer.heard);
                 peer.link.note_heartbeat(is_new, direct_now, down_after);
                 if heartbeat.links_down.contains(&me) && peer.link.is_down(direct_now, down_after) {
                     peer.link.give_up();
                 }
             }
+            let last_began = peer.read_began.unwrap_or(at);
             match &mut peer.reading {
-                Some(reading) if !is_new => reading.last = now,
-                reading => *reading = Some(HeartbeatReading { heartbeat: found, first: now, last: now }),
+                Some(reading) if !is_new => (reading.last, reading.last_began) = (now, last_began),
+                reading => {
+                    *reading = Some(HeartbeatReading { heartbeat: found, first: now, last: now, last_began })
+                }
             }
         });
     }
@@ -275,6 +281,10 @@ impl FailureDetector {
         self.peers.get(&id).is_some_and(|peer| peer.heard >= Some(since))
     }
 
+    pub fn has_lived_since(&self, id: u64, since: Instant) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.lived >= Some(since))
+    }
+
     pub fn heartbeat(&self, id: u64) -> Option<&Heartbeat> {
         self.peers.get(&id)?.heartbeat()
     }
@@ -342,7 +352,7 @@ impl FailureDetector {
     }
 
     /// A read of this machine's heartbeat has begun, and will find whatever its hints have told of so far.
-    pub fn note_read(&mut self, id: u64) {
-        self.peers.entry(id).and_modify(|peer| peer.has_news = false);
+    pub fn note_read(&mut self, id: u64, at: Instant) {
+        self.peers.entry(id).and_modify(|peer| (peer.has_news, peer.read_began) = (false, Some(at)));
     }
 }

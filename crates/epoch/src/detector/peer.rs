@@ -24,8 +24,12 @@ pub(super) struct WatchedMachine {
     pub reading: Option<HeartbeatReading>,
     /// A hint has told of a heartbeat that is newer than the one that was read.
     pub has_news: bool,
-    /// The last sign of life of either kind.
+    /// When the last sign of life of either kind came.
     pub heard: Option<Instant>,
+    /// The latest moment at which those signs show it alive.
+    pub lived: Option<Instant>,
+    /// When the latest read of its heartbeat began.
+    pub read_began: Option<Instant>,
     /// Its silence has ended an epoch, and it has not been heard since.
     pub has_ended_epoch: bool,
     /// How often its timeouts are doubled.
@@ -54,6 +58,8 @@ pub(super) struct HeartbeatReading {
     pub first: Duration,
     /// When a read last did.
     pub last: Duration,
+    /// When that read began. Any newer heartbeat has reached the store since.
+    pub last_began: Instant,
 }
 
 impl WatchedMachine {
@@ -66,6 +72,8 @@ impl WatchedMachine {
             reading: None,
             has_news: false,
             heard: None,
+            lived: None,
+            read_began: None,
             has_ended_epoch: false,
             doublings: 0,
             allowance: Duration::ZERO,

@@ -191,7 +191,7 @@ impl<'a> Requests<'a> {
             calls.last_start(CallKind::ReadHeartbeat(id)).map(|at| at + interval)
         });
         for (id, _) in reads.into_iter().take(MOST_READS_AT_ONCE.saturating_sub(running)) {
-            protocol.known.detector.note_read(id);
+            protocol.known.detector.note_read(id, Instant::now());
             calls.start(CallKind::ReadHeartbeat(id), async move {
                 Ok(Response::HeartbeatRead(id, store.heartbeat(run, &name_of(id)).await?.map(Box::new)))
             });

@@ -106,9 +106,16 @@ impl FailureDiagnosis {
 
         // A link to a dead machine breaks before its silence is conclusive. Blame a link only once both ends have
         // been heard from again, and late enough for the other machines to have reported their own.
-        let settled = *self.cut_since.get_or_insert(view.now) + view.intervals.timeouts.direct / 4;
+        let since = *self.cut_since.get_or_insert(view.now);
+        let settled = since + view.intervals.timeouts.direct / 4;
+        // The first machine to die tells of no broken link itself, and has written nothing since one was reported.
+        let tells_of_cut = |it: &&Heartbeat| it.cut_off_from().next().is_some();
+        let witnesses: BTreeSet<_> =
+            heartbeats(view, epoch).filter(tells_of_cut).map(Heartbeat::id).collect();
+        let has_outlived_cut = |id| witnesses.contains(&id) || view.detector.has_lived_since(id, since);
+        let is_heard = |id| has_outlived_cut(id) && view.detector.was_heard_since(id, settled);
         let mut unheard = ends(&cuts);
-        unheard.retain(|&id| id != view.me.id() && !view.detector.was_heard_since(id, settled));
+        unheard.retain(|&id| id != view.me.id() && !is_heard(id));
         if view.now < settled || !unheard.is_empty() {
             return Diagnosis::Doubtful(match named(&|id| unheard.contains(&id)).as_str() {
                 "" => "to learn why a link broke".to_owned(),

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use crate::datagrams::HintFaults;
 use crate::machines::{Fate, Machine};
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
-use crate::world::{Physics, World, scenario};
+use crate::world::{Physics, World, scenario, scenario_with};
 
 /// Building takes half a second, as it does when synapses are drawn, and a window about as long.
 const QUICK: Physics =
@@ -65,6 +65,32 @@ fn a_commit_follows_any_loss_within_a_few_seconds_at_any_size() {
             println!("machines {victims:?} of {machines} are {name}: {took:.1?}");
             assert!(took.as_secs_f64() < *limit_s);
             assert_eq!(sizes(world).await, [*machines, others.len()]);
+        });
+    }
+}
+
+/// Each survivor has more broken links than either of the dead, whose last heartbeats may be read only after their death.
+#[test]
+fn no_healthy_machine_is_dropped_in_place_of_two_that_die_one_after_the_other() {
+    let cases = (0..25).flat_map(|gap| (0..12).map(move |phase| (40 * gap, 90 * phase)));
+    for (seed, (gap_ms, phase_ms)) in (0..).zip(cases) {
+        let (machines, store_latency_ms) = ([3, 4, 6][seed as usize % 3], [20, 400][seed as usize / 3 % 2]);
+        scenario_with(seed, Physics { store_latency_ms, ..QUICK }, async |world| {
+            let mut healthy = running(world, &long_run(machines)).await;
+            for wait_ms in [phase_ms, gap_ms] {
+                sleep(Duration::from_millis(wait_ms)).await;
+                healthy.pop().unwrap().end(Fate::Killed);
+            }
+            recovery(world).await;
+            for Epoch { members, metadata, .. } in world.epochs().await {
+                let has_all =
+                    healthy.iter().all(|it| members.iter().any(|member| member.process == it.process));
+                assert!(
+                    has_all && !metadata.reason.contains("links to"),
+                    "seed {seed}, {gap_ms} ms apart: {}",
+                    metadata.reason
+                );
+            }
         });
     }
 }
