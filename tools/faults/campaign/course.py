@@ -100,7 +100,8 @@ def change(run: Scenario, number: int) -> None:
 def fork(run: Scenario) -> None:
     """Forks from any time of the live run, on machines of which one is killed while they find that state."""
     lab, parent, before = run.lab, run.lab.store, run.arguments
-    step = run.random.choice([run.committed(), run.random.randint(1, run.committed())])
+    kept = run.committed()
+    step = run.random.choice([kept, run.random.randint(1, kept)])
     lab.begin("fork_of_a_live_run", step=step)
     old, lab.live, run.earlier_logs[parent] = lab.live, {}, lab.log
     lab.use("fork")
@@ -117,7 +118,8 @@ def fork(run: Scenario) -> None:
     run.relaunch()
     time.sleep(run.random.choice([0, 0.3, 2]))
     run.kill(run.random.sample(run.alive(), 1))
-    assert wait_for(lambda: lab.log, 150), "the fork did not begin"
+    # An earlier state has to be computed again.
+    assert wait_for(lambda: lab.log, 60 if step == kept else 150), "the fork did not begin"
     if first_step(lab.log) != step:
         lab.complain("R6", f"the fork begins at step {first_step(lab.log)}, not {step}")
     run.stages.append(Stage(step, before, parent))

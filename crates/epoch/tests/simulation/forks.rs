@@ -114,15 +114,21 @@ fn a_copy_that_was_given_up_is_not_waited_for_long() {
 #[test]
 fn a_fork_of_a_live_run_begins_beside_a_copy_that_was_given_up() {
     // The copy is of a state that the parent has left behind, or of another parent that had come further.
-    for (dead_step, limit) in [(10, 3 * SECOND), (5000, 25 * SECOND)] {
+    let cases = [(10, 3 * SECOND), (5000, 25 * SECOND)];
+    for ((dead_step, limit), last) in cases.into_iter().flat_map(|case| [(case, 20), (case, 600)]) {
         scenario(CLUSTER, async |world| {
-            let fork = fork_of_a_live_run(world, settings(1), 20).await;
+            let fork = fork_of_a_live_run(world, settings(1), last).await;
             let dead_copy = format!("state/fork-1/00000000000000a1-{dead_step:010}-0.part");
             world.medium.disk().visible.insert(dead_copy, Default::default());
-            for host in ["fork0", "fork1"] {
-                Machine::launch(world, host.into(), 1, fork.clone(), settings(2));
-            }
-            assert!(world.within(limit, || world.medium.log_records() > 0).await, "{dead_step}");
+            let machines = ["fork0", "fork1"]
+                .map(|host| Machine::launch(world, host.into(), 1, fork.clone(), settings(2)));
+            // If the wait has outlasted the parent's state, the launch begins by computing that again.
+            let computes_it_again = |machine: &Rc<Machine>| matches!(&*machine.result.borrow(), Some(Err(Error::NotKept { state, .. })) if state.step == 20);
+            let has_begun = || {
+                world.medium.log_records() > 0
+                    || (dead_step, last) == (5000, 600) && machines.iter().all(computes_it_again)
+            };
+            assert!(world.within(limit, has_begun).await, "{dead_step}, {last}");
         });
     }
 }

@@ -352,20 +352,21 @@ fn a_dead_end_ends_every_machine_but_neither_a_shorter_launch_nor_another_model(
     });
 }
 
-/// Whether a rank takes another step before it stands still depends on the moment of the stop, so this tries several.
+/// The leader's rank stands still at once, so the dead end is met only if the other machine has the first neuron.
 #[test]
 fn a_stopped_machine_leaves_in_time_if_it_meets_a_dead_end_that_it_cannot_tell_of() {
     let has_met_it = std::cell::Cell::new(false);
-    for delay in (0..8).map(|nth| nth * SECOND / 100) {
-        scenario(CLUSTER, async |world| {
+    for seed in 0..8 {
+        scenario_with(seed, CLUSTER, async |world| {
             let settings = settings(2);
             let machines = running(world, &settings).await;
+            let must_meet_it = world.epochs().await[0].members[0].process != machines[0].process;
             world.medium.disk().weather.is_away = true;
-            world.dead_end.set(Some(world.auditor.furthest.get() + 1));
-            sleep(delay).await;
             machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+            world.dead_end.set(Some(world.auditor.furthest.get() + 1));
             assert!(world.within(settings.grace + 5 * SECOND, || world.alive().is_empty()).await);
-            has_met_it.update(|met| met || machines.iter().any(|machine| has_met_dead_end(machine)));
+            assert!(!must_meet_it || machines.iter().any(|machine| has_met_dead_end(machine)));
+            has_met_it.update(|met| met || must_meet_it);
         });
     }
     assert!(has_met_it.get());

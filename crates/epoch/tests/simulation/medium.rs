@@ -39,6 +39,8 @@ pub struct Disk {
     pub handover_attempts: u64,
     /// The run that was in this place before.
     pub removed_run: Option<RunId>,
+    /// How many deletions of that run's objects have landed after the next run had begun.
+    pub late_deletions: u64,
     /// Whether it passes for a file system.
     pub is_directory: bool,
     pub rights: Option<Rights>,
@@ -131,6 +133,7 @@ impl Medium {
             state_reads: 0,
             handover_attempts: 0,
             removed_run: None,
+            late_deletions: 0,
             is_directory: false,
             rights: None,
             weather,
@@ -373,6 +376,9 @@ async fn land(
     medium.travel().await;
     let bug = {
         let mut disk = medium.since(power_cuts)?;
+        if matches!(write, Write::Delete) && disk.without_identity(key.clone()) != key {
+            disk.late_deletions += 1;
+        }
         if disk.bug == Some(Bug::SharedNames) && !key.starts_with("headers/") {
             key = disk.without_identity(key);
         }

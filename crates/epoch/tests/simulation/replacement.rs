@@ -14,7 +14,8 @@ use crate::machines::{Fate, Machine};
 use crate::world::World;
 
 /// What the schedules that replace a run must reach.
-pub const REPLACEMENT_OUTCOMES: [&str; 1] = ["a machine found its run gone"];
+pub const REPLACEMENT_OUTCOMES: [&str; 2] =
+    ["a machine found its run gone", "a late deletion landed after the next run had begun"];
 
 /// The world of the run that was removed.
 pub struct EarlierRun {
@@ -84,7 +85,12 @@ impl EarlierRun {
                 None => {}
             }
         }
-        REPLACEMENT_OUTCOMES.into_iter().filter(|_| found_it_gone).collect()
+        let reached = [found_it_gone, world.medium.disk().late_deletions > 0];
+        REPLACEMENT_OUTCOMES
+            .into_iter()
+            .zip(reached)
+            .filter_map(|(outcome, is_reached)| is_reached.then_some(outcome))
+            .collect()
     }
 }
 
