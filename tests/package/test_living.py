@@ -123,6 +123,21 @@ def test_input_spikes_are_fired_at_their_times_and_stay_out_of_the_next_trial() 
     assert len(simulation.advance(10)) == 0
 
 
+@pytest.mark.parametrize("own_times", [[3.0], [3.0, 15.0]])
+def test_a_loop_goes_on_after_a_run_that_has_passed_a_spike_fired_earlier(own_times: list[float]) -> None:
+    for _ in ["computed", "resumed"]:
+        model = rv.Model()
+        cue = model.add_spike_source("cue", [own_times])
+        with living(model, "store") as simulation:
+            simulation.advance(5)
+            simulation.fire(cue, 15.0)
+            simulation.advance(4)
+            simulation.run(10)
+            simulation.fire(cue, 20.0)
+            simulation.advance(2)
+        assert simulation.results.spikes().times.tolist() == pytest.approx([*own_times, 15, 20])
+
+
 def test_new_trains_replace_the_spikes_that_are_still_to_come() -> None:
     model, source, _ = counters()
     simulation = living(model)

@@ -1,11 +1,13 @@
 //! Which models can go on from the saved state of another.
 
+use std::collections::HashMap;
+
 use ranvier_plasticity::RULES;
 use serde_json::Value as Json;
 
 use crate::compare::{Aspect, differences};
 use crate::error::{ModelError, Result};
-use crate::{Dynamics, Model, Network, Step, moved_input};
+use crate::{Dynamics, Edit, Model, Network, Step, moved_input};
 
 /// Where a model goes on from another's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +110,24 @@ pub struct GivenSpike {
     population: usize,
     neuron: usize,
     count: usize,
+    /// How many of them the earlier network lacks.
+    missing: usize,
+}
+
+impl GivenSpike {
+    /// Those of the `spikes` that these `edits` have not fired.
+    pub fn without_fired(mut spikes: Vec<Self>, edits: impl Iterator<Item = Edit>) -> Vec<Self> {
+        let mut fired = HashMap::<_, usize>::new();
+        for edit in edits {
+            if let Edit::Spikes { population, neurons, steps } = edit {
+                for (neuron, step) in neurons.into_iter().zip(steps) {
+                    *fired.entry((population, neuron as usize, step)).or_default() += 1;
+                }
+            }
+        }
+        spikes.retain(|it| fired.get(&(it.population, it.neuron, it.step)) < Some(&it.missing));
+        spikes
+    }
 }
 
 impl Network {
@@ -121,15 +141,20 @@ impl Network {
                 population,
                 neuron,
                 count: same.len(),
+                missing: same.len().saturating_sub(earlier.given_spikes(population, neuron, same[0])),
             })
         });
-        spikes.filter(|spike| spike.step <= end && !earlier.fires(spike)).collect()
+        spikes.filter(|spike| spike.step <= end && spike.missing > 0).collect()
     }
 
     /// Whether it is given at least these spikes.
-    pub fn fires(&self, &GivenSpike { step, population, neuron, count }: &GivenSpike) -> bool {
-        self.trains(population).get(neuron).is_some_and(|train| {
-            train.partition_point(|&it| it <= step) - train.partition_point(|&it| it < step) >= count
+    pub fn fires(&self, &GivenSpike { step, population, neuron, count, .. }: &GivenSpike) -> bool {
+        self.given_spikes(population, neuron, step) >= count
+    }
+
+    fn given_spikes(&self, population: usize, neuron: usize, step: Step) -> usize {
+        self.trains(population).get(neuron).map_or(0, |train| {
+            train.partition_point(|&it| it <= step) - train.partition_point(|&it| it < step)
         })
     }
 

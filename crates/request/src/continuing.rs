@@ -1,6 +1,6 @@
 //! Whether a model can go on from the state that another has left: in a fork, or after a change in the same store.
 
-use ranvier_model::{Continuation, Digest, Network, Relisted, Step, Synapse};
+use ranvier_model::{Continuation, Digest, Edit, GivenSpike, Network, Relisted, Step, Synapse};
 use ranvier_store::{LogSummary, Store};
 use ranvier_wiring::{synapse_digest, synapses};
 
@@ -84,6 +84,13 @@ impl Experiment {
             let end = since;
             (earlier, since) = network_in_force(store, log, end).await?;
             spikes.retain(|spike| !(since < spike.step && spike.step <= end && earlier.fires(spike)));
+        }
+        // Nor is one that a script has fired, which no model keeps once it is past.
+        if !spikes.is_empty() {
+            let inputs = store.edits(log, 0..committed).await?;
+            let edits =
+                inputs.iter().flat_map(|input| &input.edits).filter_map(|edit| Edit::from_bytes(edit));
+            spikes = GivenSpike::without_fired(spikes, edits);
         }
         Ok(spikes.first().map(|spike| self.network.missed_spike(spike, committed)))
     }
