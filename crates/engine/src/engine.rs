@@ -92,6 +92,10 @@ pub trait Engine: Send {
     /// [supplements](NeuronStates::is_supplement). The ranges must ascend.
     fn save(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates>;
 
+    /// The same for its own neurons from the `first` on, as far as they fit into `most_bytes`, and at least for one. It also
+    /// gives the neuron to go on with, unless that was all. A supplement comes only once, with the last of its neurons.
+    fn save_from(&mut self, first: NeuronId, most_bytes: usize) -> (Vec<NeuronStates>, Option<NeuronId>);
+
     /// About how large [`save`](Self::save) would find the state of these `neurons` now.
     fn state_bytes(&self, neurons: &[Range<NeuronId>]) -> usize;
 

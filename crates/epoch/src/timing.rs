@@ -79,6 +79,17 @@ impl Timing {
 
     /// Adds the ranks of a later machine, which begin with rank `first`. Those in between stood by, and took no time.
     pub(crate) fn extended(mut self, first: Rank, next: &Self) -> Self {
+        self.synapses += next.synapses;
+        self.plus(first, next)
+    }
+
+    /// Adds the same ranks' `next` window.
+    pub(crate) fn followed_by(self, next: &Self) -> Self {
+        self.plus(0, next)
+    }
+
+    /// Adds the times of the ranks from the `first` on.
+    fn plus(mut self, first: Rank, next: &Self) -> Self {
         let phases = [
             (&mut self.build_us, &next.build_us),
             (&mut self.update_us, &next.update_us),
@@ -91,15 +102,14 @@ impl Timing {
             (&mut self.synaptic_events_by_rank, &next.synaptic_events_by_rank),
         ];
         for (times_us, next_us) in phases.into_iter().filter(|(_, next_us)| !next_us.is_empty()) {
-            times_us.resize(first as usize, 0);
-            times_us.extend(next_us);
+            times_us.resize(times_us.len().max(first as usize + next_us.len()), 0);
+            times_us[first as usize..].iter_mut().zip(next_us).for_each(|(sum, us)| *sum += us);
         }
         self.checkpoint_us = self.checkpoint_us.max(next.checkpoint_us);
         self.awaited_us.extend(&next.awaited_us);
         self.round_trips_us.extend(&next.round_trips_us);
         self.synaptic_events += next.synaptic_events;
         self.messages += next.messages;
-        self.synapses += next.synapses;
         self.peak_rss_bytes = self.peak_rss_bytes.max(next.peak_rss_bytes);
         self
     }

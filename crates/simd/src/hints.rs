@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut, Range};
 
 const CACHE_LINE: usize = 64;
 /// The bytes in a huge page.
-const HUGE_PAGE: usize = 2 << 20;
+pub const HUGE_PAGE: usize = 2 << 20;
 
 /// Asks for the cache line of `items[index]`, which need not exist.
 #[inline(always)]

@@ -11,6 +11,7 @@
 
 mod age;
 pub mod backend;
+mod buffer;
 mod collect;
 mod copy;
 mod ends;
@@ -41,6 +42,7 @@ mod trial;
 mod verify;
 
 pub use backend::{Access, Backend, BackendError, Creation, FileSystem};
+pub use buffer::{BufferReuse, PooledBuffer};
 pub use collect::EndedEpochs;
 pub use error::{LogViolation, Result, StoreError};
 pub use finding::FoundStores;
@@ -51,7 +53,7 @@ pub use layout::{Author, SILENT_MARK};
 pub use lists::Downloads;
 pub use log::*;
 pub use part::{EncodedPart, RecordedEvent};
-pub use piece::{Piece, RankOutput};
+pub use piece::{Piece, RankOutput, STATE_SECTION_BYTES};
 pub use provenance::{BatchJob, GitState, LaunchRecord, Provenance};
 pub use reader::{Batch, Query, Reader, SpikeSpread};
 pub use runs::{Kept, RetiredRun, Runs};

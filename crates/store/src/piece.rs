@@ -10,7 +10,7 @@ use crate::{Activity, EditSummary, Input};
 
 /// The most state in one section. A resuming machine fetches whole sections, so this bounds what it reads beyond its
 /// own neurons.
-const STATE_SECTION_BYTES: usize = 256 << 10;
+pub const STATE_SECTION_BYTES: usize = 256 << 10;
 
 /// Some of what one rank produces in one window.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -38,6 +38,8 @@ pub struct Piece {
     pub(crate) spikes: Vec<(usize, Section)>,
     pub(crate) samples: Vec<Section>,
     pub(crate) state: Vec<Section>,
+    /// See [`Share::lacks_state`](crate::Share::lacks_state).
+    pub(crate) lacks_state: bool,
     pub(crate) inputs: Vec<Section>,
     pub(crate) edits: Option<EditSummary>,
 }
@@ -110,6 +112,11 @@ impl Piece {
         Self { state: Vec::new(), ..self }
     }
 
+    /// The same for a window of which some state may have been saved already. It can then be committed only with the next.
+    pub fn giving_up_state(self) -> Self {
+        Self { lacks_state: true, ..self.without_state() }
+    }
+
     /// Only its state and what its neurons did, as a fork needs it.
     pub fn only_state(self) -> Self {
         Self { step: self.step, activity: self.activity, state: self.state, ..Self::default() }
@@ -122,6 +129,7 @@ impl Piece {
         self.spikes.extend(other.spikes);
         self.samples.extend(other.samples);
         self.state.extend(other.state);
+        self.lacks_state |= other.lacks_state;
         self.inputs.extend(other.inputs);
         self.edits = EditSummary::of_all([self.edits, other.edits]);
     }

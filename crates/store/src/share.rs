@@ -46,6 +46,7 @@ impl ShareBuilder {
             end: start,
             spikes,
             state,
+            lacks_state: false,
             activity,
             inputs: Vec::new(),
             edits: None,
@@ -71,6 +72,7 @@ impl ShareBuilder {
         if self.event_bytes >= self.part_bytes {
             full.extend(self.pack_events());
         }
+        self.share.lacks_state |= piece.lacks_state;
         for section in piece.state {
             self.state_bytes += section.memory_bytes();
             self.state.push(section);
@@ -123,6 +125,17 @@ impl ShareBuilder {
         let part = EncodedPart::new(folder, author, part_name(self.run, end, member, parts.len()), sections)?;
         parts.push(part.description.clone());
         Some(part)
+    }
+}
+
+impl Share {
+    /// One share for this window and the `next`, with the state of the latter.
+    pub fn followed_by(mut self, next: &Self) -> Self {
+        self.spikes.extend_from_slice(&next.spikes);
+        self.inputs.extend_from_slice(&next.inputs);
+        self.activity += &next.activity;
+        let edits = EditSummary::of_all([self.edits, next.edits]);
+        Self { end: next.end, state: next.state.clone(), lacks_state: next.lacks_state, edits, ..self }
     }
 }
 

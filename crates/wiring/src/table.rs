@@ -22,6 +22,9 @@ use self::sorting::SortedRows;
 use crate::listing::Listing;
 use crate::{MOST_NEURONS, RowIndex};
 
+/// Saving and loading go through thousands of lists at once, more than the CPU follows. So each asks for its next cache line.
+const VALUES_A_LINE: usize = 8;
+
 /// The synapses of one projection onto at most [`MOST_NEURONS`] consecutive neurons. They are numbered row after row.
 pub struct SynapseTable {
     /// The targets. A target's *place* is counted from the first.
@@ -191,6 +194,7 @@ impl SynapseTable {
         let mut bytes: Vec<u8> = reused.filter(|it| it.len() == len).map_or_else(|| zeros(len), Vec::from);
         let saved = bytes.as_chunks_mut().0;
         self.visit_saved(places.clone(), |_, synapse, position| {
+            hints::prefetch(saved, position + VALUES_A_LINE);
             saved[position] = values[synapse].to_le_bytes()
         });
         let column = StateColumn::of_lists(name, ElementType::F64, self.indegrees(places), bytes);
@@ -211,6 +215,7 @@ impl SynapseTable {
         column.list_lengths()?.eq(self.indegrees(places.clone())).then_some(())?;
         let saved = column.values.as_chunks().0;
         self.visit_saved(places, |_, synapse, position| {
+            hints::prefetch(saved, position + VALUES_A_LINE);
             values[synapse] = f64::from_le_bytes(saved[position])
         });
         Some(())

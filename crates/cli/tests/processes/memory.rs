@@ -398,6 +398,16 @@ fn the_parts_of_plastic_state_are_small_however_many_the_sources_are() {
     lab.stdout("verify store");
 }
 
+#[test]
+fn a_state_that_is_saved_bit_by_bit_has_the_traces_of_its_sources_only_once() {
+    let lab = plastic(100_000, 200, 4000, 2500);
+    lab.run("store", 20.0, &format!("--threads 1 --memory {}MiB", least_mib(&lab, "")));
+    let folders = fs::read_dir(lab.path("store/state")).unwrap().map(|folder| folder.unwrap().path());
+    let parts = folders.flat_map(|folder| fs::read_dir(folder).unwrap());
+    let bytes: u64 = parts.map(|part| part.unwrap().metadata().unwrap().len()).sum();
+    assert!((80_000_000..84_000_000).contains(&bytes), "80 MB of weights take {bytes} bytes");
+}
+
 /// The same as [`assert_foretold`], for the build of one rank of a model that is too large to run.
 fn assert_build_is_foretold(lab: &Lab, options: &str) {
     let planned_mib = number(&plan(lab, options), "memory_per_rank_mib");

@@ -289,7 +289,11 @@ impl Engine for CpuEngine {
     }
 
     fn save(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates> {
-        self.copy_state(neurons)
+        self.copy_state(neurons, neurons)
+    }
+
+    fn save_from(&mut self, first: NeuronId, most_bytes: usize) -> (Vec<NeuronStates>, Option<NeuronId>) {
+        self.copy_state_from(first, most_bytes)
     }
 
     fn state_bytes(&self, neurons: &[Range<NeuronId>]) -> usize {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::slice;
 
 use ranvier_model::{NeuronId, NeuronStates};
 
@@ -15,8 +16,12 @@ use crate::ordered::Synapses;
 const BYTES_FOR_A_THREAD: usize = 2 << 20;
 
 impl CpuEngine {
-    /// The blocks' own states in order, and then the supplements with the traces of their sources.
-    pub(super) fn copy_state(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates> {
+    /// The own states of some `neurons` in order, and then the supplements with the traces of the sources of the `supplemented`.
+    pub(super) fn copy_state(
+        &mut self,
+        neurons: &[Range<NeuronId>],
+        supplemented: &[Range<NeuronId>],
+    ) -> Vec<NeuronStates> {
         let (threads, shared) = (self.threads_for(self.measure_state(neurons)), self.scheduler.read());
         let tasks = neurons
             .iter()
@@ -31,10 +36,31 @@ impl CpuEngine {
             }
         }
         let (network, traces) = (&*self.network, &*self.builder.traces);
-        saved.extend(in_parallel(threads, by_population(&shared.blocks, neurons), |(blocks, wanted)| {
-            with_traced_synapses(blocks, &wanted, |synapses| traces.save(network, wanted.clone(), synapses))
-        }));
+        saved.extend(in_parallel(
+            threads,
+            by_population(&shared.blocks, supplemented),
+            |(blocks, wanted)| {
+                with_traced_synapses(blocks, &wanted, |synapses| {
+                    traces.save(network, wanted.clone(), synapses)
+                })
+            },
+        ));
         saved.into_iter().flatten().collect()
+    }
+
+    pub(super) fn copy_state_from(
+        &mut self,
+        first: NeuronId,
+        most_bytes: usize,
+    ) -> (Vec<NeuronStates>, Option<NeuronId>) {
+        let shared = self.scheduler.read();
+        let end = end_within(&shared.blocks, first, most_bytes);
+        let neurons = first..end.unwrap_or(NeuronId::MAX);
+        let all = by_population(&shared.blocks, slice::from_ref(&(0..NeuronId::MAX))).into_iter();
+        let finished = all.map(|(_, it)| it).filter(|it| neurons.contains(&(it.end - 1)));
+        let finished = Vec::from_iter(finished);
+        drop(shared);
+        (self.copy_state(slice::from_ref(&neurons), &finished), end)
     }
 
     pub(super) fn measure_state(&self, neurons: &[Range<NeuronId>]) -> usize {
@@ -74,6 +100,28 @@ impl CpuEngine {
     fn threads_for(&self, bytes: usize) -> usize {
         self.measured.threads().min(bytes / BYTES_FOR_A_THREAD)
     }
+}
+
+/// Where the neurons from the `first` on end whose state fits into `room`, unless all do. A part of a block costs a search
+/// in each of its rows, so a block is cut only if it alone is too large.
+fn end_within(blocks: &[Block], first: NeuronId, mut room: usize) -> Option<NeuronId> {
+    for (nth, block) in holding(blocks, &(first..NeuronId::MAX)).iter().enumerate() {
+        let mut wanted = block.ids.start.max(first)..block.ids.end;
+        let mut bytes = block.state().state_bytes(&wanted);
+        if bytes > room && nth > 0 {
+            return Some(wanted.start);
+        }
+        while bytes > room && wanted.len() > 1 {
+            let count = (wanted.len() as f64 * room as f64 / bytes as f64) as usize;
+            wanted.end = wanted.start + count.clamp(1, wanted.len() - 1) as NeuronId;
+            bytes = block.state().state_bytes(&wanted);
+        }
+        if wanted.end < block.ids.end {
+            return Some(wanted.end);
+        }
+        room = room.saturating_sub(bytes);
+    }
+    None
 }
 
 /// Those of some `neurons` that the `blocks` have, in ranges of one population, each with its blocks.

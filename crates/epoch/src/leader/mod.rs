@@ -37,7 +37,7 @@ const FIRST_GATHERING: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub(crate) enum Decision<'a> {
     /// Every working member has saved the next window. Each part comes after the first of its ranks.
-    Commit(Vec<(Rank, &'a Saved)>),
+    Commit(Vec<(Rank, Saved)>),
     NewEpoch {
         members: Vec<&'a Heartbeat>,
         plan: Plan,

@@ -1,5 +1,6 @@
 //! What the leader knows when it decides.
 
+use std::iter::{successors, zip};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -68,12 +69,40 @@ impl<'a> LeaderView<'a> {
         Position::of_all(epoch.workers().map(|it| self.heartbeat(it.process.id)?.position_in(epoch.number)))
     }
 
-    /// Every worker's share of the next window, each after the first of its ranks, once all have saved theirs.
-    pub(super) fn next_shares(&self) -> Option<Vec<(Rank, &'a Saved)>> {
+    /// Every worker's share of the next commit, each after the first of its ranks, once all have saved theirs.
+    pub(super) fn next_shares(&self) -> Option<Vec<(Rank, Saved)>> {
+        let first = self.shares_after(self.committed)?.into_iter();
+        let mut shares = Vec::from_iter(first.map(|(rank, saved)| (rank, saved.clone())));
+        while let Some(end) = end_without_state(shares.iter().map(|(_, saved)| saved)) {
+            let joined = zip(shares, self.shares_after(end)?).map(|((rank, saved), (_, next))| {
+                let (share, timing) =
+                    (saved.share.followed_by(&next.share), saved.timing.followed_by(&next.timing));
+                (rank, Saved { share, timing })
+            });
+            shares = joined.collect();
+        }
+        Some(shares)
+    }
+
+    /// Where the window begins whose shares the next commit is waiting for.
+    pub(super) fn awaited_window(&self) -> Step {
+        let end =
+            |&start: &Step| end_without_state(self.shares_after(start)?.iter().map(|&(_, saved)| saved));
+        successors(Some(self.committed), end).last().unwrap_or(self.committed)
+    }
+
+    fn shares_after(&self, start: Step) -> Option<Vec<(Rank, &'a Saved)>> {
         let epoch = self.saving_epoch?;
         let saved = |(member, ranks): (&Member, Range<Rank>)| {
-            Some((ranks.start, self.heartbeat(member.process.id)?.saved(epoch.number, self.committed)?))
+            Some((ranks.start, self.heartbeat(member.process.id)?.saved(epoch.number, start)?))
         };
         epoch.workers_with_ranks().map(saved).collect()
     }
+}
+
+/// The end that all shares of a window agree on, if any of them lacks its state.
+fn end_without_state<'a>(saved: impl Iterator<Item = &'a Saved> + Clone) -> Option<Step> {
+    let mut shares = saved.map(|saved| &saved.share);
+    let end = shares.clone().find(|share| share.lacks_state && share.start < share.end)?.end;
+    shares.all(|share| share.end == end).then_some(end)
 }

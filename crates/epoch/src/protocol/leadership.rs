@@ -141,10 +141,7 @@ impl<'a> Leadership<'a> {
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {
-            Decision::Commit(saved) => (
-                Some(NextRecord::Commit(saved.into_iter().map(|(first, it)| (first, it.clone())).collect())),
-                None,
-            ),
+            Decision::Commit(saved) => (Some(NextRecord::Commit(saved)), None),
             Decision::NewEpoch { members, plan, reason, handover } => {
                 (Some(self.epoch(known, &members, Some(plan), reason, handover)), None)
             }

@@ -34,6 +34,9 @@ pub use self::tracker::WindowTracker;
 /// A failure loses the window in progress. A second is little beside the time that it takes to notice a failure.
 const WINDOW_TIME: Duration = Duration::from_secs(1);
 
+/// A window lasts at least this many times as long as saving it holds the ranks up.
+const TIME_OVER_STALL: u32 = 25;
+
 /// A rate limit is checked on windows, and a runaway must not hide in the mean of a long one.
 const RATE_LIMIT_WINDOW_MS: f64 = 500.0;
 
@@ -60,6 +63,11 @@ impl WindowLength {
                 time: Some(WINDOW_TIME),
             },
         }
+    }
+
+    /// The same for a run that is expected to lose so much time with each save. It is needed before the first is measured.
+    pub fn with_saves_that_cost(self, cost: Duration) -> Self {
+        Self { time: self.time.map(|time| time.max(cost.saturating_mul(TIME_OVER_STALL))), ..self }
     }
 
     /// Windows of so many steps, whatever the clock says.

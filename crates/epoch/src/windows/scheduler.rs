@@ -5,11 +5,8 @@ use std::time::Duration;
 use ranvier_model::Step;
 use tokio::time::Instant;
 
-use super::{Position, Schedule, WINDOW_TIME, WindowLength, multiple_after};
+use super::{Position, Schedule, TIME_OVER_STALL, WINDOW_TIME, WindowLength, multiple_after};
 use crate::OPEN_END;
-
-/// A window lasts at least this many times as long as the ranks stand still to save it.
-const TIME_OVER_STALL: u32 = 25;
 
 /// A stall that came from a passing fault of the store must not make the next window last for hours.
 const MOST_GROWTH: u32 = 4;
@@ -200,11 +197,14 @@ impl WindowScheduler {
     fn is_due(&self, situation: &Situation, position: Position, window_began: Instant) -> bool {
         let is_store_free = self.schedule.ends.is_empty() && !situation.is_saving;
         let Some(time) = self.length.time.filter(|_| is_store_free) else { return false };
-        // A window that would still be on its way to the store when the run ends only delays the last commit.
-        let is_nearly_over =
-            position.step_after(self.cycle_time.get().max(self.saving_time.get())) >= self.until;
+        let time = time.max(self.least_time);
+        // A window that would still be on its way to the store when the run ends only delays the last commit. And if saves
+        // are dear, the last window has to repay one like any other.
+        let least_rest =
+            self.cycle_time.get().max(self.saving_time.get()).max(time.saturating_sub(WINDOW_TIME));
+        let is_nearly_over = self.until != OPEN_END && position.step_after(least_rest) >= self.until;
         let is_idle = self.until == OPEN_END && position.step <= situation.committed;
-        situation.now - window_began >= time.max(self.least_time) && !is_nearly_over && !is_idle
+        situation.now - window_began >= time && !is_nearly_over && !is_idle
     }
 
     /// Whether the agreed end should have come by now, and is still as far away. It was proposed at a speed that no

@@ -132,6 +132,16 @@ impl WindowTracker {
         step > self.start && step == self.next_end()
     }
 
+    /// Whether the ranks take no step after this one.
+    pub fn is_last_step(&self, step: Step) -> bool {
+        step == self.until
+    }
+
+    /// Whether several windows may be committed as one. Those of a fixed length may not.
+    pub fn may_be_joined(&self) -> bool {
+        self.fixed_steps.is_none()
+    }
+
     /// The window in progress has been handed over for saving, with this last step.
     pub fn finish_window(&mut self, end: Step) {
         self.start = end;

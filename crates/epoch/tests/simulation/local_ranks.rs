@@ -365,6 +365,9 @@ impl RunningRanks {
     /// Its spikes and its state go as two pieces.
     fn end_window(&self, world: &World, machine: &Machine, worker: &mut SimulatedRank, end: Step) {
         let (start, neurons) = (worker.windows.start(), worker.neurons.states.len());
+        if worker.windows.is_last_step(end) && worker.windows.may_be_joined() {
+            machine.state_needed_from.set((self.assignment.epoch, start));
+        }
         let phase_times = PhaseTimes {
             build_s: if start == self.assignment.start { world.physics.build.as_secs_f64() } else { 0.0 },
             update_s: f64::from(end - start) * neurons as f64 * machine.neuron_step_s.get(),

@@ -79,6 +79,8 @@ pub struct Machine {
     ready: Cell<Option<Instant>>,
     reports: UnboundedSender<RankEvent>,
     pieces: UnboundedSender<RankPiece>,
+    /// An epoch, and the start of its last window. Earlier states that are still waiting are dropped.
+    pub state_needed_from: Cell<(u64, ranvier_model::Step)>,
     interrupts: UnboundedSender<Interrupt>,
 }
 
@@ -133,6 +135,7 @@ impl Machine {
             ready: Cell::new(Some(Instant::now())),
             reports,
             pieces,
+            state_needed_from: Cell::default(),
             interrupts,
         });
         world.machines.borrow_mut().push(machine.clone());
@@ -323,7 +326,13 @@ impl LocalRanks for Ranks {
         let report = tokio::select! {
             biased;
             Some(report) = self.reports.next() => report,
-            Some(piece) = self.pieces.next(), if has_room => RankEvent::Piece(Box::new(piece)),
+            Some(mut next) = self.pieces.next(), if has_room => {
+                let (epoch, start) = self.machine.state_needed_from.get();
+                if next.epoch == epoch && next.start < start {
+                    next.piece = next.piece.giving_up_state();
+                }
+                RankEvent::Piece(Box::new(next))
+            }
         };
         self.losses_reported += u16::from(matches!(report, RankEvent::Lost { .. }));
         report

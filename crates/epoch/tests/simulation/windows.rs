@@ -99,6 +99,31 @@ fn ranks_stand_still_once_a_machine_holds_a_few_parts_that_the_store_does_not_ta
 }
 
 #[test]
+fn a_state_that_is_still_waiting_at_the_last_step_gives_way_to_the_last() {
+    for machines in [1, 3] {
+        scenario(Physics { until: 40, tick: SECOND / 8, ..QUICK }, async |world| {
+            world.medium.disk().weather.part_time = 10 * SECOND;
+            let settings = Settings { part_bytes: 10, until: 40, ..by_clock(machines) };
+            let machines = Vec::from_iter((0..machines).map(|_| world.launch(&settings)));
+            world.settle().await;
+            assert!(machines.iter().all(|it| it.state_needed_from.get().1 > 0), "there were two windows");
+            assert_eq!((world.history().await.commits().len(), sizes(world).await.len()), (1, 1));
+        });
+    }
+}
+
+#[test]
+fn dear_saves_are_far_apart_from_the_start_and_from_the_end() {
+    scenario(QUICK, async |world| {
+        let window = by_clock(1).window.with_saves_that_cost(SECOND * 2 / 5);
+        let took = computing_time(world, &Settings { window, ..by_clock(1) }).await;
+        let gaps = gaps_after(world, 0).await;
+        assert!(!gaps.is_empty() && gaps.iter().all(|&gap| gap > 9 * SECOND), "{gaps:?}");
+        assert!(took - gaps.iter().sum::<Duration>() > 9 * SECOND, "{gaps:?} in {took:?}");
+    });
+}
+
+#[test]
 fn a_rank_that_depends_on_no_other_stays_a_few_seconds_ahead_of_the_slowest() {
     scenario(QUICK, async |world| {
         // With more machines than neurons, some have nothing to wait for.

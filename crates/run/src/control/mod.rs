@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::controller::*;
 pub use self::heartbeat::*;
 use self::stream::StreamMessage;
-pub use self::stream::{MessageReader, MessageWriter, SignOfLife};
+pub use self::stream::{MessageReader, MessageWriter, SignOfLife, message_streams};
 pub use self::trace::*;
 use crate::resources::Resources;
 

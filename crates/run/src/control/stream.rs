@@ -13,14 +13,19 @@
 
 use std::any::Any;
 use std::collections::VecDeque;
+use std::io::IoSlice;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, mem};
 
 use bytes::{Buf, Bytes, BytesMut};
+use nix::sys::socket::{setsockopt, sockopt};
+use ranvier_store::PooledBuffer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -34,8 +39,11 @@ const LARGE_MESSAGE_BYTES: usize = 1 << 20;
 const HEADER_BYTES: usize = 8;
 const EMPTY_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
 
-/// A smaller chunk is cheaper to copy than to write with a system call of its own.
-const DETACHED_CHUNK_BYTES: usize = 64 << 10;
+/// A smaller chunk is cheaper to copy than to send apart.
+const DETACHED_CHUNK_BYTES: usize = 1 << 10;
+
+/// The most chunks that are offered to the kernel in one call.
+const CHUNKS_A_WRITE: usize = 256;
 
 /// A message that can go on a stream.
 pub trait StreamMessage: Send + 'static {
@@ -56,30 +64,56 @@ impl SignOfLife {
     }
 }
 
+/// Both directions of a `socket` between a process and its parent.
+pub fn message_streams(
+    socket: UnixStream,
+) -> io::Result<(MessageReader<OwnedReadHalf>, MessageWriter<OwnedWriteHalf>)> {
+    socket.set_nonblocking(true)?;
+    // With room for a whole piece, the two sides need not wake each other twenty times for it.
+    setsockopt(&socket, sockopt::SndBuf, &(4 << 20))?;
+    let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
+    Ok((MessageReader::new(reader), MessageWriter::new(writer)))
+}
+
 /// The receiving end of a stream of messages.
 pub struct MessageReader<R> {
     reader: R,
     received: BytesMut,
+    /// Set while the rest of a large frame is awaited.
+    large_frame: Option<LargeFrame>,
     decoding: Option<oneshot::Receiver<Option<Box<dyn Any + Send>>>>,
     pub sign_of_life: SignOfLife,
 }
 
+struct LargeFrame {
+    buffer: PooledBuffer,
+    filled: usize,
+}
+
 impl<R: AsyncRead + Unpin> MessageReader<R> {
     pub fn new(reader: R) -> Self {
-        Self { reader, received: BytesMut::new(), decoding: None, sign_of_life: SignOfLife::default() }
+        Self {
+            reader,
+            received: BytesMut::new(),
+            large_frame: None,
+            decoding: None,
+            sign_of_life: SignOfLife::default(),
+        }
     }
 
     /// The next message, or `None` once the other end is gone. Dropping the future loses nothing.
     pub async fn receive<T: DeserializeOwned + StreamMessage>(&mut self) -> Option<T> {
         while self.decoding.is_none() {
             let frame = self.next_frame().await?;
-            match frame.len() {
-                0 => {}
-                1..LARGE_MESSAGE_BYTES => return decode(&frame),
-                _ => {
-                    self.decoding = Some(in_background(move || Some(Box::new(decode::<T>(&frame)?) as _)));
-                }
+            if frame.is_empty() {
+                continue;
             }
+            let (lengths, rest) = postcard::take_from_bytes::<Vec<usize>>(&frame).ok()?;
+            let rest = frame.slice_ref(rest);
+            if lengths.iter().copied().try_fold(rest.len(), usize::checked_sub)? < LARGE_MESSAGE_BYTES {
+                return decode(lengths, &rest);
+            }
+            self.decoding = Some(in_background(move || Some(Box::new(decode::<T>(lengths, &rest)?) as _)));
         }
         let decoded = self.decoding.as_mut()?.await;
         self.decoding = None;
@@ -87,16 +121,25 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
     }
 
     async fn next_frame(&mut self) -> Option<Bytes> {
-        self.fill(HEADER_BYTES).await?;
-        let length = usize::try_from((&self.received[..]).get_u64()).ok()?;
-        self.fill(HEADER_BYTES + length).await?;
-        let mut frame = self.received.split_to(HEADER_BYTES + length);
-        if length >= LARGE_MESSAGE_BYTES {
-            // What follows must not keep the memory of a large frame alive.
-            self.received = self.received[..].into();
+        if self.large_frame.is_none() {
+            self.fill(HEADER_BYTES).await?;
+            let length = usize::try_from((&self.received[..]).get_u64()).ok()?;
+            if length < LARGE_MESSAGE_BYTES {
+                self.fill(HEADER_BYTES + length).await?;
+                self.received.advance(HEADER_BYTES);
+                return Some(self.received.split_to(length).freeze());
+            }
+            self.received.advance(HEADER_BYTES);
+            let (mut buffer, filled) = (PooledBuffer::new(length), self.received.len().min(length));
+            self.received.copy_to_slice(&mut buffer[..filled]);
+            self.large_frame = Some(LargeFrame { buffer, filled });
         }
-        frame.advance(HEADER_BYTES);
-        Some(frame.freeze())
+        let LargeFrame { buffer, filled } = self.large_frame.as_mut()?;
+        while *filled < buffer.len() {
+            *filled += self.reader.read(&mut buffer[*filled..]).await.ok().filter(|&read| read > 0)?;
+            self.sign_of_life.0.store(true, Ordering::Relaxed);
+        }
+        Some(Bytes::from_owner(self.large_frame.take()?.buffer))
     }
 
     async fn fill(&mut self, bytes: usize) -> Option<()> {
@@ -109,8 +152,8 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
     }
 }
 
-fn decode<T: DeserializeOwned + StreamMessage>(frame: &Bytes) -> Option<T> {
-    let ((lengths, mut message), rest) = postcard::take_from_bytes::<(Vec<usize>, T)>(frame).ok()?;
+fn decode<T: DeserializeOwned + StreamMessage>(lengths: Vec<usize>, frame: &Bytes) -> Option<T> {
+    let (mut message, rest) = postcard::take_from_bytes::<T>(frame).ok()?;
     let mut rest = frame.slice_ref(rest);
     for (chunk, length) in message.chunks().into_iter().zip(lengths).filter(|&(_, length)| length > 0) {
         *chunk = (length <= rest.len()).then(|| rest.split_to(length))?;
@@ -145,6 +188,7 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
         };
         self.detached = message.chunks().into_iter().map(detach).collect();
         let lengths = Vec::from_iter(self.detached.iter().map(Bytes::len));
+        self.detached.retain(|chunk| !chunk.is_empty());
         let (detached_bytes, message) = (lengths.iter().sum::<usize>(), (lengths, message));
         let size = postcard::ser_flavors::Size::default();
         let length: usize = postcard::serialize_with_flavor(&message, size).map_err(io::Error::other)?;
@@ -166,11 +210,7 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
         loop {
             self.writer.write_all_buf(&mut self.unsent).await?;
             self.unsent = Bytes::new();
-            let Some(encoding) = &mut self.encoding else {
-                let Some(chunk) = self.detached.pop_front() else { return Ok(()) };
-                self.unsent = chunk;
-                continue;
-            };
+            let Some(encoding) = &mut self.encoding else { return self.flush_detached().await };
             match timeout(HEARTBEAT_INTERVAL / 2, encoding).await {
                 Ok(encoded) => {
                     self.encoding = None;
@@ -179,6 +219,19 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
                 Err(_) => self.unsent = EMPTY_FRAME,
             }
         }
+    }
+
+    async fn flush_detached(&mut self) -> io::Result<()> {
+        while !self.detached.is_empty() {
+            let chunks = self.detached.iter().take(CHUNKS_A_WRITE).map(|chunk| IoSlice::new(chunk));
+            let chunks = Vec::from_iter(chunks);
+            let mut written = self.writer.write_vectored(&chunks).await?;
+            while let Some(chunk) = self.detached.pop_front_if(|chunk| chunk.len() <= written) {
+                written -= chunk.len();
+            }
+            self.detached.front_mut().into_iter().for_each(|chunk| chunk.advance(written));
+        }
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {

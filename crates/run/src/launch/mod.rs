@@ -33,7 +33,9 @@ use crate::Error;
 use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
-use crate::resources::{HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes};
+use crate::resources::{
+    HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes, saving_cost,
+};
 
 /// How often a store that is away is asked again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -87,6 +89,8 @@ impl Launch {
             if settings.until == OPEN_END { experiment.change_at.unwrap_or(0) + 1 } else { settings.until };
         let resources = Resources::new(&network, &self.layout, longest_window, end)?;
         network.index_lists()?;
+        let cost = saving_cost(&network, &resources.machine, self.layout.machines);
+        settings.window = settings.window.with_saves_that_cost(cost);
         settings.part_bytes = part_bytes(&resources.machine);
         settings.handover_memory =
             Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));

@@ -15,7 +15,7 @@ use ranvier_epoch::Command;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::node::ExternalRank;
-use crate::control::{FromParent, Message, MessageReader, MessageWriter, Setup, SignOfLife, WORKER_COMMAND};
+use crate::control::{FromParent, Message, Setup, SignOfLife, WORKER_COMMAND, message_streams};
 use crate::host::own_command;
 
 /// The pauses between the tries to start a process.
@@ -54,19 +54,16 @@ impl Child {
         setup: Setup,
         on_message: impl Fn(Option<Message>) + Send + 'static,
     ) -> io::Result<Self> {
-        socket.set_nonblocking(true)?;
-        let (reader, writer) = tokio::net::UnixStream::from_std(socket.try_clone()?)?.into_split();
+        let (mut reader, mut writer) = message_streams(socket.try_clone()?)?;
         let is_relay = setup.slots.len() > 1;
         let (commands, mut queue) = unbounded_channel();
         tokio::spawn(async move {
-            let mut writer = MessageWriter::new(writer);
             writer.send(setup).await?;
             while let Some(command) = queue.recv().await {
                 writer.send(command).await?;
             }
             io::Result::Ok(())
         });
-        let mut reader = MessageReader::new(reader);
         let sign_of_life = reader.sign_of_life.clone();
         tokio::spawn(async move {
             while let Some(message) = reader.receive().await {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use ranvier_epoch::{Assignment, Command, Listeners, Origin, Position, RankEvent, RankPiece};
 use ranvier_model::{Network, NeuronId, Step};
 use ranvier_plan::Rank;
+use ranvier_store::BufferReuse;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::Interval;
 
@@ -40,6 +41,8 @@ pub struct ProcessTree {
     position: Option<Position>,
     /// The pieces that the parent has had no room for, each with the index of its branch.
     pieces: VecDeque<(usize, Box<RankPiece>)>,
+    /// All state passes through this process.
+    _reuse: BufferReuse,
 }
 
 struct Branch {
@@ -102,6 +105,7 @@ impl ProcessTree {
             start: 0,
             position: None,
             pieces: VecDeque::new(),
+            _reuse: BufferReuse::begin(),
         })
     }
 

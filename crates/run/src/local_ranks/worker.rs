@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use super::tree::ProcessTree;
 use crate::control::{
     FromParent, HEARTBEAT_INTERVAL, Message, MessageReader, MessageWriter, PIECES_IN_FLIGHT, RankGroup,
-    Setup, heartbeat_ticker,
+    Setup, heartbeat_ticker, message_streams,
 };
 use crate::rank::RankThreads;
 use crate::{Error, host};
@@ -49,9 +49,8 @@ pub struct ParentProcess {
 
 impl ParentProcess {
     pub fn new(socket: UnixStream) -> io::Result<Self> {
-        socket.set_nonblocking(true)?;
-        let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
-        Ok(Self { reader: MessageReader::new(reader), writer: MessageWriter::new(writer) })
+        let (reader, writer) = message_streams(socket)?;
+        Ok(Self { reader, writer })
     }
 
     pub async fn setup(&mut self) -> Option<Setup> {

@@ -13,7 +13,7 @@ use super::outbox::Unencoded;
 use super::recorder::Recorder;
 use super::stopwatch::Stopwatch;
 use crate::control::{Message, Phase, RankTrace, Setup};
-use crate::resources::piece_bytes;
+use crate::resources::{piece_bytes, streamed_bytes};
 
 pub struct Computation {
     pub epoch: u64,
@@ -91,9 +91,17 @@ impl Computation {
     /// `links` gives the frames sent so far and the round trips to peers.
     pub fn end_window(&mut self, context: &RankContext, links: impl FnOnce() -> LinkCounts) -> bool {
         let began = *self.saving_since.get_or_insert(self.stopwatch.now());
-        let room = self.outbox_bytes.saturating_sub(context.outbox.held_bytes());
+        let (step, mut most_bytes) = (self.engine.step(), self.outbox_bytes);
+        if self.windows.is_last_step(step) {
+            // Nothing is left to compute, so a whole copy would gain nothing.
+            most_bytes = streamed_bytes(most_bytes);
+            if self.windows.may_be_joined() {
+                context.outbox.drop_state_before(self.epoch, step);
+            }
+        }
+        let room = most_bytes.saturating_sub(context.outbox.held_bytes());
         // The engine's threads share the copying, which is not worth waking them for a few neurons.
-        if room < self.outbox_bytes / 2 {
+        if room < most_bytes / 2 {
             return false;
         }
         let (output, is_whole) = self.recorder.end_window(&mut *self.engine, room);

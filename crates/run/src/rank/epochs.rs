@@ -11,7 +11,7 @@ use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
 use ranvier_exchange::{Exchange, Transport, pace_neighbours};
 use ranvier_model::{ErrorKind, ModelError, Network, NeuronId, NeuronStates, Seeds, Spike, Step};
 use ranvier_plan::Routes;
-use ranvier_store::SavedState;
+use ranvier_store::{BufferReuse, SavedState};
 
 use super::computation::Computation;
 use super::context::{Interruption, RankContext};
@@ -21,7 +21,7 @@ use super::lock::lock;
 use super::progress::{Inline, LinkDriver, ProgressThread};
 use super::stepper::Stepper;
 use crate::control::{Message, Setup, decode};
-use crate::resources::lead_bytes;
+use crate::resources::{lead_bytes, streamed_bytes};
 
 /// The wait for a handover counts as part of its cost, but only this much of it. A rank that has stood still for longer
 /// had run ahead, and held nobody up.
@@ -241,8 +241,8 @@ impl Beginning<'_> {
         let (context, &Assignment { epoch, start, ref plan, ref ranks, .. }) =
             (self.context, self.assignment);
         let Setup { network, resources, .. } = &context.setup;
-        let room = resources.outbox_bytes(network, plan, ranks.start) / 2;
-        let (mut gathered, mut bytes) = (Vec::new(), 0);
+        let room = streamed_bytes(resources.outbox_bytes(network, plan, ranks.start) / 2);
+        let (mut gathered, mut bytes, _reuse) = (Vec::new(), 0, BufferReuse::begin());
         loop {
             let command = self.commands.pop_front().or_else(|| context.watch.receive(&context.commands));
             match command.ok_or(Interruption::Dismissed)?.unless_for(&mut self.windows, start) {

@@ -1,7 +1,7 @@
 //! Gathers what an engine produces into pieces of bounded size, however long a window is.
 
-use std::mem;
 use std::ops::Range;
+use std::{mem, slice};
 
 use ranvier_engine::{Engine, NeuronFault};
 use ranvier_model::{Network, NeuronId, Spike, Step};
@@ -11,7 +11,6 @@ use crate::host;
 use crate::resources::sample_bytes_a_step;
 
 pub struct Recorder {
-    owned: Vec<Range<NeuronId>>,
     piece_bytes: usize,
     /// What the engine has fired since the last piece.
     spikes: Vec<Spike>,
@@ -21,8 +20,8 @@ pub struct Recorder {
     /// What it fired before the last piece, and may still be on its way.
     in_flight: Vec<Spike>,
     memory_steps: Step,
-    /// While a window is being ended: the neurons whose state has not been given yet.
-    unsaved: Option<Vec<Range<NeuronId>>>,
+    /// While a window is being ended: the first neuron whose state has not been given yet.
+    unsaved: Option<NeuronId>,
 }
 
 impl Recorder {
@@ -40,7 +39,6 @@ impl Recorder {
         engine.receive(&in_flight);
         Self {
             sample_bytes_a_step: sample_bytes_a_step(network, &owned),
-            owned,
             piece_bytes,
             spikes: Vec::new(),
             sampled_through: engine.step(),
@@ -75,22 +73,12 @@ impl Recorder {
     /// `most_bytes` of state, and says whether that is all.
     pub fn end_window(&mut self, engine: &mut dyn Engine, most_bytes: usize) -> (RankOutput, bool) {
         let mut output = self.take_events(engine);
-        let mut unsaved = self.unsaved.take().unwrap_or_else(|| {
+        let first = self.unsaved.unwrap_or_else(|| {
             output.in_flight = self.in_flight.clone();
-            self.owned.clone()
+            host::keep_no_freed_state(engine.state_bytes(slice::from_ref(&(0..NeuronId::MAX))));
+            0
         });
-        let mut count = unsaved.iter().map(ExactSizeIterator::len).sum::<usize>();
-        while let bytes = engine.state_bytes(&split_at(&unsaved, count).0)
-            && bytes > most_bytes
-            && count > 1
-        {
-            count = ((count as f64 * most_bytes as f64 / bytes as f64) as usize).clamp(1, count - 1);
-        }
-        let now;
-        (now, unsaved) = split_at(&unsaved, count);
-        host::keep_no_freed_state(engine.state_bytes(&now));
-        output.states = engine.save(&now);
-        self.unsaved = Some(unsaved).filter(|unsaved| !unsaved.is_empty());
+        (output.states, self.unsaved) = engine.save_from(first, most_bytes);
         (output, self.unsaved.is_none())
     }
 
@@ -115,18 +103,6 @@ impl Recorder {
         let spikes = mem::replace(&mut self.spikes, room);
         RankOutput { step, spikes, samples: engine.take_samples(), ..RankOutput::default() }
     }
-}
-
-/// The first `count` neurons, and the rest.
-fn split_at(neurons: &[Range<NeuronId>], mut count: usize) -> (Vec<Range<NeuronId>>, Vec<Range<NeuronId>>) {
-    let (mut first, mut rest) = (Vec::new(), Vec::new());
-    for range in neurons {
-        let middle = range.start + count.min(range.len()) as NeuronId;
-        count -= (middle - range.start) as usize;
-        first.extend(Some(range.start..middle).filter(|part| !part.is_empty()));
-        rest.extend(Some(middle..range.end).filter(|part| !part.is_empty()));
-    }
-    (first, rest)
 }
 
 #[cfg(test)]

@@ -7,6 +7,8 @@
 //! ```
 
 use std::ops::Range;
+use std::slice;
+use std::time::Duration;
 
 use ranvier_engine::ARCHIVED_SPIKE_BYTES;
 use ranvier_epoch::PARTS_IN_FLIGHT;
@@ -19,8 +21,9 @@ const PARTS_SHARE: f64 = 0.1;
 /// ...and so may the saved state that it keeps for a rollback.
 const KEPT_STATE_SHARE: f64 = 0.05;
 
-/// Beside those that are being written, a machine fills one with spikes and one with state.
-const PARTS_IN_MACHINE: u64 = PARTS_IN_FLIGHT + 2;
+/// Beside those that are being written, a machine fills one with spikes and one with state. A directory also
+/// copies a quarter of each on its way to the disk.
+const PARTS_IN_MACHINE: u64 = PARTS_IN_FLIGHT + 2 + PARTS_IN_FLIGHT / 4;
 
 /// The pieces of all its ranks together make one part when each has handed over so many.
 const PIECES_A_PART: u64 = 4;
@@ -35,6 +38,20 @@ const PIECES_IN_RANK: f64 = PIECES_IN_OUTBOX as f64 + 6.0;
 /// The payloads of the steps that are taken at once lie in the blocks, the histories, the engine, the rank's loop and the exchange.
 const PAYLOAD_COPIES: f64 = 6.0;
 
+/// Saving a byte takes so much processor time in all, for its copies, its checksum and the kernel's work...
+const SAVING_CORE_S: f64 = 2e-9;
+/// ...and so much more of the run, since all threads wait for one that saving has pushed off its core.
+const SAVING_DELAY_S: f64 = 0.1e-9;
+
+/// About how much longer a run takes for one more save, if so many `machines` like this one share its state.
+pub fn saving_cost(network: &Network, machine: &Machine, machines: u32) -> Duration {
+    let silent = vec![0.0; network.populations.len()];
+    let bytes = StateSizes::of(network, &silent, &silent)
+        .bytes(network, slice::from_ref(&(0..network.neuron_count())));
+    let byte_s = SAVING_DELAY_S + SAVING_CORE_S / f64::from(machine.cores.max(1));
+    Duration::from_secs_f64(byte_s * bytes / f64::from(machines))
+}
+
 /// The size of a machine's files.
 pub fn part_bytes(machine: &Machine) -> u64 {
     PART_BYTES.min((machine.memory_bytes as f64 * PARTS_SHARE) as u64 / PARTS_IN_MACHINE)
@@ -43,6 +60,12 @@ pub fn part_bytes(machine: &Machine) -> u64 {
 /// How much output a rank of this machine hands over at a time.
 pub fn piece_bytes(machine: &Machine) -> usize {
     (part_bytes(machine) / PIECES_A_PART / u64::from(machine.ranks)).max(LEAST_PIECE_BYTES) as usize
+}
+
+/// How much state a rank with an outbox of this size holds while it does nothing but save or load. That keeps the store and
+/// several threads busy. Fresh memory for all of it would take as long to get as a disk takes to fill it.
+pub fn streamed_bytes(outbox_bytes: usize) -> usize {
+    outbox_bytes.min((outbox_bytes / 16).max(256 << 20))
 }
 
 /// How much saved state a machine keeps, so that it need not fetch it again after another is lost.

@@ -15,7 +15,9 @@ use ranvier_plan::{Costs, Machine, Memory, Options, Plan, Rank};
 use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
-pub use self::buffers::{kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step};
+pub use self::buffers::{
+    kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step, saving_cost, streamed_bytes,
+};
 use self::description::DescriptionMemory;
 pub use self::handover::HandoverEstimate;
 pub use self::lead::lead_bytes;

@@ -372,6 +372,9 @@ pub struct Share {
     pub spikes: Vec<Part>,
     /// Its states and the spikes in flight, if it owns neurons.
     pub state: Vec<Part>,
+    /// Some of that was dropped for a later state. The share can be committed only [with the next](Self::followed_by).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_state: bool,
     /// A controller's inputs, if this machine saves them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inputs: Vec<Part>,

@@ -369,6 +369,7 @@ pub(super) fn check_recomputed(
 fn gather(shares: &[Share], start: Step) -> Result<(Parts, Parts, Activity), LogViolation> {
     require!(!shares.is_empty(), "a window has no shares");
     let Share { author, end, .. } = shares[0];
+    require!(shares.iter().all(|share| !share.lacks_state), "the state at step {end} was not saved whole");
     let mut activity = Activity::default();
     for (member, share) in shares.iter().enumerate() {
         let belongs = (share.author, share.start, share.end, share.member) == (author, start, end, member);

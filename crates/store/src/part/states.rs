@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::body::SectionBody;
 
 /// A column of this size is dearer to copy than to handle as a chunk of its own.
-const LARGE_COLUMN_BYTES: usize = 64 << 10;
+const LARGE_COLUMN_BYTES: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct ColumnHeader<'a> {
@@ -44,7 +44,6 @@ pub fn encode(columns: &[StateColumn]) -> SectionBody {
         if column.values.len() >= LARGE_COLUMN_BYTES {
             chunks.extend([mem::take(&mut copied).into(), column.values.clone()]);
         } else {
-            copied.reserve_exact(column.values.len());
             copied.extend_from_slice(&column.values);
         }
     }

@@ -10,6 +10,7 @@ use crate::fixture::*;
 fn share(member: usize, end: Step) -> Share {
     let (spikes, state, activity) = Default::default();
     Share {
+        lacks_state: false,
         author: Author::Epoch(1),
         member,
         start: 0,

@@ -13,6 +13,7 @@ mod sharing;
 mod stamp;
 mod temp_file;
 mod twins;
+mod uncached;
 mod way;
 
 use std::collections::HashSet;
@@ -37,7 +38,8 @@ use self::temp_file::TempFile;
 use self::way::{Intent, Way};
 pub use self::way::{check_links_to, follow_links_to};
 use super::{Backend, BackendError, Creation, FileCheck, FileSystem};
-use crate::layout::is_secret;
+use crate::PART_BYTES;
+use crate::layout::{STATE, is_secret};
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
@@ -291,7 +293,8 @@ impl Backend for Directory {
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
-        self.read_with(key, |file| read(file, range)).await
+        let is_state = key.starts_with(STATE);
+        self.read_with(key, move |file| read(file, range, is_state)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
@@ -340,8 +343,12 @@ fn unix_ms(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-fn read(mut file: File, range: Range<u64>) -> io::Result<Bytes> {
+/// Spikes are read again and again, so the page cache is of use for those.
+fn read(mut file: File, range: Range<u64>, is_state: bool) -> io::Result<Bytes> {
     let length = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
+    if is_state && (uncached::LEAST_BYTES as u64..2 * PART_BYTES).contains(&length) {
+        return uncached::read(&file, range.start..range.start + length);
+    }
     let mut bytes = Vec::new();
     bytes.try_reserve_exact(length as usize).map_err(|_| {
         io::Error::new(ErrorKind::InvalidData, format!("its {length} bytes do not fit in memory"))

@@ -6,7 +6,7 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use bytes::Bytes;
 
 use super::folder::Folder;
-use super::stamp;
+use super::{stamp, uncached};
 use crate::backend::Creation;
 use crate::layout::{TEMP_MARK, is_secret};
 
@@ -30,6 +30,9 @@ impl TempFile {
     }
 
     pub fn write(self, chunks: &[Bytes]) -> io::Result<Self> {
+        if chunks.iter().map(Bytes::len).sum::<usize>() >= uncached::LEAST_BYTES {
+            return uncached::write(&self.file, chunks).map(|()| self);
+        }
         // Small chunks are gathered; large ones pass straight through.
         let mut writer = BufWriter::with_capacity(1 << 16, &self.file);
         chunks.iter().try_for_each(|chunk| writer.write_all(chunk))?;

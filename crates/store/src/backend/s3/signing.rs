@@ -18,7 +18,8 @@ use http_body_util::BodyExt;
 use object_store::ClientOptions;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential, AwsCredentialProvider};
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
+    HttpService,
 };
 use sha2::{Digest, Sha256};
 
@@ -96,11 +97,7 @@ impl Signer {
         let params = SigningParams::builder().identity(&identity).region(&self.region).name("s3");
         let params = params.time(self.clock.now()).settings(settings).build()?.into();
 
-        let (mut body, mut hash) = (request.body().clone(), Sha256::new());
-        while let Some(frame) = body.frame().await {
-            frame?.data_ref().inspect(|bytes| hash.update(bytes));
-        }
-        let body = SignableBody::Precomputed(hex::encode(hash.finalize()));
+        let body = SignableBody::Precomputed(sha256(request.body().clone()).await?);
         let headers =
             request.headers().iter().filter_map(|(name, value)| Some((name.as_str(), value.to_str().ok()?)));
         let signable =
@@ -108,6 +105,17 @@ impl Signer {
         sign(signable, &params)?.into_parts().0.apply_to_request_http1x(request);
         Ok(())
     }
+}
+
+/// A core hashes at most 2 GB a second. So parts are hashed side by side, and not on the thread that sends heartbeats.
+async fn sha256(mut body: HttpRequestBody) -> Result<String, AnyError> {
+    const LARGE_BYTES: usize = 1 << 20;
+    let (is_large, mut chunks) = (body.content_length() >= LARGE_BYTES, Vec::new());
+    while let Some(frame) = body.frame().await {
+        chunks.extend(frame?.into_data());
+    }
+    let hash = move || hex::encode(chunks.iter().fold(Sha256::new(), Digest::chain_update).finalize());
+    Ok(if is_large { tokio::task::spawn_blocking(hash).await? } else { hash() })
 }
 
 /// An HTTP client, or what makes one, whose requests are signed.
