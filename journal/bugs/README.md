@@ -23,6 +23,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 ## Lost runs and results
 
 - [One failed read deleted the only copy of a list](a-failed-read-deleted-a-list.md)
+- [Ranks took another projection's list](ranks-took-another-list.md)
 - [A finished sweep dropped its note](a-finished-sweep-dropped-its-note.md)
 - [A run whose heartbeat was garbled could be removed](a-garbled-heartbeat-counted-as-none.md)
 - [A lost heartbeat passed for a farewell](a-lost-heartbeat-passed-for-a-farewell.md)

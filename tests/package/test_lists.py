@@ -166,3 +166,13 @@ def test_a_list_with_two_columns_of_weights_is_refused() -> None:
     cells = model.add_population("E", 2)
     with pytest.raises(rv.ModelError, match='several columns "weight"'):
         model.connect(cells, cells, rv.FromParquet("list.parquet"), delay=1)
+
+
+def test_a_list_between_unions_is_not_mistaken_for_the_next() -> None:
+    model = rv.Model()
+    a, b = model.add_spike_source("a", [[1]]), model.add_spike_source("b", [[5]])
+    cells = model.add_population("cells", 4, "iaf_psc_delta")
+    for targets in [0, 1], [2, 3]:
+        model.connect(a + b, cells, rv.FromArrays([0, 1], targets), weight=99, delay=1)
+    spikes = rv.run(model, duration=10, progress=False).spikes(cells)
+    assert list(zip(spikes.times, spikes.indices, strict=True)) == [(2, 0), (2, 2), (6, 1), (6, 3)]

@@ -88,7 +88,8 @@ impl Setup {
         }
         let mut network =
             Network { past: past.clone(), ..edited.unwrap_or_else(|| Network::clone(&self.network)) };
-        for (list, own) in network.lists_mut().zip(self.network.lists()) {
+        let of_each_pair = self.network.projections.iter().filter_map(|it| it.rule.list());
+        for (list, own) in network.lists_mut().zip(of_each_pair) {
             list.clone_from(own);
         }
         if let Some(folder) = folder {
