@@ -10,7 +10,7 @@ CORES ?= $(shell nproc)
 # With FEATURES=mpi the Rust tests include those of MPI, which take Open MPI and libclang.
 TEST_BUILD := --locked --workspace --features '$(FEATURES)'
 PYTEST := $(BIN)/pytest -p no:cacheprovider
-SUITES := test-rust test-python test-pynn test-faults test-known-issues
+SUITES := test-rust test-python test-pynn test-pynest test-faults test-known-issues
 # Most Python tests start a simulation with several threads.
 WORKERS := $(shell echo $$(( ($(CORES) + 3) / 4 )))
 
@@ -46,7 +46,7 @@ test-rust:
 	$(SHARED_CORES) cargo test $(TEST_BUILD) --doc
 
 test-python: build package
-	$(SHARED_CORES) $(PYTEST) --ignore tests/under_faults --ignore tests/known_issues --numprocesses $(WORKERS) --dist loadfile
+	$(SHARED_CORES) $(PYTEST) --ignore tests/under_faults --ignore tests/known_issues --ignore tests/pynest --numprocesses $(WORKERS) --dist loadfile
 
 test-faults: build package
 	$(QUIET_CORES) $(PYTEST) tests/under_faults
@@ -54,6 +54,10 @@ test-faults: build package
 # The open bugs, as expected failures. Most of their time is waiting.
 test-known-issues: build package
 	$(QUIET_CORES) $(PYTEST) tests/known_issues --numprocesses $$(( ($(WORKERS) + 1) / 2 )) --dist worksteal
+
+# Scripts for NEST, among them the examples in its package, on NEST and on ranvier.nest. Both live in the tests' own process.
+test-pynest: package
+	$(SHARED_CORES) $(PYTEST) tests/pynest --numprocesses $$(( ($(WORKERS) + 1) / 2 )) --dist worksteal $(ARGS)
 
 # PyNN's own scenarios and examples, which only its source distribution has.
 test-pynn: package $(PYNN)

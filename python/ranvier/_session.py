@@ -17,7 +17,8 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier import _command, _native, _process, _progress, _request, launch
+import ranvier.launch as launch
+from ranvier import _command, _native, _process, _progress, _request
 from ranvier._clock import Clock
 from ranvier._output import Output
 from ranvier._temporary import TemporaryStore

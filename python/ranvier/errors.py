@@ -19,7 +19,7 @@ class RanvierError(Exception):
         super().__init__(message)
         self.message = message
         frame = inspect.currentframe()
-        while frame and str(frame.f_globals.get("__package__")).partition(".")[0] == __package__:
+        while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in (__package__, "contextlib"):
             frame = frame.f_back
         self.filename = frame.f_code.co_filename if frame else None
         self.lineno = frame.f_lineno if frame else None

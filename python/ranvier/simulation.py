@@ -119,10 +119,7 @@ class Simulation:
                 The default is the end of the next step.
         """
         times = self._clock.ms(self._session.step + 1) if times is None else times
-        batches = spikes_to_fire(self._model, neurons, times)
-        self._send([_native.Edit.spikes(*it) for it in batches])
-        for batch in batches:
-            self._feed.keep_spikes(*batch)
+        self._fire(spikes_to_fire(self._model, neurons, times))
 
     def weights(
         self, source: Selection = None, target: Selection = None, *, projection: int | None = None
@@ -154,13 +151,7 @@ class Simulation:
         chosen, numbers = chosen_synapses(self._model, source, target, projection), plain_weights(weights)
         if numbers.ndim == 0:
             return self._change_weights(_native.Edit.set_weights(chosen, float(numbers)))
-        present = self._call(lambda session: session.get(_native.Query.weights(chosen)))
-        if numbers.shape != (count := len(present.values()),):
-            raise ModelError(
-                f"there are {numbers.size} weights for {count} synapses; give one for all, or a flat array "
-                "in the order in which `weights` lists them"
-            )
-        return self._change_weights(_native.Edit.list_weights(chosen, present, numbers))
+        return self._list_weights(chosen, numbers)
 
     def scale_weights(
         self,
@@ -266,6 +257,20 @@ class Simulation:
     def _send(self, edits: list[_native.Edit]) -> None:
         self._call(lambda _: None)
         self._feed.send(edits)
+
+    def _fire(self, batches: list[tuple[int, NDArray[np.uint32], NDArray[np.uint32]]]) -> None:
+        self._send([_native.Edit.spikes(*it) for it in batches])
+        for batch in batches:
+            self._feed.keep_spikes(*batch)
+
+    def _list_weights(self, chosen: Any, numbers: NDArray[np.float64]) -> None:
+        present = self._call(lambda session: session.get(_native.Query.weights(chosen)))
+        if numbers.shape != (count := len(present.values()),):
+            raise ModelError(
+                f"there are {numbers.size} weights for {count} synapses; give one for all, or a flat array "
+                "in the order in which `weights` lists them"
+            )
+        self._change_weights(_native.Edit.list_weights(chosen, present, numbers))
 
     def _change_weights(self, edit: _native.Edit) -> None:
         self._send([edit])

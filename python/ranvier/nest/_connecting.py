@@ -1,0 +1,348 @@
+"""What `Connect` does. A large rule between neurons stays a rule, and all else becomes rows of the table."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Mapping
+from statistics import NormalDist
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from ranvier import _native
+from ranvier._fronts.spelling import nearest_steps
+from ranvier._tree import Tree, given, to_json
+from ranvier.errors import ModelError
+from ranvier.nest import _pairs
+from ranvier.nest._arrays import Ints, groups
+from ranvier.nest._catalog import Model, Role, learns
+from ranvier.nest._errors import NESTErrors, refuse, unknown
+from ranvier.nest._geometry import is_oversized, mask_of
+from ranvier.nest._laws import native_value
+from ranvier.nest._network import Network
+from ranvier.nest._nodes import Part
+from ranvier.nest._pairs import ConnSpec, End
+from ranvier.nest._parameters import Parameter, Sites, evaluate
+from ranvier.nest._synapses import Kind, Rule
+
+# A projection costs the ranks more than so many listed synapses do, and a loop may call `Connect` very often.
+_FEWEST_IN_A_RULE = 2000
+# The table takes about 150 bytes a synapse on its way to the ranks.
+_MOST_LISTED = 200_000_000
+# The partners of so many nodes tell about how many synapses a spatial rule has, and their delays.
+_SAMPLED_NODES = 16
+
+_OF_EVERY_SYNAPSE = "weight", "delay", "receptor_type", "synapse_label", "weight_recorder"
+_SPIKING = Role.NEURON, Role.PARROT, Role.SPIKE_GENERATOR
+_TARGETS_OF = {
+    **dict.fromkeys(_SPIKING, (Role.NEURON, Role.PARROT, Role.SPIKE_RECORDER)),
+    Role.CURRENT_GENERATOR: (Role.NEURON,),
+    Role.METER: (Role.NEURON, Role.SPIKE_GENERATOR, Role.CURRENT_GENERATOR),
+}
+
+
+class CollocatedSynapses:
+    """Several `syn_spec`s. Each pair that the rule chooses gets a synapse of each."""
+
+    def __init__(self, *syn_specs: Mapping[str, Any]) -> None:
+        self.syn_specs = syn_specs
+
+    def __len__(self) -> int:
+        return len(self.syn_specs)
+
+
+class SynSpec(NamedTuple):
+    """A synapse model with all its properties, each a number, a `Parameter` or an array."""
+
+    model: Model
+    values: dict[str, Any]
+
+    def kind(self, values: dict[str, Any]) -> Kind:
+        """Return the kind of its synapses that have these values in the place of those that vary."""
+        params = tuple((name, 0.0) for name in self.values if name not in _OF_EVERY_SYNAPSE)
+        return Kind(self.model.name, self.model.base, params).with_values(self.values | values)
+
+
+def syn_specs(network: Network, spec: Any) -> list[SynSpec]:
+    """Read what a script gave as its `syn_spec`."""
+    if isinstance(spec, CollocatedSynapses):
+        return [it for one in spec.syn_specs for it in syn_specs(network, one)]
+    keys = {"synapse_model": spec} if isinstance(spec, str) else dict(spec or {})
+    model = network.catalog[keys.pop("synapse_model", "static_synapse")]
+    if model.role != Role.SYNAPSE:
+        raise NESTErrors.UnknownSynapseType(f"{model.name} is a model of nodes, and not of synapses")
+    for name, value in keys.items():
+        if name not in model.defaults:
+            raise NESTErrors.DictError(
+                unknown(f"key of {model.name}", name, [*model.defaults, "synapse_model"])
+            )
+        if name in model.shared:
+            raise NESTErrors.BadProperty(
+                f"all of a {model.name} have one {name}; use SetDefaults or CopyModel"
+            )
+        if not isinstance(value, Parameter | float | int):
+            keys[name] = np.array(value, np.float64) if np.ndim(value) else float(value)
+    return [SynSpec(model, model.defaults | keys)]
+
+
+def connect(
+    network: Network, pre: list[Part], post: list[Part], spec: ConnSpec, synapses: list[SynSpec]
+) -> None:
+    """Connect two collections by a rule."""
+    for source in {it.block.model for it in pre}:
+        for target in {it.block.model for it in post}:
+            _check_roles(source, target)
+    values = [spec.argument, *(value for it in synapses for value in it.values.values())]
+    is_spatial = any(isinstance(it, Parameter) and it.is_spatial() for it in values)
+    is_spatial |= spec.mask is not None or spec.p is not None or spec.use_on_source
+    ends = _spatial_ends(spec, pre, post) if is_spatial else (End(_ids(pre)), End(_ids(post)))
+    expected, sample = _estimate(spec, *ends)
+    if expected >= _FEWEST_IN_A_RULE:
+        try:
+            return _add_rules(network, pre, post, spec, synapses, ends, expected, sample)
+        except ModelError as obstacle:
+            if expected > _MOST_LISTED:
+                what = f"a rule of {expected:.2g} synapses where {obstacle.message}"
+                refuse(what, f"change that, since such synapses are listed, and at most {_MOST_LISTED:,}")
+    sources, targets = _pairs.draw(spec, *ends)
+    sites, shape = _pairs.sites(spec, *ends, sources, targets), _shape_of_arrays(spec, *ends)
+    return _add_rows(network, ends[0].ids[sources], ends[1].ids[targets], spec, synapses, sites, shape)
+
+
+def connect_arrays(
+    network: Network, sources: Ints, targets: Ints, spec: ConnSpec, synapses: list[SynSpec]
+) -> None:
+    """Connect each node of one array of ids to its counterpart in another."""
+    nodes = network.nodes
+    nodes.check(sources)
+    nodes.check(targets)
+    for pair in np.unique(nodes.block_numbers(sources) * len(nodes.blocks) + nodes.block_numbers(targets)):
+        _check_roles(*(nodes.blocks[it].model for it in divmod(pair, len(nodes.blocks))))
+    _add_rows(network, sources, targets, spec, synapses, Sites(len(sources)), sources.shape)
+
+
+def _add_rows(
+    network: Network,
+    sources: Ints,
+    targets: Ints,
+    spec: ConnSpec,
+    synapses: list[SynSpec],
+    sites: Sites,
+    shape: tuple[int, ...] | None,
+) -> None:
+    kept = slice(None) if spec.allow_autapses else sources != targets
+    for columns in [_columns(network, it, sites, shape, kept) for it in synapses]:
+        network.table.append(sources[kept], targets[kept], *columns)
+        if spec.make_symmetric:
+            network.table.append(targets[kept], sources[kept], *columns)
+
+
+def _ids(parts: list[Part]) -> Ints:
+    return np.concatenate([it.indices + it.block.first for it in parts])
+
+
+def _check_roles(source: Model, target: Model) -> None:
+    if target.role not in _TARGETS_OF.get(source.role, ()):
+        is_reversed = source.role in _TARGETS_OF.get(target.role, ())
+        advice = "; connect them the other way round" if is_reversed else ""
+        raise NESTErrors.IllegalConnection(
+            f"a {source.name} sends nothing that a {target.name} takes{advice}"
+        )
+
+
+def _spatial_ends(spec: ConnSpec, *both: list[Part]) -> tuple[End, End]:
+    """Return the ends with their positions, and make a `Mask` of the spec's."""
+    ends = []
+    for (block, indices, _), *others in both:
+        if others or not block.layer:
+            raise TypeError("a spatial rule needs nodes with positions, from one call of Create at each end")
+        ends.append(End(indices + block.first, block.layer, block.layer.positions[indices]))
+    if spec.rule not in ("pairwise_bernoulli", "pairwise_poisson", "fixed_indegree", "fixed_outdegree"):
+        raise ValueError(f"{spec.rule} is no spatial rule; use pairwise_bernoulli or a fixed degree")
+    if spec.mask is not None and (pool := ends[not spec.is_around_target].layer):
+        spec.mask = mask_of(spec.mask, pool)
+        if not spec.allow_oversized_mask and is_oversized(spec.mask, pool):
+            raise NESTErrors.BadProperty("the mask is wider than the layer; make it smaller")
+    return ends[0], ends[1]
+
+
+def _estimate(spec: ConnSpec, pre: End, post: End) -> tuple[float, Sites]:
+    """Return about how many synapses a rule makes, and for a spatial one some pairs that it may join."""
+    choosers, pool = (len(it.ids) for it in ((post, pre) if spec.is_around_target else (pre, post)))
+    if spec.rule in ("one_to_one", "all_to_all", "fixed_total_number"):
+        return {"one_to_one": pool, "all_to_all": choosers * pool}.get(spec.rule, spec.argument), Sites(0)
+    is_fixed, is_number = spec.rule.startswith("fixed"), not isinstance(spec.argument, Parameter)
+    if is_number and not pre.layer:
+        return choosers * spec.argument * (1 if is_fixed else pool), Sites(0)
+    sampled, degrees, partners = (
+        np.linspace(0, choosers - 1, min(choosers, _SAMPLED_NODES), dtype=int),
+        [],
+        [],
+    )
+    for chooser in sampled.tolist():
+        places, p = _pairs.candidates(spec, pre, post, chooser)
+        p = np.broadcast_to(1.0 if p is None else p, places.shape)
+        degrees.append(evaluate(spec.argument, Sites(1))[0] if is_fixed else p.sum())
+        partners.append(places[p * choosers > 1])
+    ends = [sampled.repeat(list(map(len, partners))), np.concatenate(partners)]
+    sample = _pairs.sites(spec, pre, post, *(ends[::-1] if spec.is_around_target else ends))
+    return choosers * float(np.mean(degrees)), sample
+
+
+def _shape_of_arrays(spec: ConnSpec, pre: End, post: End) -> tuple[int, ...] | None:
+    sources, targets = len(pre.ids), len(post.ids)
+    shapes: dict[str, tuple[int, ...]] = {
+        "one_to_one": (sources,),
+        "all_to_all": (targets, sources),
+        "fixed_indegree": (targets, spec.argument),
+        "fixed_outdegree": (sources, spec.argument),
+        "fixed_total_number": (spec.argument,),
+    }
+    return None if isinstance(spec.argument, Parameter) else shapes.get(spec.rule)
+
+
+def _columns(
+    network: Network, synapse: SynSpec, sites: Sites, shape: tuple[int, ...] | None, kept: Any
+) -> tuple[Any, Any, Any]:
+    """Return the weights, the delays and the kinds of the `kept` synapses, for the table."""
+    arrays, drawn_by_ranks = {}, {}
+    for name, value in synapse.values.items():
+        if isinstance(value, np.ndarray):
+            if value.shape != shape:
+                fix = f"give the shape {shape}" if shape else "this rule takes a number or a parameter"
+                raise ValueError(f"'{name}' is an array of the shape {value.shape}; {fix}")
+            arrays[name] = value.ravel()[kept]
+        elif isinstance(value, Parameter):
+            try:
+                drawn_by_ranks[name] = _drawn_by_ranks(synapse, name)
+            except ModelError:
+                arrays[name] = evaluate(value, sites)[kept]
+    weight, delay = (arrays.pop(name, synapse.values[name]) for name in ("weight", "delay"))
+    kinds: Any = np.empty(len(next(iter(arrays.values()))), np.int32) if arrays else None
+    for rows in groups(*arrays.values()) if arrays else ():
+        own = {name: float(it[rows[0]]) for name, it in arrays.items()}
+        kinds[rows] = network.table.number_of(synapse.kind(drawn_by_ranks | own))
+    kinds = kinds if arrays else network.table.number_of(synapse.kind(drawn_by_ranks))
+    return weight, network.delay_steps(delay), kinds
+
+
+def _drawn_by_ranks(synapse: SynSpec, name: str) -> str:
+    """Spell a parameter of short-term plasticity, which is the only kind that ranks draw for each synapse."""
+    value = synapse.values[name]
+    if name in _OF_EVERY_SYNAPSE or not synapse.model.base.startswith("tsodyks") or value.is_spatial():
+        raise ModelError(f"{name} differs between the synapses")
+    return to_json(native_value(value))
+
+
+def _add_rules(
+    network: Network,
+    pre: list[Part],
+    post: list[Part],
+    spec: ConnSpec,
+    synapses: list[SynSpec],
+    ends: tuple[End, End],
+    expected: float,
+    sample: Sites,
+) -> None:
+    """Add a rule for each `SynSpec`. If the ranks cannot draw one, add none and raise a `ModelError`."""
+    are_neurons = (it.block.model.role <= Role.PARROT or "spike_times" in it.block.values for it in pre)
+    if not all(are_neurons) or any(it.block.model.role != Role.NEURON for it in post):
+        raise ModelError("an end has devices or the targets are parrots")
+    keys, stream, rules = _rule_keys(spec, *ends), network.new_stream(), []
+    count = (
+        round(expected)
+        if spec.rule.startswith("fixed") or (spec.argument is None and spec.allow_autapses)
+        else None
+    )
+    for synapse in synapses:
+        if any(isinstance(it, np.ndarray) for it in synapse.values.values()):
+            raise ModelError("arrays give values to single synapses")
+        own = {name: native_value(synapse.values[name]) for name in ("weight", "delay")}
+        varying = [
+            name for name, it in synapse.values.items() if isinstance(it, Parameter) and name not in own
+        ]
+        kind = synapse.kind({name: _drawn_by_ranks(synapse, name) for name in varying})
+        _cut_tails(own, kind, network.dt, expected)
+        # Collocated synapses share their pairs, and draw their values apart.
+        streams = {"pairs": stream, "weight": network.new_stream(), "delay": network.new_stream()}
+        own |= keys | {"stream": streams if len(synapses) > 1 else stream}
+        rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.run_seed)
+        _native.check(to_json(rule.alone()))
+        rules.append(rule)
+    for rule, synapse in zip(rules, synapses, strict=True):
+        delay = synapse.values["delay"]
+        is_by_distance = isinstance(delay, Parameter) and delay.is_spatial()
+        typical = (
+            evaluate(delay, sample) if is_by_distance else _likely_extremes(rule.keys["delay"], expected)
+        )
+        network.delay_steps(np.maximum(nearest_steps(typical, network.dt), 1) * network.dt)
+    network.rules += rules
+
+
+def _rule_keys(spec: ConnSpec, pre: End, post: End) -> Tree:
+    is_fixed = spec.rule.startswith("fixed")
+    if spec.make_symmetric or spec.rule in ("one_to_one", "pairwise_poisson"):
+        raise ModelError(f"the rule is {spec.rule}")
+    argument = spec.argument
+    if isinstance(argument, Parameter) and (
+        is_fixed or not isinstance(argument := native_value(argument), str | float)
+    ):
+        raise ModelError(f"the {_pairs.ARGUMENTS[spec.rule]} is drawn")
+    keys = given(
+        rule=spec.rule if argument is None else {spec.rule: argument},
+        p=native_value(spec.p) if isinstance(spec.p, Parameter) else None,
+        allow_autapses=None if spec.allow_autapses else False,
+        allow_multapses=None if spec.allow_multapses or not is_fixed else False,
+    )
+    if pre.layer and post.layer:
+        if len({tuple(it.extent) if it.wraps else () for it in (pre.layer, post.layer)}) > 1:
+            raise ModelError("the two layers wrap differently")
+        if spec.mask and not spec.mask.tree:
+            raise ModelError("the mask is made of several shapes")
+        if spec.mask:
+            keys["mask"] = _mirrored(spec.mask.tree) if spec.use_on_source else spec.mask.tree
+    return keys
+
+
+def _mirrored(shape: Tree) -> Tree:
+    """Return the mask around a source that joins the same pairs as this one around a target."""
+    [(name, keys)] = shape.items()
+    opposites = {"anchor": "anchor", "lower_left": "upper_right", "upper_right": "lower_left"}
+    return {name: keys | {key: np.negative(keys[it]).tolist() for key, it in opposites.items() if it in keys}}
+
+
+def _cut_tails(values: Tree, kind: Kind, dt: float, count: float) -> None:
+    """Bound Gaussians where NEST would fail on a draw, if it is more likely to succeed than not.
+
+    Those are delays that round to no step, and plastic weights of the wrong sign. The networks that NEST
+    does build have just the law that is left.
+    """
+    limits = {"delay": ("min", dt / 2)}
+    if learns(kind.base):
+        limits["weight"] = ("max" if float(dict(kind.params).get("Wmax", 1)) < 0 else "min", 0.0)
+    for name, (side, limit) in limits.items():
+        normal = values[name].get("normal") if isinstance(values[name], dict) else None
+        if normal and side not in normal and not normal.get("clip"):
+            below = NormalDist(normal["mean"], normal["std"]).cdf(limit)
+            if count * (below if side == "min" else 1 - below) < math.log(2):
+                normal[side] = limit
+
+
+def _likely_extremes(value: Any, count: float) -> list[float]:
+    """Return about the least and the greatest of so many draws."""
+    if not isinstance(value, dict):
+        return [value]
+    [(family, keys)] = value.items()
+    reach = NormalDist().inv_cdf(1 / count)
+    ends = np.array([-np.inf, np.inf])
+    if family == "exponential":
+        ends = keys["mean"] * np.array([1 / count, math.log(count)])
+    elif family != "uniform":
+        ends = keys["mean"] + keys["std"] * np.array([reach, -reach])
+    ends = keys.get("offset", 0) + keys.get("scale", 1) * (np.exp(ends) if family == "lognormal" else ends)
+    # No draw lies on an upper bound itself, which would be rounded up if it is halfway between two steps.
+    return list(
+        np.clip(
+            ends, keys.get("min", -np.inf), keys.get("max", np.inf) * (1 if keys.get("clip") else 1 - 1e-6)
+        )
+    )

@@ -1,0 +1,195 @@
+"""Layers and masks."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from ranvier._tree import Tree, as_tree, checked
+from ranvier.errors import ModelError
+from ranvier.nest import spatial
+from ranvier.nest._arrays import Flags, Floats, Ints
+from ranvier.nest._errors import NESTErrors
+from ranvier.nest._parameters import Parameter, Sites, evaluate
+from ranvier.spatial import curve_order
+
+
+@dataclass(eq=False)
+class Layer:
+    """The positions of the nodes of one `Create`, in the order of their ids. A grid has a `shape`."""
+
+    positions: Floats
+    center: Floats
+    extent: Floats
+    wraps: bool
+    shape: Ints | None = None
+
+    @classmethod
+    def of(cls, given: object, size: int) -> Layer:
+        """Place the nodes. Their number is `size` only if their positions are drawn."""
+        if isinstance(given, spatial.grid):
+            if size != 1:
+                raise ValueError("a grid decides the number of nodes; leave that out")
+            return _grid(given)
+        if isinstance(given, spatial.free):
+            return _free(given, size)
+        raise TypeError("positions must be a nest.spatial.free or a nest.spatial.grid")
+
+    def shortest(self, offsets: Floats) -> Floats:
+        """Return offsets the short way round, if the edges wrap."""
+        return offsets - self.extent * np.floor(offsets / self.extent + 0.5) if self.wraps else offsets
+
+    @cached_property
+    def order(self) -> Ints:
+        """The nodes as the model numbers them. Neighbours get close numbers, which makes a sheet fast."""
+        return curve_order(self._points()).astype(np.int64)
+
+    @cached_property
+    def places(self) -> Ints:
+        """The place of each node in that order."""
+        return np.argsort(self.order)
+
+    def native(self, places: slice = slice(None)) -> Tree:
+        """Spell the positions at these places of that order."""
+        points = {"points": self._points()[self.order[places]]}
+        return {**points, "extent": self.extent, "wrap": True} if self.wraps else points
+
+    def description(self, indices: Ints) -> dict[str, Any]:
+        """Return what NEST tells as the `spatial` of these nodes."""
+        own = {"positions": self.positions[indices]} if self.shape is None else {"shape": self.shape.copy()}
+        frame = {"center": self.center.copy(), "edge_wrap": self.wraps, "extent": self.extent.copy()}
+        return {**frame, "network_size": len(indices), **own}
+
+    def _points(self) -> Floats:
+        """On a torus only offsets count, so all layers of one extent can be centered on the origin."""
+        return self.shortest(self.positions)
+
+
+def _grid(given: spatial.grid) -> Layer:
+    shape = np.array(given.shape, np.int64)
+    if shape.shape not in ((2,), (3,)) or (shape < 1).any():
+        raise NESTErrors.BadProperty(f"a grid cannot have the shape {given.shape}; give two or three counts")
+    extent = np.ones(len(shape)) if given.extent is None else np.array(given.extent, float)
+    center = np.zeros(len(shape)) if given.center is None else np.array(given.center, float)
+    # Rows count downwards. The order of the operations is NEST's, which decides about nodes on a mask's edge.
+    is_y = np.arange(len(shape)) == 1
+    corner, cell = center - extent / 2 + extent * is_y, np.where(is_y, -extent, extent) / shape
+    cells = np.indices(shape.tolist()).reshape(len(shape), -1).T
+    return Layer(corner + cell * cells + cell * 0.5, center, extent, bool(given.edge_wrap), shape)
+
+
+def _free(given: spatial.free, size: int) -> Layer:
+    axes = given.pos
+    if isinstance(axes, Parameter):
+        if not (count := given.num_dimensions if given.extent is None else len(given.extent)):
+            raise TypeError("the number of dimensions is not clear; give num_dimensions or extent")
+        axes = [axes] * count
+    is_drawn = len(axes) and isinstance(axes[0], Parameter)
+    points = (
+        np.column_stack([evaluate(it, Sites(size)) for it in axes]) if is_drawn else np.array(axes, float)
+    )
+    if points.ndim != 2 or points.shape[1] not in (2, 3):
+        raise NESTErrors.BadProperty("each position must have two or three coordinates")
+    low, high = points.min(axis=0), points.max(axis=0)
+    if given.extent is None and len(points) == 1:
+        raise NESTErrors.BadProperty("a layer of one node needs an extent")
+    extent = np.ceil(high - low) if given.extent is None else np.array(given.extent, float)
+    if (high - low > extent).any():
+        raise NESTErrors.BadProperty(f"the nodes spread over {high - low}, which is more than the extent")
+    return Layer(points, (low + high) / 2, extent, bool(given.edge_wrap))
+
+
+class Mask:
+    """A shape, or a union (`|`), an intersection (`&`) or a difference (`-`) of shapes.
+
+    Attributes:
+        contains: Tells for rows of offsets whether they lie inside, within a layer that may wrap.
+        tree: A single shape, as a model file spells it.
+    """
+
+    def __init__(self, contains: Callable[[Floats, Layer | None], Flags], tree: Tree | None = None) -> None:
+        self.contains, self.tree = contains, tree
+
+    def __or__(self, other: Mask) -> Mask:
+        return Mask(lambda *it: self.contains(*it) | other.contains(*it))
+
+    def __and__(self, other: Mask) -> Mask:
+        return Mask(lambda *it: self.contains(*it) & other.contains(*it))
+
+    def __sub__(self, other: Mask) -> Mask:
+        return Mask(lambda *it: self.contains(*it) & ~other.contains(*it))
+
+    def Inside(self, point: Any) -> bool:
+        """Tell whether the point lies inside."""
+        return bool(self.contains(np.array([point], float), None)[0])
+
+
+def mask_of(given: Mask | Mapping[str, Any], layer: Layer | None = None) -> Mask:
+    """Take a mask as `Connect` does. It chooses among the nodes of the `layer`."""
+    if isinstance(given, Mask):
+        return given
+    shapes = as_tree(given)
+    anchor = shapes.pop("anchor", None)
+    if len(shapes) != 1:
+        raise NESTErrors.BadProperty(f"a mask has one shape, and this has {sorted(shapes)}")
+    [(name, keys)] = shapes.items()
+    if name == "grid":
+        name, keys, anchor = *_cells(keys, anchor, layer), None
+    if anchor is not None:
+        keys["anchor"] = np.add(keys.get("anchor", 0.0), anchor).tolist()
+    _check_shape({name: keys})
+    return Mask(lambda *it: _contains(name, keys, *it), {name: keys})
+
+
+def is_oversized(mask: Mask, layer: Layer) -> bool:
+    """Tell whether a shape is wider than the torus on which it lies."""
+    [keys] = (mask.tree or {"": {}}).values()
+    box = np.subtract(keys.get("upper_right", 0), keys.get("lower_left", 0))
+    width = box + 2 * keys.get("radius", keys.get("outer_radius", 0)) + keys.get("major_axis", 0)
+    return layer.wraps and bool((width > layer.extent * (1 + 1e-12)).any())
+
+
+def _cells(keys: Tree, anchor: list[int] | None, layer: Layer | None) -> tuple[str, Tree]:
+    """Return the box that a mask of grid cells covers."""
+    if layer is None or layer.shape is None:
+        raise NESTErrors.BadProperty("a grid mask needs a grid; give a rectangular mask")
+    cell = layer.extent / layer.shape * np.where(np.arange(len(layer.shape)) == 1, -1, 1)
+    first = -0.5 - np.array(anchor or 0)
+    low, high = np.sort([cell * first, cell * (first + keys["shape"])], axis=0).tolist()
+    return "rectangular" if len(cell) == 2 else "box", {"lower_left": low, "upper_right": high}
+
+
+def _check_shape(shape: Tree) -> None:
+    sheet = {"name": "layer", "size": 1, "model": "iaf_psc_delta", "positions": {"extent": [1, 1, 1]}}
+    masked = {"source": "layer", "target": "layer", "rule": "all_to_all", "weight": 1, "delay": 1}
+    try:
+        checked({"populations": [sheet], "projections": [{**masked, "mask": shape}]})
+    except ModelError as error:
+        raise NESTErrors.BadProperty(f"this mask is not valid: {error.message}") from None
+
+
+def _contains(name: str, keys: Tree, offsets: Floats, layer: Layer | None) -> Any:
+    if offsets.shape[1] != (3 if name in ("box", "spherical", "ellipsoidal") else 2):
+        raise NESTErrors.BadProperty(f"a {name} mask does not fit {offsets.shape[1]} dimensions")
+    low, high = np.array(keys.get("lower_left", 0.0)), np.array(keys.get("upper_right", 0.0))
+    offsets = offsets - (np.array(keys.get("anchor", 0.0)) + (low + high) / 2)
+    offsets = layer.shortest(offsets) if layer else offsets
+    for key, axis, sign in ("azimuth_angle", 1, 1), ("polar_angle", 2, -1):
+        if angle := sign * math.radians(keys.get(key, 0)):
+            turn = [[math.cos(angle), -math.sin(angle)], [math.sin(angle), math.cos(angle)]]
+            offsets[:, [0, axis]] = offsets[:, [0, axis]] @ np.array(turn)
+    # A node on the edge is inside, also if rounding has moved it a hair.
+    offsets = offsets * (1 - 1e-12)
+    if name in ("rectangular", "box"):
+        return (np.abs(offsets) <= (high - low) / 2).all(axis=1)
+    if name in ("elliptical", "ellipsoidal"):
+        axes = [keys[it] for it in ("major_axis", "minor_axis", "polar_axis") if it in keys]
+        return np.linalg.norm(offsets / axes, axis=1) <= 0.5
+    distances = np.linalg.norm(offsets, axis=1)
+    outer = keys.get("radius", keys.get("outer_radius"))
+    return (distances <= outer) & (distances > keys.get("inner_radius", -1))

@@ -1,0 +1,136 @@
+"""All that a script has made since `ResetKernel`, and what of that the ranks have yet to hear."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from ranvier._clock import Clock
+from ranvier._fronts.spelling import mixed, nearest_steps
+from ranvier.nest import _parameters
+from ranvier.nest._arrays import Ints
+from ranvier.nest._catalog import Catalog
+from ranvier.nest._errors import NESTErrors
+from ranvier.nest._nodes import Block, Nodes
+from ranvier.nest._synapses import Kind, Rule, Table
+
+NEVER = 2**40
+"""A step that no run reaches."""
+
+_NESTS_SEED = 143202461
+
+
+class Network:
+    """The nodes and connections, the time grid and the seeds.
+
+    Attributes:
+        step: How many steps have been simulated.
+        has_run: Whether the ranks have been given the network.
+        changed_nodes: By block and property, the indices of the nodes that were set since they last heard.
+        changed_weights: The same for rows of the table.
+        are_kinds_changed: The same for the parameters of any synapses.
+        delay_limits: The least and the greatest delay, in steps, if the script has set them.
+    """
+
+    def __init__(self) -> None:
+        self.catalog, self.nodes, self.table, self.rules = Catalog(), Nodes(), Table(), list[Rule]()
+        self.dt, self.tics_per_ms, self.step, self.has_run = 0.1, 1000.0, 0, False
+        self.changed_nodes: defaultdict[Block, dict[str, list[Ints]]] = defaultdict(dict)
+        self.changed_weights: list[Ints] = []
+        self.are_kinds_changed = False
+        self.delay_limits: tuple[int, int] | None = None
+        self._delays: tuple[int, int] | None = None
+        self._run_seed: int | None = None
+        self._streams = 0
+        self.reseed(_NESTS_SEED)
+
+    def reseed(self, seed: int) -> None:
+        """Take a new `rng_seed`."""
+        self.rng_seed = seed
+        _parameters.reseed(seed)
+
+    @property
+    def run_seed(self) -> int:
+        """The seed of the run. It is the `rng_seed` of the first rule, whose synapses a script may read."""
+        self._run_seed = self._run_seed or self.rng_seed
+        return self._run_seed
+
+    @property
+    def trial(self) -> int:
+        """The trial of the run. A seed that is set after the first rule keys the noise through this."""
+        return 0 if self.rng_seed == self.run_seed else self.rng_seed
+
+    def new_stream(self) -> int:
+        """Return a number that keys the draws of one rule."""
+        self._streams += 1
+        return (self._streams + (self.trial and mixed(self.trial))) % 2**32
+
+    def change_kinds(self, change: Callable[[Kind], Kind]) -> None:
+        """Replace the kind of each connection."""
+        self.table.change_kinds(change)
+        for rule in self.rules:
+            rule.kind = change(rule.kind)
+        self.are_kinds_changed = True
+
+    def ms(self, step: int) -> float:
+        """Return the time at which a step ends."""
+        return Clock(self.dt).ms(step)
+
+    def steps(self, what: str, ms: Any, *, rounds_up: bool = False) -> Any:
+        """Return the step of a time, or of each. A time within half a tic of the grid is on it."""
+        tics = np.rint(np.clip(ms, -NEVER * self.dt, NEVER * self.dt) * self.tics_per_ms)
+        steps = tics / round(self.dt * self.tics_per_ms)
+        is_off = np.isnan(steps) if rounds_up else (steps % 1 != 0) & ~(np.abs(steps) > NEVER / 2)
+        if is_off.any():
+            raise NESTErrors.BadProperty(
+                f"{what} of {np.extract(is_off, ms)[0]} ms is no multiple of the resolution, {self.dt} ms"
+            )
+        return np.ceil(steps).astype(np.int64) if steps.ndim else math.ceil(steps)
+
+    def active_span(self, device: dict[str, Any]) -> tuple[int, int]:
+        """Return the steps of a device's `start` and `stop`, with its `origin` added."""
+        times = [device["origin"], device["start"], device["stop"]]
+        origin, start, stop = self.steps("an origin, a start or a stop", times).tolist()
+        if stop < start:
+            raise NESTErrors.BadProperty(
+                f"a device stops at {times[2]} ms, before its start at {times[1]} ms"
+            )
+        return origin + start, origin + stop
+
+    def delay_steps(self, ms: Any) -> Any:
+        """Return delays in steps, and note that connections have them."""
+        steps = nearest_steps(ms, self.dt)
+        if steps.size:
+            self.note_delays(float(steps.min()), float(steps.max()))
+        return steps.astype(np.int64)
+
+    def note_delays(self, least: float, most: float) -> None:
+        """Note that connections have delays between these numbers of steps."""
+        low, high = self.delay_limits or (self._delays if self.step and self._delays else (1, NEVER))
+        if not low <= least <= most <= high:
+            wrong = (most if low <= least else least) * self.dt
+            allowed = (
+                f"{low * self.dt:g} ms or more"
+                if high == NEVER
+                else f"{low * self.dt:g} to {high * self.dt:g} ms"
+            )
+            raise NESTErrors.BadDelay(f"a delay comes to {wrong:g} ms, and this network takes {allowed}")
+        known = self._delays or (NEVER, 0)
+        self._delays = min(known[0], int(least)), max(known[1], int(most))
+
+    @property
+    def delay_extremes(self) -> tuple[int, int]:
+        """NEST's `min_delay` and `max_delay`, in steps."""
+        return self.delay_limits or self._delays or (1, 1)
+
+    @property
+    def delivered(self) -> int:
+        """The last step whose spikes NEST would have delivered by now, and whose samples it would have taken.
+
+        It works in slices of `min_delay`, and does that for each slice when the next one begins.
+        """
+        return max(self.step - 1, 0) // self.delay_extremes[0] * self.delay_extremes[0]

@@ -1,0 +1,189 @@
+"""Nodes as the populations of a model, and the way between NEST's ids and the model's numbers."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+
+from ranvier._fronts.spelling import by_neuron, member
+from ranvier._tree import Tree, given
+from ranvier.nest._arrays import Ints, groups
+from ranvier.nest._catalog import Role, facts_of, original
+from ranvier.nest._errors import NESTErrors, refuse, unknown
+from ranvier.nest._nodes import Block
+
+TOO_MANY_FOR_A_PARROT = "spikes_in_one_step"
+"""The variable that ends a run, by becoming NaN, if a parrot would have to fire twice in a step."""
+
+# Unlike the library's, it has NEST's second port, whose spikes only synapses see. The rare events of a drive
+# that fall into one step are repeated one after the other.
+_PARROT = {
+    "equations": f"waiting : 1\n{TOO_MANY_FOR_A_PARROT} : 1",
+    "receptors": {
+        "drive": "waiting += weight",
+        "input": f"{TOO_MANY_FOR_A_PARROT} += weight",
+        "mute": "waiting += 0 * weight",
+    },
+    "update": f"waiting += {TOO_MANY_FOR_A_PARROT}\n"
+    f"{TOO_MANY_FOR_A_PARROT} = 0 if {TOO_MANY_FOR_A_PARROT} < 2 else sqrt(-{TOO_MANY_FOR_A_PARROT})",
+    "threshold": "waiting >= 1",
+    "reset": "waiting -= 1",
+}
+NEURON_MODELS = {"parrot_neuron": _PARROT}
+
+# A population has one value of each of these, as it has of each flag and each list.
+_OF_A_POPULATION = "tau_minus", "tau_minus_triplet", "alpha", "tau_rise_NMDA", "tau_decay_NMDA"
+# Scripts give these an infinite or a huge value to switch them off. A model file takes up to this size.
+_BOUNDS, _LARGEST = ("V_th", "V_min"), 1e15
+
+
+@dataclass(eq=False)
+class Population:
+    """Neurons of the model with consecutive numbers, from `first`.
+
+    Attributes:
+        model: Its name in the model file.
+        block: That of its nodes. Without one, its neurons stand for trains that generators send.
+        receptors: Their names, if its model has equations.
+    """
+
+    name: str
+    first: int
+    size: int
+    model: str
+    block: Block | None
+    recordables: list[str]
+    receptors: list[str]
+
+    def variables_of(self, recordable: str) -> list[str]:
+        """Return the variables whose sum NEST records under this name, as it does `I_syn_1` and `I_syn_2`."""
+        items = [it for it in self.recordables if re.fullmatch(rf"{re.escape(recordable)}_\d+", it)]
+        if recordable not in self.recordables and not items:
+            raise NESTErrors.IllegalConnection(
+                unknown(f"recordable of {self.model}", recordable, self.recordables)
+            )
+        return [recordable] if recordable in self.recordables else items
+
+    def receptor(self, port: int) -> str | int | None:
+        """Spell NEST's `receptor_type`."""
+        ports: dict[int, Any] = {0: None}
+        if self.model == "parrot_neuron":
+            ports = {0: "input", 1: "mute"}
+        elif any(it.isupper() or it.endswith("_1") for it in self.receptors):
+            ports = {it: it for it in range(1, len(self.receptors) + 1)}
+        if port not in ports:
+            raise NESTErrors.UnknownReceptorType(
+                f"{self.name} has no receptor_type {port}; give one of {list(ports)}"
+            )
+        return ports[port]  # type: ignore[no-any-return]
+
+
+class Placement:
+    """The populations so far. New ones come last, so that no number ever changes."""
+
+    def __init__(self) -> None:
+        self.populations: list[Population] = []
+        self.blocks: dict[Block, Population] = {}
+        self.size = 0
+        self._ids: list[Ints] = [np.empty(0, np.int64)]
+        self._numbers = np.empty(0, np.int64)
+
+    @property
+    def ids(self) -> Ints:
+        """For each neuron of the model, its node, or 0."""
+        if len(self._ids) > 1:
+            self._ids = [np.concatenate(self._ids)]
+            self._numbers = np.full(self._ids[0].max() + 2, -1)
+            self._numbers[self._ids[0]] = np.arange(self.size)
+        return self._ids[0]
+
+    def numbers(self, ids: Ints) -> Ints:
+        """Return the model's number of each node, or -1."""
+        return self._numbers.take(ids, mode="clip") if len(self.ids) else np.full(len(ids), -1)
+
+    def population_numbers(self, numbers: Ints) -> Ints:
+        """Return the place in `populations` of the one that has each neuron."""
+        return np.searchsorted([it.first for it in self.populations], numbers, "right") - 1
+
+    def by_population(self, numbers: Ints) -> Iterator[tuple[Population, Ints]]:
+        """Yield each population that has some of these neurons, with their places in `numbers`."""
+        owners = self.population_numbers(numbers)
+        return ((self.populations[owners[it[0]]], it) for it in groups(owners))
+
+    def end(self, numbers: Ints) -> list[object]:
+        """Spell ascending neurons as the source or the target of a projection."""
+        return [member(it.name, it.size, numbers[at] - it.first) for it, at in self.by_population(numbers)]
+
+    def is_source(self, block: Block) -> bool:
+        """Tell whether these nodes fire only what the script's process gives them."""
+        return block in self.blocks and self.blocks[block].model == "spike_source"
+
+    def add_sources(self, block: Block | None, size: int) -> Tree:
+        """Add neurons that fire what they are given, and return their entry."""
+        ids = block.first + block.indices(np.arange(size)) if block else np.zeros(size, np.int64)
+        entry = self._add(block, ids, "spike_source", ([], [])) | {"params": {"times": [[]] * size}}
+        return entry | given(positions=block and block.layer and block.layer.native())
+
+    def add_neurons(self, block: Block, *, at_rest: bool) -> list[Tree]:
+        """Add a block, and return its entries. Neurons `at_rest` lack all that can be set later."""
+        indices, defaults = block.indices(np.arange(block.size)), original(block.model.base).defaults
+        structural = [name for name in defaults if is_structural(block, name)]
+        entries = []
+        for start, stop in pairwise(_cuts(block, indices, structural)):
+            own = indices[start:stop]
+            tables: Tree = {"params": {}, "initial": {}}
+            for name in structural if at_rest else defaults:
+                if name in block.each or block.values[name] is not defaults[name]:
+                    table = "initial" if name in block.model.variables else "params"
+                    tables[table][name] = native_values(block, name, own)
+            is_parrot, lists = (
+                block.model.role == Role.PARROT,
+                {it: tables["params"].get(it) for it in structural},
+            )
+            facts = ([], []) if is_parrot else facts_of(block.model.base, given(**lists))
+            entry = self._add(block, own + block.first, block.model.base, facts) | tables
+            entries.append(entry | given(positions=block.layer and block.layer.native(slice(start, stop))))
+        return entries
+
+    def _add(self, block: Block | None, ids: Ints, model: str, facts: tuple[list[str], list[str]]) -> Tree:
+        name = f"{block.model.base}_{ids.min()}" if block else f"trains_{len(self.populations)}"
+        self.populations.append(Population(name, self.size, len(ids), model, block, *facts))
+        if block:
+            self.blocks[block], block.is_open = self.populations[-1], False
+        self._ids.append(ids)
+        self.size += len(ids)
+        return {"name": name, "size": len(ids), "model": model, "record": {"spikes": False}}
+
+
+def is_structural(block: Block, name: str) -> bool:
+    """Tell whether all neurons of a population have to agree in this property."""
+    return name in _OF_A_POPULATION or isinstance(block.model.defaults[name], bool | np.ndarray)
+
+
+def native_values(block: Block, name: str, indices: Ints) -> Any:
+    """Spell a property of these nodes, which lie in one population."""
+    if is_structural(block, name):
+        return np.asarray(block.value(name, indices[0])).tolist()
+    values = block.each[name][indices] if name in block.each else block.values[name]
+    return by_neuron(np.clip(values, -_LARGEST, _LARGEST) if name in _BOUNDS else values)
+
+
+def _cuts(block: Block, indices: Ints, structural: list[str]) -> list[int]:
+    """Return the places at which a population begins or ends."""
+    differs = np.zeros(block.size - 1, bool)
+    for name in block.each.keys() & structural:
+        values = block.each[name][indices]
+        if values.dtype == object:
+            differs |= np.fromiter(
+                (a is not b and not np.array_equal(a, b) for a, b in pairwise(values)), bool
+            )
+        else:
+            differs |= values[1:] != values[:-1]
+        if differs.sum() > 10_000:
+            refuse(f"more than 10,000 neurons with a {name} of their own", "give neighbours the same one")
+    return [0, *(np.flatnonzero(differs) + 1).tolist(), block.size]

@@ -1,0 +1,182 @@
+"""Synapses as the projections of a model, and the way between their weights there and in the table."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ranvier._lists import Lists
+from ranvier._tree import Tree, given
+from ranvier.nest._arrays import Floats, Ints, among, groups, ranges
+from ranvier.nest._errors import refuse
+from ranvier.nest._network import Network
+from ranvier.nest._nodes import Part
+from ranvier.nest._placement import Placement
+from ranvier.nest._synapses import Kind, Rule
+from ranvier.rules import FromArrays
+
+# Each is a list of its own, and a file in the store.
+_MOST_KINDS = 2000
+
+
+@dataclass(eq=False)
+class Projection:
+    """One of the model, with the `kind` that it was last given there.
+
+    Attributes:
+        rule: The one that it stands for, if any.
+        rows: Its synapses in the table, if they are there, in the order in which the ranks list them.
+        weights: Those that the ranks have for these rows, unless they learn.
+    """
+
+    number: int
+    kind: Kind
+    rule: Rule | None
+    rows: Ints
+    weights: Floats
+
+
+class Projections:
+    """The projections so far. New ones come last."""
+
+    def __init__(self, network: Network, placement: Placement) -> None:
+        self._network, self._table, self._placement = network, network.table, placement
+        self.all: list[Projection] = []
+        self.lists = Lists()
+        self._ends: dict[object, list[object]] = {}
+
+    def add_rule(self, rule: Rule) -> Tree | None:
+        """Return the entry of a rule, unless its populations make it necessary to list it."""
+        ends = [self._end(it) for it in (rule.sources, rule.targets)]
+        receptors = {it.receptor(rule.kind.receptor) for it in self._populations(rule.targets)}
+        # The synapses of a spatial rule depend on where its layers are cut into populations.
+        is_cut = rule.is_spatial and any(
+            len(self._populations(it)) > 1 for it in (rule.sources, rule.targets)
+        )
+        if is_cut or len(receptors) > 1:
+            return None
+        rule.projection = self._add(rule.kind, rule).number
+        keys = {"source": ends[0], "target": ends[1], **rule.keys, **rule.kind.native_keys()}
+        return given(**keys, receptor=receptors.pop())
+
+    def add_rows(self, rows: Ints, *, are_silent: bool) -> list[Tree]:
+        """Return the lists for these rows of the table. If they `are_silent`, their weights are 0."""
+        weights = np.zeros(len(rows)) if are_silent else self._table.weight[rows]
+        return self._add_lists(
+            rows, self._placement.numbers(self._table.source[rows]), weights, are_kept=True
+        )
+
+    def add_relays(self, rows: Ints, sources: Ints, factors: Floats) -> list[Tree]:
+        """Return the lists by which the neurons `sources` take the place of the generators of these rows."""
+        return self._add_lists(rows, sources, self._table.weight[rows] * factors, are_kept=False)
+
+    def adopt_rows(self, projection: Projection, rows: Ints) -> None:
+        """Note that these rows of the table are its synapses, which have their first weights there."""
+        table, numbers = self._table, self._placement.numbers
+        keys = (
+            np.abs(projection.weights),
+            table.delay[rows],
+            numbers(table.source[rows]),
+            numbers(table.target[rows]),
+        )
+        order = np.lexsort([it for it in keys if (it != it[:1]).any()] or [rows])
+        projection.rows, projection.weights = rows[order], projection.weights[order]
+        table.projection[rows] = projection.number
+
+    def as_list(self, projection: Projection) -> Tree:
+        """Return the keys that make a list of a rule whose rows have been adopted."""
+        assert projection.rule
+        table, rows = self._table, projection.rows
+        ends = [
+            np.searchsorted(self._numbers(parts), self._placement.numbers(ids[rows]))
+            for parts, ids in (
+                (projection.rule.sources, table.source),
+                (projection.rule.targets, table.target),
+            )
+        ]
+        listed = FromArrays(ends[0], ends[1], projection.weights, table.delay[rows] * self._network.dt)
+        return dict.fromkeys(projection.rule.keys.keys() - {"stream"}) | {"rule": self.lists.add(listed)}
+
+    def present_kind(self, projection: Projection) -> Kind:
+        """Return the kind that the script has given to its synapses by now."""
+        if not len(projection.rows):
+            return projection.rule.kind if projection.rule else projection.kind
+        kind, *others = (self._table.kinds[int(it)] for it in np.unique(self._table.kind[projection.rows]))
+        if any(it.params != kind.params for it in others):
+            refuse(
+                f"giving only some of the alike {kind.model} new parameters after Simulate",
+                "set them for all, or let them differ from the start",
+            )
+        return kind
+
+    def with_weights(self, projection: Projection, rows: Ints, weights: Floats) -> tuple[Any, Floats]:
+        """Give some ascending rows new weights. Return a `choice` that covers them, and its weights."""
+        table, is_set = self._table, among(projection.rows, rows)
+        projection.weights[is_set] = weights[np.searchsorted(rows, projection.rows[is_set])]
+        sources, targets = np.unique(table.source[rows]), np.unique(table.target[rows])
+        is_sent = among(table.source[projection.rows], sources) & among(
+            table.target[projection.rows], targets
+        )
+        return self.choice(projection.number, sources, targets), projection.weights[is_sent]
+
+    def choice(self, number: int, sources: Ints | None = None, targets: Ints | None = None) -> Any:
+        """Name to the ranks the synapses of a projection between these nodes. `None` is all."""
+        return [number], *(
+            None if it is None else ranges(self._placement.numbers(it)) for it in (sources, targets)
+        )
+
+    def _add(self, kind: Kind, rule: Rule | None = None) -> Projection:
+        self.all.append(Projection(len(self.all), kind, rule, np.empty(0, np.int64), np.empty(0)))
+        return self.all[-1]
+
+    def _add_lists(self, rows: Ints, sources: Ints, weights: Floats, *, are_kept: bool) -> list[Tree]:
+        """There is a list for each kind of synapses and each model of targets."""
+        table, placement, entries = self._table, self._placement, []
+        targets = placement.numbers(table.target[rows])
+        owners = placement.population_numbers(targets)
+        models = np.unique(
+            [f"{it.model} {it.receptors}" for it in placement.populations], return_inverse=True
+        )[1]
+        if len(alike := groups(table.kind[rows], models[owners])) > _MOST_KINDS:
+            refuse(f"synapses with more than {_MOST_KINDS} sets of parameters", "round those to fewer values")
+        for at in alike:
+            kind = table.kinds[table.kind[rows[at[0]]]]
+            receptor = placement.populations[owners[at[0]]].receptor(kind.receptor)
+            (source, from_), (target, onto) = (self._whole_populations(it[at]) for it in (sources, targets))
+            projection = self._add(kind)
+            # A parrot repeats a spike whatever its weight is, so the ranks never hear of that.
+            if is_repeated := receptor == "input":
+                if kind.base not in ("static_synapse", "bernoulli_synapse"):
+                    refuse(f"a {kind.model} whose spikes a parrot repeats", "give it receptor_type 1")
+                if are_kept and self._network.step:
+                    refuse("connecting a neuron to a parrot after Simulate", "connect them before")
+            listed = np.ones(len(at)) if is_repeated else weights[at]
+            rule = self.lists.add(FromArrays(from_, onto, listed, table.delay[rows[at]] * self._network.dt))
+            if are_kept and not is_repeated:
+                projection.weights = listed
+                self.adopt_rows(projection, rows[at])
+            keys = {"source": source, "target": target, "rule": rule, "stream": self._network.new_stream()}
+            entries.append(given(**keys, receptor=receptor, **kind.native_keys()))
+        return entries
+
+    def _whole_populations(self, numbers: Ints) -> tuple[list[str], Ints]:
+        """Return the populations that have these neurons, and the position of each neuron in their union."""
+        populations, owners = self._placement.populations, self._placement.population_numbers(numbers)
+        is_used = np.bincount(owners, minlength=len(populations)) > 0
+        left_out = np.cumsum([it.size for it in populations] * ~is_used)
+        return [populations[it].name for it in np.flatnonzero(is_used)], numbers - left_out[owners]
+
+    def _populations(self, parts: list[Part]) -> list[Any]:
+        blocks = {it.block for it in parts}
+        return [it for it in self._placement.populations if it.block in blocks]
+
+    def _numbers(self, parts: list[Part]) -> Ints:
+        return np.sort(self._placement.numbers(np.concatenate([it.block.first + it.indices for it in parts])))
+
+    def _end(self, parts: list[Part]) -> list[object]:
+        """Many rules have the same collection at an end, and they keep its parts alive."""
+        if id(parts) not in self._ends:
+            self._ends[id(parts)] = self._placement.end(self._numbers(parts))
+        return self._ends[id(parts)]

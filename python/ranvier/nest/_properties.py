@@ -1,0 +1,180 @@
+"""Reading and setting the properties of nodes and the defaults of models."""
+
+from __future__ import annotations
+
+import os
+import warnings
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+
+from ranvier.nest._arrays import Ints
+from ranvier.nest._catalog import Model, Role, facts_of
+from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
+from ranvier.nest._kernel import kernel
+from ranvier.nest._nodes import Block, Part, filled
+from ranvier.nest._outputs import Files, Output
+from ranvier.nest._parameters import Parameter, Sites, evaluate
+from ranvier.nest._placement import is_structural
+
+_OF_EVERY_NODE = "global_id", "local", "model", "thread", "vp"
+
+
+def is_sequence(value: object) -> bool:
+    """Tell whether a script has given several values."""
+    return (
+        isinstance(value, Iterable) and not isinstance(value, str | Mapping) and getattr(value, "ndim", 1) > 0
+    )
+
+
+def names_of(block: Block) -> list[str]:
+    """Return the properties that these nodes have."""
+    names = [*_OF_EVERY_NODE, *block.model.fixed, *block.model.defaults]
+    return sorted(names + ["events", "filenames", "n_events"] * ("record_to" in block.values))
+
+
+def get(parts: list[Part], name: str) -> list[Any]:
+    """Return a property of each node."""
+    return [value for block, indices, _ in parts for value in _get(block, indices, name)]
+
+
+def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
+    """Give so many nodes new values: one for all, one each, or a `Parameter`."""
+    changes = [
+        (block, indices, name, *converted)
+        for block, indices, span in parts
+        for name, value in values.items()
+        if (converted := _for_part(Part(block, indices, span), size, name, value))
+    ]
+    for block, indices, _ in parts:
+        if "record_to" in block.values:
+            kernel.opened = kernel.opened if values.keys() == {"n_events"} else None
+            outputs = [_output(block.first + it) for it in indices.tolist()]
+            for output in outputs if "n_events" in values else ():
+                output.clear()
+    for block, indices, name, is_each, value in changes:
+        (block.put_each if is_each else block.put)(name, indices, value)
+        if kernel.network.has_run and "record_to" not in block.values:
+            kernel.network.changed_nodes[block].setdefault(name, []).append(indices)
+
+
+def converted_defaults(model: Model, values: Mapping[str, Any]) -> dict[str, Any]:
+    """Return new defaults of a model, without those that only repeat what cannot be set."""
+    return {name: _converted(model, name, it) for name, it in values.items() if _is_settable(model, name, it)}
+
+
+def _get(block: Block, indices: Ints, name: str) -> list[Any]:
+    model = block.model
+    if name in model.defaults:
+        if name in model.variables and kernel.runner:
+            with kernel.running() as runner:
+                runner.read_variable(block, name)
+        values = (
+            block.each[name][indices].tolist() if name in block.each else [block.values[name]] * len(indices)
+        )
+        return [it.copy() for it in values] if isinstance(values[0], list | np.ndarray) else values
+    ids: list[int] = (block.first + indices).tolist()
+    if name not in _OF_EVERY_NODE and name not in names_of(block):
+        raise UnknownKey(_lacking(model, name, names_of(block)))
+    match name:
+        case "global_id":
+            return ids
+        case "thread" | "vp":
+            return [it % kernel.settings["local_num_threads"] for it in ids]
+        case "events":
+            return [_output(it).events() for it in ids]
+        case "n_events":
+            return [_output(it).count for it in ids]
+        case "filenames":
+            files = Files(*(kernel.get(it) for it in Files._fields))
+            return [
+                list(it.paths or it.filenames(files)) if it.device["record_to"] == "ascii" else []
+                for it in map(_output, ids)
+            ]
+        case "recordables" if model.role == Role.NEURON:
+            lists = [it for it in model.defaults if is_structural(block, it)]
+            return (
+                [facts_of(model.base, {key: block.value(key, it) for key in lists})[0] for it in indices]
+                if block.each.keys() & lists
+                else [facts_of(model.base, {key: block.values[key] for key in lists})[0]] * len(ids)
+            )
+    return [{"local": True, "model": model.name, **model.fixed}[name]] * len(ids)
+
+
+def _output(node: int) -> Output:
+    """Return a recorder's output, with all events so far."""
+    if kernel.runner:
+        with kernel.running() as runner:
+            kernel.recorders.catch_up(node, runner.placement, runner.ranks.results)
+    return kernel.recorders[node]
+
+
+def _for_part(part: Part, size: int, name: str, value: Any) -> tuple[bool, Any] | None:
+    """Return whether there is a value for each node, and the value or the array. `None` is nothing to set."""
+    (block, indices, span), model = part, part.block.model
+    if name == "n_events" and "record_to" in block.values:
+        if np.any(value):
+            raise NESTErrors.BadProperty("n_events can only be set to 0, which clears the events")
+        return None
+    if not _is_settable(model, name, value):
+        return None
+    default = model.defaults[name]
+    if isinstance(value, Parameter):
+        places = {"pos": block.layer.positions[indices]} if block.layer else {}
+        value = evaluate(value, Sites(len(indices), places))
+    elif not is_sequence(value) or (
+        is_sequence(default) and not (len(value) and is_sequence(next(iter(value))))
+    ):
+        return False, _converted(model, name, value)
+    elif len(value := value if isinstance(value, np.ndarray) else list(value)) >= size:
+        if len(value) > size:
+            warnings.warn(
+                f"as in NEST, only the first {size} of {len(value)} values of {name} are used", stacklevel=5
+            )
+        value = value[span]
+    else:
+        raise IndexError(f"there are {len(value)} values of {name} for {size} nodes; give one for each")
+    if isinstance(default, float) and (array := np.asarray(value)).ndim == 1 and array.dtype.kind in "iuf":
+        return True, array.astype(np.float64)
+    each = filled(len(value), default)
+    for at, it in enumerate(value):
+        each[at] = _converted(model, name, it)
+    return True, each
+
+
+def _is_settable(model: Model, name: str, value: Any) -> bool:
+    if name in model.defaults:
+        return True
+    if name in ("model", "synapse_model", "num_connections", "recordables"):
+        # Scripts pass on what `GetDefaults` gave them.
+        return False
+    if name not in model.fixed:
+        raise NESTErrors.DictError(_lacking(model, name, model.defaults))
+    if value != model.fixed[name]:
+        refuse(f"{name}={value!r} for a {model.name}", f"leave it at {model.fixed[name]!r}")
+    return False
+
+
+def _lacking(model: Model, name: str, known: Iterable[str]) -> str:
+    if name in ("t_spike", "post_trace", "archiver_length"):
+        return f"Ranvier's neurons do not tell their {name}; use a spike_recorder"
+    return unknown(f"property of {model.name}", name, known)
+
+
+def _converted(model: Model, name: str, value: Any) -> Any:
+    """Return a copy of one value, with the type of its default."""
+    default = model.defaults[name]
+    value = value.item() if isinstance(value, np.generic | np.ndarray) and not np.ndim(value) else value
+    if isinstance(value, Parameter):
+        value = value.GetValue()
+    are_numbers = isinstance(default, int | float) and isinstance(value, int | float)
+    if are_numbers and (isinstance(default, float) or value == type(default)(value)):
+        return type(default)(value)
+    if isinstance(default, str) and isinstance(value, str | os.PathLike):
+        return os.fspath(value)
+    if is_sequence(default) and is_sequence(value):
+        return list(map(str, value)) if isinstance(default, list) else np.array(value, np.float64)
+    raise NESTErrors.TypeMismatch(
+        f"{name} of {model.name} cannot be {value!r}; give something like {default!r}"
+    )

@@ -1,0 +1,169 @@
+"""The `Simulation` behind a script, with a record of all that was done to it.
+
+A run cannot gain populations or projections. If a script adds some after `Simulate`, the record is played
+again on a model that has them from the start, where they do nothing.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from itertools import takewhile
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier import _native
+from ranvier._fronts import segments
+from ranvier._lists import Lists
+from ranvier._tree import Tree, checked, given
+from ranvier.model import Model
+from ranvier.nest._arrays import Floats, Ints
+from ranvier.nest._errors import refuse
+from ranvier.nest._placement import NEURON_MODELS
+from ranvier.nest._stimuli import Stimulus
+from ranvier.reading import Run
+from ranvier.simulation import Simulation
+from ranvier.stimulation import put_stimuli
+
+# A stretch of more steps times neurons is a launch, which shows its progress and ends with a commit.
+_MOST_WITHOUT_COMMIT = 10**8
+
+
+class Ranks:
+    """Computes one segment of a script. Until `start`, changes only go into its first model.
+
+    Args:
+        dt: The length of a step, in ms.
+        store: Where the segment is kept, unless that is a temporary place.
+        options: Those of a `Simulation`.
+        earlier: The simulation of an earlier segment, whose processes this one takes over.
+    """
+
+    def __init__(
+        self, dt: float, store: str | None, options: dict[str, Any], earlier: Simulation | None
+    ) -> None:
+        self._dt, self._store, self._options = dt, store, options
+        self.simulation = earlier
+        self._tree: Tree = {"name": "NEST", "dt": dt, "populations": [], "projections": []}
+        self._lists = Lists()
+        self._history: list[Callable[[Simulation], Any]] = []
+        # Whether the simulation has all of the tree and of the history, and whether it has ever had any.
+        self._is_current = self.has_begun = False
+        self._step = 0
+
+    def extend(self, populations: list[Tree], projections: list[Tree], lists: Lists) -> None:
+        """Add to the model."""
+        if populations or projections:
+            self._tree["populations"] += populations
+            self._tree["projections"] += projections
+            self._lists, self._is_current = lists, False
+
+    def start(self) -> None:
+        """Bring a simulation of the extended model to the present step."""
+        if self._is_current or not self._tree["populations"]:
+            return
+        digest = self.results().digest if self.has_begun and self._step else None
+        store = (
+            f"{self._store}-from-{self._step * self._dt:.15g}ms" if self._store and digest else self._store
+        )
+        self.simulation = segments.begin(self._first_model(), store, self._options, self.simulation)
+        for action in self._history:
+            action(self.simulation)
+        self._is_current = self.has_begun = True
+        if digest and digest != self.results().digest:
+            refuse("this addition after Simulate, with which the past came out differently", "make it before")
+
+    def record(self, records: dict[str, Tree]) -> None:
+        """Give populations a new `record`."""
+
+        def action(simulation: Simulation) -> None:
+            for name, record in records.items():
+                simulation.model._entries[name]["record"] = record
+            simulation.model._note_change()
+
+        self._do(action)
+
+    def change_projection(self, number: int, keys: Tree) -> None:
+        """Give a projection other keys. `None` removes one."""
+
+        def action(simulation: Simulation) -> None:
+            model = simulation.model
+            model._tree["projections"][number] = given(**model._tree["projections"][number] | keys)
+            model._lists = self._lists
+            model._note_change()
+
+        self._do(action)
+
+    def stimulate(self, stimuli: list[Stimulus]) -> None:
+        """Put drives and currents into their places."""
+        if stimuli:
+            self._do(lambda simulation: put_stimuli(simulation.model, stimuli))
+
+    def set(self, population: str, neurons: Ints, values: Tree) -> None:
+        """Give some neurons of a population new parameters or variables."""
+
+        def action(simulation: Simulation) -> None:
+            whole = simulation.model._populations[population]
+            simulation.set(whole if len(neurons) == whole.size else whole[neurons], values)
+
+        self._do(action)
+
+    def set_weights(self, choice: Any, weights: Floats) -> None:
+        """Give each of the chosen synapses a weight."""
+        self._do(lambda simulation: simulation._list_weights(choice, weights))
+
+    def fire(self, population: str, neurons: Ints, steps: Ints) -> None:
+        """Have neurons of a source fire in these steps."""
+        spikes = neurons.astype(np.uint32), steps.astype(np.uint32)
+        self._do(lambda simulation: simulation._fire([(simulation.model._places[population], *spikes)]))
+
+    def advance(self, until: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32]] | None:
+        """Go on through this step. Return the spikes' steps and neurons, unless only the store has them."""
+        steps, self._step = until - self._step, until
+        size = sum(it["size"] for it in self._tree["populations"])
+        if size and (steps * size > _MOST_WITHOUT_COMMIT or (self._store and steps == until)):
+            self._do(lambda simulation: simulation.run(steps * self._dt))
+            return None
+        spikes = self._do(lambda simulation: simulation.advance(steps * self._dt))
+        return (np.empty(0, np.uint32),) * 2 if spikes is None else (spikes.steps, spikes.neurons)
+
+    def values(self, population: str, name: str) -> Floats:
+        """Return a variable of all neurons of a population."""
+        assert self.simulation
+        return self.simulation.get(population, name)
+
+    def weights(self, choice: Any) -> tuple[NDArray[np.uint32], NDArray[np.uint32], Floats, Floats]:
+        """Return the sources, the targets, the weights and the delays of the chosen synapses."""
+        assert self.simulation
+        return self.simulation._call(lambda it: it.get(_native.Query.weights(choice))).synapses(self._dt)
+
+    def results(self) -> Run:
+        """Commit, and return all that has been simulated."""
+        assert self.simulation
+        return self.simulation.results
+
+    def count_spikes(self, through: int) -> int:
+        """Return the number of all spikes through a step. The store knows that only at its commits."""
+        if not through:
+            return 0
+        if known := self.results()._log.results_through(through):
+            return int(known["spikes"])
+        with Simulation(
+            self._first_model(), progress=False, **{it: self._options[it] for it in ("seed", "trial")}
+        ) as again:
+            for action in takewhile(lambda _: again._session.step < through, self._history):
+                action(again)
+            return int(again.results._totals()["spikes"])
+
+    def _first_model(self) -> Model:
+        used = {it["model"] for it in self._tree["populations"]}
+        own = {name: it for name, it in NEURON_MODELS.items() if name in used}
+        model = Model()
+        model._lists = self._lists
+        return model._adopt(checked(given(**self._tree, neuron_models=own or None)))
+
+    def _do(self, action: Callable[[Simulation], Any]) -> Any:
+        result = action(self.simulation) if self.simulation and self._is_current else None
+        self._history.append(action)
+        return result

@@ -1,0 +1,207 @@
+"""Who records what, and dealing the spikes and the samples of a run out to the recorders."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from ranvier._fronts.spelling import part
+from ranvier._tree import Tree
+from ranvier.nest import _signals
+from ranvier.nest._arrays import Floats, Ints, groups, ranges, spans
+from ranvier.nest._catalog import Role
+from ranvier.nest._errors import NESTErrors, unknown
+from ranvier.nest._network import Network
+from ranvier.nest._nodes import Block
+from ranvier.nest._outputs import Files, Output
+from ranvier.nest._placement import Placement
+from ranvier.reading import Run
+
+
+@dataclass
+class _Meter:
+    """The nodes that a multimeter samples, the step after which it does so for each, and how far it has."""
+
+    taken: int
+    targets: Ints = field(default_factory=lambda: np.empty(0, np.int64))
+    since: Ints = field(default_factory=lambda: np.empty(0, np.int64))
+
+
+class Recorders:
+    """All of a network. Events reach a recorder only when it is read or changed, or has to write them."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._outputs: dict[int, Output] = {}
+        self._meters: dict[int, _Meter] = {}
+        # Each connection to a spike recorder, by sender, and for each id the place of its first.
+        self._senders = self._recorders = np.empty(0, np.int64)
+        self._firsts = np.zeros(2, np.int64)
+        # The senders and the steps of spikes that have yet to be dealt out.
+        self._spikes: list[tuple[Ints, Ints]] = []
+        # For each generator that is sampled, its properties with the step after which they held.
+        self._generators: dict[int, list[tuple[int, Tree]]] = {}
+        self._rows = 0
+        self._writers: list[int] = []
+
+    def __getitem__(self, node: int) -> Output:
+        if node not in self._outputs:
+            self._outputs[node] = Output(self._network, node)
+        return self._outputs[node]
+
+    def extend(self) -> bool:
+        """Take in the new connections of recorders, and tell whether there are any."""
+        network, table, new = self._network, self._network.table, slice(self._rows, None)
+        sources, targets = table.source[new], table.target[new]
+        roles = network.nodes.roles(sources)
+        is_tap = (roles <= Role.PARROT) & (network.nodes.roles(targets) == Role.SPIKE_RECORDER)
+        self.deal_out()
+        senders, recorders = (
+            np.append(self._senders, sources[is_tap]),
+            np.append(self._recorders, targets[is_tap]),
+        )
+        order = np.argsort(senders, kind="stable")
+        self._senders, self._recorders = senders[order], recorders[order]
+        self._firsts = np.append(0, np.cumsum(np.bincount(senders, minlength=network.nodes.count + 1)))
+        meters, targets = sources[roles == Role.METER], targets[roles == Role.METER]
+        for at in groups(meters):
+            meter = self._meters.setdefault(int(meters[at[0]]), _Meter(network.step))
+            meter.targets = np.append(meter.targets, targets[at])
+            meter.since = np.append(meter.since, np.full(len(at), network.step))
+        for node in targets[network.nodes.roles(targets) != Role.NEURON].tolist():
+            self._generators.setdefault(node, [])
+        self._rows = table.size
+        return bool(is_tap.any() or len(meters))
+
+    def records(self, placement: Placement) -> dict[str, Tree]:
+        """Return the `record` of each population that has one."""
+        records: dict[str, Tree] = defaultdict(lambda: {"spikes": False})
+        numbers = np.flatnonzero(np.diff(self._firsts)[placement.ids])
+        for population, at in placement.by_population(numbers):
+            is_whole = len(at) == population.size
+            records[population.name]["spikes"] = is_whole or {"neurons": part(numbers[at] - population.first)}
+        wanted = defaultdict(list)
+        for node, meter in self._meters.items():
+            neurons = meter.targets[self._network.nodes.roles(meter.targets) == Role.NEURON]
+            numbers, every = placement.numbers(neurons), math.gcd(*self._grid(node))
+            for population, at in placement.by_population(numbers):
+                for name in self[node].columns:
+                    for variable in population.variables_of(name):
+                        wanted[population.name, variable].append((numbers[at] - population.first, every))
+        # A population has one interval for a variable, so meters that differ share a finer one.
+        for (name, variable), wishes in wanted.items():
+            indices, intervals = zip(*wishes, strict=True)
+            interval = self._network.ms(math.gcd(*intervals))
+            records[name][variable] = {
+                "neurons": part(np.unique(np.concatenate(indices))),
+                "interval": interval,
+            }
+        return dict(records)
+
+    @property
+    def wants_spikes(self) -> bool:
+        """Whether any neuron is connected to a spike recorder."""
+        return len(self._senders) > 0
+
+    def open(self, files: Files) -> None:
+        """Make the text files of all recorders that write any."""
+        self._writers = [
+            block.first + index
+            for block in self._network.nodes.blocks
+            if "record_to" in block.values
+            for index in np.flatnonzero(block.column("record_to", np.arange(block.size)) != "memory").tolist()
+        ]
+        for node in self._writers:
+            self[node].open(files)
+
+    def write(self, placement: Placement, results: Callable[[], Run]) -> None:
+        """Bring all recorders up to date that do not keep their events."""
+        for node in self._writers:
+            self.catch_up(node, placement, results)
+
+    def take_spikes(self, senders: Ints, steps: Ints) -> None:
+        """Take the next spikes of neurons."""
+        self._spikes.append((senders, steps))
+        if self._writers:
+            self.deal_out()
+
+    def take_events(self, recorders: Ints, senders: Ints, steps: Ints) -> None:
+        """Give each spike to its recorder."""
+        for at in groups(recorders):
+            self[int(recorders[at[0]])].add(senders[at], steps[at])
+
+    def deal_out(self) -> None:
+        """Give the spikes of neurons to their recorders."""
+        if self._spikes:
+            (senders, steps), self._spikes = map(np.concatenate, zip(*self._spikes, strict=True)), []
+            spikes, taps = spans(self._firsts[senders], self._firsts[senders + 1] - self._firsts[senders])
+            self.take_events(self._recorders[taps], senders[spikes], steps[spikes])
+
+    def catch_up(self, node: int, placement: Placement, results: Callable[[], Run]) -> None:
+        """Give a recorder all events that it would have in NEST by now."""
+        if not (meter := self._meters.get(node)):
+            return self.deal_out()
+        network, (interval, offset) = self._network, self._grid(node)
+        first = offset + max((meter.taken - offset) // interval + 1, 0) * interval
+        if len(steps := np.arange(first, network.delivered + 1, interval)) and self[node].columns:
+            columns = [self._samples(it, meter, steps, placement, results) for it in self[node].columns]
+            times, places = np.nonzero(steps[:, None] > meter.since)
+            # NEST asks one node after the other for its samples of a slice.
+            if interval < network.delay_extremes[0]:
+                order = np.lexsort((places, (steps[times] - 1) // network.delay_extremes[0]))
+                times, places = times[order], places[order]
+            self[node].add(meter.targets[places], steps[times], *(it[times, places] for it in columns))
+        meter.taken = max(meter.taken, network.delivered)
+        return None
+
+    def _grid(self, node: int) -> tuple[int, int]:
+        device = self[node].device
+        interval, offset = (self._network.steps(f"an {it}", device[it]) for it in ("interval", "offset"))
+        if interval < 1:
+            raise NESTErrors.BadProperty("the interval of a multimeter must be at least the resolution")
+        return interval, offset
+
+    def _samples(
+        self, name: str, meter: _Meter, steps: Ints, placement: Placement, results: Callable[[], Run]
+    ) -> Floats:
+        """Return one recordable by step and target."""
+        nodes, (targets, places) = self._network.nodes, np.unique(meter.targets, return_inverse=True)
+        values, is_neuron = np.zeros((len(steps), len(targets))), nodes.roles(targets) == Role.NEURON
+        for column in np.flatnonzero(~is_neuron):
+            block = nodes.block_of(targets[column])
+            values[:, column] = self._signal(name, block, targets[column] - block.first, steps)
+        numbers, owners = placement.numbers(targets[is_neuron]), defaultdict(list)
+        for population, at in placement.by_population(numbers):
+            for variable in population.variables_of(name):
+                owners[variable].append(numbers[at])
+        for variable, neurons in owners.items():
+            run, chosen = results(), ranges(np.concatenate(neurons))
+            which = variable, run._recording.traces[2].index(variable)
+            found_steps, found_neurons, found = run._log.samples(
+                int(steps[0]) - 1, int(steps[-1]), chosen, which
+            )
+            is_due = steps[times := steps.searchsorted(found_steps)] == found_steps
+            values[times[is_due], targets.searchsorted(placement.ids[found_neurons[is_due]])] += found[is_due]
+        return values[:, places]
+
+    def _signal(self, name: str, block: Block, index: int, steps: Ints) -> Floats:
+        """Return what a generator has sent, by the properties that it had at each step."""
+        if name not in (known := block.model.fixed.get("recordables", [])):
+            raise NESTErrors.IllegalConnection(unknown(f"recordable of {block.model.name}", name, known))
+        values = np.zeros(len(steps))
+        for since, generator in self._generators[block.first + index]:
+            own, active = steps[steps > since], _signals.stamps(self._network, block.model, generator)
+            is_shown = (name == "rate") | ((own >= active.start) & (own < active.stop))
+            values[steps > since] = is_shown * _signals.sampled(block.model, generator, own, self._network.dt)
+            values[steps > since] *= generator.get(_signals.STRENGTHS.get(block.model.base, ""), 1)
+        return values
+
+    def note_generators(self) -> None:
+        """Keep the properties that sampled generators have from now on."""
+        nodes = self._network.nodes
+        for node, history in self._generators.items():
+            history.append((self._network.step, (block := nodes.block_of(node)).status(node - block.first)))

@@ -1,0 +1,339 @@
+"""NEST's `SynapseCollection`, and finding the connections that make one up."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from ranvier._clock import Clock
+from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
+from ranvier.nest._catalog import Role, learns
+from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
+from ranvier.nest._kernel import kernel
+from ranvier.nest._network import Network
+from ranvier.nest._node_collection import to_json
+from ranvier.nest._parameters import Parameter, Sites, evaluate
+from ranvier.nest._synapses import Kind, Rule, pair_keys
+
+# Without a `rule`, `row` is that of the table. With one, it counts the earlier synapses of the same pair.
+_CONNECTION = np.dtype(
+    [
+        *((it, np.int64) for it in ("source", "target", "row")),
+        ("rule", np.int32),
+        ("delay", np.int32),
+        ("weight", np.float64),
+    ]
+)
+_OF_ALL = "delay", "receptor", "source", "synapse_model", "target", "weight"
+_MOST_PRINTED = 30
+
+
+@dataclass
+class _Found:
+    """The answer to one `GetConnections`, which all parts of that collection share.
+
+    Attributes:
+        learnt: By rule, the step of the last reading between these nodes, with its pairs and weights.
+    """
+
+    network: Network
+    sources: Ints | None
+    targets: Ints | None
+    learnt: dict[Rule, tuple[int, Ints, Floats]] = field(default_factory=dict)
+
+
+def find(
+    sources: Ints | None, targets: Ints | None, model: str | None, label: int | None
+) -> SynapseCollection:
+    """Return the connections that fit, in NEST's order: by synapse model, and then by source."""
+    network, table = kernel.network, kernel.network.table
+
+    def fits(kind: Kind) -> bool:
+        return model in (None, kind.model) and label in (None, kind.label)
+
+    rows = table.between(sources, targets)
+    rows = rows[np.array(list(map(fits, table.kinds)), bool)[table.kind[rows]]]
+    pieces = [_connections(table.source[rows], table.target[rows], rows, -1, 0, 0)]
+    for number, rule in enumerate(network.rules):
+        if rule.rows is None and fits(rule.kind) and rule.may_join(sources, targets):
+            source, target, delay, weight = rule.drawn(sources, targets)
+            pieces.append(
+                _connections(source, target, repeats_before(pair_keys(source, target)), number, delay, weight)
+            )
+    found = SynapseCollection(np.concatenate(pieces), _Found(network, sources, targets))
+    return found._sorted() if len(found) > 1 else found
+
+
+def _connections(*columns: Any) -> Any:
+    connections = np.empty(len(columns[0]), _CONNECTION)
+    for name, column in zip(_CONNECTION.names or (), columns, strict=True):
+        connections[name] = column
+    return connections
+
+
+class SynapseCollection:
+    """Connections, whose properties can be read and set as attributes. `GetConnections` makes them."""
+
+    _connections: Any
+    _found: _Found
+    print_full: bool
+
+    def __init__(self, connections: Any, found: _Found) -> None:
+        vars(self).update(_connections=connections, _found=found, print_full=False)
+
+    def get(self, keys: Any = None, output: str = "") -> Any:
+        """Return all properties, one, or a dictionary of some: a value for one connection, or else a list."""
+        if not self and not output:
+            return {} if keys is None else ()
+        names = self._names() if keys is None else [keys] if isinstance(keys, str) else keys
+        columns = {it: self._column(it) for it in names}
+        if output == "pandas":
+            import pandas
+
+            return pandas.DataFrame(columns, index=self._connections["source"])
+        values = {name: it.item() if len(self) == 1 else it.tolist() for name, it in columns.items()}
+        result = values[keys] if isinstance(keys, str) else values
+        return to_json(result) if output == "json" else result
+
+    def set(self, params: Any = None, **kwargs: Any) -> None:
+        """Set properties by keywords, by a dictionary, or by a list with a dictionary for each connection."""
+        if kwargs and params:
+            raise TypeError("give either a dictionary or keywords")
+        if params is None or isinstance(params, Mapping):
+            for name, value in (kwargs or params or {}).items() if self else ():
+                self._set(name, value)
+            return
+        if len(params) != len(self):
+            raise TypeError(
+                f"there are {len(params)} dictionaries for {len(self)} connections; give one for each"
+            )
+        for name in dict.fromkeys(name for it in params for name in it):
+            places = [at for at, it in enumerate(params) if name in it]
+            self[places]._set(name, [params[at][name] for at in places])
+
+    def sources(self) -> Iterator[int]:
+        """Return the id of each source."""
+        return map(int, self._connections["source"])
+
+    def targets(self) -> Iterator[int]:
+        """Return the id of each target."""
+        return map(int, self._connections["target"])
+
+    def disconnect(self) -> None:
+        """Refuse to remove them."""
+        refuse("removing connections", "set their weight to 0")
+
+    @property
+    def distance(self) -> tuple[float, ...]:
+        """The length of each, or NaN between nodes without positions."""
+        nodes, distances = self._network.nodes, np.full(len(self), np.nan)
+        source, target = self._connections["source"], self._connections["target"]
+        for at in groups(nodes.block_numbers(source), nodes.block_numbers(target)):
+            pre, post = nodes.block_of(source[at[0]]), nodes.block_of(target[at[0]])
+            if pre.layer and post.layer:
+                offsets = (
+                    post.layer.positions[target[at] - post.first]
+                    - pre.layer.positions[source[at] - pre.first]
+                )
+                distances[at] = np.linalg.norm(post.layer.shortest(offsets), axis=1)
+        return tuple(distances.tolist())
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return self.get(name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name == "print_full":
+            vars(self)[name] = value
+        else:
+            self.set({name: value})
+
+    def __len__(self) -> int:
+        return len(self._connections)
+
+    def __getitem__(self, key: Any) -> SynapseCollection:
+        return SynapseCollection(
+            self._connections[[key] if isinstance(key, int | np.integer) else key], self._found
+        )
+
+    def __iter__(self) -> Iterator[SynapseCollection]:
+        return (self[at : at + 1] for at in range(len(self)))
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, SynapseCollection) and np.array_equal(self._connections, other._connections)
+
+    def __str__(self) -> str:
+        if not self:
+            return "There are no connections in this collection."
+        shown = self if self.print_full else self[:_MOST_PRINTED]
+        rows = zip(*map(shown._column, ("source", "target", "synapse_model", "weight", "delay")), strict=True)
+        lines = [f"{'source':>8} {'target':>8} {'synapse model':>20} {'weight':>8} {'delay':>7}"]
+        lines += [
+            f"{a:8} {b:8} {model:>20} {weight:#8.4g} {delay:#7.4g}" for a, b, model, weight, delay in rows
+        ]
+        return "\n".join(lines + [f"and {len(self) - len(shown):,} more"] * (len(shown) < len(self)))
+
+    @property
+    def _network(self) -> Network:
+        if self._found.network is not kernel.network:
+            raise NESTErrors.KernelException("these connections were made before the last ResetKernel")
+        return kernel.network
+
+    def _pieces(self) -> Iterator[tuple[Any, Rule | Ints]]:
+        """Yield the places of some connections, with their rule or else their rows of the table."""
+        network, numbers = self._network, self._connections["rule"]
+        for at in [slice(1)] if len(self) == 1 else groups(numbers):
+            own = self._connections[at]
+            rule = network.rules[own["rule"][0]] if own["rule"][0] >= 0 else None
+            if rule and rule.rows is not None:
+                yield (
+                    at,
+                    rule.rows.start
+                    + rule.pairs.searchsorted(pair_keys(own["source"], own["target"]))
+                    + own["row"],
+                )
+            else:
+                yield at, rule or own["row"]
+
+    def _kinds(self) -> Ints:
+        """Return the number of each connection's kind."""
+        table, kinds = self._network.table, np.empty(len(self), np.int64)
+        for at, owner in self._pieces():
+            kinds[at] = table.number_of(owner.kind) if isinstance(owner, Rule) else table.kind[owner]
+        return kinds
+
+    def _sorted(self) -> SynapseCollection:
+        network, kinds = self._network, self._kinds()
+        source, target, names = (
+            self._connections["source"],
+            self._connections["target"],
+            network.catalog.names(of_synapses=True),
+        )
+        # Connections between neurons come first, then those to devices, and then those from devices.
+        devices = np.maximum(
+            network.nodes.roles(target) > Role.PARROT, 2 * (network.nodes.roles(source) > Role.PARROT)
+        )
+        models = np.array([names.index(it.model) for it in network.table.kinds])[kinds]
+        return self[np.argsort(pair_keys(models * 3 + devices, source), kind="stable")]
+
+    def _names(self) -> list[str]:
+        """Return the properties that all of them have."""
+        kinds = [self._network.table.kinds[it] for it in np.unique(self._kinds())]
+        own = [
+            {name for name, value in _properties_of(it).items() if not isinstance(value, str)} for it in kinds
+        ]
+        return sorted(set.intersection(*own or [set()]).union(_OF_ALL))
+
+    def _column(self, name: str) -> Any:
+        if name in ("source", "target"):
+            return self._connections[name]
+        network = self._network
+        if name in ("weight", "delay"):
+            values = self._connections[name].copy()
+            for at, owner in self._pieces():
+                if name == "weight":
+                    values[at] = self._weights(self._connections[at], owner)
+                elif not isinstance(owner, Rule):
+                    values[at] = network.table.delay[owner]
+            return values if name == "weight" else Clock(network.dt).all_ms(values)
+        numbers, places = np.unique(self._kinds(), return_inverse=True)
+        values = []
+        for kind in (network.table.kinds[it] for it in numbers):
+            if name not in (own := _properties_of(kind)):
+                raise UnknownKey(unknown(f"property of {kind.model}", name, [*own, *_OF_ALL]))
+            if isinstance(own[name], str) and name != "synapse_model":
+                refuse(
+                    f"reading a {name} that the ranks draw for each synapse",
+                    "give Connect an array of values",
+                )
+            values.append(own[name])
+        return np.array(values)[places]
+
+    def _weights(self, connections: Any, owner: Rule | Ints) -> Any:
+        network, found = self._network, self._found
+        if not isinstance(owner, Rule):
+            if kernel.runner:
+                with kernel.running() as runner:
+                    runner.read_weights(owner)
+            return network.table.weight[owner]
+        if owner.projection is None or not learns(owner.kind.base):
+            return owner.keys["weight"] if isinstance(owner.keys["weight"], float) else connections["weight"]
+        if found.learnt.get(owner, [None])[0] != network.step:
+            with kernel.running() as runner:
+                found.learnt[owner] = (
+                    network.step,
+                    *runner.read_rule(owner.projection, found.sources, found.targets),
+                )
+        _, pairs, weights = found.learnt[owner]
+        return weights[
+            pairs.searchsorted(pair_keys(connections["source"], connections["target"])) + connections["row"]
+        ]
+
+    def _set(self, name: str, value: Any) -> None:
+        network, table = self._network, self._network.table
+        values = (
+            evaluate(value, Sites(len(self)))
+            if isinstance(value, Parameter)
+            else np.asarray(value, np.float64)
+        )
+        if values.shape not in ((), (len(self),)):
+            raise IndexError(f"there are {values.size} values of {name} for {len(self)} connections")
+        if name not in ("weight", "delay"):
+            self._check_settable(name)
+        elif name == "delay" and network.has_run:
+            refuse("new delays after Simulate", "set them before")
+        for at, owner in self._pieces():
+            own = values[at] if values.ndim else values
+            if isinstance(owner, Rule):
+                if not values.ndim and self._set_for_rule(owner, len(self[at]), name, float(values)):
+                    continue
+                owner.move_to(table)
+                [(_, owner)] = self[at]._pieces()
+            self._set_rows(np.asarray(owner), name, own)
+
+    def _check_settable(self, name: str) -> None:
+        network = self._network
+        for kind in (network.table.kinds[it] for it in np.unique(self._kinds())):
+            known = [it for it in network.catalog[kind.model].defaults if it != "receptor_type"]
+            if name not in known:
+                raise NESTErrors.DictError(unknown(f"property of {kind.model} that can be set", name, known))
+            if name in network.catalog[kind.model].shared:
+                raise NESTErrors.BadProperty(f"all of a {kind.model} have one {name}; use SetDefaults")
+
+    def _set_for_rule(self, rule: Rule, count: int, name: str, value: float) -> bool:
+        """Give all synapses of a rule one value, if it can stay a rule with that, and tell whether it can."""
+        # The pairs of a rule can depend on its delays, and in space on its weights too.
+        if (
+            name == "delay"
+            or (name == "weight" and (self._network.has_run or rule.is_spatial))
+            or count < rule.expected / 2
+            or count != rule.count
+        ):
+            return False
+        if name == "weight":
+            rule.set_weight(value)
+        else:
+            rule.kind, self._network.are_kinds_changed = rule.kind.with_values({name: value}), True
+        return True
+
+    def _set_rows(self, rows: Ints, name: str, values: Floats) -> None:
+        network, table = self._network, self._network.table
+        if name == "weight":
+            table.weight[rows] = values
+            network.changed_weights += [rows] if network.has_run else []
+        elif name == "delay":
+            table.delay[rows] = network.delay_steps(values)
+        else:
+            values, network.are_kinds_changed = np.broadcast_to(values, rows.shape), True
+            for at in groups(table.kind[rows], values):
+                kind = table.kinds[table.kind[rows[at[0]]]].with_values({name: float(values[at[0]])})
+                table.kind[rows[at]] = table.number_of(kind)
+
+
+def _properties_of(kind: Kind) -> dict[str, Any]:
+    label = {"synapse_label": kind.label} if kind.label >= 0 else {}
+    return {"synapse_model": kind.model, "receptor": kind.receptor, **label, **dict(kind.params)}
