@@ -173,6 +173,7 @@ impl Epoch {
             details: serde_json::json!(member),
         });
         Record::Epoch(EpochRecord {
+            inherited: Vec::new(),
             number: self.number,
             leader: name_of(self.metadata.leader.id),
             members: members.collect(),

@@ -105,6 +105,7 @@ fn a_record_with_an_absurd_count_of_ranks_is_damaged() {
         let Epoch { members, metadata, .. } = epoch(2, ranks_each, &[]);
         let member = |it| MemberRecord { name: String::new(), details: json!(it) };
         Epoch::of(&EpochRecord {
+            inherited: Vec::new(),
             number: 1,
             leader: String::new(),
             members: members.iter().map(member).collect(),

@@ -21,7 +21,7 @@ use crate::{Author, Commit, EpochRecord, History, LogSummary, Parts, Result, Sto
 /// and a collection follows soon after.
 const RECENT_RECORDS: u64 = 256;
 
-/// Some epochs that a later one has ended. The spikes that they saved beyond its start will never be committed.
+/// Some epochs that a later one has ended. The spikes that they saved beyond its start are garbage, unless they are inherited.
 #[derive(Clone, Debug)]
 pub struct EndedEpochs {
     numbers: Range<u64>,
@@ -88,16 +88,29 @@ impl Store {
         self.delete_all(dead).await
     }
 
-    /// The spikes parts of an epoch beyond `last_step`, and unfinished writes at that step once it is committed.
+    /// The spikes parts of an epoch beyond `last_step` that no later one has inherited or may inherit, and unfinished writes
+    /// at that step once it is committed.
     async fn orphans(&self, log: &LogSummary, epoch: u64, last_step: Step) -> Result<Vec<String>> {
-        let folder = format!("{SPIKES}/{}", Author::Epoch(epoch));
+        let author = Author::Epoch(epoch);
+        let folder = format!("{SPIKES}/{author}");
         let names = self.backend.list_after(&folder, &log.run().name(&format!("{last_step:010}"))).await?;
-        let is_dead = |name: &&String| {
+        let (mut dead, mut reach) = (HashSet::new(), last_step);
+        for name in names.iter().filter(|name| log.run().owns(name)) {
+            let Some(step) = parse_part_name(target_of(name)) else { continue };
             let is_dead_temp_file = name.contains(TEMP_MARK) && last_step <= log.committed();
-            log.run().owns(name)
-                && parse_part_name(target_of(name)).is_some_and(|step| step > last_step || is_dead_temp_file)
-        };
-        Ok(names.iter().filter(is_dead).map(|name| format!("{folder}/{name}")).collect())
+            if (step > last_step || is_dead_temp_file)
+                && !may_be_named_later(log, SPIKES, author, target_of(name))
+            {
+                dead.insert(format!("{folder}/{name}"));
+                reach = reach.max(step.min(log.committed()));
+            }
+        }
+        if reach > last_step {
+            for commit in self.commits(log, last_step..reach).await? {
+                commit.spikes.files(SPIKES).for_each(|(key, _)| _ = dead.remove(&key));
+            }
+        }
+        Ok(dead.into_iter().collect())
     }
 
     /// Unfinished writes of lists, of heartbeats, and of the records from `first_record` on.
@@ -149,7 +162,7 @@ impl Store {
                 if needed.contains(&part_key(folder, author, target)) {
                     return name != target;
                 }
-                parse_part_name(target).is_some_and(|step| !may_be_named_later(log, folder, author, step))
+                !may_be_named_later(log, folder, author, target)
             };
             dead.extend(self.keys_where(&format!("{folder}/{author}"), is_dead).await?);
         }
@@ -173,13 +186,15 @@ impl Store {
     }
 }
 
-/// Whether a later record may name a part with this `step` in its name.
-fn may_be_named_later(log: &LogSummary, folder: &str, author: Author, step: Step) -> bool {
+/// Whether a later record may name the part with this `name`. What is no part is left alone too.
+fn may_be_named_later(log: &LogSummary, folder: &str, author: Author, name: &str) -> bool {
+    let Some(step) = parse_part_name(name) else { return true };
     match author {
         Author::Epoch(number) => {
             let is_handed_over =
                 number + 1 == log.epoch_count() && log.handover().is_some_and(|it| step <= it.step);
-            (number >= log.epoch_count() || is_handed_over) && step > log.committed()
+            step > log.committed()
+                && (number >= log.epoch_count() || is_handed_over || log.may_inherit_part(number, name))
         }
         // Any window's spikes may be under repair, but only the latest state is worth one.
         Author::Repair(_) => folder == SPIKES || step >= log.committed(),

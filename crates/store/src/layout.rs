@@ -179,6 +179,11 @@ pub fn parse_part_name(name: &str) -> Option<Step> {
     bare(name).strip_suffix(".part")?.split_once('-')?.0.parse().ok()
 }
 
+/// The place of its writer among the members.
+pub fn parse_part_member(name: &str) -> Option<usize> {
+    bare(name).strip_suffix(".part")?.split('-').nth(1)?.parse().ok()
+}
+
 pub fn farewell_key(run: RunId, machine: &str) -> String {
     run.key(PROVENANCE, &format!("{FAREWELL}{machine}"))
 }

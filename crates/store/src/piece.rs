@@ -117,6 +117,11 @@ impl Piece {
         Self { lacks_state: true, ..self.without_state() }
     }
 
+    /// The same without a controller's inputs.
+    pub fn without_inputs(self) -> Self {
+        Self { inputs: Vec::new(), edits: None, ..self }
+    }
+
     /// Only its state and what its neurons did, as a fork needs it.
     pub fn only_state(self) -> Self {
         Self { step: self.step, activity: self.activity, state: self.state, ..Self::default() }

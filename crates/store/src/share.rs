@@ -51,8 +51,32 @@ impl ShareBuilder {
             inputs: Vec::new(),
             edits: None,
         };
+        Self::reopen(run, share, part_bytes)
+    }
+
+    /// Lets a finished `share` take more pieces.
+    pub fn reopen(run: RunId, share: Share, part_bytes: u64) -> Self {
         let (spikes, samples, state, inputs) = Default::default();
         Self { run, share, part_bytes, spikes, samples, event_bytes: 0, state, state_bytes: 0, inputs }
+    }
+
+    /// Makes it the share of this `member` of a later epoch, which must [inherit](crate::LogSummary::inheritance) from this
+    /// machine. Its parts keep their keys, and the last of them is given here. The inputs are dropped, since each epoch saves
+    /// all of those.
+    #[must_use = "the part has to be written"]
+    pub fn pass_to(&mut self, author: Author, member: usize) -> Option<EncodedPart> {
+        // The log tells from a window's state how old the parts of later windows can be.
+        let last = self.pack_state();
+        let share = &mut self.share;
+        if let Author::Epoch(earlier) = mem::replace(&mut share.author, author) {
+            share
+                .spikes
+                .iter_mut()
+                .chain(&mut share.state)
+                .for_each(|part| _ = part.epoch.get_or_insert(earlier));
+        }
+        (share.member, share.inputs, share.edits, self.inputs) = (member, Vec::new(), None, Vec::new());
+        last
     }
 
     /// Changes the size of the parts that are still to come.

@@ -39,7 +39,8 @@ impl Maintenance {
     /// slow machine may well add to their parts.
     pub fn begin_collection(&mut self, log: &LogSummary) -> (Vec<EndedEpochs>, usize) {
         self.has_garbage = false;
-        let has_committed = log.last_commit().is_some_and(|commit| commit.epoch == log.epoch_count());
+        let has_committed =
+            log.last_commit().is_some_and(|commit| commit.epoch == log.epoch_count()) && !log.may_inherit();
         (self.ended[self.collected..].to_vec(), if has_committed { self.ended.len() } else { self.collected })
     }
 

@@ -154,6 +154,7 @@ impl NewRun {
             let record = &history.epochs()[window.computing_epoch() as usize - 1];
             if epoch.replace(record.number) != Some(record.number) {
                 let record = EpochRecord {
+                    inherited: Vec::new(),
                     number: log.epoch_count() + 1,
                     start: window.start,
                     until: record.until.min(*step),

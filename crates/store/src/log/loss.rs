@@ -4,7 +4,7 @@
 //! only once its record is durable, and a state is deleted only once a later commit is durable. A launch that took the
 //! remaining records for the whole log would overwrite committed spikes, or collect them as garbage.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use futures::future::{try_join, try_join_all};
 
@@ -167,8 +167,13 @@ impl Store {
         Ok(commit.state.files(STATE).map(|(key, _)| key).find(|key| !present.contains(key)))
     }
 
-    /// The keys of all state that has the same author as this.
+    /// The keys of all state in the folders that this one lies in.
     async fn keys_beside(&self, state: &Parts) -> Result<HashSet<String>> {
-        Ok(self.keys_where(&format!("{STATE}/{}", state.author), |_| true).await?.into_iter().collect())
+        let folders = state.files(STATE).filter_map(|(key, _)| Some(key.rsplit_once('/')?.0.to_owned()));
+        let mut keys = HashSet::new();
+        for folder in BTreeSet::from_iter(folders) {
+            keys.extend(self.keys_where(&folder, |_| true).await?);
+        }
+        Ok(keys)
     }
 }

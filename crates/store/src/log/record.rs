@@ -222,6 +222,10 @@ pub struct EpochRecord {
     /// Set if the epoch takes over from running machines, and not from the last commit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub handover: Option<Handover>,
+    /// The places in earlier epochs whose parts its commits may still name: see
+    /// [`LogSummary::inheritance`](crate::LogSummary::inheritance).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inherited: Vec<super::EarlierMember>,
     /// The number of the record of the [`ModelChange`] whose model it simulates, unless that is the model of the header.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub change: Option<u64>,
@@ -268,6 +272,9 @@ pub struct Commit {
     /// Whether the epoch before that one computed it: see [`Handover`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_handed_over: bool,
+    /// The earliest [epoch](Part::epoch) of any inherited part of its state. A repair does not change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oldest_epoch: Option<u64>,
     /// As in [its epoch](EpochRecord::change_fingerprint), whose record a copy can have skipped too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub change_fingerprint: Option<Digest>,
@@ -334,6 +341,9 @@ pub struct Part {
     /// The file's name. Format 1 has none, and the name then follows from the window and the share.
     #[serde(default, deserialize_with = "bare_name")]
     pub name: Option<String>,
+    /// The epoch in whose folder it lies, if that is an earlier one than its window's author.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
     /// The earliest step of any spike or sample in it.
     #[serde(default)]
     pub first_step: Step,

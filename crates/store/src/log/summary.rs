@@ -187,6 +187,7 @@ impl LogSummary {
             edits: EditSummary::of_all(shares.iter().map(|share| share.edits).chain([self.edits()])),
             epoch,
             is_handed_over,
+            oldest_epoch: state.shares.iter().flatten().filter_map(|part| part.epoch).min(),
             change_fingerprint,
             start,
             spikes,
@@ -282,6 +283,10 @@ impl LogSummary {
             require!(*saved == end, "the state at step {saved} does not end the window");
             require!(shares.len() == members, "the window lacks a share for each member");
         }
+        require!(
+            self.allows_inherited_parts(commit),
+            "the window after step {start} names parts that are garbage"
+        );
         let mut totals = self.totals.clone();
         totals += &commit.activity;
         require!(totals == commit.totals, "the totals at step {end} do not add up");

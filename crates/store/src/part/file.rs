@@ -89,7 +89,7 @@ impl Parts {
             (0..).zip(&self.shares).flat_map(|(share, parts)| parts.iter().map(move |it| (share, it)));
         parts.map(move |(share, part): (usize, _)| {
             let name = part.name.clone().unwrap_or_else(|| part_name(RunId::default(), self.end, share, 0));
-            (part_key(folder, self.author, &name), part)
+            (part_key(folder, part.epoch.map_or(self.author, Author::Epoch), &name), part)
         })
     }
 }
@@ -118,6 +118,7 @@ impl EncodedPart {
         let key = part_key(folder, author, &name);
         let description = Part {
             name: Some(name),
+            epoch: None,
             first_step: headers.iter().map(|header| header.first_step).min()?,
             neurons: headers.iter().map(|header| header.neurons()).reduce(hull)?,
             bytes: index.len() as u64 + headers.iter().map(|header| header.bytes).sum::<u64>(),

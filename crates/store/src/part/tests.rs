@@ -128,7 +128,7 @@ proptest! {
     ) {
         let index = [MAGIC, &entries].concat();
         let (bytes, crc32) = (index.len() as u64 + body_bytes, crc32fast::hash(&index));
-        let headers = parse_index(&index, &Part { name: None, first_step: 0, neurons: 0..1, bytes, index_bytes: index.len() as u32, crc32 });
+        let headers = parse_index(&index, &Part { name: None, epoch: None, first_step: 0, neurons: 0..1, bytes, index_bytes: index.len() as u32, crc32 });
         prop_assert!(headers.is_none_or(|headers| headers.iter().map(|header| header.bytes).sum::<u64>() == body_bytes));
     }
 }

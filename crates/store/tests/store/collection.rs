@@ -77,6 +77,52 @@ async fn collectors_of_any_age_spare_windows_in_flight_and_all_that_came_later()
 }
 
 #[tokio::test]
+async fn a_survivor_keeps_its_parts_through_a_change_of_leader_and_a_lost_machine_does_not() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    let mut history = store.create_run(script.header()).await.unwrap();
+    begin(&store, &mut history, 2).await;
+    let mut kept = Vec::new();
+    for end in [WINDOW, 2 * WINDOW] {
+        let pieces = script.ranks(end, 2);
+        save(&store, 1, 0, end, &pieces[0]).await.unwrap();
+        kept.push((save(&store, 1, 1, end, &pieces[1]).await.unwrap(), pieces[0].clone()));
+    }
+    let mut past = Vec::new();
+    let mut collect = async |history: &History| {
+        past.push(history.clone());
+        for stale in &past {
+            store.collect_recent(stale, &[EndedEpochs::before(stale.epoch().unwrap(), 1)]).await.unwrap();
+            assert_eq!(store.collect(stale).await, Ok(0));
+        }
+        ["spikes", "state"].map(|kind| files(&folder.path().join(kind)).len())
+    };
+    begin(&store, &mut history, 0).await;
+    assert_eq!(collect(&history).await, [4, 4]);
+
+    let survivor = history.epochs()[0].members[1].name.clone();
+    let next = EpochRecord { inherited: history.inheritance(|name| name == survivor), ..epoch(&history, 1) };
+    let mut disinherited = history.clone();
+    disinherited.apply(Record::Epoch(epoch(&history, 1))).unwrap();
+    assert_eq!(store.append(&mut history, Record::Epoch(next)).await, Ok(Appended::Won));
+    assert_eq!(collect(&history).await, [2, 2]);
+    for ((share, replayed), counts) in kept.into_iter().zip([[3, 3], [4, 2]]) {
+        let mut builder = ShareBuilder::reopen(RUN, share, PART_BYTES);
+        assert!(builder.pass_to(Author::Epoch(3), 0).is_none());
+        let shares = [store.save(builder, [replayed]).await.unwrap()];
+        assert!(disinherited.next_commit(&shares, Default::default()).is_err());
+        let commit = history.next_commit(&shares, Default::default()).unwrap();
+        assert_eq!(store.append(&mut history, Record::Commit(commit)).await, Ok(Appended::Won));
+        assert_eq!(collect(&history).await, counts);
+        let state = store.load_state(&history, &script.everyone()).await.unwrap();
+        script.assert_holds(&state, history.committed(), &script.everyone());
+    }
+    script.commit(&store, &mut history, 1, 1).await;
+    assert_eq!((collect(&history).await, history.may_inherit()), ([5, 1], false));
+    assert_eq!(spikes(&store).await.unwrap(), script.recorded(3 * WINDOW));
+    assert_eq!(store.verify().await.unwrap().damage, []);
+}
+
+#[tokio::test]
 async fn collected_state_is_not_damage() {
     let ((_folder, store), script) = (temporary(), Script::small());
     let mut history = script.run(&store, 1).await;

@@ -184,6 +184,7 @@ impl Script {
 pub fn epoch(history: &History, machines: usize) -> EpochRecord {
     let members = (0..machines).map(|index| MemberRecord { name: format!("m{index}"), details: Value::Null });
     EpochRecord {
+        inherited: Vec::new(),
         number: history.epochs().len() as u64 + 1,
         leader: "m0".into(),
         members: members.collect(),
