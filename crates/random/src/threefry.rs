@@ -7,7 +7,7 @@ use ranvier_simd::{self as simd, Aligned, LANES, WIDE, Wide, wide};
 
 /// Names one independent sequence of random words.
 #[derive(Clone, Copy, Debug)]
-pub struct Key([u32; 2]);
+pub struct Key(pub(crate) [u32; 2]);
 
 /// What a key is derived for. The numbers are part of the numerics.
 #[derive(Clone, Copy)]
