@@ -1,5 +1,6 @@
-//! The files in `neuron-models` are built into the library, so a new one has to trigger a build.
+//! The files in `neuron-models` and `synapse-models` are built into the library, so a new one has to trigger a build.
 
 fn main() {
     println!("cargo::rerun-if-changed=neuron-models");
+    println!("cargo::rerun-if-changed=synapse-models");
 }

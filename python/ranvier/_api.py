@@ -6,7 +6,7 @@ import ranvier.spatial as spatial
 from ranvier._table import Table
 from ranvier.activity import Events, Rates, Samples, Spikes, Voltages
 from ranvier.catalog import diff, list_runs, remove, restore
-from ranvier.equations import NeuronModel
+from ranvier.equations import NeuronModel, SynapseModel
 from ranvier.errors import (
     DamagedStoreError,
     DifferentRunError,
@@ -109,6 +109,7 @@ __all__ = [
     "StoppedError",
     "StoreError",
     "StoreUnavailableError",
+    "SynapseModel",
     "Synapses",
     "Table",
     "Timing",

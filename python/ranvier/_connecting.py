@@ -15,8 +15,26 @@ from ranvier.population import Neurons, Population, select
 from ranvier.rules import FromArrays
 
 
-def connect(model: Contents, source: Neurons, target: Neurons, rule: Any, keys: Tree) -> None:
-    """Add a projection that has these further `keys`."""
+def connect(
+    model: Contents,
+    source: Neurons,
+    target: Neurons,
+    rule: Any,
+    keys: Tree,
+    *,
+    own: Tree | None = None,
+    modulator: Neurons | None = None,
+) -> None:
+    """Add a projection with these further `keys`, and the synapse model of its `own` that it may bring."""
+    known = model._tree.get("synapse_models", {})
+    for name, definition in (own or {}).items():
+        is_used = name not in known and any(
+            it.get("synapse_model") == name for it in model._tree.get("projections", [])
+        )
+        if is_used or known.get(name, definition) != definition:
+            raise ModelError(f'there is another synapse model "{name}" already; choose another name')
+    definitions = {**known, **(own or {})} or None
+    modulators = [] if modulator is None else model._members(modulator)
     named = model._members(source), model._members(target)
     sources, targets = ([it for it in members if it.size] for members in named)
     shape = sum(it.size for it in targets), sum(it.size for it in sources)
@@ -33,20 +51,23 @@ def connect(model: Contents, source: Neurons, target: Neurons, rule: Any, keys: 
         )
         rule, keys = _without_synapses(rule, keys, shape)
     projection = {"source": _end(sources), "target": _end(targets), "rule": rule, **keys}
+    if modulators:
+        projection["modulator"] = _end(modulators)
+    rest = {"projections": [projection], "synapse_models": definitions}
 
     # Positions may be many numbers, so they are left out of the check unless it fails without them.
-    names = [it.name for it in sources + targets]
+    names = [it.name for it in sources + targets + modulators]
     try:
-        alone = model._checked_alone(model._stand_ins(names, with_positions=False), projections=[projection])
+        alone = model._checked_alone(model._stand_ins(names, with_positions=False), **rest)
     except ModelError:
         alone = None
-    alone = alone or model._checked_alone(
-        model._stand_ins(names, with_positions=True), projections=[projection]
-    )
+    alone = alone or model._checked_alone(model._stand_ins(names, with_positions=True), **rest)
     [projection] = alone["projections"]
     if "list" in projection["rule"] and (ignored := _native.ignored_keys(to_json(alone))):
         raise ModelError(ignored[0])
 
+    if own:
+        model._tree["synapse_models"] = definitions
     number = model._add_projection(projection)
     if reordered:
         model._renumbered |= {number}

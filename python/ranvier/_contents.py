@@ -145,6 +145,8 @@ class Contents:
             **{it: known[it] for it in used if isinstance(it, str) and it in known},
             **(own or {}),
         }
+        if "projections" in rest:
+            rest.setdefault("synapse_models", self._tree.get("synapse_models"))
         return given(dt=self.dt, neuron_models=neuron_models or None, populations=populations, **rest)
 
     def _checked_alone(self, populations: list[Tree], **rest: Any) -> Tree:

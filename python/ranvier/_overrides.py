@@ -62,9 +62,9 @@ def spelt(tree: Tree, changes: Mapping[str, object]) -> Tree:
 
 def functions_of(tree: Mapping[str, Any]) -> list[str]:
     """Return the names of the parameters of a model's own equations that are functions of time."""
-    definitions = tree.get("neuron_models")
     return [
         name
+        for definitions in (tree.get("neuron_models"), tree.get("synapse_models"))
         for definition in (definitions.values() if isinstance(definitions, Mapping) else ())
         if isinstance(definition, Mapping) and isinstance(params := definition.get("params"), Mapping)
         for name, value in params.items()
@@ -99,7 +99,13 @@ def _override_in_place(model: Contents, values: Tree) -> bool:
         overrides.append(f"{path}={to_json(value)}")
 
     projections = [model._tree["projections"][number] for number in numbers]
-    ends = {name for it in projections for end in ("source", "target") for name in names_at(it[end])}
+    ends = {
+        name
+        for it in projections
+        for end in ("source", "target", "modulator")
+        if end in it
+        for name in names_at(it[end])
+    }
     alone = model._stand_ins(names | ends, with_positions=True)
     alone = [model._entries[it["name"]] if it["name"] in names else it for it in alone]
     try:

@@ -1,4 +1,4 @@
-"""Neuron models of your own."""
+"""Neuron and synapse models of your own."""
 
 from __future__ import annotations
 
@@ -38,6 +38,7 @@ class NeuronModel:
         tolerance: For `rkf45`: the error that a substep may have. By default it follows each variable's size.
         slope_tolerance: What is added to that for each unit by which a variable changes in the substep.
         reset_within_step: Whether the threshold is tested after each substep.
+        input_within_step: Whether the input and the update then come after the first substep.
         requires: Conditions that the parameters must meet, one on each line.
         weights: The `min` and the `max` of the weights that it takes.
     """
@@ -49,7 +50,7 @@ class NeuronModel:
     threshold: str | None = None
     reset: str | None = None
     refractory: str | float | None = None
-    # This and `reset_within_step` are off unless given. crates/equations/src/definition.rs says for each what
+    # The three flags are off unless given. crates/equations/src/definition.rs says for each what
     # it gains, why it is off, when to turn it on, and its entry in the journal.
     fires_while_refractory: bool | None = None
     receptors: Mapping[str, str] | None = None
@@ -60,6 +61,7 @@ class NeuronModel:
     tolerance: str | float | None = None
     slope_tolerance: str | float | None = None
     reset_within_step: bool | None = None
+    input_within_step: bool | None = None
     requires: str | None = None
     weights: Mapping[str, float] | None = None
 
@@ -68,12 +70,57 @@ class NeuronModel:
 
     def to_tree(self) -> Tree:
         """Return its entry in a model file's `neuron_models`."""
-        entry = given(**{it.name: getattr(self, it.name) for it in fields(self) if it.name != "name"})
-        if hasattr(self.equations, "diff_eq_names"):
-            entry["equations"] = _text_of_brian(self.equations)
-        other = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
-        tree: Tree = checked({"neuron_models": {self.name: entry}, "populations": [other]})["neuron_models"]
-        return dict(tree[self.name])
+        return _checked_entry(self, "neuron_models")
+
+
+@dataclass(frozen=True)
+class SynapseModel:
+    """A synapse in the notation of Brian 2, for `Model.connect`. It is checked at once.
+
+    The page "Your own synapses" describes the language.
+
+    Attributes:
+        name: By which a model file and `Model.set` know it.
+        equations: Its variables, one of which is the weight `w`, and their linear differential equations.
+        params: All parameters with their defaults. A projection may change them or draw them.
+        on_pre: The statements for a spike of the source. `g_post += w` or `weight = w*x` says what is
+            passed on, which otherwise is `w` as they leave it.
+        on_post: Those for a spike of the target.
+        on_modulator: Those for a spike of the projection's `modulator`.
+        post_event: A condition such as `V_m_post > theta`. `on_post` is then run whenever it holds.
+        post_delays: By how much later still it sees variables of the target, as in `V_m_post = 5*ms`.
+        weights: The `min` and the `max` that `w` is kept within, as numbers or expressions of parameters.
+        initial: The statements that set the variables at time 0. Others begin at 0.
+        requires: Conditions that the parameters must meet, one on each line.
+    """
+
+    name: str
+    equations: str
+    _: KW_ONLY
+    params: Mapping[str, Value | Sequence[Value] | Sampled] | None = None
+    on_pre: str | None = None
+    on_post: str | None = None
+    on_modulator: str | None = None
+    post_event: str | None = None
+    post_delays: str | None = None
+    weights: Mapping[str, float | str] | None = None
+    initial: str | None = None
+    requires: str | None = None
+
+    def __post_init__(self) -> None:
+        self.to_tree()
+
+    def to_tree(self) -> Tree:
+        """Return its entry in a model file's `synapse_models`."""
+        return _checked_entry(self, "synapse_models")
+
+
+def _checked_entry(model: NeuronModel | SynapseModel, table: str) -> Tree:
+    entry = given(**{it.name: getattr(model, it.name) for it in fields(model) if it.name != "name"})
+    if hasattr(model.equations, "diff_eq_names"):
+        entry["equations"] = _text_of_brian(model.equations)
+    other = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
+    return dict(checked({table: {model.name: entry}, "populations": [other]})[table][model.name])
 
 
 def _text_of_brian(equations: Any) -> str:

@@ -24,7 +24,7 @@ from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_j
 from ranvier._units import holds_unit, plain
 from ranvier._values import get_values, names_of
 from ranvier._worked_out import forget, note_joined, note_limits
-from ranvier.equations import Method, NeuronModel
+from ranvier.equations import Method, NeuronModel, SynapseModel
 from ranvier.errors import ModelError, UsageError
 from ranvier.population import Neurons, Population, Selection, bounds, select
 from ranvier.rules import Matrix, Rule
@@ -257,8 +257,11 @@ class Model(Contents):
         receptor: str | int | None = None,
         allow_autapses: bool = True,
         allow_multapses: bool = True,
-        synapse_model: str | None = None,
+        synapse_model: str | SynapseModel | None = None,
         params: Mapping[str, Value] | None = None,
+        axonal_delay: float | None = None,
+        modulator: Neurons | None = None,
+        modulator_delay: float | None = None,
         learning: bool = True,
         record: Mapping[str, Mapping[str, object]] | None = None,
     ) -> None:
@@ -280,8 +283,11 @@ class Model(Contents):
             receptor: Its name, or its number from 1, if the target has several and the sign does not choose.
             allow_autapses: Whether a neuron may connect to itself.
             allow_multapses: Whether the `Fixed` rules may connect a pair twice.
-            synapse_model: One of NEST's, such as `"stdp_synapse"`. Synapses are static by default.
+            synapse_model: One of NEST's, such as `"stdp_synapse"`, or your own. The default is static.
             params: Those of the synapse model, with NEST's names: `{"lambda": 0.01, "Wmax": 100}`.
+            axonal_delay: The part of each delay that comes before a plastic synapse, in ms. By default none.
+            modulator: The neurons whose spikes reach all of the synapses, if their model takes such.
+            modulator_delay: After how many ms they do. The default is 1.
             learning: Whether plastic synapses change their weights.
             record: What to keep of plastic weights over time, as in
                 `{"weights": {"targets": [0, 1], "interval": 10}, "histogram": {"bins": 50}}`.
@@ -294,12 +300,15 @@ class Model(Contents):
             receptor=receptor,
             allow_autapses=_unless_true(allow_autapses),
             allow_multapses=_unless_true(allow_multapses),
-            synapse_model=synapse_model,
+            synapse_model=synapse_model.name if isinstance(synapse_model, SynapseModel) else synapse_model,
             params=params,
+            axonal_delay=axonal_delay,
+            modulator_delay=modulator_delay,
             learning=_unless_true(learning),
             record=record,
         )
-        _connecting.connect(self, source, target, rule, keys)
+        own = {synapse_model.name: synapse_model.to_tree()} if isinstance(synapse_model, SynapseModel) else {}
+        _connecting.connect(self, source, target, rule, keys, own=own, modulator=modulator)
 
     def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> Stimulation:
         """Give a population, a part or a union one more drive or current, whose arrays are for it."""

@@ -142,7 +142,9 @@ def with_signals(value: Any, keys: Sequence[str], functions: Collection[str]) ->
     if isinstance(value, list | tuple) and value and isinstance(value[0], Mapping):
         return [with_signals(it, keys, functions) for it in value]
     *tables, key = "", *keys
-    is_function = "neuron_models" in tables or ("params" in tables and key in functions)
+    is_function = (
+        "neuron_models" in tables or "synapse_models" in tables or ("params" in tables and key in functions)
+    )
     return as_signal(value) if key in ("rate", "amplitude") and not is_function else value
 
 

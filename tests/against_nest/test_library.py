@@ -32,6 +32,8 @@ RECORDED = {
     "hh_psc_alpha": "V_m Act_m Inact_h Act_n I_syn_ex I_syn_in",
     "hh_cond_exp_traub": "V_m Act_m Inact_h Act_n g_ex g_in",
     "iaf_psc_exp_multisynapse": "V_m I_syn_1 I_syn_2 I_syn_3",
+    "iaf_psc_alpha_multisynapse": "V_m I_syn_1 I_syn_2 I_syn_3",
+    "aeif_psc_delta_clopath": "V_m w z V_th u_bar_plus u_bar_minus u_bar_bar",
     "glif_psc": "V_m threshold threshold_spike threshold_voltage ASCurrents_sum",
     "gif_psc_exp": "V_m E_sfa I_stc I_syn_ex I_syn_in",
     "iaf_bw_2001": "V_m s_AMPA s_GABA s_NMDA I_AMPA I_GABA I_NMDA",
@@ -40,6 +42,7 @@ RECORDED = {
 REFUSED = {
     "iaf_cond_alpha": {"t_ref_remaining"},
     "iaf_psc_exp_multisynapse": {"I_syn"},
+    "iaf_psc_alpha_multisynapse": {"I_syn"},
     "glif_psc": {"I", "I_syn"},
 }
 DURATION_MS = 3000
@@ -208,6 +211,24 @@ def test_iaf_psc_exp_multisynapse(tmp_path: Path) -> None:
         },
     ]
     assert_matches_nest(tmp_path, "iaf_psc_exp_multisynapse", variants, [500, -200, 15], 150, 1e-12)
+
+
+def test_iaf_psc_alpha_multisynapse(tmp_path: Path) -> None:
+    variants: list[Json] = [
+        {"I_e": 330, "tau_syn": [0.5, 2, 30]},
+        {"I_e": 200, "tau_syn": [3, 0.02, 10], "C_m": 200, "E_L": -62, "V_min": -66, "t_ref": 0.21},
+    ]
+    assert_matches_nest(tmp_path, "iaf_psc_alpha_multisynapse", variants, [200, -80, 6], 150, 1e-11)
+
+
+def test_aeif_psc_delta_clopath(tmp_path: Path) -> None:
+    """A clamp ends with a substep. If it lasts only a step or two, that one's length differs from NEST's."""
+    variants: list[Json] = [
+        {"I_e": 1000},
+        {"I_e": 2500, "t_ref": 2, "t_clamp": 1.25},
+        {"I_e": 1800, "Delta_T": 0},
+    ]
+    assert_matches_nest(tmp_path, "aeif_psc_delta_clopath", variants, [2, -1], 200, 1e-5)
 
 
 def test_glif_psc(tmp_path: Path) -> None:

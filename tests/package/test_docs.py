@@ -23,6 +23,7 @@ from .support import ROOT
         "space.md",
         "plasticity.md",
         "short-term.md",
+        "synapses.md",
         "statistics.md",
         "sweeps.md",
         "runs.md",

@@ -14,6 +14,7 @@ import json
 import os
 import secrets
 import shlex
+import subprocess
 import sys
 import tempfile
 from collections import defaultdict
@@ -27,6 +28,19 @@ NEST = "NEST"
 PHASES = ("update", "deliver", "exchange", "wait", "commit")
 
 Runs = dict[str, list[Json]]
+
+
+def make_model(name: str, duration_ms: float, folder: Path) -> Path:
+    """`learning` is a fresh network of that family, in a folder. Any other is only found."""
+    if name == "learning":
+        seed = secrets.randbelow(10**6)
+        family = [sys.executable, str(ROOT / "examples/family.py"), str(seed), "--learning"]
+        path = folder / f"learning-{seed}.json"
+        path.write_bytes(
+            subprocess.check_output([*family, "--neurons=100000", f"--duration={duration_ms:.0f}"])
+        )
+        return path
+    return find_model(name)
 
 
 def find_model(name: str) -> Path:
@@ -124,9 +138,9 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "models",
         nargs="*",
-        default=["microcircuit", "halvard-small"],
+        default=["microcircuit", "halvard-small", "learning"],
         metavar="MODEL[:MS]",
-        help="file or example",
+        help="file, example or `learning`",
     )
     add("--duration", type=float, default=1000, metavar="MS", help="for models that give none (1000)")
     add("--repeats", type=int, default=3, help="rounds for each model (3)")
@@ -163,10 +177,8 @@ def main() -> None:
         )
     os.sched_setaffinity(0, available[: args.cores])
     args.stores.mkdir(parents=True, exist_ok=True)
-    jobs = [
-        (job, find_model(job.partition(":")[0]), float(job.partition(":")[2] or args.duration))
-        for job in args.models
-    ]
+    durations_ms = {job: float(job.partition(":")[2] or args.duration) for job in args.models}
+    jobs = [(job, make_model(job.partition(":")[0], ms, args.stores), ms) for job, ms in durations_ms.items()]
 
     header = ["  who", "build s", "s/bio s", "most MiB", "Mev/core s", "/".join(PHASES)]
     lines = [f"{args.cores} cores, {args.repeats} runs: median (worst)"]

@@ -113,7 +113,8 @@ def shortest_delay_ms(projection: Json) -> float:
 class Network:
     """A model, built in NEST's kernel, which holds one at a time."""
 
-    def __init__(self, model: Json, layers: Json, threads: int, seed: int) -> None:
+    def __init__(self, model: Json, layers: Json, threads: int, seed: int, deliver_interval: int = 1) -> None:
+        self.deliver_interval = deliver_interval
         self.model, self.layers, self.dt_ms = model, layers, float(model["dt"])
         # Devices get the network's shortest delay, so that they do not make NEST exchange more often.
         shortest_ms = min(map(shortest_delay_ms, model["projections"]), default=1.0)
@@ -148,7 +149,7 @@ class Network:
             each = [{"spike_times": train, "allow_offgrid_times": True} for train in trains]
             # Unlike a generator, this is a node of the network, from which plastic synapses may start.
             is_plastic = any(
-                it["source"] == population["name"] and "synapse_model" in it
+                population["name"] in (it["source"], it.get("modulator")) and "synapse_model" in it
                 for it in self.model["projections"]
             )
             return nest.Create("spike_train_injector" if is_plastic else "spike_generator", size, each)
@@ -185,6 +186,12 @@ class Network:
             params.pop("Wmax", None)
         elif "Wmax" in params:
             params["weight"] = params["Wmax"]  # NEST wants the same sign even of the default weight.
+        if "modulator" in projection:
+            params["volume_transmitter"] = transmitter = nest.Create(
+                "volume_transmitter", params={"deliver_interval": self.deliver_interval}
+            )
+            delay = {"delay": float(projection.get("modulator_delay", 1))}
+            nest.Connect(self.nodes[projection["modulator"]], transmitter, syn_spec=delay)
         nest.CopyModel(f"{kind}_hpc" if static.endswith("_hpc") else kind, name, params)
         self.plastic.append(
             (
@@ -336,6 +343,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, required=True, metavar="MS")
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1, help="1 or more")
+    parser.add_argument("--deliver-interval", type=int, default=1, help="of the volume transmitters")
     for what in ("spikes", "voltages", "synapses", "weights"):
         parser.add_argument(
             f"--{what}", type=Path, metavar="FILE.npz", help=f"save the columns of `ranvier {what}`"
@@ -349,7 +357,10 @@ def main() -> None:
     args = parse_arguments()
     model = load_model(args.model)
     layers, launched = nest_space.layers(args.model, model), time.perf_counter()
-    network, steps = Network(model, layers, args.threads, args.seed), round(args.duration / model["dt"])
+    network, steps = (
+        Network(model, layers, args.threads, args.seed, args.deliver_interval),
+        round(args.duration / model["dt"]),
+    )
     built = time.perf_counter()
     network.run(steps)
     wall_s = time.perf_counter() - built

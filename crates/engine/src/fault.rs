@@ -60,6 +60,11 @@ pub enum FaultKind {
     )]
     RunawayWeight { projection: usize, presynaptic: NeuronId, weight: f64, limit: f64 },
     #[error(
+        "its synapse from neuron {presynaptic} (projections[{projection}]) passes on {weight:.4e}, which is not between {least} and \
+         {greatest}; check its equations and their parameters. If such weights are meant, give the synapse model wider \"weights\""
+    )]
+    WeightOutOfBounds { projection: usize, presynaptic: NeuronId, weight: f64, least: f64, greatest: f64 },
+    #[error(
         "projections[{projection}].assignments gives it {} weights for {} synapses; give one for each", .counts.weights, .counts.synapses
     )]
     MiscountedWeights { projection: usize, counts: MiscountedWeights },

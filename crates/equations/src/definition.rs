@@ -30,6 +30,11 @@ pub struct Definition {
     // measured. It is off because Brian tests once in a step. Turn it on for neurons such as the adaptive
     // exponential one (journal/equations.md, journal/bugs/input-past-the-threshold-is-missed.md).
     pub reset_within_step: bool,
+    /// Whether a step's input and its update then come after its first substep, and not at its end.
+    // Gives the spikes of NEST's adaptive neurons whose input is a jump of the voltage: all of 1,653, where 78% were on
+    // NEST's step without it. It is off because input then comes too early. Turn it on only to copy such a model
+    // (journal/synapse-equations.md).
+    pub input_within_step: bool,
     /// How long it is refractory, or the condition under which it stays so.
     pub refractory: String,
     /// Whether the threshold is tested even while it is refractory.

@@ -22,6 +22,7 @@ mod machine;
 mod response;
 mod solvers;
 mod step;
+mod synapse;
 mod syntax;
 mod system;
 mod units;
@@ -37,5 +38,6 @@ pub mod math {
     pub use crate::machine::math::{exp, log};
 }
 pub use step::{MOST_SUBSTEPS, StepOutcome, StepRoutine};
+pub use synapse::{CompiledSynapse, DriftingWeight, OF_TARGET, SynapseDefinition, TargetVariable};
 pub use syntax::NumberKind;
 pub use units::{Dimension, Quantity, Unit};

@@ -24,5 +24,11 @@ pub fn synapse_models() -> Map<String, Json> {
         let params: Json = schema::short_term_defaults(name).iter().copied().chain(of_rule).collect();
         (name.to_owned(), json!({"learns": rule.is_some(), "params": params}))
     };
-    schema::synapse_models().into_iter().map(describe).collect()
+    let of_library = library::synapse_names().filter_map(|name| {
+        Some((
+            name.to_owned(),
+            json!({"learns": true, "params": library::synapse_definition(name)?["params"]}),
+        ))
+    });
+    schema::synapse_models().into_iter().map(describe).chain(of_library).collect()
 }

@@ -1,5 +1,7 @@
 //! Whether two models mean the same, however they are written.
 
+mod synapses;
+
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::iter;
@@ -12,7 +14,7 @@ use crate::error::Result;
 use crate::{
     ByDistance, Current, Digest, Drive, Dynamics, End, EquationModel, Iaf, IntervalDistribution, Model,
     Network, NeuronValue, Noise, NoiseProcess, Population, Positions, Projection, PscShape, Receptor, Rule,
-    Span, SpikeTrains, StateAssignment, Step, SynapseModel, Value, View, WeightRecord,
+    Span, SpikeTrains, StateAssignment, Step, Value, View,
 };
 
 impl Model {
@@ -109,6 +111,7 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
 
     let mut projections = Vec::new();
     for (index, pairs) in network.projections.chunk_by(|a, b| a.number == b.number).enumerate() {
+        let (pairs, modulators) = pairs.split_at(pairs.partition_point(|it| !it.is_modulator()));
         // A pair of populations that lie too far apart has lost its spatial rule.
         let projection = pairs.iter().find(|it| it.rule.spatial().is_some()).unwrap_or(&pairs[0]);
         let source = end_text(pairs, &network, |it| (it.source, network.ends(it).sources));
@@ -154,7 +157,7 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
             .iter()
             .filter_map(|it| receptor_name(&network.populations[it.target].dynamics, it.receptor));
         wiring.circuit("receptor", joined(receptors.map(str::to_owned), ", "));
-        wiring.synapses(pairs, &network);
+        wiring.synapses(pairs, modulators, &network);
         let assignments =
             pairs.iter().flat_map(|pair| pair.assignments.iter().map(|it| it.text(pair, &network)));
         wiring.experiment("assignments", joined(assignments, " and "));
@@ -206,53 +209,15 @@ impl FactList {
         self.add(Aspect::Experiment, key, text);
     }
 
-    /// The synapse model of one projection of the model file, which joins these `pairs` of populations.
-    fn synapses(&mut self, pairs: &[Projection], network: &Network) {
-        let stdp = match &pairs[0].synapse {
-            SynapseModel::Static => return self.circuit("synapse_model", "static_synapse"),
-            SynapseModel::Bernoulli { p_transmit } => {
-                self.circuit("synapse_model", "bernoulli_synapse");
-                return self
-                    .experiment("params.p_transmit", with_stream(&pairs[0], "p_transmit", p_transmit));
-            }
-            SynapseModel::Tsodyks(tsodyks) => {
-                self.circuit("synapse_model", tsodyks.name());
-                tsodyks.map(|name, value| {
-                    self.circuit(&format!("params.{name}"), with_stream(&pairs[0], name, value))
-                });
-                return;
-            }
-            SynapseModel::Stdp(stdp) => stdp,
-        };
-        self.circuit("synapse_model", stdp.rule().name);
-        // Saved weights lie within Wmax, and saved traces have been forgotten as their time constants allowed.
-        for (name, value) in &stdp.params.0 {
-            let is_fixed = name == "Wmax" || name.starts_with("Kplus") || name.starts_with("tau");
-            self.add(
-                if is_fixed { Aspect::Circuit } else { Aspect::Experiment },
+    fn functions(&mut self, functions: &[SampledFunction]) {
+        for SampledFunction { name, interval_ms, columns, values } in functions {
+            let samples = values.iter().zip(0..).map(|(value, at)| Digest::of(&[at, value.to_bits()]));
+            let (times, digest) = (values.len() / columns.unwrap_or(1), samples.sum::<Digest>());
+            self.experiment(
                 &format!("params.{name}"),
-                value,
+                format_args!("{times} samples (digest {digest}) every {interval_ms} ms"),
             );
         }
-        let all = || pairs.iter().filter_map(Projection::stdp);
-        self.circuit("target.tau_minus", joined(all().map(|it| it.tau_minus_ms.to_string()), ", "));
-        self.circuit(
-            "target.tau_minus_triplet",
-            joined(all().map(|it| it.tau_minus_triplet_ms.to_string()), ", "),
-        );
-        self.experiment("learning", stdp.is_learning);
-        // Each pair of populations has records of its own, with the neurons that it has of those that were chosen.
-        let records = pairs.iter().filter_map(|pair| Some((pair, pair.stdp()?))).flat_map(|(pair, stdp)| {
-            let [source, target] = [pair.source, pair.target].map(|index| &network.populations[index].name);
-            stdp.records.iter().map(move |WeightRecord { sources, targets, interval_steps, histogram }| {
-                let what = histogram.map_or("weights".to_owned(), |it| {
-                    format!("{} bins from {} to {}", it.count, it.min, it.max)
-                });
-                let interval_ms = network.time_ms(*interval_steps);
-                format!("{what} of {source}{sources}->{target}{targets} every {interval_ms} ms")
-            })
-        });
-        self.add(Aspect::Recording, "record", joined(records, " and "));
     }
 
     fn population(&mut self, population: &Population, network: &Network) {
@@ -350,6 +315,7 @@ impl FactList {
             reset_within_step,
             refractory,
             fires_while_refractory,
+            input_within_step,
             initial,
             requires: _,
         } = &model.definition;
@@ -371,6 +337,7 @@ impl FactList {
         }
         self.circuit("model.method", format_args!("{method:?}"));
         self.circuit("model.reset_within_step", reset_within_step);
+        self.circuit("model.input_within_step", input_within_step);
         self.circuit("model.fires_while_refractory", fires_while_refractory);
         self.add(Aspect::Initial, "model.initial", without_layout(initial));
         let functions = model.functions.iter().map(|function| format!("{}(t)", function.name));
@@ -382,14 +349,7 @@ impl FactList {
             let aspect = if model.only_initializes(name) { Aspect::Initial } else { Aspect::Experiment };
             self.add(aspect, &format!("params.{name}"), value);
         }
-        for SampledFunction { name, interval_ms, columns, values } in &model.functions {
-            let samples = values.iter().zip(0..).map(|(value, at)| Digest::of(&[at, value.to_bits()]));
-            let (times, digest) = (values.len() / columns.unwrap_or(1), samples.sum::<Digest>());
-            self.experiment(
-                &format!("params.{name}"),
-                format_args!("{times} samples (digest {digest}) every {interval_ms} ms"),
-            );
-        }
+        self.functions(&model.functions);
         let defaults = plain_initial_values(initial, &model.compiled.variables);
         for (name, value) in model.compiled.variables.iter().zip(&model.initial) {
             let default =

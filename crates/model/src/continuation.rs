@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use ranvier_plasticity::RULES;
 use serde_json::Value as Json;
 
 use crate::compare::{Aspect, differences};
@@ -76,7 +75,7 @@ impl Model {
             let ours = &self.tree["projections"][number];
             let [digest, weight] =
                 ["/rule/list/digest", "/weight"].map(|key| [ours, theirs].map(|it| it.pointer(key)));
-            let learns = RULES.iter().any(|rule| theirs["synapse_model"] == rule.name);
+            let learns = theirs["synapse_model"].as_str().is_some_and(crate::schema::learns);
             if learns || digest[0] != digest[1] || weight[0] != weight[1] || entries.clone().next().is_none()
             {
                 continue;

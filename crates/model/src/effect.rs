@@ -37,14 +37,15 @@ impl Network {
         };
         let mut all = Vec::new();
         for pairs in self.projections.chunk_by(|a, b| a.number == b.number) {
+            let wired = &pairs[..pairs.partition_point(|it| !it.is_modulator())];
             let tallies = match pairs[0].rule.list() {
-                Some(list) if pairs.len() > 1 || list.has_weights => Some(list.tally(self, pairs)?),
+                Some(list) if wired.len() > 1 || list.has_weights => Some(list.tally(self, wired)?),
                 _ => None,
             };
             for (at, projection) in pairs.iter().enumerate() {
                 let (synapses, listed_weight) = match &tallies {
-                    Some(tallies) => tallies[at],
-                    None => (self.expected_synapses(projection), None),
+                    Some(tallies) if at < wired.len() => tallies[at],
+                    _ => (self.expected_synapses(projection), None),
                 };
                 let mean_weight = listed_weight.unwrap_or_else(|| projection.estimated_weight().mean());
                 all.push(Connectivity {

@@ -43,9 +43,12 @@ fn shape(name: &str, key: &str) -> Json {
     let list_of = |item: Json| json!({ "type": "array", "items": item });
     match (name, key) {
         ("model", "populations") => list_of(reference("population")),
-        ("model", "projections") => list_of(table("projection", schema::PROJECTION)),
+        ("model", "projections") => list_of(projection()),
         ("model", "neuron_models") => {
             json!({ "additionalProperties": table("neuron_model", schema::NEURON_MODEL) })
+        }
+        ("model", "synapse_models") => {
+            json!({ "additionalProperties": table("neuron_model", schema::SYNAPSE_MODEL) })
         }
         ("neuron_model", "weights") => table("weights", schema::WEIGHTS),
         ("neuron_model", "params") => {
@@ -79,7 +82,7 @@ fn shape(name: &str, key: &str) -> Json {
         ("signal" | "value", "all") | ("exception", "value") => reference("value"),
         ("signal" | "value", "except") => list_of(table("exception", schema::EXCEPTION)),
         ("projection", "assignments") => list_of(table("weight_assignment", schema::WEIGHT_ASSIGNMENT)),
-        ("projection", "source" | "target") | ("weight_assignment", "sources" | "targets") => {
+        ("projection", "source" | "target" | "modulator") | ("weight_assignment", "sources" | "targets") => {
             reference("end")
         }
         ("projection", "rule") => {
@@ -96,11 +99,9 @@ fn shape(name: &str, key: &str) -> Json {
         ("notes", "max_size") => json!({ "type": "integer" }),
         ("notes", _) => list_of(json!({ "type": "string" })),
         ("population", "positions") => table("positions", schema::POSITIONS),
-        ("projection", "synapse_model") => json!({ "enum": schema::synapse_models() }),
-        ("projection", "params") => table(
-            "synapse",
-            &Vec::from_iter(schema::synapse_models().into_iter().flat_map(schema::synapse_params)),
-        ),
+        ("projection", "synapse_model") => {
+            suggested(schema::synapse_models().into_iter().chain(library::synapse_names()))
+        }
         ("projection", "record") => table("weight_records", schema::WEIGHT_RECORDS),
         ("weight_records", "weights") => table("chosen_weights", schema::CHOSEN_WEIGHTS),
         ("weight_records", "histogram") => table("histogram", schema::HISTOGRAM),
@@ -116,6 +117,15 @@ fn shape(name: &str, key: &str) -> Json {
         }
         _ => json!({}),
     }
+}
+
+/// A projection. Its `params` are known if its synapse model is a built-in one.
+fn projection() -> Json {
+    let (mut projection, models) = (table("projection", schema::PROJECTION), schema::synapse_models());
+    let params = table("synapse", &Vec::from_iter(models.iter().copied().flat_map(schema::synapse_params)));
+    projection["if"] = json!({ "properties": { "synapse_model": { "enum": models } } });
+    projection["then"] = json!({ "properties": { "params": params } });
+    projection
 }
 
 /// A population, whose `params` follow from its `model`.
@@ -159,7 +169,7 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
     Some(match (table, key) {
         ("model", "name") => "A label for reports.",
         ("model", "dt") => "The length of a step, in ms. The default is 0.1.",
-        ("model", "neuron_models") => "Your own equations, by name.",
+        ("model", "neuron_models" | "synapse_models") => "Your own equations, by name.",
         ("model", "projections") => "Their order keys their random numbers.",
         ("model", "rate_limit") => "Stop the run when a population's mean rate passes this, in Hz.",
         ("population", "name") => "Unique. A prefix that ends in / groups populations into an area.",

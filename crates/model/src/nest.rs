@@ -157,7 +157,7 @@ const SYNAPSE_MODELS: &[Advice] = &[
         "give stdp_synapse",
     ),
     advice(
-        "quantal_stp_synapse stdp_dopamine_* stdp_nn_* stdp_facetshw_* clopath_* urbanczik_* \
+        "quantal_stp_synapse stdp_facetshw_* urbanczik_* \
          jonke_* ht_synapse cont_delay_* eprop_* gap_junction *_connection*",
         "is a synapse model of NEST that Ranvier does not have",
         "choose one from docs/plasticity.md or docs/short-term.md",

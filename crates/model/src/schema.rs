@@ -8,7 +8,7 @@ use crate::nest;
 pub(crate) type Keys = &'static [&'static str];
 
 pub(crate) const MODEL: Keys =
-    &["name", "dt", "neuron_models", "populations", "projections", "rate_limit", "$schema"];
+    &["name", "dt", "neuron_models", "synapse_models", "populations", "projections", "rate_limit", "$schema"];
 pub(crate) const NEURON_MODEL: Keys = &[
     "equations",
     "params",
@@ -22,8 +22,21 @@ pub(crate) const NEURON_MODEL: Keys = &[
     "threshold",
     "reset",
     "reset_within_step",
+    "input_within_step",
     "refractory",
     "fires_while_refractory",
+    "initial",
+    "requires",
+];
+pub(crate) const SYNAPSE_MODEL: Keys = &[
+    "equations",
+    "params",
+    "on_pre",
+    "on_post",
+    "on_modulator",
+    "post_event",
+    "post_delays",
+    "weights",
     "initial",
     "requires",
 ];
@@ -78,6 +91,10 @@ pub(crate) const PROJECTION: Keys = &[
     "synapse_model",
     "params",
     "learning",
+    "axonal_delay",
+    "latency",
+    "modulator",
+    "modulator_delay",
     "record",
     "assignments",
 ];
@@ -115,7 +132,12 @@ pub(crate) fn short_term_defaults(model: &str) -> &'static [(&'static str, f64)]
     SHORT_TERM_SYNAPSES.iter().find(|(name, _)| *name == model).map_or(&[], |(_, params)| params)
 }
 
-/// What a projection's `synapse_model` can be.
+/// Whether the synapses of the `model` with this name have weights of their own, which change.
+pub(crate) fn learns(model: &str) -> bool {
+    model != STATIC_SYNAPSE && SHORT_TERM_SYNAPSES.iter().all(|&(name, _)| name != model)
+}
+
+/// The synapse models that are written in Rust. The others are made of equations, and know their own keys.
 pub(crate) fn synapse_models() -> Vec<&'static str> {
     let names = SHORT_TERM_SYNAPSES.iter().map(|&(name, _)| name);
     [STATIC_SYNAPSE].into_iter().chain(names).chain(LEARNING_RULES.iter().map(|rule| rule.name)).collect()
@@ -218,10 +240,11 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["populations", "record"] => RECORD,
         ["populations", "record", _] => TRACE,
         ["neuron_models", _] => NEURON_MODEL,
-        ["neuron_models", _, "weights"] => WEIGHTS,
+        ["synapse_models", _] => SYNAPSE_MODEL,
+        ["neuron_models" | "synapse_models", _, "weights"] => WEIGHTS,
         ["projections"] => PROJECTION,
         ["projections", "assignments"] => WEIGHT_ASSIGNMENT,
-        ["projections", "source" | "target"] => PART,
+        ["projections", "source" | "target" | "modulator"] => PART,
         ["projections", "record"] => WEIGHT_RECORDS,
         ["projections", "record", "weights"] => CHOSEN_WEIGHTS,
         ["projections", "record", "histogram"] => HISTOGRAM,

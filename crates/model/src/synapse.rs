@@ -1,5 +1,6 @@
 //! What a projection's synapses do with a spike, besides passing it on.
 
+use ranvier_equations::{CompiledSynapse, Dimension, SampledFunction, SynapseDefinition};
 use ranvier_plasticity::{RULES, RuleKind, RuleValues};
 use serde::{Deserialize, Serialize};
 
@@ -19,11 +20,38 @@ pub enum SynapseModel {
         /// The probability that it does pass it on.
         p_transmit: f64,
     },
+    /// There are no synapses. The spikes reach all plastic ones of the projections with the same number and the same target.
+    Modulator,
 }
 
-/// Spike-timing-dependent plasticity.
+/// Synapses whose weights follow the timing of spikes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stdp {
+    /// How they do.
+    pub rule: StdpRule,
+    pub(crate) bounds: (f64, f64),
+    /// A spike of the source reaches them after so many steps. The rest of each delay is dendritic.
+    pub axonal_steps: Step,
+    /// After so many steps their weights show a spike of the source, if that is sooner than it can reach a target.
+    pub latency_steps: Option<Step>,
+    /// If not, the weights stay as they were loaded or drawn.
+    pub is_learning: bool,
+    /// What is kept of the weights as time passes.
+    pub records: Vec<WeightRecord>,
+}
+
+/// The two kinds of rule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StdpRule {
+    /// A synapse has only its weight.
+    Traces(TraceRule),
+    /// It has any variables.
+    Equations(Box<SynapseEquations>),
+}
+
+/// One of the built-in rules, which read the traces of the source and of the target.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TraceRule {
     /// An index into [`RULES`].
     pub(crate) rule: usize,
     /// All that the rule has. They are the same for all synapses.
@@ -32,10 +60,23 @@ pub struct Stdp {
     pub tau_minus_ms: f64,
     /// That of the slow postsynaptic trace.
     pub tau_minus_triplet_ms: f64,
-    /// If not, the weights stay as they were loaded or drawn.
-    pub is_learning: bool,
-    /// What is kept of the weights as time passes.
-    pub records: Vec<WeightRecord>,
+}
+
+/// One projection's synapse model, from the library or from the model itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SynapseEquations {
+    /// What the projection calls it.
+    pub name: String,
+    /// Its texts.
+    pub definition: SynapseDefinition,
+    /// What the engine runs.
+    pub compiled: CompiledSynapse,
+    /// The items of its parameters in the order of their names, and then those of the target that it reads.
+    pub params: Vec<(String, Value)>,
+    /// The parameters that are functions of time.
+    pub functions: Vec<SampledFunction>,
+    /// What the weights that it passes on measure, where the equations tell.
+    pub(crate) passed_dimension: Option<Dimension>,
 }
 
 /// Some synapses whose weights are sampled at regular times.
@@ -73,20 +114,27 @@ pub struct WeightBins {
     pub count: u32,
 }
 
-impl Stdp {
+impl TraceRule {
     /// Which rule it is.
-    pub fn rule(&self) -> &'static RuleKind {
+    pub fn kind(&self) -> &'static RuleKind {
         &RULES[self.rule]
     }
+}
 
-    /// All weights lie between 0 and this, which is negative for inhibitory synapses.
+impl Stdp {
+    /// The bound that is further from 0. It is negative for inhibitory synapses.
     pub fn w_max(&self) -> f64 {
-        self.params.get("Wmax")
+        if self.bounds.1 < -self.bounds.0 { self.bounds.0 } else { self.bounds.1 }
     }
 
     /// The least and the greatest weight.
     pub fn weight_bounds(&self) -> (f64, f64) {
-        (self.w_max().min(0.0), self.w_max().max(0.0))
+        self.bounds
+    }
+
+    /// The least and the greatest that a synapse may pass on, which can be any share of its weight.
+    pub fn passed_bounds(&self) -> (f64, f64) {
+        (self.bounds.0.min(0.0), self.bounds.1.max(0.0))
     }
 }
 

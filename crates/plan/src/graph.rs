@@ -66,7 +66,9 @@ impl<'a> PopulationGraph<'a> {
         });
         Self {
             network,
-            edges: edges.filter(|edge| edge.synapses > 0.0).collect(),
+            edges: edges
+                .filter(|edge| network.carries_spikes(&network.projections[edge.projection]))
+                .collect(),
             cost_model: OnceCell::new(),
         }
     }

@@ -32,11 +32,11 @@ impl FixedPointScale {
     }
 }
 
-/// For each population, the indices of the projections that bring it synapses.
+/// For each population, the indices of the projections that bring it spikes.
 pub fn incoming(network: &Network) -> Vec<Vec<usize>> {
     let mut incoming = vec![Vec::new(); network.populations.len()];
     for (index, projection) in network.projections.iter().enumerate() {
-        if network.expected_synapses(projection) > 0.0 {
+        if network.carries_spikes(projection) {
             incoming[projection.target].push(index);
         }
     }

@@ -290,6 +290,10 @@ impl Block {
         coming.prepared_at.store(0, Relaxed);
         drop(input);
         let sources = RecentSpikes { histories, history_of: &self.history_of, traces: &self.traces, until };
+        if step == 1 {
+            let read = |recordable, values: &mut [f64]| neurons.read_all(recordable, 0, values);
+            ordered.iter_mut().for_each(|input| input.follow(0, &[], &read, ordered_scratch));
+        }
         ordered.iter_mut().for_each(|input| input.add(step, &sources, &mut sums, ordered_scratch));
 
         let (began, fired_before) = (is_divided.then(Instant::now), neurons.spikes.len());
@@ -300,7 +304,10 @@ impl Block {
             update: began.map_or(Duration::ZERO, |it| it.elapsed()),
         };
         delivery.sums.give_back(sums);
-        ordered.iter_mut().for_each(|input| input.follow(step, &neurons.spikes[fired_before..]));
+        let read = |recordable, values: &mut [f64]| neurons.read_all(recordable, step, values);
+        ordered
+            .iter_mut()
+            .for_each(|input| input.follow(step, &neurons.spikes[fired_before..], &read, ordered_scratch));
         factors
             .iter_mut()
             .for_each(|factors| factors.follow(step, &neurons.spikes[fired_before..], payloads));

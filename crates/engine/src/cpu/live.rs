@@ -153,9 +153,11 @@ impl CpuEngine {
             let projection = &self.network.projections[*index];
             let (first, span) = (self.network.populations[projection.target].neurons.start, targets.span());
             for block in holding(&shared.blocks, &(first + span.start..first + span.end)) {
-                let state = block.state();
-                let plastic =
-                    state.ordered.iter().flat_map(|input| input.list(*index, sources, targets, self.step));
+                let mut state = block.state();
+                let plastic = state
+                    .ordered
+                    .iter_mut()
+                    .flat_map(|input| input.list(*index, sources, targets, self.step));
                 let listed = block.projections.iter().flat_map(|wired| wired.list(*index, sources, targets));
                 answer.extend(plastic.chain(listed).map(|synapse| (projection.number as u32, synapse)));
             }

@@ -109,8 +109,6 @@ impl OrderedInput for Witness {
         self.0.send((step, spikes.collect())).unwrap();
     }
 
-    fn follow(&mut self, _: Step, _: &[Spike]) {}
-
     fn save(&mut self, _: &Range<NeuronId>) -> Vec<StateColumn> {
         Vec::new()
     }

@@ -35,6 +35,14 @@ impl Neurons {
             .any(|probe| probe.is_due(step) && self.model.late_input(probe.recordable, 0).is_some())
     }
 
+    /// Gives each neuron's `values` of a `recordable` after `step`. It must be one that needs no [`Arrivals`].
+    pub fn read_all(&self, recordable: usize, step: Step, values: &mut [f64]) {
+        for (place, value) in values.iter_mut().enumerate() {
+            *value =
+                self.model.observe(recordable, place, step, &|variable| self.state.variable(place, variable));
+        }
+    }
+
     /// Takes the samples that are due after `step`.
     pub fn sample(&mut self, step: Step, arrivals: Arrivals) {
         let mut probes = std::mem::take(&mut self.probes);

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use ranvier_model::{
-    End, ModelError, Network, NeuronId, NeuronStates, Spike, SpikeFactor, StateColumn, Step, Tsodyks, Value,
+    ModelError, Network, NeuronId, NeuronStates, SpikeFactor, StateColumn, Step, Tsodyks, Value,
 };
-use ranvier_random::{InverseCdf, Purpose};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::columns::ColumnNames;
+use super::drawn::draw_parameter;
 use super::pending::{self, PendingEvents};
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::StateError;
@@ -41,10 +41,13 @@ impl TsodyksInput {
         let projection = &network.projections[listing.index];
         let (mut params, mut resources) =
             (Vec::with_capacity(weights.len()), ResourceColumns::with_capacity(weights.len()));
-        draw(distributions, listing, &table, |own| {
+        let mut numbers = 0..;
+        let columns = distributions
+            .map(|name, value| draw_parameter(listing, &table, numbers.next().unwrap_or(0), name, value));
+        for own in (0..weights.len()).map(|synapse| columns.map(|_, column| column[synapse])) {
             params.push([own.u_increment, own.tau_rec_ms, own.tau_fac_ms, own.tau_psc_ms]);
             resources.add_initial(&SpikeFactor::Tsodyks(own), 1);
-        });
+        }
         Ok(Self {
             names: ColumnNames(listing.index),
             source: projection.source,
@@ -106,50 +109,6 @@ impl TsodyksInput {
     }
 }
 
-/// Hands `take` the parameters of each synapse of a `table`. They are keyed by the positions of its source and its
-/// target at the ends of the projection, and by how many synapses of that pair come before it.
-fn draw(
-    distributions: &Tsodyks<Value>,
-    listing: &Listing,
-    table: &SynapseTable,
-    mut take: impl FnMut(Tsodyks<f64>),
-) {
-    let (network, projection) = (listing.network, &listing.network.projections[listing.index]);
-    let ends = network.ends(projection);
-    let position = |end: &End, population: usize, neuron: NeuronId| {
-        end.position(neuron - network.populations[population].neurons.start)
-    };
-    let mut numbers = 0..;
-    let samplers = distributions.map(|name, value| {
-        let key = projection.value_key(listing.seed, name).unwrap_or(projection.key(listing.seed));
-        let (key, extremes) = (key.child(Purpose::Parameter, numbers.next().unwrap_or(0)), value.extremes());
-        (key, extremes, (extremes.0 < extremes.1).then(|| InverseCdf::new(value, 1.0)))
-    });
-    let mut places = Vec::new();
-    for (source, synapses) in table.rows() {
-        let source = position(&ends.sources, projection.source, source);
-        let of_source = samplers.map(|_, (key, extremes, sampler)| {
-            (key.child(Purpose::Source, source), *extremes, sampler.as_ref())
-        });
-        places.clear();
-        places.extend(synapses.map(|synapse| table.place(synapse) as NeuronId));
-        for pair in places.chunk_by(PartialEq::eq) {
-            let target = position(&ends.targets, projection.target, table.neurons.start + pair[0]);
-            for repeat in 0..pair.len() as u32 {
-                take(of_source.map(|_, &(key, (least, most), sampler)| match sampler {
-                    Some(sampler) => {
-                        let drawn = sampler.draw(key.words([repeat, target])[0]);
-                        // A draw that is clipped at 0 comes out a hair above it, but a tau_fac of 0 is a case of its own.
-                        let drawn = if drawn.is_subnormal() { 0.0 } else { drawn };
-                        (sampler.origin as f64 + f64::from(drawn)).clamp(least, most)
-                    }
-                    None => least,
-                }));
-            }
-        }
-    }
-}
-
 impl OrderedInput for TsodyksInput {
     fn projections(&self) -> Vec<usize> {
         vec![self.names.0]
@@ -177,8 +136,6 @@ impl OrderedInput for TsodyksInput {
     fn clear(&mut self, _: &Network) {
         self.pending.clear();
     }
-
-    fn follow(&mut self, _: Step, _: &[Spike]) {}
 
     fn free_saved(&mut self) {
         self.table.free_saved();

@@ -58,6 +58,10 @@ pub enum Slot {
     SpikeUniform(usize),
     /// The same, but one number for all neurons of the population.
     SharedUniform(usize),
+    /// The step in which an event reaches a synapse.
+    EventStep,
+    /// A variable of a synapse's target, as the synapse sees it then.
+    OfTarget(usize),
     /// What a routine gives back.
     Result,
     /// Whether a neuron needs more substeps: 1 or 0.
@@ -79,6 +83,11 @@ pub struct Routine {
 }
 
 impl Routine {
+    /// The program of a routine that has just one.
+    pub fn only_program(&self) -> &Program {
+        &self.programs[0]
+    }
+
     /// The register that holds `slot`, if any program reads or writes it.
     pub fn register_of(&self, slot: Slot) -> Option<usize> {
         self.slots.iter().position(|other| *other == slot)

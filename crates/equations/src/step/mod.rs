@@ -99,6 +99,10 @@ pub fn programs(
         return TextLocation::field("reset_within_step", "").refuse("there are no substeps to reset in", fix);
     }
     let takes_sums = system.receptors.iter().all(|receptor| !receptor.is_per_spike);
+    if definition.input_within_step && !(definition.reset_within_step && takes_sums) {
+        let problem = "this needs reset_within_step, and receptors that take the sum of their weights";
+        return TextLocation::field("input_within_step", "").refuse(problem, "remove it");
+    }
     let mut hidden = Vec::from_iter(system.refractory.map(|refractory| match refractory {
         Refractory::ForChanging(_) => ("refractory.step", 0.0),
         _ => ("refractory.steps_left", 0.0),
@@ -110,7 +114,7 @@ pub fn programs(
         let length_slot = Slot::State(system.variables.len() + hidden.len());
         hidden.push(("solver.substep_ms", system.dt_ms));
         begin = locals.at_start(graph);
-        substep = adaptive_substep(graph, system, &odes, &locals, length_slot, definition.reset_within_step);
+        substep = adaptive_substep(graph, system, &odes, &locals, length_slot, definition);
         shared::solve_apart(graph, system, &odes, &locals, [&mut begin, &mut substep]);
         SymbolicNeuron::new(graph, system)
     } else if takes_sums {
@@ -122,8 +126,11 @@ pub fn programs(
     }
     .at_end_of_step();
 
-    if takes_sums {
+    if takes_sums && !definition.input_within_step {
         neuron.take_sums();
+    }
+    if !definition.input_within_step {
+        neuron.update();
     }
     let counted = definition.reset_within_step.then(|| neuron.graph.slot(locals.spikes));
     let mut result = neuron.finish_step(counted);
@@ -201,14 +208,14 @@ impl SubstepLocals {
     }
 }
 
-/// One try at a substep, after which the neuron is reset if it `resets` within steps and has to.
+/// One try at a substep, after which the neuron is reset if it has to and its `definition` says so.
 fn adaptive_substep(
     graph: &mut Graph,
     system: &System,
     odes: &Odes,
     locals: &SubstepLocals,
     length_slot: Slot,
-    resets: bool,
+    definition: &Definition,
 ) -> SlotUpdates {
     let [elapsed, tries, spikes, length, is_unfinished] =
         [locals.elapsed, locals.tries, locals.spikes, length_slot, Slot::Unfinished]
@@ -226,8 +233,14 @@ fn adaptive_substep(
     }
     let new_elapsed = neuron.graph.select(moves, reached, elapsed);
     let mut new_spikes = spikes;
-    if resets {
+    if definition.reset_within_step {
         neuron.time = neuron.graph.add(neuron.time, new_elapsed);
+        if definition.input_within_step {
+            let (before, is_first) = (neuron.values.clone(), neuron.graph.select(elapsed, 0.0, moves));
+            neuron.take_sums();
+            neuron.update();
+            neuron.undo_unless(is_first, before);
+        }
         let may_fire = neuron.may_fire();
         let may_fire = neuron.graph.multiply(moves, may_fire);
         let fires = neuron.fire(may_fire, true);

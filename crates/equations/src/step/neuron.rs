@@ -114,16 +114,18 @@ impl<'a> SymbolicNeuron<'a> {
         left
     }
 
-    fn undo_unless(&mut self, condition: Id, before: Vec<Id>) {
+    pub fn undo_unless(&mut self, condition: Id, before: Vec<Id>) {
         for (value, before) in self.values.iter_mut().zip(before) {
             *value = self.graph.select(condition, *value, before);
         }
     }
 
-    /// All that follows the input. Gives the number of spikes, which the substeps may have `counted`.
-    pub fn finish_step(&mut self, counted: Option<Id>) -> Id {
+    pub fn update(&mut self) {
         self.run(&self.system.update);
+    }
 
+    /// All that follows the update. Gives the number of spikes, which the substeps may have `counted`.
+    pub fn finish_step(&mut self, counted: Option<Id>) -> Id {
         let may_fire = self.may_fire();
         if let Some(Refractory::For(_)) = self.system.refractory {
             let fewer = self.graph.subtract(self.refractory_steps, 1.0);

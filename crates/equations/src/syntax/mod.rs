@@ -83,6 +83,8 @@ pub struct EquationFlags {
     pub constant: bool,
     pub shared: bool,
     pub constant_over_dt: bool,
+    /// `(event-driven)` or `(clock-driven)`. A synapse's equations are solved exactly either way.
+    pub of_synapse: bool,
 }
 
 #[derive(Debug)]

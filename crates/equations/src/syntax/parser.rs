@@ -237,6 +237,7 @@ impl<'a> Parser<'a> {
                 }
                 ("unless refractory", _) => flags.unless_refractory = true,
                 ("shared", _) => flags.shared = true,
+                ("event-driven" | "clock-driven", EquationKind::Differential(_)) => flags.of_synapse = true,
                 ("constant", EquationKind::Variable) => flags.constant = true,
                 ("constant over dt", EquationKind::Subexpression(_)) => flags.constant_over_dt = true,
                 ("constant", _) => return refuse("only \"x : unit\" can be (constant)", "remove the flag"),

@@ -9,9 +9,9 @@ mod scope;
 pub use self::functions::TypedNode;
 pub use self::functions::converted;
 pub use self::receptors::ReceptorCode;
-pub use self::scope::Statements;
-use self::scope::{Scope, item_name};
-use crate::definition::{Definition, Usage};
+use self::scope::item_name;
+pub use self::scope::{Scope, Statements};
+use crate::definition::{Definition, Parameter, Usage};
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id, Substitution};
 use crate::machine::Slot;
@@ -74,13 +74,12 @@ pub enum Refractory {
 impl<'a> System<'a> {
     pub fn new(graph: &mut Graph, definition: &'a Definition, usage: Usage<'a>) -> Result<Self> {
         let origin = TextLocation::field("equations", &definition.equations);
-        let is_parameter = |equation: &Equation| {
-            let is_named = |declared: &str| declared.split('[').next() == Some(equation.name.name);
-            matches!(equation.kind, EquationKind::Variable)
-                && usage.parameters.iter().any(|it| is_named(&it.name))
-        };
-        let (parameters, equations): (Vec<_>, Vec<_>) =
-            syntax::equations(origin)?.into_iter().partition(is_parameter);
+        let (parameters, equations) = without_parameters(syntax::equations(origin)?, usage.parameters);
+        if let Some(equation) = equations.iter().find(|it| it.flags.of_synapse) {
+            return origin
+                .at(equation.line)
+                .refuse("this flag is for the equations of a synapse", "remove it");
+        }
         let mut scope = Scope::new(graph, usage, origin, &parameters, &equations)?;
         let (variables, named) = variables(&mut scope, origin, &equations)?;
 
@@ -125,9 +124,20 @@ impl<'a> System<'a> {
     }
 }
 
+/// Parts the lines that only give one of the `parameters` its unit from the other `equations`.
+pub fn without_parameters<'a>(
+    equations: Vec<Equation<'a>>,
+    parameters: &[Parameter],
+) -> (Vec<Equation<'a>>, Vec<Equation<'a>>) {
+    equations.into_iter().partition(|equation| {
+        let is_named = |declared: &str| declared.split('[').next() == Some(equation.name.name);
+        matches!(equation.kind, EquationKind::Variable) && parameters.iter().any(|it| is_named(&it.name))
+    })
+}
+
 type Named = Vec<(String, String, Id)>;
 
-fn variables<'a>(
+pub fn variables<'a>(
     scope: &mut Scope<'a, '_>,
     origin: TextLocation<'a>,
     equations: &[Equation<'a>],
@@ -220,7 +230,7 @@ fn initial<'a>(scope: &mut Scope<'a, '_>, text: &'a str, variables: &[StateVaria
     Ok(statements)
 }
 
-fn requirements<'a>(scope: &mut Scope<'a, '_>, text: &'a str) -> Result<Vec<(String, Vec<String>, Id)>> {
+pub fn requirements<'a>(scope: &mut Scope<'a, '_>, text: &'a str) -> Result<Vec<(String, Vec<String>, Id)>> {
     let mut requirements = Vec::new();
     let origin = TextLocation::field("requires", text);
     for expression in syntax::expressions(origin)? {

@@ -342,7 +342,9 @@ mod tests {
     /// A learning rule whose parameters are never valid is left out of every model, and nothing else would tell.
     #[test]
     fn each_connection_rule_and_synapse_model_occurs() {
-        let mut missing = BTreeSet::from_iter([schema::RULES, &schema::synapse_models()].concat());
+        let mut missing = BTreeSet::from_iter(
+            [schema::RULES, &schema::synapse_models(), &super::plasticity::OF_EQUATIONS].concat(),
+        );
         missing.retain(|name| !["list", schema::STATIC_SYNAPSE].contains(name));
         let (models, mut runner) = (plastic_model(), TestRunner::deterministic());
         for _ in 0..200 {

@@ -8,6 +8,10 @@ use serde_json::{Value as Json, json};
 
 use crate::Model;
 
+/// The synapse models that are made of equations.
+pub(super) const OF_EQUATIONS: [&str; 4] =
+    ["stdp_dopamine_synapse", "stdp_nn_restr_synapse", "depressing", "by_voltage"];
+
 /// How one projection learns. The time constants are short and the steps large, so that a short run has both
 /// forgotten traces and weights at their bounds.
 #[derive(Clone, Debug)]
@@ -17,6 +21,8 @@ pub(super) struct Learning {
     exponent: f64,
     is_on: bool,
     is_recorded: bool,
+    /// Decides the axonal delay or the latency, and the modulator.
+    variant: usize,
 }
 
 /// One for each projection that a model can have.
@@ -24,13 +30,15 @@ pub(super) fn rules() -> impl Strategy<Value = Vec<Learning>> {
     let (taus_ms, exponents) = (select(&[0.3, 2.0, 20.0][..]), select(&[0.0, 0.4, 1.0][..]));
     let flags = (prop::bool::weighted(0.9), prop::bool::weighted(0.3));
     let names = [crate::schema::STATIC_SYNAPSE].into_iter().chain(RULES.iter().map(|rule| rule.name));
-    let one = (select(Vec::from_iter(names)), taus_ms, exponents, flags).prop_map(
-        |(rule, tau_ms, exponent, (is_on, is_recorded))| Learning {
+    let names = names.chain(OF_EQUATIONS);
+    let one = (select(Vec::from_iter(names)), taus_ms, exponents, flags, 0..60usize).prop_map(
+        |(rule, tau_ms, exponent, (is_on, is_recorded), variant)| Learning {
             rule,
             tau_ms,
             exponent,
             is_on,
             is_recorded,
+            variant,
         },
     );
     vec(one, 20)
@@ -50,19 +58,57 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
             projection["record"] = json!({
                 "weights": {"targets": {"step": 7}, "interval": 20}, "histogram": {"interval": 30, "bins": 5}});
         }
+        let (steps, variant) = (network.delay_steps(&pairs[0]), learning.variant);
+        match variant % 5 {
+            0 => {
+                projection["axonal_delay"] =
+                    network.time_ms(steps.start() - u32::from(steps.start() < steps.end())).into()
+            }
+            1 => projection["axonal_delay"] = network.time_ms(steps.start() / 2).into(),
+            2 => projection["latency"] = network.time_ms(steps.start().div_ceil(3)).into(),
+            _ => {}
+        }
+        if learning.rule == "stdp_dopamine_synapse" {
+            let modulator = &network.populations[variant % network.populations.len()].name;
+            projection["modulator"] = json!({"population": modulator, "neurons": {"step": 40}});
+        }
         let mut alone = model.clone();
+        alone.tree["synapse_models"] = own_models();
         alone.tree["projections"] = json!([projection]);
         if alone.check().is_ok() {
+            model.tree["synapse_models"] = own_models();
             model.tree["projections"][pairs[0].number] = projection;
         }
     }
+}
+
+/// One that also depresses, with a drawn parameter, and one that reads its target's voltage.
+fn own_models() -> Json {
+    let weights = json!({"min": "min(Wmax, 0)", "max": "max(Wmax, 0)"});
+    json!({
+        "depressing": {
+            "equations": "w : 1; dx/dt = (1 - x)/tau : 1; da/dt = -a/tau : 1",
+            "on_pre": "weight = w*min(x, 1); x *= 0.6; a += 1; w *= 0.98",
+            "on_post": "w += Wmax*a/20",
+            "initial": "x = 1", "weights": weights, "params": {"tau": 1, "Wmax": 1}},
+        "by_voltage": {
+            "equations": "w : 1; da/dt = -a/tau : 1",
+            "on_pre": "w += Wmax*sin(V_m_post/mV)/20; a += 1",
+            "on_post": "w += Wmax*a*cos(V_m_post/mV + t/ms)/20",
+            "post_event": "sin(V_m_post/mV) > 0.97", "post_delays": "V_m_post = 2*ms",
+            "weights": weights, "params": {"tau": 1, "Wmax": 1}}})
 }
 
 impl Learning {
     fn params(&self, w_max: f64) -> Option<Json> {
         let (Self { tau_ms, exponent, .. }, step) = (self, w_max.abs() / 20.0);
         Some(match self.rule {
-            "stdp_synapse" => {
+            "stdp_dopamine_synapse" => {
+                json!({"Wmin": w_max.min(0.0), "Wmax": w_max.max(0.0), "tau_plus": tau_ms, "tau_n": 5, "A_plus": step, "A_minus": step, "b": exponent / 50.0})
+            }
+            "depressing" => json!({"Wmax": w_max, "tau": {"uniform": {"min": tau_ms, "max": 30}}}),
+            "by_voltage" => json!({"Wmax": w_max, "tau": tau_ms}),
+            "stdp_synapse" | "stdp_nn_restr_synapse" => {
                 json!({"Wmax": w_max, "tau_plus": tau_ms, "lambda": 0.1, "mu_plus": exponent, "mu_minus": exponent})
             }
             // Depression grows with the weight and potentiation does not, so this cannot run away.

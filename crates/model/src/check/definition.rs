@@ -45,6 +45,7 @@ pub(super) fn with_definition<T>(
         definition.texts.method = method(chosen)?;
         // Other methods have no substeps, so they test the threshold once in a step.
         definition.texts.reset_within_step &= definition.texts.method == SolverMethod::Rkf45;
+        definition.texts.input_within_step &= definition.texts.method == SolverMethod::Rkf45;
         definition.blamed = own.is_none().then_some(chosen);
     }
     read(&definition).map(Some)
@@ -88,6 +89,7 @@ impl<'a> DefinitionNode<'a> {
             reset: text("reset")?,
             fires_while_refractory: node.optional("fires_while_refractory", Node::flag)?.unwrap_or(false),
             reset_within_step: node.optional("reset_within_step", Node::flag)?.unwrap_or(false),
+            input_within_step: node.optional("input_within_step", Node::flag)?.unwrap_or(false),
             refractory: text("refractory")?,
             initial: text("initial")?,
             requires: text("requires")?,
@@ -156,18 +158,19 @@ impl<'a> DefinitionNode<'a> {
 }
 
 /// An `error` in one of the `texts` of a `definition`, with its place.
-fn blame_text(definition: Node, texts: &Definition, error: DefinitionError) -> ModelError {
+pub(super) fn blame_text(definition: Node, texts: &Definition, error: DefinitionError) -> ModelError {
     let node = match error.part {
         DefinitionPart::Field(key) => definition.get(key),
         DefinitionPart::Receptor(at) => {
-            definition.get("receptors").and_then(|all| all.get(&texts.receptors[at].0))
+            // The events of a synapse are checked as receptors, and stand in the definition itself.
+            definition.get("receptors").unwrap_or(definition).get(&texts.receptors[at].0)
         }
         DefinitionPart::Parameter(_) => None,
     };
     node.unwrap_or(definition).blame(ModelError::invalid(error.problem_with_line(), error.fix))
 }
 
-fn text_or_number(node: Node) -> Result<String> {
+pub(super) fn text_or_number(node: Node) -> Result<String> {
     if node.json.is_number() { Ok(node.json.to_string()) } else { node.text().map(str::to_owned) }
 }
 

@@ -133,7 +133,7 @@ fn check_names(
     }
 }
 
-fn check_requirement(
+pub(super) fn check_requirement(
     population: Node,
     requirement: &Requirement,
     parameters: &[GivenParameter],

@@ -7,6 +7,7 @@ mod definition;
 mod delay;
 mod equations;
 mod indices;
+mod modulator;
 mod parameters;
 mod population;
 mod projection;
@@ -21,6 +22,7 @@ mod spatial_rule;
 mod stimulus;
 mod stream;
 mod synapse;
+mod synapse_equations;
 mod time;
 mod value;
 mod view;
@@ -34,6 +36,7 @@ pub(crate) use self::equations::{OwnKeys, always_holds};
 pub(crate) use self::population::{least_of_iaf, lone_current, lone_drive};
 pub(crate) use self::spatial_rule::is_spatial;
 pub(crate) use self::synapse::possible_weights;
+pub(crate) use self::synapse_equations::parameter_names as synapse_parameter_names;
 pub(crate) use self::value::{LARGEST, neuron_value, value};
 pub(crate) use self::view::{is_region, part_of};
 use crate::error::Result;
@@ -59,6 +62,7 @@ pub(crate) fn described(model: Node) -> Result<Network> {
     for (number, node) in model.each_of("projections", Ok)?.into_iter().enumerate() {
         let mut projections = projection::projections(node, number, &network, &indices)?;
         weight_assignment::assign(node, &mut projections, &network, &indices)?;
+        projections.extend(modulator::feeds(node, &projections, &network, &indices)?);
         network.projections.extend(projections);
     }
     short_term::assign_slots(model, &mut network)?;
@@ -80,6 +84,7 @@ pub(crate) fn unconnected(model: Node<'_>) -> Result<(Network, HashMap<&str, usi
     };
 
     definition::check_own(model, network.dt_ms)?;
+    synapse_equations::check_own(model, network.dt_ms)?;
     let populations = model.require("populations")?;
     let mut indices = HashMap::new();
     for (index, node) in populations.each(Ok)?.into_iter().enumerate() {

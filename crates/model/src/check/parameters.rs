@@ -108,7 +108,12 @@ impl<'a> Defaults<'a> {
         texts: &Definition,
         params: Option<Node>,
     ) -> std::result::Result<(), ranvier_equations::DefinitionError> {
-        texts.check_dimensions(KnownUnits {
+        self.with_known_units(params, |known| texts.check_dimensions(known))
+    }
+
+    /// Shows `read` those units.
+    pub fn with_known_units<T>(&self, params: Option<Node>, read: impl FnOnce(KnownUnits) -> T) -> T {
+        read(KnownUnits {
             parameters: &known_dimensions(&self.parameters, params),
             is_strict: self.has_units,
         })

@@ -7,6 +7,7 @@ use super::receptor::receptor;
 use super::rule_name::{degree, rule_and_argument};
 use super::spatial_rule::{self, Drawing};
 use super::synapse::{possible_weights, synapse_model};
+use super::synapse_equations::check_receptor;
 use super::value::{LARGEST, value};
 use super::{Assembly, short_term, stream};
 use crate::error::Result;
@@ -47,7 +48,7 @@ pub(super) fn projections(
             let ends =
                 || Ends { sources: sources.clone(), targets: targets.clone(), overlap: overlap.clone() };
             let (rule, weight, delay_ms) = drawing.clone();
-            let synapse = synapse_model(node, network, [source, target], &weight, heaviest)?;
+            let synapse = synapse_model(node, network, [source, target], [&weight, &delay_ms], heaviest)?;
             let projection = Projection {
                 number,
                 stream,
@@ -72,6 +73,9 @@ pub(super) fn projections(
                 assignments: Vec::new(),
                 assigned_extremes: None,
             };
+            if let Some(equations) = projection.synapse_equations() {
+                check_receptor(node, equations, &network.populations[target].dynamics, projection.receptor)?;
+            }
             short_term::check_rule(node, &projection).map(|()| projection)
         });
     projections.collect()

@@ -15,11 +15,7 @@ pub(super) fn receptor(table: Node, target: &Dynamics, weight: &NeuronValue) -> 
     let Some((node, unit)) = table.get("weight").and_then(|node| Some((node, node.written_unit()?))) else {
         return Ok(receptor);
     };
-    let wanted = |is_negative| match target {
-        Dynamics::Equations(model) => model.weight_dimensions[receptor.index(is_negative)],
-        Dynamics::Iaf(iaf) if matches!(iaf.shape, PscShape::Delta { .. }) => Some(Dimension::VOLTAGE),
-        _ => Some(Dimension::CURRENT),
-    };
+    let wanted = |is_negative| weight_dimension(target, receptor.index(is_negative));
     match [false, true].into_iter().filter_map(wanted).find(|&wanted| wanted != unit.dimension) {
         Some(wanted) => node.refuse(
             format!(
@@ -30,6 +26,15 @@ pub(super) fn receptor(table: Node, target: &Dynamics, weight: &NeuronValue) -> 
             "give a unit of that kind",
         ),
         None => Ok(receptor),
+    }
+}
+
+/// What a weight at the `nth` receptor of a `target` measures, if that is known.
+pub(super) fn weight_dimension(target: &Dynamics, nth: usize) -> Option<Dimension> {
+    match target {
+        Dynamics::Equations(model) => model.weight_dimensions[nth],
+        Dynamics::Iaf(iaf) if matches!(iaf.shape, PscShape::Delta { .. }) => Some(Dimension::VOLTAGE),
+        _ => Some(Dimension::CURRENT),
     }
 }
 
@@ -145,7 +150,7 @@ fn check_input(
 }
 
 /// Refuses a projection or a drive unless all numbers of its weight, and the bound of that, are written with a unit.
-fn require_unit(table: Node) -> Result<()> {
+pub(super) fn require_unit(table: Node) -> Result<()> {
     let weight = table.get("weight").filter(|_| table.find("/rule/list/weight").is_none());
     let Some((weight, unit)) = weight.and_then(|node| Some((node, node.written_unit()?))) else {
         return weight.unwrap_or(table).refuse(

@@ -1,49 +1,67 @@
 //! A projection's synapse model, its parameters, and what is recorded of its weights.
 
+use std::ops::RangeInclusive;
+
 use ranvier_plasticity::{Allowed, RULES, RuleParameter, RuleValues};
 
+use super::synapse_equations::{Setting, with_definition};
 use super::value::{LARGEST, reaches};
 use super::view::{self, Whole};
 use super::{short_term, time};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, Network, NeuronValue, Stdp, SynapseModel, Value, View, WeightBins, WeightRecord, schema,
+    Dynamics, Network, NeuronValue, Stdp, StdpRule, Step, SynapseModel, TraceRule, Value, View, WeightBins,
+    WeightRecord, library, schema,
 };
 
 /// Under a rule without a bound, a weight has run away once it is this many times the heaviest initial one.
 const RUNAWAY_FACTOR: f64 = 1000.0;
-/// The decay of a trace is tabulated, which bounds its time constant.
+/// The life of a trace is counted in steps, which bounds its time constant.
 const MOST_TAU_STEPS: f64 = 1e6;
 const DEFAULT_RECORD_INTERVAL_MS: f64 = 100.0;
 const DEFAULT_BINS: u64 = 50;
 const MOST_BINS: u64 = 1000;
 
-/// That of a `projection` between two populations, which are given by their indices, with this initial `weight`.
+/// That of a `projection` between two populations, which are given by their indices, with this initial weight and this delay.
 /// `heaviest` is the greatest initial weight among all its pairs of populations.
 pub(super) fn synapse_model(
     projection: Node,
     network: &Network,
     populations: [usize; 2],
-    weight: &Value,
+    values: [&Value; 2],
     heaviest: f64,
 ) -> Result<SynapseModel> {
     let name = projection.optional("synapse_model", |name| {
-        name.one_of("synapse model", name.text()?, &schema::synapse_models())
+        let own = projection.top().entries_of("synapse_models")?.into_iter().map(|(name, _)| name);
+        let names =
+            Vec::from_iter(schema::synapse_models().into_iter().chain(library::synapse_names()).chain(own));
+        name.one_of("synapse model", name.text()?, &names)
     })?;
     let name = name.unwrap_or(schema::STATIC_SYNAPSE);
-    check_parameter_names(projection, name)?;
-    if let Some(rule) = RULES.iter().position(|rule| rule.name == name) {
-        return Ok(SynapseModel::Stdp(Box::new(stdp(
-            projection,
-            rule,
-            network,
-            populations,
-            weight,
-            heaviest,
-        )?)));
+    let learning = |rule| {
+        Ok(SynapseModel::Stdp(Box::new(stdp(projection, rule, network, populations, values, heaviest)?)))
+    };
+    let of_equations = with_definition(projection, name, |definition| {
+        check_parameter_names(projection, name, &definition.defaults.names())?;
+        let (is_learning, trace_params_ms) =
+            (is_learning(projection)?, trace_params_ms(projection, network, populations[1])?);
+        let target = &network.populations[populations[1]].dynamics;
+        definition.compile(
+            Some((projection, target)),
+            Setting { dt_ms: network.dt_ms, is_learning, trace_params_ms },
+        )
+    });
+    if let Some(equations) = of_equations? {
+        return learning(StdpRule::Equations(Box::new(equations)));
     }
-    if let Some(node) = projection.get("learning").or(projection.get("record")) {
+    check_parameter_names(projection, name, &schema::synapse_params(name))?;
+    if let Some(rule) = RULES.iter().position(|rule| rule.name == name) {
+        return learning(StdpRule::Traces(trace_rule(projection, rule, network, populations[1], values[0])?));
+    }
+    if let Some(node) =
+        ["learning", "record", "axonal_delay", "latency"].into_iter().find_map(|key| projection.get(key))
+    {
         let fix = "remove this, or give a synapse_model that learns, such as stdp_synapse";
         return node.refuse(format!("the weights of a {name} never change"), fix);
     }
@@ -53,16 +71,15 @@ pub(super) fn synapse_model(
 /// All weights that the synapses of a `model` can come to have, if they begin with this `initial` one.
 pub(crate) fn possible_weights(model: &SynapseModel, initial: Value) -> NeuronValue {
     NeuronValue::Common(match model {
-        SynapseModel::Stdp(stdp) => Value::uniform(stdp.weight_bounds().0, stdp.weight_bounds().1),
+        SynapseModel::Stdp(stdp) => Value::uniform(stdp.passed_bounds().0, stdp.passed_bounds().1),
         SynapseModel::Tsodyks(_) => {
             Value::uniform(initial.extremes().0.min(0.0), initial.extremes().1.max(0.0))
         }
-        SynapseModel::Static | SynapseModel::Bernoulli { .. } => initial,
+        SynapseModel::Static | SynapseModel::Bernoulli { .. } | SynapseModel::Modulator => initial,
     })
 }
 
-fn check_parameter_names(projection: Node, model: &str) -> Result<()> {
-    let valid = schema::synapse_params(model);
+fn check_parameter_names(projection: Node, model: &str, valid: &[&str]) -> Result<()> {
     match projection.entries_of("params")?.into_iter().find(|(key, _)| !valid.contains(key)) {
         Some((key, node)) if schema::TRACE_PARAMS.contains(&key) => {
             node.refuse(format!("{key} belongs to the neuron"), "move it into the params of the target")
@@ -71,21 +88,35 @@ fn check_parameter_names(projection: Node, model: &str) -> Result<()> {
             node.refuse(format!("{key} belongs to the projection itself"), "move it out of \"params\"")
         }
         Some((key, node)) => {
-            Err(node.blame(ModelError::unknown(&format!("parameter of {model}"), key, &valid)))
+            Err(node.blame(ModelError::unknown(&format!("parameter of {model}"), key, valid)))
         }
         None => Ok(()),
     }
 }
 
-fn stdp(
+fn is_learning(projection: Node) -> Result<bool> {
+    Ok(projection.optional("learning", Node::flag)?.unwrap_or(true))
+}
+
+/// The [`schema::TRACE_PARAMS`] of the `target` of a projection.
+fn trace_params_ms(node: Node, network: &Network, target: usize) -> Result<[f64; 2]> {
+    let target = node.top().find(&format!("/populations/{target}")).expect("the target was read from there");
+    let own_model = node.top().get("neuron_models").and_then(|all| all.get(target.json["model"].as_str()?));
+    let of_target = |name, default| {
+        let given = [Some(target), own_model].into_iter().find_map(|table| table?.get("params")?.get(name));
+        given.map_or(Ok(default), |given| number(given, Allowed::TimeConstant, network))
+    };
+    Ok([of_target("tau_minus", 20.0)?, of_target("tau_minus_triplet", 110.0)?])
+}
+
+fn trace_rule(
     node: Node,
     rule: usize,
     network: &Network,
-    ends: [usize; 2],
+    target: usize,
     weight: &Value,
-    heaviest: f64,
-) -> Result<Stdp> {
-    let (least, greatest) = weight.extremes();
+) -> Result<TraceRule> {
+    let greatest = weight.extremes().1;
     let read = |&RuleParameter { name, default, allowed }: &RuleParameter| {
         let value = match node.get("params").and_then(|params| params.get(name)) {
             Some(given) if name == "Wmax" => number(like_weight(given, node), allowed, network)?,
@@ -95,27 +126,80 @@ fn stdp(
         };
         Ok((name.to_owned(), value))
     };
-    let target =
-        node.top().find(&format!("/populations/{}", ends[1])).expect("the target was read from there");
-    let own_model = node.top().get("neuron_models").and_then(|all| all.get(target.json["model"].as_str()?));
-    let of_target = |name, default| {
-        let given = [Some(target), own_model].into_iter().find_map(|table| table?.get("params")?.get(name));
-        given.map_or(Ok(default), |given| number(given, Allowed::TimeConstant, network))
-    };
-    let mut stdp = Stdp {
-        rule,
-        params: RuleValues(RULES[rule].parameters.iter().map(read).collect::<Result<_>>()?),
-        tau_minus_ms: of_target("tau_minus", 20.0)?,
-        tau_minus_triplet_ms: of_target("tau_minus_triplet", 110.0)?,
-        is_learning: node.optional("learning", Node::flag)?.unwrap_or(true),
-        records: Vec::new(),
-    };
+    let params = RuleValues(RULES[rule].parameters.iter().map(read).collect::<Result<_>>()?);
+    let [tau_minus_ms, tau_minus_triplet_ms] = trace_params_ms(node, network, target)?;
+    Ok(TraceRule { rule, params, tau_minus_ms, tau_minus_triplet_ms })
+}
 
-    let (min, max) = stdp.weight_bounds();
+/// The least and the greatest weight under a `rule`, for this initial `weight`, and whether the rule itself sees to both.
+fn bounds(rule: &StdpRule, weight: &Value) -> ((f64, f64), bool) {
+    let [min, max] = match rule {
+        StdpRule::Traces(rule) => {
+            let w_max = rule.params.get("Wmax");
+            return ((w_max.min(0.0), w_max.max(0.0)), rule.kind().is_bounded);
+        }
+        StdpRule::Equations(equations) => equations.compiled.bounds,
+    };
+    // Without a bound, weights keep to the side of 0 on which they begin.
+    let (least, greatest) = weight.extremes();
+    let limit = RUNAWAY_FACTOR * Some(greatest.max(-least)).filter(|&it| it > 0.0).unwrap_or(1.0);
+    let is_negative = least < 0.0 || max.is_some_and(|max| max <= 0.0);
+    let lowest = if is_negative { -limit } else { 0.0 };
+    let highest = if is_negative && greatest <= 0.0 { 0.0 } else { limit };
+    ((min.unwrap_or(lowest), max.unwrap_or(highest)), min.and(max).is_some())
+}
+
+/// The axonal part of a projection's delays, and its latency.
+fn timing(node: Node, network: &Network, delay_ms: &Value) -> Result<(Step, Option<Step>)> {
+    let (shortest, longest) = delay_ms.extremes();
+    let [shortest, longest] = [shortest, longest].map(|ms| network.round_to_steps(ms));
+    let steps = |key, allowed: RangeInclusive<Step>| {
+        node.optional(key, |given| {
+            let steps = network
+                .whole_steps(&format!("the {key}"), given.number()?)
+                .map_err(|error| given.blame(error))?;
+            let [least, most] = [allowed.start(), allowed.end()].map(|&steps| network.time_ms(steps));
+            if allowed.contains(&steps) {
+                Ok(steps)
+            } else {
+                given.expected(&format!("from {least} to {most} ms, as the shortest delay allows"))
+            }
+        })
+    };
+    // A row takes a spike at one moment, so the order of equal times has to be the same in all its synapses.
+    match (
+        steps("axonal_delay", 0..=shortest - Step::from(shortest < longest))?,
+        steps("latency", 1..=shortest)?,
+    ) {
+        (Some(1..), Some(_)) => {
+            node.require("latency")?.refuse("an axonal_delay leaves no choice of this", "remove it")
+        }
+        (axonal, latency) => Ok((axonal.unwrap_or(0), latency)),
+    }
+}
+
+fn stdp(
+    node: Node,
+    rule: StdpRule,
+    network: &Network,
+    ends: [usize; 2],
+    [weight, delay_ms]: [&Value; 2],
+    heaviest: f64,
+) -> Result<Stdp> {
+    let (((min, max), is_bounded), (least, greatest)) = (bounds(&rule, weight), weight.extremes());
+    let ((axonal_steps, latency_steps), is_learning) = (timing(node, network, delay_ms)?, is_learning(node)?);
+    let mut stdp =
+        Stdp { rule, bounds: (min, max), axonal_steps, latency_steps, is_learning, records: Vec::new() };
     if least < min || greatest > max {
         let found = reaches(weight, if least < min { least } else { greatest });
+        let StdpRule::Traces(rule) = &stdp.rule else {
+            return node.get("weight").unwrap_or(node).refuse(
+                format!("a weight {found}, but these synapses keep theirs between {min} and {max}"),
+                "give weights within that, and bounds if they are drawn",
+            );
+        };
         let is_signed =
-            RULES[rule].parameters.iter().any(|it| it.name == "Wmax" && it.allowed == Allowed::NotZero);
+            rule.kind().parameters.iter().any(|it| it.name == "Wmax" && it.allowed == Allowed::NotZero);
         let fix = match least < min && !is_signed {
             true => {
                 "give weights of 0 or more, or choose a rule that takes negative ones, such as stdp_synapse"
@@ -131,6 +215,7 @@ fn stdp(
     }
     if let Dynamics::Equations(target) = &network.populations[ends[1]].dynamics
         && let [lowest, highest] = target.weight_bounds
+        && let (min, max) = stdp.passed_bounds()
         && (min < lowest || max > highest)
     {
         return node.require("synapse_model")?.refuse(
@@ -141,8 +226,7 @@ fn stdp(
     node.optional("record", |record| record.table(schema::WEIGHT_RECORDS))?;
     for (kind, table) in node.entries_of("record")? {
         // The bound of a rule that has none lies far above the weights, which would all fall in the first bin.
-        let range =
-            if RULES[rule].is_bounded || heaviest == 0.0 { (min, max) } else { (0.0, 2.0 * heaviest) };
+        let range = if is_bounded || heaviest == 0.0 { (min, max) } else { (0.0, 2.0 * heaviest) };
         stdp.records.push(weight_record(table, (kind == "histogram").then_some(range), network, ends)?);
     }
     stdp.records.sort_by_key(|record| record.histogram.is_some());

@@ -96,6 +96,9 @@ impl Model {
                 let end = Node::root(&scaled.tree["projections"][projection.number][key]);
                 Assembly::read(end, &unconnected, &indices)
             };
+            if self.tree.pointer(&pointer("modulator")).is_some() {
+                resize_end("modulator")?;
+            }
             let (sources, targets) = (resize_end("source")?, resize_end("target")?);
             let original = Node::root(&self.tree).find(&format!("/projections/{}", projection.number));
             if let Some(original) = original.filter(|_| may_meet_itself(&projection.rule, &sources, &targets))

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use ranvier_plasticity::RULES;
 use serde_json::{Map, Value as Json};
 use wildmatch::WildMatch;
 
@@ -70,11 +69,20 @@ fn parse_value(text: &str) -> Result<Json> {
 }
 
 /// Whether the synapse model of a `projection` has a place for this `path`, if that depends on it.
-fn synapses_have(projection: &Json, path: &[&str]) -> bool {
+fn synapses_have(tree: &Json, projection: &Json, path: &[&str]) -> bool {
     let model = projection["synapse_model"].as_str().unwrap_or(schema::STATIC_SYNAPSE);
     match path {
-        ["learning" | "record", ..] => RULES.iter().any(|rule| rule.name == model),
-        ["params", name, ..] => schema::synapse_params(model).contains(name),
+        ["learning" | "record", ..] => schema::learns(model),
+        ["params", name, ..] => match tree["synapse_models"]
+            .get(model)
+            .cloned()
+            .or_else(|| crate::library::synapse_definition(model))
+        {
+            Some(definition) => {
+                crate::check::synapse_parameter_names(Node::root(&definition)).iter().any(|it| it == name)
+            }
+            None => schema::synapse_params(model).contains(name),
+        },
         _ => true,
     }
 }
@@ -159,7 +167,15 @@ impl<'a> Walk<'a> {
             // Whether the projection's own model has it is checked later, since an override may change that too.
             ["projections", "params"] => {
                 let names = schema::synapse_models().into_iter().flat_map(schema::synapse_params);
-                Some(BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect())
+                let own = self.before.json["synapse_models"]
+                    .as_object()
+                    .into_iter()
+                    .flat_map(|all| all.values().cloned());
+                let definitions =
+                    own.chain(crate::library::synapse_names().filter_map(crate::library::synapse_definition));
+                let of_equations =
+                    definitions.flat_map(|it| crate::check::synapse_parameter_names(Node::root(&it)));
+                Some(BTreeSet::from_iter(names.map(str::to_owned).chain(of_equations)).into_iter().collect())
             }
             ["populations", "initial"] => Some(of_population()?.initial),
             ["populations", "record"] => {
@@ -184,8 +200,10 @@ impl<'a> Walk<'a> {
             chosen.extend(selector.parse::<usize>().ok().filter(|&index| index < items.len()));
         }
         // If none has the key, a later override may still change their synapse model.
-        if self.keys == ["projections"] && chosen.iter().any(|&i| synapses_have(&items[i], rest)) {
-            chosen.retain(|&i| synapses_have(&items[i], rest));
+        if self.keys == ["projections"]
+            && chosen.iter().any(|&i| synapses_have(self.before.json, &items[i], rest))
+        {
+            chosen.retain(|&i| synapses_have(self.before.json, &items[i], rest));
         }
 
         let outcomes = chosen.into_iter().map(|i| {

@@ -37,17 +37,22 @@ impl Network {
         }
         let [sources, targets] =
             [&choice.sources, &choice.targets].map(|ranges| self.parts(ranges.as_deref()));
-        let pairs = self.projections.iter().enumerate().filter_map(|(index, projection)| {
-            choice.projections.as_ref().is_none_or(|all| all.contains(&projection.number)).then_some(())?;
-            let (sources, targets) = (sources.get(&projection.source)?, targets.get(&projection.target)?);
-            let meets = |part: &View, own: &View| part.indices().any(|index| own.position(index).is_some());
-            let ends = self.ends(projection);
-            (meets(sources, &ends.sources.view) && meets(targets, &ends.targets.view)).then(|| ChosenPair {
-                projection: index,
-                sources: sources.clone(),
-                targets: targets.clone(),
-            })
-        });
+        let pairs = self.projections.iter().enumerate().filter(|it| !it.1.is_modulator()).filter_map(
+            |(index, projection)| {
+                choice
+                    .projections
+                    .as_ref()
+                    .is_none_or(|all| all.contains(&projection.number))
+                    .then_some(())?;
+                let (sources, targets) = (sources.get(&projection.source)?, targets.get(&projection.target)?);
+                let meets =
+                    |part: &View, own: &View| part.indices().any(|index| own.position(index).is_some());
+                let ends = self.ends(projection);
+                (meets(sources, &ends.sources.view) && meets(targets, &ends.targets.view)).then(|| {
+                    ChosenPair { projection: index, sources: sources.clone(), targets: targets.clone() }
+                })
+            },
+        );
         Ok(pairs.collect())
     }
 

@@ -268,12 +268,16 @@ impl Network {
     pub fn lookahead_steps(&self, projection: &Projection) -> Step {
         let target = &self.populations[projection.target];
         let is_sampled = target.traces.iter().any(|trace| target.dynamics.takes_input_late(&trace.variable));
-        self.steps_to_sums(projection) - Step::from(is_sampled)
+        let to_samples =
+            self.delay_steps(projection).start() + target.input_lag_steps() - Step::from(is_sampled);
+        to_samples.min(self.steps_to_sums(projection))
     }
 
-    /// The fewest steps from a spike to the step that adds it to the state of this projection's targets.
+    /// The fewest steps from a spike to the step that adds it to the state of this projection's targets, or of its synapses.
     pub fn steps_to_sums(&self, projection: &Projection) -> Step {
-        self.delay_steps(projection).start() + self.populations[projection.target].input_lag_steps()
+        let to_targets =
+            self.delay_steps(projection).start() + self.populations[projection.target].input_lag_steps();
+        projection.stdp().and_then(|stdp| stdp.latency_steps).unwrap_or(to_targets)
     }
 
     /// After step `t`, only spikes stamped later than `t - memory` can still be on their way.

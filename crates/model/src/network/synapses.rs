@@ -3,7 +3,7 @@
 use ranvier_random::{Key, Purpose};
 
 use super::{Network, Projection};
-use crate::{Stdp, SynapseModel, Tsodyks, Value, WeightRecord};
+use crate::{Stdp, StdpRule, SynapseEquations, SynapseModel, TraceRule, Tsodyks, Value, WeightRecord};
 
 impl Projection {
     /// The key of its pairs, and of all values that have no stream of their own.
@@ -39,6 +39,21 @@ impl Projection {
         }
     }
 
+    /// That rule, if it is a built-in one.
+    pub fn trace_rule(&self) -> Option<&TraceRule> {
+        if let StdpRule::Traces(rule) = &self.stdp()?.rule { Some(rule) } else { None }
+    }
+
+    /// That rule, if it is made of equations.
+    pub fn synapse_equations(&self) -> Option<&SynapseEquations> {
+        if let StdpRule::Equations(equations) = &self.stdp()?.rule { Some(equations) } else { None }
+    }
+
+    /// Whether it only brings a [modulator](SynapseModel::Modulator)'s spikes to its targets.
+    pub fn is_modulator(&self) -> bool {
+        self.synapse == SynapseModel::Modulator
+    }
+
     /// Its short-term plasticity, if each of its synapses has parameters and a state of its own.
     pub fn tsodyks_by_synapse(&self) -> Option<&Tsodyks<Value>> {
         match &self.synapse {
@@ -52,13 +67,18 @@ impl Projection {
         if let SynapseModel::Bernoulli { p_transmit } = self.synapse { Some(p_transmit) } else { None }
     }
 
-    /// Whether each of its synapses has a state of its own.
+    /// Whether each of its synapses has a state of its own, or it modulates such synapses.
     pub fn has_state(&self) -> bool {
-        self.stdp().is_some() || self.tsodyks_by_synapse().is_some()
+        self.stdp().is_some() || self.tsodyks_by_synapse().is_some() || self.is_modulator()
     }
 }
 
 impl Network {
+    /// Whether the targets of a `projection` need any spikes of its sources.
+    pub fn carries_spikes(&self, projection: &Projection) -> bool {
+        projection.is_modulator() || self.expected_synapses(projection) > 0.0
+    }
+
     /// Each record of weights, with the index of its projection and the number by which engines and stores know its
     /// samples. Those numbers follow the ones of the [`Network::recorded_variables`].
     pub fn weight_records(&self) -> impl Iterator<Item = (usize, &WeightRecord, usize)> {

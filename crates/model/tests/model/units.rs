@@ -155,7 +155,7 @@ fn synapses_learn_with_the_tau_minus_that_their_target_has_by_default() {
         Model::from_toml(&MODEL.replace("gain = 1,", r#"gain = 1, tau_minus = "0.03*second","#)).unwrap();
     let mut tau_minus_after = |change| {
         model.set(change).unwrap();
-        model.check().unwrap().projections[0].stdp().unwrap().tau_minus_ms
+        model.check().unwrap().projections[0].trace_rule().unwrap().tau_minus_ms
     };
     assert_eq!(tau_minus_after("projections.0.synapse_model=stdp_synapse"), 20.0);
     assert_eq!(tau_minus_after("projections.0.target=own"), 30.0);

@@ -106,6 +106,12 @@ impl Archives {
         self.update_columns(place);
     }
 
+    /// Drops the oldest so many `spikes` of a neuron.
+    pub fn forget(&mut self, place: usize, spikes: usize) {
+        self.all[place].drain(1..=spikes);
+        self.update_columns(place);
+    }
+
     /// No search goes deeper than the sentinel, so what lies below it does not matter.
     fn update_columns(&mut self, place: usize) {
         let spikes = self.all[place].iter().rev();

@@ -24,7 +24,7 @@ pub struct Decay {
 impl Decay {
     pub fn new(tau_ms: f64, dt_ms: f64) -> Self {
         let taus_a_step = (dt_ms / tau_ms).min(LIFETIME_TAUS);
-        Self { lifetime: (LIFETIME_TAUS / taus_a_step).ceil() as Step, doublings: -LOG2_E * taus_a_step }
+        Self { lifetime: (LIFETIME_TAUS / taus_a_step) as Step + 1, doublings: -LOG2_E * taus_a_step }
     }
 
     #[inline]

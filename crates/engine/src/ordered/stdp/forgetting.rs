@@ -8,10 +8,10 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Stdp, Step};
+use ranvier_model::{Step, TraceRule};
 
 use super::decay::LIFETIME_TAUS;
-use super::{SourceTraces, StdpInput};
+use super::{SourceTraces, StdpInput, TargetHistory};
 
 /// Whatever is known of its sources, a target is given room for so many awaited spikes...
 pub const USUALLY_AWAITED: usize = 64;
@@ -23,8 +23,8 @@ const FEW_SPIKES: usize = USUALLY_AWAITED / 2;
 const GROWTH_BEFORE_SWEEP: usize = 12;
 
 /// How much of its past a target is expected to keep for so many `sources`, whose last spikes have these `ages` in ms.
-pub fn awaited_ms(stdp: &Stdp, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 {
-    let lifetime_ms = LIFETIME_TAUS * stdp.params.get(stdp.rule().tau_plus);
+pub fn awaited_ms(rule: &TraceRule, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 {
+    let lifetime_ms = LIFETIME_TAUS * rule.params.get(rule.kind().tau_plus);
     let covered = |(ages, share): &(Range<f64>, f64)| {
         // The lifetimes of the traces overlap by chance.
         let (length, lifetimes) = (ages.end - ages.start, sources * share * lifetime_ms.min(ages.end));
@@ -36,13 +36,16 @@ pub fn awaited_ms(stdp: &Stdp, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 
 impl StdpInput {
     /// Sweeps the archives after this `step`, which all blocks have reached.
     pub(super) fn sweep(&mut self, step: Step, traces: &SourceTraces) {
-        let Self { archives, projections, sweep_steps, .. } = self;
+        let Self { targets: TargetHistory { archives, .. }, projections, sweep_steps, .. } = self;
         // Every second sweep looks back twice as far, every fourth four times, and so on. So an archive that grows slowly
         // has its turn rarely, and nobody has to remember when that last was.
         let since = step - (*sweep_steps << (step / *sweep_steps).trailing_zeros());
         // Most sources have fired lately. What they await is kept without a look at their synapses.
         let lately = step.saturating_sub(
-            projections.iter().map(|it| it.decay.fast.lifetime).fold(*sweep_steps, Step::min),
+            projections
+                .iter()
+                .filter_map(|it| Some(it.rule.traces()?.decay.fast.lifetime))
+                .fold(*sweep_steps, Step::min),
         );
         // A presynaptic spike that is still to come may be earlier than the spikes after this step.
         let reach = projections.iter().map(|it| it.lookahead + it.longest_delay + 1).max().unwrap_or(0);
@@ -61,11 +64,10 @@ impl StdpInput {
         // Many others await all spikes from their last until those. Of these, only the earliest matters.
         let mut all_awaited_after = vec![Step::MAX; run_ends.len()];
         for projection in projections.iter().filter(|projection| !projection.weights.is_empty()) {
-            let table = &projection.table;
+            let (table, rule) =
+                (&projection.table, projection.rule.traces().expect("an input has one kind of rule"));
             traces.of(projection.index).visit_rows(table, |last, synapses| {
-                let faded = last
-                    .step
-                    .saturating_add(projection.pairing_steps(&projection.with_initial_traces(*last)));
+                let faded = last.step.saturating_add(rule.pairing_steps(&rule.with_initial_traces(*last)));
                 for synapse in synapses.take_while(|_| last.step < lately.min(faded)) {
                     let (place, delay) = (table.place(synapse), table.delay_steps(synapse));
                     if run_ends[place].is_empty() {

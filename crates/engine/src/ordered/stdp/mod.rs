@@ -1,6 +1,6 @@
-//! Spike-timing-dependent plasticity, as NEST defines it.
+//! Spike-timing-dependent plasticity, as NEST defines it, and synapses that follow [`equations`].
 //!
-//! A synapse changes only when its source fires. The whole delay `d` counts as dendritic, so the synapse sees a spike
+//! A synapse changes only when its source fires. By default the whole delay `d` is dendritic, so the synapse sees a spike
 //! of its target `d` steps late. For a presynaptic spike at `t` that follows one at `l`:
 //!
 //! ```text
@@ -16,7 +16,9 @@
 mod archive;
 mod assigning;
 mod batch;
+mod catching_up;
 mod decay;
+mod equations;
 mod forgetting;
 mod pairing;
 mod presynaptic;
@@ -24,8 +26,8 @@ mod projection;
 mod recording;
 mod rows;
 mod saving;
+mod traces;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ranvier_model::{
@@ -38,28 +40,47 @@ pub use self::archive::SWEEP_INTERVAL_MS;
 use self::archive::{Archives, sweep_steps};
 pub use self::batch::StdpScratch;
 use self::batch::Targets;
+pub use self::catching_up::SWEEPS_A_CATCH_UP;
 use self::decay::{TraceDecay, TracedSpike};
+use self::equations::Event;
+pub use self::equations::{ReadVariable, TargetVariables, drawn_items, saved_values};
 pub use self::forgetting::awaited_ms;
 use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 pub use self::presynaptic::{SourceTraces, Synapses};
-use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, stdp_of};
+use self::projection::{MOST_STEPS_AHEAD, PlasticProjection};
 pub use self::saving::{SPIKE_BYTES, saved_synapses, weights_column};
+use super::columns::ColumnNames;
 use super::pending::{self, PendingEvents};
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::sums::Sums;
 use crate::{FaultKind, StateError};
 
-/// All plastic synapses onto one block.
+/// Plastic synapses onto one block that need the same of their targets. All have built-in rules, or all follow equations.
 pub struct StdpInput {
     neurons: Range<NeuronId>,
     projections: Vec<PlasticProjection>,
+    targets: TargetHistory,
+    /// The archives are swept at the multiples of this.
+    sweep_steps: Step,
+    /// One for each receptor.
+    pending: Vec<PendingEvents>,
+    /// What the names of its own columns begin with.
+    prefix: String,
+    /// The last step, if it has synapses that follow equations and have yet to catch up with that.
+    behind: Option<Step>,
+}
+
+struct TargetHistory {
     archives: Archives,
     /// Of the postsynaptic traces.
     decay: TraceDecay,
-    /// The archives are swept at the multiples of this.
-    sweep_steps: Step,
-    /// By receptor.
-    pending: BTreeMap<usize, PendingEvents>,
+    variables: TargetVariables,
+}
+
+impl TargetHistory {
+    fn before(&self, coming: Step) -> Targets<'_> {
+        Targets { archives: &self.archives, decay: &self.decay.fast, variables: &self.variables, coming }
+    }
 }
 
 impl StdpInput {
@@ -76,48 +97,56 @@ impl StdpInput {
 
     /// There must be at least one listing, and all must have the same targets.
     pub fn new(listings: &[Listing]) -> Result<Self, ModelError> {
-        let (network, stdp) = (listings[0].network, stdp_of(&listings[0]));
-        let projections = listings.iter().map(PlasticProjection::new).collect::<Result<Vec<_>, _>>()?;
-        let mut receptors = BTreeMap::<usize, (usize, Step)>::new();
-        for projection in &projections {
-            let (synapses, steps) = receptors.entry(projection.receptor).or_default();
-            *synapses += projection.weights.len();
-            *steps = (projection.longest_delay - projection.table.least_delay + MOST_STEPS_AHEAD).max(*steps);
+        let (network, first) = (listings[0].network, listings[0].index);
+        let mut projections = listings.iter().map(PlasticProjection::new).collect::<Result<Vec<_>, _>>()?;
+        let trace_rule = network.projections[first].trace_rule();
+        let prefix = trace_rule.map_or_else(|| ColumnNames(first).of("targets."), |_| "stdp.".to_owned());
+        let mut pending = Vec::<PendingEvents>::new();
+        for receptor in projections.iter().map(|it| it.receptor) {
+            if pending.iter().all(|it| it.receptor != receptor) {
+                let own = || projections.iter().filter(|it| it.receptor == receptor);
+                let steps = own()
+                    .map(|it| it.longest_delay + it.input_lag - it.lookahead + MOST_STEPS_AHEAD)
+                    .max()
+                    .unwrap_or(0);
+                let (synapses, quantum) =
+                    (own().map(|it| it.weights.len()).sum(), listings[0].scale.quantum());
+                let name = if let Receptor::Index(nth) = receptor {
+                    format!("{prefix}{nth}.")
+                } else {
+                    prefix.clone()
+                };
+                pending.push(PendingEvents::new(&name, receptor, quantum, synapses, steps));
+            }
         }
-        let pending = receptors.into_iter().map(|(receptor, (synapses, steps))| {
-            let (prefix, quantum) = (format!("stdp.{receptor}."), listings[0].scale.quantum());
-            (receptor, PendingEvents::new(&prefix, Receptor::Index(receptor), quantum, synapses, steps))
-        });
         let neurons = projections[0].table.neurons.clone();
+        let has_slow_traces =
+            projections.iter().any(|it| it.rule.traces().is_some_and(|rule| rule.has_slow_traces));
+        // Synapses that follow equations read no traces, so theirs are gone at once.
+        let taus_ms = trace_rule
+            .map_or((0.0, None), |it| (it.tau_minus_ms, has_slow_traces.then_some(it.tau_minus_triplet_ms)));
+        let targets = TargetHistory {
+            archives: Archives::new(neurons.len(), has_slow_traces),
+            decay: TraceDecay::new(taus_ms, network.dt_ms),
+            variables: TargetVariables::new(listings, neurons.len()),
+        };
+        for projection in projections.iter_mut().filter(|_| trace_rule.is_none()) {
+            projection.visit(Event::Start, 0, None, &targets.before(1), &mut Box::default());
+        }
         Ok(Self {
-            archives: Archives::new(neurons.len(), projections.iter().any(|it| it.has_slow_traces)),
-            decay: TraceDecay::new((stdp.tau_minus_ms, Some(stdp.tau_minus_triplet_ms)), network.dt_ms),
-            sweep_steps: sweep_steps(network),
-            pending: pending.collect(),
             neurons,
             projections,
+            targets,
+            sweep_steps: sweep_steps(network),
+            pending,
+            prefix,
+            behind: None,
         })
     }
 
-    fn projection(&self, index: usize) -> Option<&PlasticProjection> {
-        self.projections.iter().find(|projection| projection.index == index)
+    fn follows_equations(&self) -> bool {
+        self.projections[0].rule.equations().is_some()
     }
-}
-
-/// Puts the spikes into the `scratch` that the quickest synapses of a `projection` deliver in these `steps`.
-fn find_spikes(
-    projection: &PlasticProjection,
-    sources: &RecentSpikes,
-    steps: Range<Step>,
-    scratch: &mut StdpScratch,
-) {
-    let [after, through] = [steps.start, steps.end].map(|step| step.saturating_sub(projection.lookahead + 1));
-    scratch.spikes.clear();
-    sources.traces.of(projection.index).spikes(
-        sources.history(projection.source),
-        after..through,
-        &mut scratch.spikes,
-    );
 }
 
 impl OrderedInput for StdpInput {
@@ -126,39 +155,38 @@ impl OrderedInput for StdpInput {
     }
 
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
-        let (targets, scratch) =
-            (Targets { archives: &self.archives, decay: &self.decay.fast, coming: step }, scratch.stdp());
+        let (targets, scratch) = (self.targets.before(step), scratch.stdp());
         // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
-        for projection in self.projections.iter().filter(|it| it.steps_done == 0 && !it.weights.is_empty()) {
-            let history = sources.history(projection.source);
-            let last = projection.last_to_learn(step, history.complete(), sources.until);
-            sources
-                .traces
-                .of(projection.index)
-                .try_follow(history, last.saturating_sub(projection.lookahead));
+        let is_due = |it: &&PlasticProjection| {
+            it.steps_done == 0 && !it.weights.is_empty() && it.rule.traces().is_some()
+        };
+        for projection in self.projections.iter().filter(is_due) {
+            let through = projection.last_to_learn(step, sources).saturating_sub(projection.lookahead);
+            sources.traces.of(projection.index).try_follow(sources.history(projection.source), through);
         }
         for projection in &mut self.projections {
             if projection.steps_done > 0 {
                 projection.steps_done -= 1;
                 continue;
             }
-            let PlasticProjection { assignments, table, weights, number, fault, .. } = projection;
-            if let Err((neuron, counts)) = assignments.apply(step - 1, table, weights) {
-                fault.get_or_insert((
-                    step,
-                    neuron,
-                    FaultKind::MiscountedWeights { projection: *number, counts },
-                ));
-            }
+            projection.make_assignments(step - 1, &targets, scratch);
             if projection.weights.is_empty() {
                 continue;
             }
-            let last =
-                projection.last_to_learn(step, sources.history(projection.source).complete(), sources.until);
+            if let Some(spikes @ 1..) =
+                projection.rule.equations().map(|rule| rule.modulations(sources, step))
+            {
+                projection.visit(Event::Modulator(spikes), step, None, &targets, scratch);
+            }
+            let last = projection.last_to_learn(step, sources);
             projection.steps_done = last - step;
-            find_spikes(projection, sources, step..last + 1, scratch);
+            projection.find_spikes(sources, [step, last], scratch);
             if !scratch.spikes.is_empty() {
-                let pending = self.pending.get_mut(&projection.receptor).expect("each receptor has a queue");
+                let pending = self
+                    .pending
+                    .iter_mut()
+                    .find(|it| it.receptor == projection.receptor)
+                    .expect("each receptor has a queue");
                 let has_one_delay = projection.longest_delay == projection.table.least_delay;
                 projection.transmit(&targets, scratch, &mut |lines, later| match has_one_delay {
                     true => pending.push_sorted(lines, later),
@@ -166,27 +194,29 @@ impl OrderedInput for StdpInput {
                 });
             }
         }
-        self.pending.values_mut().for_each(|pending| pending.deliver(sums));
+        self.pending.iter_mut().for_each(|pending| pending.deliver(sums));
     }
 
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
-        let (targets, scratch) =
-            (Targets { archives: &self.archives, decay: &self.decay.fast, coming: step }, scratch.stdp());
         for projection in
             self.projections.iter_mut().filter(|it| it.steps_done == 0 && !it.weights.is_empty())
         {
-            find_spikes(projection, sources, step..step + 1, scratch);
-            let rows = scratch.spikes.iter().map(|spike| projection.table.row(spike.source));
-            let before = Vec::from_iter(rows.map(|row| (row.clone(), projection.weights[row].to_vec())));
-            let (fault, receptor) = (projection.fault.clone(), Receptor::Index(projection.receptor));
-            projection.transmit(&targets, scratch, &mut |lines, later| {
-                let due = lines.iter().zip(later).filter(|(_, later)| **later == 0).map(|(&line, _)| line);
-                pending::add(receptor, &Vec::from_iter(due), sums);
-            });
-            before.into_iter().for_each(|(row, weights)| projection.weights[row].copy_from_slice(&weights));
-            projection.fault = fault;
+            // With a latency, the spikes that it will take next are not known yet, and none of their events is due so soon.
+            if projection.lookahead == projection.table.least_delay + projection.input_lag {
+                let receptor = projection.receptor;
+                projection.preview(
+                    sources,
+                    &self.targets.before(step),
+                    scratch.stdp(),
+                    &mut |lines, later| {
+                        let due =
+                            lines.iter().zip(later).filter(|(_, later)| **later == 0).map(|(&line, _)| line);
+                        pending::add(receptor, &Vec::from_iter(due), sums);
+                    },
+                );
+            }
         }
-        self.pending.values().for_each(|pending| pending.preview(sums));
+        self.pending.iter().for_each(|pending| pending.preview(sums));
     }
 
     fn clear(&mut self, network: &Network) {
@@ -194,7 +224,8 @@ impl OrderedInput for StdpInput {
             projection.assignments.all.clone_from(&network.projections[projection.index].assignments);
             (projection.steps_done, projection.fault) = (0, None);
         }
-        self.pending.values_mut().for_each(PendingEvents::clear);
+        self.pending.iter_mut().for_each(PendingEvents::clear);
+        self.behind = None;
     }
 
     fn assign(&mut self, index: usize, assignment: &WeightAssignment) {
@@ -202,28 +233,46 @@ impl OrderedInput for StdpInput {
         own.for_each(|projection| projection.assignments.add(assignment));
     }
 
-    fn list(&self, index: usize, sources: &View, targets: &View, now: Step) -> Vec<Synapse> {
+    fn list(&mut self, index: usize, sources: &View, targets: &View, now: Step) -> Vec<Synapse> {
+        self.catch_up();
         let list =
             |it: &PlasticProjection| it.assignments.list(now, &it.table, &it.weights, sources, targets);
-        self.projection(index).map(list).unwrap_or_default()
+        self.projections.iter().find(|it| it.index == index).map(list).unwrap_or_default()
     }
 
-    fn follow(&mut self, step: Step, fired: &[Spike]) {
-        for place in fired.iter().map(|spike| (spike.neuron - self.neurons.start) as usize) {
-            let last = self.archives.all[place].last().expect("there is a sentinel");
-            self.archives.push(place, self.decay.next(last, step));
+    fn follow(&mut self, step: Step, fired: &[Spike], read: &ReadVariable, scratch: &mut OrderedScratch) {
+        let (TargetHistory { archives, decay, variables }, scratch) = (&mut self.targets, scratch.stdp());
+        scratch.places.clear();
+        scratch.places.extend(fired.iter().map(|spike| (spike.neuron - self.neurons.start) as usize));
+        variables.follow(step, read, &mut scratch.places);
+        for &place in &scratch.places {
+            archives.push(place, decay.next(archives.all[place].last().expect("there is a sentinel"), step));
         }
-        for PlasticProjection { probes, table, weights, .. } in &mut self.projections {
-            probes.iter_mut().for_each(|probe| probe.sample(step, table, weights));
+        self.behind = self.follows_equations().then_some(step);
+        for projection in &mut self.projections {
+            for nth in 0..projection.probes.len() {
+                if self.behind.is_some() && projection.probes[nth].next(step) == step {
+                    let runs = projection.probes[nth].runs();
+                    projection.visit(Event::Read, step, Some(&runs), &self.targets.before(step + 1), scratch);
+                }
+                if step > 0 {
+                    projection.probes[nth].sample(step, &projection.table, &projection.weights);
+                }
+            }
         }
     }
 
     fn forget(&mut self, step: Step, traces: &SourceTraces) {
-        self.sweep(step, traces);
+        if !self.follows_equations() {
+            self.sweep(step, traces);
+        } else if (step / self.sweep_steps).is_multiple_of(SWEEPS_A_CATCH_UP) {
+            self.catch_up();
+        }
     }
 
     fn traced_synapses(&self, neurons: &Range<NeuronId>) -> Vec<Synapses<'_>> {
-        let projections = self.projections.iter().filter(|projection| !projection.weights.is_empty());
+        let projections =
+            self.projections.iter().filter(|it| !it.weights.is_empty() && it.rule.traces().is_some());
         projections.map(|it| (it.index, &it.table, it.table.places_of(neurons))).collect()
     }
 
@@ -232,6 +281,7 @@ impl OrderedInput for StdpInput {
     }
 
     fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn> {
+        self.catch_up();
         self.columns(self.projections[0].table.places_of(neurons))
     }
 

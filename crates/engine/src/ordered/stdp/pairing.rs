@@ -192,19 +192,19 @@ impl Search {
         left
     }
 
-    /// Makes one `round` of the oldest spikes that are yet to be seen beyond the [`DEPTH`], and shows each to `visit`.
-    /// Says whether there were any.
+    /// Makes one `round` of the oldest spikes that are yet to be seen beyond the [`DEPTH`], and shows each to `visit`, with its
+    /// indices in the round and in its archive. Says whether there were any.
     pub fn next_old_round(
         &mut self,
         archives: &Archives,
         round: &mut Pairings,
-        mut visit: impl FnMut(usize, &TracedSpike),
+        mut visit: impl FnMut(usize, usize, &TracedSpike),
     ) -> bool {
         let mut len = 0;
         self.far_behind.retain_mut(|Backlog { key, seen, spikes }| {
             let spike = &archives.all[place_and_slot(*key).0][spikes.start];
             (round.keys[len], round.lags[len]) = (*key, spike.step + SHIFT - *seen);
-            visit(len, spike);
+            visit(len, spikes.start, spike);
             (len, spikes.start) = (len + 1, spikes.start + 1);
             spikes.start < spikes.end
         });

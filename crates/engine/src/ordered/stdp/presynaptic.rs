@@ -12,7 +12,7 @@ use std::sync::{RwLock, TryLockError};
 
 use crossbeam_utils::{Backoff, CachePadded};
 use fixedbitset::FixedBitSet;
-use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, StateColumn, Stdp, Step};
+use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, StateColumn, Step, TraceRule};
 use ranvier_simd::hints;
 use ranvier_wiring::{RowIndex, SynapseTable};
 
@@ -66,8 +66,8 @@ pub struct PresynapticSpike {
 pub type Synapses<'a> = (usize, &'a SynapseTable, Range<usize>);
 
 /// The time constant of a projection's presynaptic trace, and that of its slow one if it has one.
-pub fn time_constants_ms(stdp: &Stdp) -> (f64, Option<f64>) {
-    (stdp.params.get(stdp.rule().tau_plus), stdp.params.find("tau_plus_triplet"))
+pub fn time_constants_ms(stdp: &TraceRule) -> (f64, Option<f64>) {
+    (stdp.params.get(stdp.kind().tau_plus), stdp.params.find("tau_plus_triplet"))
 }
 
 impl SourceTraces {
@@ -79,13 +79,14 @@ impl SourceTraces {
     pub fn new(network: &Network, synapses: &[Synapses], now: Step, earlier: &Self) -> Self {
         let mut first_with = BTreeMap::new();
         let table_of = network.projections.iter().enumerate().filter_map(|(index, projection)| {
-            let (stdp, lookahead) = (projection.stdp()?, network.steps_to_sums(projection));
+            let (stdp, lookahead) = (projection.trace_rule()?, network.steps_to_sums(projection));
             let (fast_ms, slow_ms) = time_constants_ms(stdp);
             let key = (projection.source, lookahead, fast_ms.to_bits(), slow_ms.map(f64::to_bits));
             Some((index, *first_with.entry(key).or_insert(index)))
         });
         let mut traces = Self { table_of: table_of.collect(), ..Self::default() };
-        traces.sweep_steps = (!traces.table_of.is_empty()).then(|| sweep_steps(network));
+        traces.sweep_steps =
+            network.projections.iter().any(|it| it.stdp().is_some()).then(|| sweep_steps(network));
         for (index, sources) in traces.sources_of(network, synapses) {
             let table = TraceTable::new(network, &network.projections[index], index, &sources, now);
             if let Some(earlier) = earlier.tables.get(&index) {
@@ -164,7 +165,8 @@ impl TraceTable {
         sources: &FixedBitSet,
         now: Step,
     ) -> Self {
-        let (stdp, count) = (projection.stdp().expect("only such have a table"), sources.count_ones(..));
+        let (stdp, count) =
+            (projection.trace_rule().expect("only such have a table"), sources.count_ones(..));
         let mut entries = RowIndex::new(sources.len() as u32, count as f64);
         sources.ones().for_each(|source| entries.extend(source as u32, &[1]));
         let (lookahead, mut last) = (network.steps_to_sums(projection), hints::with_huge_pages(count));

@@ -1,18 +1,30 @@
 //! The plastic synapses of one projection onto one block.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use fearless_simd::Level;
-use ranvier_model::{ModelError, NeuronId, Stdp, Step, Value};
-use ranvier_plasticity::Kernels;
+use ranvier_model::{ModelError, NeuronId, Receptor, Stdp, StdpRule, Step, Value};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::assigning::WeightAssignments;
-use super::decay::{TraceDecay, TracedSpike};
-use super::presynaptic::time_constants_ms;
+use super::batch::{PassOn, StdpScratch, Targets};
+use super::decay::TracedSpike;
+use super::equations::{EquationRule, Event};
+use super::presynaptic::PresynapticSpike;
 use super::recording::WeightProbe;
+use super::traces::TraceRule;
 use crate::FaultKind;
+use crate::ordered::RecentSpikes;
 
 /// Spikes are taken through their synapses at most so many steps before the quickest delivers them.
 pub const MOST_STEPS_AHEAD: Step = 32;
+
+#[derive(Clone)]
+pub enum Rule {
+    Traces(Arc<TraceRule>),
+    Equations(Arc<EquationRule>),
+}
 
 pub struct PlasticProjection {
     pub level: Level,
@@ -20,22 +32,28 @@ pub struct PlasticProjection {
     pub index: usize,
     pub number: usize,
     pub source: usize,
+    /// The synapses have seen a spike of their source once their targets have taken so many more steps.
     pub lookahead: Step,
     pub longest_delay: Step,
-    pub receptor: usize,
+    /// The steps from the end of a delay to the sums of the target.
+    pub input_lag: Step,
+    pub axonal_steps: Step,
+    /// Whether no part of the delay is dendritic. A spike of the source then comes before one of the target in the same step.
+    pub sees_target_at_once: bool,
+    /// A spike of the source finds its target's spikes through its own step, less the synapse's delay, plus so many steps.
+    pub post_advance: Step,
+    pub receptor: Receptor,
     pub counts_a_weight: f64,
-    /// `None` while learning is off.
-    pub rule: Option<Box<dyn Kernels>>,
-    /// The magnitude that no weight may pass, if the rule does not see to that.
-    pub limit: Option<f64>,
-    /// Of the presynaptic traces.
-    pub decay: TraceDecay,
-    pub has_slow_traces: bool,
-    /// The two traces of each source at time 0.
-    initial_traces: [f64; 2],
+    pub passed_bounds: (f64, f64),
+    pub rule: Rule,
     pub table: SynapseTable,
     /// The weight of each synapse of the table.
     pub weights: Vec<f64>,
+    /// Its further values, if it follows equations.
+    pub values: Vec<Vec<f64>>,
+    /// While a weight that drifts does not learn: its number among the values, and what is saved in its place. A later run
+    /// that learns would else drift from each synapse's last event on, and not from its own start.
+    pub as_if_learning: Option<(usize, Vec<f64>)>,
     pub assignments: WeightAssignments,
     pub probes: Vec<WeightProbe>,
     /// For so many of the coming steps, the spikes have been taken through the synapses already.
@@ -43,11 +61,34 @@ pub struct PlasticProjection {
     pub fault: Option<(Step, NeuronId, FaultKind)>,
 }
 
+impl Rule {
+    pub fn traces(&self) -> Option<&TraceRule> {
+        if let Self::Traces(rule) = self { Some(rule) } else { None }
+    }
+
+    pub fn equations(&self) -> Option<&EquationRule> {
+        if let Self::Equations(rule) = self { Some(rule) } else { None }
+    }
+}
+
 impl PlasticProjection {
     pub fn new(listing: &Listing) -> Result<Self, ModelError> {
         let (network, (table, weights)) = (listing.network, initial_synapses(listing)?);
         let (projection, stdp) = (&network.projections[listing.index], stdp_of(listing));
         let records = network.weight_records().filter(|&(index, ..)| index == listing.index);
+        let sees_target_at_once = stdp.axonal_steps == table.least_delay;
+        let (rule, values) = match &stdp.rule {
+            StdpRule::Traces(rule) => (
+                Rule::Traces(
+                    TraceRule::new(rule, stdp.is_learning, sees_target_at_once, network.dt_ms).into(),
+                ),
+                Vec::new(),
+            ),
+            StdpRule::Equations(equations) => {
+                let (rule, values) = EquationRule::new(listing, equations, &table, &weights);
+                (Rule::Equations(rule.into()), values)
+            }
+        };
         Ok(Self {
             level: listing.level,
             index: listing.index,
@@ -55,13 +96,22 @@ impl PlasticProjection {
             source: projection.source,
             lookahead: network.steps_to_sums(projection),
             longest_delay: *network.delay_steps(projection).end(),
-            receptor: projection.receptor.index(stdp.w_max() < 0.0),
+            input_lag: network.populations[projection.target].input_lag_steps(),
+            axonal_steps: stdp.axonal_steps,
+            sees_target_at_once,
+            post_advance: 2 * stdp.axonal_steps - Step::from(sees_target_at_once),
+            receptor: match stdp.passed_bounds() {
+                (least, greatest) if least < 0.0 && greatest > 0.0 => projection.receptor,
+                (least, _) => Receptor::Index(projection.receptor.index(least < 0.0)),
+            },
             counts_a_weight: listing.scale.quantum().recip(),
-            rule: stdp.is_learning.then(|| (stdp.rule().kernels)(&stdp.params)),
-            limit: (!stdp.rule().is_bounded).then_some(stdp.w_max().abs()),
-            decay: TraceDecay::new(time_constants_ms(stdp), network.dt_ms),
-            has_slow_traces: time_constants_ms(stdp).1.is_some(),
-            initial_traces: [stdp.params.get("Kplus"), stdp.params.find("Kplus_triplet").unwrap_or(0.0)],
+            passed_bounds: stdp.passed_bounds(),
+            as_if_learning: rule
+                .equations()
+                .filter(|it| it.drifts() && !it.is_learning)
+                .map(|it| (it.weight, weights.clone())),
+            rule,
+            values,
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: records
                 .map(|(_, record, variable)| WeightProbe::new(network, projection, record, variable, &table))
@@ -73,39 +123,75 @@ impl PlasticProjection {
         })
     }
 
-    /// The last step whose spikes can go through the synapses before the block takes the `coming` one. The sources'
-    /// spikes are `known` through some step, and the threads meet at `until`.
-    pub fn last_to_learn(&self, coming: Step, known: Step, until: Step) -> Step {
+    /// The last step whose spikes can go through the synapses before the block takes the `coming` one.
+    pub fn last_to_learn(&self, coming: Step, sources: &RecentSpikes) -> Step {
         // A presynaptic spike needs the targets' spikes until a delay before it.
-        let ahead = (self.lookahead + self.table.least_delay - 1).min(MOST_STEPS_AHEAD);
+        let ahead = (self.lookahead + self.table.least_delay - self.post_advance - 1).min(MOST_STEPS_AHEAD);
         // Whoever reads or sets the weights after a step must find just that step's spikes done.
         let looked_at =
             self.probes.iter().map(|probe| probe.next(coming)).fold(self.assignments.next(coming), Step::min);
-        coming
-            .saturating_add(ahead)
-            .min(known.saturating_add(self.lookahead))
-            .min(until)
-            .min(looked_at)
-            .max(coming)
+        let known = sources.history(self.source).complete().saturating_add(self.lookahead);
+        let last = coming.saturating_add(ahead).min(known).min(sources.until).min(looked_at).max(coming);
+        self.rule.equations().map_or(last, |rule| rule.last_unmodulated(sources, [coming, last]))
     }
 
-    /// A source's spike, whose traces began at 0, with what is left of the projection's initial ones.
-    #[inline(always)]
-    pub fn with_initial_traces(&self, spike: TracedSpike) -> TracedSpike {
-        match self.initial_traces {
-            [0.0, 0.0] => spike,
-            [trace, slow] => TracedSpike {
-                step: spike.step,
-                trace: spike.trace + trace * self.decay.fast.after(spike.step),
-                slow: spike.slow + slow * self.decay.slow.map_or(0.0, |decay| decay.after(spike.step)),
-            },
+    /// Puts the spikes into the `scratch` that the synapses take before the steps from the `first` through the `last`.
+    pub fn find_spikes(&self, sources: &RecentSpikes, [first, last]: [Step; 2], scratch: &mut StdpScratch) {
+        let [after, through] = [first - 1, last].map(|step| step.saturating_sub(self.lookahead));
+        let (history, spikes) = (sources.history(self.source), &mut scratch.spikes);
+        spikes.clear();
+        if self.rule.traces().is_some() {
+            return sources.traces.of(self.index).spikes(history, after..through, spikes);
+        }
+        // These synapses know their own last events. A batch only has to know which sources come twice.
+        let mut latest = HashMap::with_capacity(history.between(after, through).len());
+        spikes.extend((after + 1..=through).flat_map(|step| history.spikes_of(step)).map(|spike| {
+            let previous = TracedSpike {
+                step: latest.insert(spike.neuron, spike.step).unwrap_or(0),
+                ..TracedSpike::default()
+            };
+            PresynapticSpike { source: spike.neuron, step: spike.step, previous }
+        }));
+    }
+
+    /// Takes the spikes in the `scratch` through their synapses, in order.
+    pub fn transmit(&mut self, targets: &Targets, scratch: &mut StdpScratch, pass_on: &mut PassOn) {
+        scratch.rows.find(self.level, &self.table, &scratch.spikes);
+        match self.rule.clone() {
+            Rule::Traces(rule) => self.take_spikes(&rule, targets, scratch, pass_on),
+            Rule::Equations(rule) => self.take_event(&rule, (Event::Pre, 0), targets, scratch, pass_on),
         }
     }
 
-    /// For so many steps after the `last` spike of a source, a spike of a target finds something left of its trace.
-    #[inline(always)]
-    pub fn pairing_steps(&self, last: &TracedSpike) -> Step {
-        if last.trace > 0.0 { self.decay.fast.lifetime - 1 } else { 0 }
+    /// Passes on what the synapses will before the step that the `targets` are about to take, and leaves them as they were.
+    pub fn preview(
+        &mut self,
+        sources: &RecentSpikes,
+        targets: &Targets,
+        scratch: &mut StdpScratch,
+        pass_on: &mut PassOn,
+    ) {
+        self.find_spikes(sources, [targets.coming; 2], scratch);
+        let mut rows = Vec::from_iter(
+            scratch.spikes.iter().map(|it| self.table.row(it.source)).filter(|row| !row.is_empty()),
+        );
+        rows.sort_unstable_by_key(|row| row.start);
+        rows.dedup();
+        let synapses = || rows.iter().cloned().flatten();
+        let copy =
+            |column: &Vec<f64>| Vec::from_iter(synapses().filter_map(|synapse| column.get(synapse).copied()));
+        let (before, fault) =
+            (Vec::from_iter(self.values.iter().chain([&self.weights]).map(copy)), self.fault.clone());
+        if let Some(spikes @ 1..) =
+            self.rule.equations().map(|rule| rule.modulations(sources, targets.coming))
+        {
+            self.visit(Event::Modulator(spikes), targets.coming, Some(&rows), targets, scratch);
+        }
+        self.transmit(targets, scratch, pass_on);
+        for (column, before) in self.values.iter_mut().chain([&mut self.weights]).zip(before) {
+            synapses().zip(before).for_each(|(synapse, value)| column[synapse] = value);
+        }
+        self.fault = fault;
     }
 }
 

@@ -76,6 +76,16 @@ impl WeightProbe {
         step.checked_next_multiple_of(self.interval).unwrap_or(Step::MAX)
     }
 
+    /// The numbers of its synapses.
+    pub fn runs(&self) -> Vec<Range<usize>> {
+        match &self.chosen {
+            ChosenSynapses::OneByOne(synapses) => synapses.iter().map(|&it| it..it + 1).collect(),
+            ChosenSynapses::Histogram { runs, .. } => {
+                runs.iter().map(|run| run.start as usize..run.end as usize).collect()
+            }
+        }
+    }
+
     /// Takes its samples, if they are due after `step`.
     pub fn sample(&mut self, step: Step, table: &SynapseTable, weights: &[f64]) {
         if !step.is_multiple_of(self.interval) {

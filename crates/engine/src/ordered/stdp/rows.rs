@@ -110,6 +110,25 @@ impl Rows {
         });
     }
 
+    /// Takes these `runs` of synapses for its rows. They mostly follow each other in memory, so no lines are asked for.
+    pub fn cover(&mut self, runs: &[Range<usize>]) {
+        self.parts.clear();
+        self.cuts.clear();
+        let mut room = 0;
+        for mut run in runs.iter().cloned() {
+            while !run.is_empty() {
+                if room == 0 {
+                    self.cuts.push((self.parts.len(), 0));
+                    room = BATCH;
+                }
+                let len = run.len().min(room);
+                self.parts.push(RowPart { first: run.start as u32, len: len as u32, spike: 0 });
+                (run.start, room) = (run.start + len, room - len);
+            }
+        }
+        self.cuts.push((self.parts.len(), 0));
+    }
+
     /// The parts of each batch, with the cache lines of the next.
     pub fn batches(&self) -> impl Iterator<Item = (&[RowPart], &[u32])> {
         let batches = self.cuts.windows(2).enumerate();

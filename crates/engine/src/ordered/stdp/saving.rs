@@ -11,13 +11,13 @@ use ranvier_wiring::{Listing, SynapseTable};
 use super::StdpInput;
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
-use super::projection::initial_synapses;
-use crate::ordered::columns::{ColumnNames, list_column, read_lists};
+use super::projection::{PlasticProjection, initial_synapses};
+use crate::ordered::columns::{ColumnNames, list_column, missing, read_lists};
 use crate::{BuildError, StateError};
 
 const WEIGHTS: &str = "weights";
 /// The columns for the fields of the targets' spikes.
-const ARCHIVES: [&str; 3] = ["stdp.spike_steps", "stdp.spike_traces", "stdp.spike_slow_traces"];
+const ARCHIVES: [&str; 3] = ["spike_steps", "spike_traces", "spike_slow_traces"];
 /// What a checkpoint takes for a spike with its traces.
 pub const SPIKE_BYTES: usize = 20;
 
@@ -37,21 +37,26 @@ impl StdpInput {
 
     pub(super) fn column_bytes(&self, places: Range<usize>) -> usize {
         let (targets, share) = (places.len() as f64, places.len() as f64 / self.neurons.len() as f64);
-        let weights =
-            self.projections.iter().map(|it| Self::saved_bytes(it.table.count_onto(&places) as f64, targets));
-        let archived: usize = self.archives.all[places.clone()].iter().map(|spikes| spikes.len() - 1).sum();
+        let weights = self.projections.iter().map(|it| {
+            Self::saved_bytes(it.table.count_onto(&places) as f64, targets)
+                * (1 + it.saved_names().len()) as f64
+        });
+        let archived: usize =
+            self.targets.archives.all[places.clone()].iter().map(|spikes| spikes.len() - 1).sum();
         weights.sum::<f64>() as usize
             + places.len() * Self::SAVED_TARGET_BYTES
             + archived * SPIKE_BYTES
-            + self.pending.values().map(|pending| pending.saved_bytes(share)).sum::<usize>()
+            + self.targets.variables.saved_len(&places) * size_of::<f64>()
+            + self.pending.iter().map(|pending| pending.saved_bytes(share)).sum::<usize>()
     }
 
     pub(super) fn columns(&mut self, places: Range<usize>) -> Vec<StateColumn> {
-        let archives = || self.archives.all[places.clone()].iter().map(|spikes| &spikes[1..]);
+        let names = ARCHIVES.map(|name| format!("{}{name}", self.prefix));
+        let archives = || self.targets.archives.all[places.clone()].iter().map(|spikes| &spikes[1..]);
         let mut columns = vec![
-            list_column(ARCHIVES[0], ElementType::U32, archives(), |it| it.step.to_le_bytes()),
-            list_column(ARCHIVES[1], ElementType::F64, archives(), |it| it.trace.to_le_bytes()),
-            list_column(ARCHIVES[2], ElementType::F64, archives(), |it| it.slow.to_le_bytes()),
+            list_column(&names[0], ElementType::U32, archives(), |it| it.step.to_le_bytes()),
+            list_column(&names[1], ElementType::F64, archives(), |it| it.trace.to_le_bytes()),
+            list_column(&names[2], ElementType::F64, archives(), |it| it.slow.to_le_bytes()),
         ];
         for projection in &mut self.projections {
             columns.push(projection.table.save(
@@ -59,8 +64,17 @@ impl StdpInput {
                 &projection.weights,
                 places.clone(),
             ));
+            for (number, name) in projection.saved_names() {
+                let values = projection
+                    .as_if_learning
+                    .as_ref()
+                    .filter(|it| it.0 == number)
+                    .map_or(&projection.values[number], |it| &it.1);
+                columns.push(projection.table.save(&name, values, places.clone()));
+            }
         }
-        columns.extend(self.pending.values().flat_map(|pending| pending.save(&places)));
+        columns.extend(self.targets.variables.save(&self.prefix, places.clone()));
+        columns.extend(self.pending.iter().flat_map(|pending| pending.save(&places)));
         columns
     }
 
@@ -69,14 +83,35 @@ impl StdpInput {
         let first = (states.neurons.start - self.neurons.start) as usize;
         for projection in &mut self.projections {
             load_weights(ColumnNames(projection.index), &projection.table, &mut projection.weights, states)?;
+            for (number, name) in projection.saved_names() {
+                let load = |name: &str, values: &mut [f64]| {
+                    projection.table.load(name, values, states).ok_or_else(|| missing(states, name))
+                };
+                match projection.as_if_learning.as_mut().filter(|it| it.0 == number) {
+                    Some((_, values)) => load(&name, values)
+                        .and(load(&weights_column(projection.index), &mut projection.values[number]))?,
+                    None => load(&name, &mut projection.values[number])?,
+                }
+            }
         }
-        let steps = read_lists(states, ARCHIVES[0], u32::from_le_bytes)?;
-        let traces = read_lists(states, ARCHIVES[1], f64::from_le_bytes)?;
-        let slow = read_lists(states, ARCHIVES[2], f64::from_le_bytes)?;
+        self.targets.variables.load(&self.prefix, first, states)?;
+        let names = ARCHIVES.map(|name| format!("{}{name}", self.prefix));
+        let steps = read_lists(states, &names[0], u32::from_le_bytes)?;
+        let traces = read_lists(states, &names[1], f64::from_le_bytes)?;
+        let slow = read_lists(states, &names[2], f64::from_le_bytes)?;
         for (place, ((steps, traces), slow)) in (first..).zip(steps.into_iter().zip(traces).zip(slow)) {
-            self.archives.replace(place, traced_spikes(steps, traces, slow));
+            self.targets.archives.replace(place, traced_spikes(steps, traces, slow));
         }
-        self.pending.values_mut().try_for_each(|pending| pending.load(first, states))
+        self.pending.iter_mut().try_for_each(|pending| pending.load(first, states))
+    }
+}
+
+impl PlasticProjection {
+    /// The number and the column's name of each of its further values that is state.
+    fn saved_names(&self) -> Vec<(usize, String)> {
+        let Some(rule) = self.rule.equations() else { return Vec::new() };
+        let own = rule.names.iter().enumerate().filter(|&(number, _)| !rule.is_weights(number));
+        own.map(|(number, name)| (number, ColumnNames(self.index).of(name))).collect()
     }
 }
 

@@ -1,0 +1,42 @@
+//! Parameters that are drawn for each synapse.
+
+use ranvier_model::{End, NeuronId, Value};
+use ranvier_random::{InverseCdf, Purpose};
+use ranvier_wiring::{Listing, SynapseTable};
+
+/// The `value` of the `nth` parameter, which has this `name`, for each synapse of a `table`.
+///
+/// It is keyed by the positions of the synapse's source and target at the ends of the projection, and by how many
+/// synapses of that pair come before it.
+pub fn draw_parameter(
+    listing: &Listing,
+    table: &SynapseTable,
+    nth: u32,
+    name: &str,
+    value: &Value,
+) -> Vec<f64> {
+    let ((least, most), count) = (value.extremes(), table.count_onto(&(0..table.neurons.len())));
+    if least == most {
+        return vec![least; count];
+    }
+    let (network, projection) = (listing.network, &listing.network.projections[listing.index]);
+    let (ends, sampler) = (network.ends(projection), InverseCdf::new(value, 1.0));
+    let position = |end: &End, population: usize, neuron: NeuronId| {
+        end.position(neuron - network.populations[population].neurons.start)
+    };
+    let key = projection.value_key(listing.seed, name).unwrap_or(projection.key(listing.seed));
+    let (key, mut values) = (key.child(Purpose::Parameter, nth), Vec::with_capacity(count));
+    for (source, synapses) in table.rows() {
+        let key = key.child(Purpose::Source, position(&ends.sources, projection.source, source));
+        let (mut last_place, mut repeat) = (usize::MAX, 0);
+        for place in synapses.map(|synapse| table.place(synapse)) {
+            repeat = if std::mem::replace(&mut last_place, place) == place { repeat + 1 } else { 0 };
+            let target = position(&ends.targets, projection.target, table.neurons.start + place as NeuronId);
+            let drawn = sampler.draw(key.words([repeat, target])[0]);
+            // A draw that is clipped at 0 comes out a hair above it, but a time constant of 0 may be a case of its own.
+            let drawn = if drawn.is_subnormal() { 0.0 } else { drawn };
+            values.push((sampler.origin as f64 + f64::from(drawn)).clamp(least, most));
+        }
+    }
+    values
+}

@@ -1,0 +1,130 @@
+//! What ordered inputs will take in memory and in a checkpoint.
+
+use std::collections::BTreeMap;
+
+use ranvier_model::{Network, Projection, Step, last_spike_ages};
+use ranvier_wiring::SynapseTable;
+
+use super::stdp::{
+    SWEEP_INTERVAL_MS, SWEEPS_A_CATCH_UP, SourceTraces, StdpInput, TargetVariables, awaited_ms, drawn_items,
+    saved_values,
+};
+use super::tsodyks::TsodyksInput;
+
+/// The size of a checkpoint is foretold for ranks with so many neurons of a population.
+const SMALL_RANK_NEURONS: usize = 1 << 16;
+/// A condition on a target is taken to hold for so long around each of its spikes.
+const EVENT_MS_A_SPIKE: f64 = 3.0;
+
+/// The memory of so many `synapses` of a `projection` from among so many `sources` onto one block.
+pub fn bytes(projection: &Projection, synapses: f64, sources: f64, has_one_delay: bool) -> f64 {
+    let bytes_each = match projection.synapse_equations() {
+        Some(it) => ((saved_values(&it.compiled) + drawn_items(it).count()) * size_of::<f64>()) as f64,
+        None if projection.stdp().is_some() => StdpInput::SYNAPSE_BYTES,
+        None => TsodyksInput::BYTES as f64,
+    };
+    SynapseTable::bytes(synapses, sources, has_one_delay) + synapses * bytes_each
+}
+
+/// What an engine takes beyond that for the sources of so many `synapses` of a `projection`.
+pub fn source_bytes(projection: &Projection, synapses: f64, sources: f64) -> f64 {
+    projection
+        .trace_rule()
+        .map_or(0.0, |_| rows(synapses, sources).max(0.0) * SourceTraces::BYTES_EACH as f64)
+}
+
+/// What a neuron takes beyond that, if it fires so many `spikes_a_step` and the projections `onto_it` await those of `awaited_ms`.
+pub fn archive_bytes<'a>(
+    network: &Network,
+    onto_it: impl Iterator<Item = &'a Projection>,
+    awaited_ms: f64,
+    spikes_a_step: f64,
+) -> f64 {
+    let bytes = |projection: &Projection| {
+        let Some(compiled) = projection.synapse_equations().map(|it| &it.compiled) else {
+            return spikes_a_step * (awaited_ms + SWEEP_INTERVAL_MS) / network.dt_ms
+                * StdpInput::FURTHER_SPIKE_BYTES;
+        };
+        let events_a_spike =
+            if compiled.post_event.is_some() { EVENT_MS_A_SPIKE / network.dt_ms } else { 1.0 };
+        let events =
+            (spikes_a_step * events_a_spike).min(1.0) * f64::from(SWEEPS_A_CATCH_UP) * SWEEP_INTERVAL_MS
+                / network.dt_ms;
+        events * (StdpInput::FURTHER_SPIKE_BYTES + 12.0 * compiled.target_variables.len() as f64)
+            + recent_bytes(network, projection)
+    };
+    let most = onto_it.filter(|projection| projection.stdp().is_some()).map(bytes).reduce(f64::max);
+    most.map_or(0.0, |bytes| StdpInput::TARGET_BYTES + bytes)
+}
+
+/// What a target keeps of the recent values of the variables that a `projection` reads.
+fn recent_bytes(network: &Network, projection: &Projection) -> f64 {
+    let variables = projection.synapse_equations().into_iter().flat_map(|it| &it.compiled.target_variables);
+    variables
+        .map(|it| {
+            f64::from(TargetVariables::reach(network, projection) + it.delay_steps) * size_of::<f64>() as f64
+        })
+        .sum()
+}
+
+/// For each population, how much of a neuron's past its plastic synapses are expected to await at the step `end`, summed
+/// over the projections. Only sources and their parrots count, since nothing tells how rarely the slowest of other neurons will fire.
+pub fn awaited_ms_each(network: &Network, end: Step) -> Vec<f64> {
+    let (mut awaited, mut ages) = (vec![0.0; network.populations.len()], BTreeMap::new());
+    for projection in &network.projections {
+        let (Some(stdp), source) = (projection.trace_rule(), projection.source) else { continue };
+        let ages = ages.entry(source).or_insert_with(|| last_spike_ages(network, source, end));
+        let sources =
+            rows(indegree(network, projection), network.ends(projection).sources.view.size().into());
+        awaited[projection.target] += awaited_ms(stdp, sources.max(0.0), ages);
+    }
+    awaited
+}
+
+/// About how much the ordered inputs add to a checkpoint, for each neuron of each population.
+pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
+    let mut bytes = plastic_indegrees(network, |_| StdpInput::SAVED_TARGET_BYTES as f64);
+    for projection in network.projections.iter().filter(|projection| projection.has_state()) {
+        // Each rank saves the traces of its sources, so small ranks save the most. They are assumed here, since a rank
+        // whose state exceeds this estimate has to wait for the store in the middle of copying it.
+        let in_rank = network.populations[projection.target].neurons.len().min(SMALL_RANK_NEURONS) as f64;
+        let synapses = indegree(network, projection) * in_rank;
+        let rows = rows(synapses, network.ends(projection).sources.view.size().into()).max(0.0);
+        let saved = match projection.stdp() {
+            _ if let Some(it) = projection.synapse_equations() => {
+                StdpInput::saved_bytes(synapses, in_rank) * saved_values(&it.compiled) as f64
+                    + recent_bytes(network, projection) * in_rank
+            }
+            Some(_) => {
+                StdpInput::saved_bytes(synapses, in_rank) + rows * SourceTraces::SAVED_BYTES_EACH as f64
+            }
+            None => TsodyksInput::saved_bytes(synapses, in_rank),
+        };
+        bytes[projection.target] += saved / in_rank;
+    }
+    bytes
+}
+
+/// What the archived spikes of a neuron of each population may add to that, if none of its sources fires rarely.
+pub fn usual_archive_bytes_each(network: &Network) -> Vec<f64> {
+    plastic_indegrees(network, StdpInput::usual_archive_bytes)
+}
+
+/// For each population, the `bytes` for its mean number of plastic synapses a neuron, or 0 if it has no plastic projection.
+fn plastic_indegrees(network: &Network, bytes: impl Fn(f64) -> f64) -> Vec<f64> {
+    let mut indegrees = vec![None; network.populations.len()];
+    for projection in network.projections.iter().filter(|projection| projection.stdp().is_some()) {
+        *indegrees[projection.target].get_or_insert(0.0) += indegree(network, projection);
+    }
+    indegrees.into_iter().map(|indegree| indegree.map_or(0.0, &bytes)).collect()
+}
+
+/// The mean over all neurons of the target population.
+fn indegree(network: &Network, projection: &Projection) -> f64 {
+    network.expected_synapses(projection) / network.populations[projection.target].neurons.len() as f64
+}
+
+/// How many of the `sources` are expected to have any of the `synapses`.
+fn rows(synapses: f64, sources: f64) -> f64 {
+    -sources * libm::expm1(-synapses / sources)
+}

@@ -1,0 +1,264 @@
+//! The built-in rules, whose synapses have only a weight, and read the traces of their sources and targets.
+//!
+//! ```text
+//! read ─► find the pairings ─► their traces ─► the rule at each ─► the rule at the presynaptic spike ─► write, and pass on
+//! ```
+
+use fearless_simd::prelude::*;
+use fearless_simd::u32x16;
+use ranvier_model::Step;
+use ranvier_plasticity::{Kernels, Traces, gather};
+use ranvier_simd::{self as simd, LANES, dispatch};
+
+use super::archive::SHIFT;
+use super::batch::{Batch, PassOn, StdpScratch, Targets};
+use super::decay::{Decay, TraceDecay, TracedSpike};
+use super::pairing::{Pairings, SPARE_KEY, Search, gather_by_place, place_and_slot};
+use super::presynaptic::{PresynapticSpike, time_constants_ms};
+use super::projection::PlasticProjection;
+use super::rows::{BATCH, Column, RowPart, Upcoming, column};
+use crate::FaultKind;
+
+/// The next batch's memory is asked for during about so many passes over this one.
+const PREFETCHING_PASSES: usize = 4;
+
+pub struct TraceRule {
+    /// `None` while learning is off.
+    kernels: Option<Box<dyn Kernels>>,
+    /// If not, a weight that passes its bound is a fault.
+    is_bounded: bool,
+    /// Of the presynaptic traces.
+    pub decay: TraceDecay,
+    pub has_slow_traces: bool,
+    /// The two traces of each source at time 0.
+    initial_traces: [f64; 2],
+    /// Undoes the decay of one step, where a synapse finds its target's spikes a step after they have arrived.
+    undecayed: f64,
+}
+
+pub struct TraceBatch {
+    /// Of each synapse: the trace of its source after the spike before this one, and its target's trace as this one finds it.
+    pre_traces: Column<f64>,
+    post_traces: Column<f64>,
+    /// The source's slow trace, if the rule has one.
+    slow_traces: Column<f64>,
+    /// What the spike of each pairing finds of the presynaptic trace, and its own slow trace.
+    paired_traces: Vec<f64>,
+    paired_slow_traces: Vec<f64>,
+}
+
+impl Default for TraceBatch {
+    fn default() -> Self {
+        let [paired_traces, paired_slow_traces] = [(); 2].map(|()| vec![0.0; Pairings::MOST]);
+        Self {
+            pre_traces: column(),
+            post_traces: column(),
+            slow_traces: column(),
+            paired_traces,
+            paired_slow_traces,
+        }
+    }
+}
+
+impl TraceRule {
+    pub fn new(
+        rule: &ranvier_model::TraceRule,
+        is_learning: bool,
+        sees_target_at_once: bool,
+        dt_ms: f64,
+    ) -> Self {
+        let decay = TraceDecay::new(time_constants_ms(rule), dt_ms);
+        Self {
+            kernels: is_learning.then(|| (rule.kind().kernels)(&rule.params)),
+            is_bounded: rule.kind().is_bounded,
+            has_slow_traces: decay.slow.is_some(),
+            initial_traces: [rule.params.get("Kplus"), rule.params.find("Kplus_triplet").unwrap_or(0.0)],
+            undecayed: if sees_target_at_once { decay.fast.after(1).recip() } else { 1.0 },
+            decay,
+        }
+    }
+
+    /// A source's spike, whose traces began at 0, with what is left of the projection's initial ones.
+    #[inline(always)]
+    pub fn with_initial_traces(&self, spike: TracedSpike) -> TracedSpike {
+        match self.initial_traces {
+            [0.0, 0.0] => spike,
+            [trace, slow] => TracedSpike {
+                step: spike.step,
+                trace: spike.trace + trace * self.decay.fast.after(spike.step),
+                slow: spike.slow + slow * self.decay.slow.map_or(0.0, |decay| decay.after(spike.step)),
+            },
+        }
+    }
+
+    /// For so many steps after the `last` spike of a source, a spike of a target finds something left of its trace.
+    #[inline(always)]
+    pub fn pairing_steps(&self, last: &TracedSpike) -> Step {
+        if last.trace > 0.0 { self.decay.fast.lifetime - 1 } else { 0 }
+    }
+}
+
+impl PlasticProjection {
+    /// Takes the spikes in the `scratch` through their rows, in order.
+    pub(super) fn take_spikes(
+        &mut self,
+        rule: &TraceRule,
+        targets: &Targets,
+        scratch: &mut StdpScratch,
+        pass_on: &mut PassOn,
+    ) {
+        let StdpScratch { spikes, rows, batch, traces: own, .. } = scratch;
+        Upcoming::new(rows.lines_of(0), &self.table, &self.weights, 1).fetch_rest();
+        for (parts, next_lines) in rows.batches() {
+            self.read(rule, batch, own, parts, spikes);
+            let calls = PREFETCHING_PASSES * batch.slots.len / LANES;
+            let mut upcoming = Upcoming::new(next_lines, &self.table, &self.weights, calls);
+            self.learn(rule, batch, own, targets, &mut upcoming);
+            upcoming.fetch_rest();
+            if !rule.is_bounded {
+                let (projection, limit) = (self.number, self.passed_bounds.1);
+                self.check_weights(batch, spikes, |presynaptic, weight| FaultKind::RunawayWeight {
+                    projection,
+                    presynaptic,
+                    weight,
+                    limit,
+                });
+            }
+            if rule.kernels.is_some() {
+                batch.slots.write(&batch.weights[..], &mut self.weights);
+            }
+            self.pass_on(batch, targets.coming, pass_on);
+        }
+    }
+
+    /// Fills a `batch` with the synapses of some `parts` of rows.
+    fn read(
+        &self,
+        rule: &TraceRule,
+        batch: &mut Batch,
+        own: &mut TraceBatch,
+        parts: &[RowPart],
+        spikes: &[PresynapticSpike],
+    ) {
+        dispatch!(self.level, simd => {
+            let (Batch { slots, fired, search, .. }, pre_traces) = (&mut *batch, &mut own.pre_traces);
+            slots.assign(simd, parts, #[inline(always)] |at, spike| {
+                let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
+                // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
+                let span = (step - previous.step).min(rule.pairing_steps(&previous));
+                let seen = if span > 0 { previous.step } else { step };
+                simd::store(u32x16::splat(simd, step), &mut fired[..], at);
+                simd::store(u32x16::splat(simd, seen + SHIFT + self.post_advance), &mut search.seen[..], at);
+                simd::store(u32x16::splat(simd, span), &mut search.spans[..], at);
+                pre_traces[at..at + LANES].fill(previous.trace * rule.undecayed);
+            });
+        });
+        if rule.has_slow_traces {
+            for (part, slots) in batch.slots.by_part() {
+                let spike = &spikes[part.spike as usize];
+                let traces = rule.decay.next(&rule.with_initial_traces(spike.previous), spike.step);
+                own.slow_traces[slots].fill(traces.slow - 1.0);
+            }
+        }
+        batch.slots.read(&self.weights, &mut batch.weights[..]);
+        self.read_words(batch);
+    }
+
+    fn learn(
+        &self,
+        rule: &TraceRule,
+        batch: &mut Batch,
+        own: &mut TraceBatch,
+        targets: &Targets,
+        upcoming: &mut Upcoming,
+    ) {
+        let Some(kernels) = &rule.kernels else { return };
+        let (len, archives) = (batch.slots.len, targets.archives);
+        let keys = &batch.search.keys[..len.next_multiple_of(LANES)];
+        gather_by_place(archives.traces(0), keys, &mut own.post_traces[..], upcoming);
+        batch.search.run(self.level, len, archives, &mut batch.pairings, upcoming);
+        self.find_post_traces(batch, own, targets, upcoming);
+
+        let Batch { weights, search, pairings, old_pairings, .. } = batch;
+        let TraceBatch { pre_traces, paired_traces, .. } = own;
+        let mut pair = |pairings: &Pairings, own_slow: &[f64]| {
+            self.find_pre_traces(rule.decay.fast, pairings, pre_traces, paired_traces, upcoming);
+            // What is left in the spare slots would grow from batch to batch.
+            weights[SPARE_KEY as usize] = 0.0;
+            let traces = Traces { other: paired_traces, own_slow };
+            kernels.after_post(self.level, weights, &pairings.keys[..pairings.len], traces);
+        };
+        let slow_traces = &mut own.paired_slow_traces;
+        while search.next_old_round(archives, old_pairings, |at, _, spike| slow_traces[at] = spike.slow - 1.0)
+        {
+            pair(old_pairings, slow_traces);
+        }
+        for (depth, round) in pairings.rounds().enumerate().filter(|_| rule.has_slow_traces) {
+            let of_targets = archives.slow_traces(depth);
+            round.for_each(|at| slow_traces[at] = of_targets[place_and_slot(pairings.keys[at]).0] - 1.0);
+        }
+        pair(pairings, slow_traces);
+
+        weights[len..len + LANES].fill(0.0);
+        let traces = Traces { other: &own.post_traces[..], own_slow: &own.slow_traces[..] };
+        kernels.after_pre(self.level, &mut weights[..len.next_multiple_of(LANES)], traces);
+    }
+
+    /// Works out what each presynaptic spike finds of its target's trace.
+    fn find_post_traces(
+        &self,
+        batch: &mut Batch,
+        TraceBatch { post_traces, .. }: &mut TraceBatch,
+        targets: &Targets,
+        upcoming: &mut Upcoming,
+    ) {
+        dispatch!(self.level, simd => {
+            let (Batch { slots, places, delays, fired, search, .. }, archives) = (&mut *batch, targets.archives);
+            let (Search { keys: too_new, spans: lags, newest, .. }, len) = (search, slots.len.min(BATCH));
+            let (mut count, shift) = (0, SHIFT + 2 * self.axonal_steps);
+            for at in (0..len.div_ceil(LANES)).map(|vector| vector * LANES) {
+                let now = simd::load(simd, &fired[..], at) + shift - simd::load(simd, &delays[..], at);
+                let newest = simd::load(simd, &newest[..], at);
+                simd::store(now - newest, &mut lags[..], at);
+                // A spike that reaches the synapse at the same moment has not yet left its trace.
+                count += simd::store_kept(simd::lane_numbers(simd) + at as u32, newest.simd_ge(now), &mut too_new[..], count);
+            }
+            for slot in too_new[..count].iter().map(|&slot| slot as usize).take_while(|&slot| slot < len) {
+                let now = fired[slot] + shift - delays[slot];
+                let (step, trace) = archives.last_before(places[slot] as usize, now);
+                (lags[slot], post_traces[slot]) = (now - step, trace);
+            }
+            let (decay, mut ahead) = (*targets.decay, *upcoming);
+            let vectors = post_traces.as_chunks_mut::<LANES>().0.iter_mut().zip(lags.as_chunks::<LANES>().0);
+            for (traces, lags) in vectors.take(len.div_ceil(LANES)) {
+                ahead.fetch_some();
+                for (traces, lags) in traces.as_chunks_mut().0.iter_mut().zip(lags.as_chunks().0) {
+                    *traces = (decay.after_each(simd, lags) * fearless_simd::f64x8::load_array(simd, *traces)).to_array();
+                }
+            }
+            *upcoming = ahead;
+        });
+    }
+
+    /// Works out what the spike of each of some `pairings` finds of the `traces` in the slots.
+    fn find_pre_traces(
+        &self,
+        decay: Decay,
+        pairings: &Pairings,
+        traces: &Column<f64>,
+        found: &mut [f64],
+        upcoming: &mut Upcoming,
+    ) {
+        dispatch!(self.level, simd => {
+            let (decay, mut ahead, traces) = (decay, *upcoming, &**traces);
+            let pairs = pairings.keys[..pairings.len].as_chunks().0.iter().zip(pairings.lags.as_chunks().0);
+            for (nth, ((keys, lags), found)) in pairs.zip(found.as_chunks_mut().0).enumerate() {
+                if nth % 2 == 0 {
+                    ahead.fetch_some();
+                }
+                *found = (decay.after_each(simd, lags) * gather(simd, traces, keys)).to_array();
+            }
+            *upcoming = ahead;
+        });
+    }
+}

@@ -1,0 +1,362 @@
+//! Synapse models. A synapse changes only at events, and its differential equations are solved exactly between them.
+//!
+//! Each kind of event becomes one program, which first brings the variables from the last event to this one.
+
+mod between;
+mod lowering;
+
+use serde::{Deserialize, Serialize};
+
+use self::lowering::Lowering;
+use crate::compiled::Requirement;
+use crate::definition::{Definition, Parameter, Usage};
+use crate::dimensions::KnownUnits;
+use crate::error::{DefinitionPart, Result, TextLocation};
+use crate::graph::Graph;
+use crate::machine::{Routine, Slot};
+use crate::syntax::{self, Equation, EquationKind, Expression, ExpressionKind, Statement};
+use crate::system::{self, Scope};
+use crate::units::Dimension;
+
+/// A name that ends with this is a variable or a parameter of the synapse's target.
+pub const OF_TARGET: &str = "_post";
+/// Names that mean something in a neuron, or in Brian's synapses, with what to do without them.
+const UNAVAILABLE: [(&[&str], &str); 3] = [
+    (&["i", "j", "N", "N_incoming", "N_outgoing"], "use a parameter, which may be drawn for each synapse"),
+    (&["lastupdate"], "declare \"last : ms\", and end the statements with \"last = t\""),
+    (&["I_stim", "not_refractory"], "use a variable of the target, as in V_m_post"),
+];
+
+/// The texts of a synapse model. An empty one is left out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SynapseDefinition {
+    /// Differential equations, named expressions and further variables. One variable is the weight `w`.
+    pub equations: String,
+    /// The statements for a spike of the source...
+    pub on_pre: String,
+    /// ...for an event of the target...
+    pub on_post: String,
+    /// ...and for a spike of the modulator.
+    pub on_modulator: String,
+    /// The condition under which a step of the target is an event. Without it, the target's spikes are its events.
+    pub post_event: String,
+    /// Statements that give variables of the target the time by which the synapse sees them later still.
+    pub post_delays: String,
+    /// Statements that set the variables at time 0.
+    pub initial: String,
+    /// Conditions that the parameters must meet, one on each line.
+    pub requires: String,
+    /// The least and the greatest weight.
+    pub bounds: [String; 2],
+}
+
+/// A synapse model for one projection, with the parameters that all its synapses share built in.
+///
+/// A synapse's [`Slot::State`]s are its variables, and then its *clock*: the step of its last event. [`Slot::EventStep`]
+/// is that of the present event. Only their whole parts count as time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CompiledSynapse {
+    /// The names of its variables.
+    pub variables: Vec<String>,
+    /// Which of them is `w`.
+    pub weight: usize,
+    /// Those of `w`. They are `None` where the model gives none.
+    pub bounds: [Option<f64>; 2],
+    /// What each [`Slot::OfTarget`] holds.
+    pub target_variables: Vec<TargetVariable>,
+    /// The variable of the target that `on_pre` adds to, if it names one.
+    pub added_to: Option<String>,
+    /// What the parameters must meet.
+    pub requirements: Vec<Requirement>,
+    /// The names that decide what a saved state means: all but those that only statements and requirements mention.
+    pub fixed_names: Vec<String>,
+    /// Sets the variables for time 0, when `w` has its first value.
+    pub initialize: Routine,
+    /// Its [`Slot::Result`] is the weight that is passed on.
+    pub on_pre: Routine,
+    /// `None` if the model has no such statements.
+    pub on_post: Option<Routine>,
+    /// The same goes for this.
+    pub on_modulator: Option<Routine>,
+    /// Its [`Slot::Result`] is 1 if the target has an event.
+    pub post_event: Option<Routine>,
+    /// `None` unless `w` has a derivative.
+    pub drifting: Option<DriftingWeight>,
+}
+
+/// A variable of the target that a synapse reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TargetVariable {
+    /// As the target knows it.
+    pub name: String,
+    /// The synapse sees it so many steps later than it sees the target's spikes.
+    pub delay_steps: u32,
+}
+
+/// What it takes to read and to set a weight that changes between events.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DriftingWeight {
+    /// Its [`Slot::Result`] is the weight at the [`Slot::EventStep`]. It changes nothing.
+    pub show: Routine,
+    /// Its result is the `w` from which that weight would follow if the synapse had been learning. That is `w` itself if it has.
+    pub as_if_learning: Routine,
+    /// An event at which nothing happens.
+    pub idle: Routine,
+}
+
+impl SynapseDefinition {
+    /// The same texts as those of a neuron, whose receptors are the events. That is how their dimensions are checked.
+    pub fn as_neuron(&self) -> Definition {
+        let events = self.events().map(|(name, text)| (name.to_owned(), text.to_owned()));
+        let bounds = self.bounds.iter().filter(|it| !it.is_empty()).map(|bound| format!("w = {bound}\n"));
+        Definition {
+            equations: self.equations.clone(),
+            receptors: events.into_iter().chain([("weights".to_owned(), bounds.collect())]).collect(),
+            threshold: self.post_event.clone(),
+            initial: self.initial.clone(),
+            requires: self.requires.clone(),
+            ..Definition::default()
+        }
+    }
+
+    /// What the weights that it passes on measure, where the texts tell.
+    pub fn passed_dimension(&self, known: KnownUnits) -> Option<Dimension> {
+        let statements = syntax::statements(TextLocation::field("on_pre", &self.on_pre)).ok()?;
+        let mut neuron = self.as_neuron();
+        if statements.iter().all(|it| it.target.name != "weight" && addition_to_target(it).is_none()) {
+            neuron.receptors[0].1 += "\nweight = w";
+        }
+        neuron.dimensions(known)?.weights[0]
+    }
+
+    /// What it reads of its target and does not define itself, in order, with their [suffix](OF_TARGET).
+    pub fn names_of_target(&self) -> Result<Vec<&str>> {
+        let equations = syntax::equations(TextLocation::field("equations", &self.equations))?;
+        let is_foreign =
+            |name: &&str| name.ends_with(OF_TARGET) && equations.iter().all(|it| it.name.name != *name);
+        let mut names = Vec::from_iter(self.names()?.into_iter().map(|it| it.1).filter(is_foreign));
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
+    }
+
+    /// Compiles the model for one projection. The `target_variables` are those of its [names](Self::names_of_target) that
+    /// are not among the parameters. Unless it `is_learning`, nothing changes `w`.
+    pub fn compile(
+        &self,
+        usage: Usage,
+        target_variables: &[&str],
+        is_learning: bool,
+    ) -> Result<CompiledSynapse> {
+        // A scope knows the target's variables as parameters that differ, after all others.
+        let first_item: usize = usage.parameters.iter().map(|it| it.items.len()).sum();
+        let of_target =
+            target_variables.iter().map(|&name| Parameter { name: name.into(), items: vec![None] });
+        let parameters = &Vec::from_iter(usage.parameters.iter().cloned().chain(of_target));
+        let (graph, origin) = (&mut Graph::default(), TextLocation::field("equations", &self.equations));
+        let (declared, equations) = system::without_parameters(syntax::equations(origin)?, parameters);
+        self.check_names(&equations, parameters)?;
+        let mut scope = Scope::new(graph, Usage { parameters, ..usage }, origin, &declared, &equations)?;
+        let (variables, _) = system::variables(&mut scope, origin, &equations)?;
+        let Some(weight) = variables.iter().position(|it| it.name == "w") else {
+            return origin
+                .refuse("a synapse needs the variable w for its weight", "declare it, as in \"w : nS\"");
+        };
+        let bounds = self.bounds(&mut scope)?;
+        let mut model =
+            Lowering { scope, variables, weight, bounds, is_learning, first_item, dt_ms: usage.dt_ms };
+
+        let start = Vec::from_iter(model.variables.iter().map(|it| it.value));
+        let ([advanced, learnt], mut added_to) = (model.advanced()?, None);
+        let mut event = |nth: usize| {
+            let (name, text) = self.events()[nth];
+            let origin = TextLocation::field(name, text);
+            let (values, passed) = model.statements(origin, advanced.clone(), &mut added_to)?;
+            let passed = (nth == 0).then(|| (Slot::Result, passed.unwrap_or(values[weight])));
+            let updates = model.updates(&values).into_iter().chain(passed).collect();
+            let is_needed = nth == 0 || !syntax::statements(origin)?.is_empty();
+            is_needed.then(|| model.routine(origin, updates)).transpose()
+        };
+        let (on_pre, on_post, on_modulator) = (event(0)?.expect("it is always needed"), event(1)?, event(2)?);
+
+        let of_initial = TextLocation::field("initial", &self.initial);
+        let (initial, _) = model.statements(of_initial, start.clone(), &mut None)?;
+        let drifting = model.variables[weight].derivative.map(|_| {
+            let gain = model.scope.graph.subtract(learnt[weight], start[weight]);
+            let earlier =
+                if is_learning { start[weight] } else { model.scope.graph.subtract(start[weight], gain) };
+            let idle = model.updates(&advanced);
+            Ok(DriftingWeight {
+                show: model.routine(origin, vec![(Slot::Result, advanced[weight])])?,
+                as_if_learning: model.routine(origin, vec![(Slot::Result, earlier)])?,
+                idle: model.routine(origin, idle)?,
+            })
+        });
+        let fixed = ["equations", "weights", "post_event", "post_delays"].map(DefinitionPart::Field);
+        let names = self.names()?.into_iter().filter(|(place, _)| fixed.contains(&place.part));
+        Ok(CompiledSynapse {
+            drifting: drifting.transpose()?,
+            variables: model.variables.iter().map(|it| it.name.clone()).collect(),
+            weight,
+            bounds,
+            target_variables: self.target_variables(&mut model, target_variables)?,
+            added_to,
+            requirements: self.requirements(&mut model)?,
+            fixed_names: names.map(|(_, name)| name.to_owned()).collect(),
+            initialize: model.routine(of_initial, (0..).map(Slot::State).zip(initial).collect())?,
+            post_event: self.post_event(&mut model)?,
+            on_pre,
+            on_post,
+            on_modulator,
+        })
+    }
+
+    fn events(&self) -> [(&'static str, &str); 3] {
+        [("on_pre", &self.on_pre), ("on_post", &self.on_post), ("on_modulator", &self.on_modulator)]
+    }
+
+    /// Each name that its expressions mention, with its place.
+    fn names(&self) -> Result<Vec<(TextLocation<'_>, &str)>> {
+        let origin = TextLocation::field("equations", &self.equations);
+        let mut expressions = Vec::new();
+        for equation in syntax::equations(origin)? {
+            if let EquationKind::Differential(value) | EquationKind::Subexpression(value) = equation.kind {
+                expressions.push((origin, value));
+            }
+        }
+        for (name, text) in
+            self.events().into_iter().chain([("initial", &*self.initial), ("post_delays", &self.post_delays)])
+        {
+            let origin = TextLocation::field(name, text);
+            for mut statement in syntax::statements(origin)? {
+                // What is added to is not read.
+                if addition_to_target(&statement).is_some()
+                    && let ExpressionKind::Call(_, terms) = &mut statement.value.form
+                {
+                    terms.remove(0);
+                }
+                expressions.push((origin, statement.value));
+            }
+        }
+        let [least, greatest] = self.bounds.each_ref().map(|bound| ("weights", bound));
+        for (name, text) in [("post_event", &self.post_event), least, greatest] {
+            let origin = TextLocation::field(name, text);
+            expressions.extend(syntax::expression(origin)?.map(|it| (origin, it)));
+        }
+        let names = expressions
+            .iter()
+            .flat_map(|(origin, it)| it.names().into_iter().map(|name| (origin.at(it.line), name.name)));
+        Ok(names.collect())
+    }
+
+    fn check_names(&self, equations: &[Equation], parameters: &[Parameter]) -> Result<()> {
+        if let Some(shared) = equations.iter().find(|it| it.flags.shared) {
+            return TextLocation::field("equations", &self.equations).at(shared.line).refuse(
+                "synapses cannot share a variable",
+                "remove the flag; what only on_modulator changes is then the same in all of them",
+            );
+        }
+        let is_own = |name| {
+            equations.iter().any(|it| it.name.name == name) || parameters.iter().any(|it| it.name == name)
+        };
+        for (origin, name) in self.names()?.into_iter().filter(|it| !is_own(it.1)) {
+            if let Some((_, fix)) = UNAVAILABLE.iter().find(|(names, _)| names.contains(&name)) {
+                return origin.refuse(format!("a synapse has no {name}"), *fix);
+            }
+            if name.ends_with("_pre") {
+                let problem =
+                    format!("{name} is not defined, and only the spikes of a source reach its synapses");
+                return origin.refuse(problem, "define it here, perhaps as a trace of those spikes");
+            }
+        }
+        Ok(())
+    }
+
+    fn bounds<'a>(&'a self, scope: &mut Scope<'a, '_>) -> Result<[Option<f64>; 2]> {
+        let mut bounds = [None; 2];
+        for (bound, text) in bounds.iter_mut().zip(&self.bounds) {
+            let origin = TextLocation::field("weights", text);
+            *bound = syntax::expression(origin)?.map(|it| constant(scope, origin, &it)).transpose()?;
+        }
+        match bounds {
+            [Some(min), Some(max)] if min >= max => TextLocation::field("weights", "")
+                .refuse(format!("the weights would lie between {min} and {max}"), "give a min below the max"),
+            _ => Ok(bounds),
+        }
+    }
+
+    fn target_variables<'a>(
+        &'a self,
+        model: &mut Lowering<'a, '_>,
+        names: &[&str],
+    ) -> Result<Vec<TargetVariable>> {
+        let own_name = |name: &str| name.strip_suffix(OF_TARGET).unwrap_or(name).to_owned();
+        let mut variables =
+            Vec::from_iter(names.iter().map(|it| TargetVariable { name: own_name(it), delay_steps: 0 }));
+        let origin = TextLocation::field("post_delays", &self.post_delays);
+        for Statement { line, target, value } in syntax::statements(origin)? {
+            let Some(nth) = names.iter().position(|&name| name == target.name) else {
+                let fix = "name one that the statements read, as in \"V_m_post = 5*ms\"";
+                return origin.at(line).unknown("variable of the target", target.name, names, fix);
+            };
+            let steps = (constant(&mut model.scope, origin, &value)? / model.dt_ms).round();
+            if !(0.0..=1e4).contains(&steps) {
+                return origin
+                    .at(line)
+                    .refuse(format!("this is a delay of {steps} steps"), "give from 0 to 10,000");
+            }
+            variables[nth].delay_steps = steps as u32;
+        }
+        Ok(variables)
+    }
+
+    fn requirements<'a>(&'a self, model: &mut Lowering<'a, '_>) -> Result<Vec<Requirement>> {
+        let (origin, all) = (
+            TextLocation::field("requires", &self.requires),
+            system::requirements(&mut model.scope, &self.requires)?,
+        );
+        let requirement = |(text, names, holds)| {
+            Ok(Requirement { text, names, routine: model.routine(origin, vec![(Slot::Result, holds)])? })
+        };
+        all.into_iter().map(requirement).collect()
+    }
+
+    fn post_event<'a>(&'a self, model: &mut Lowering<'a, '_>) -> Result<Option<Routine>> {
+        let (origin, first_item) = (TextLocation::field("post_event", &self.post_event), model.first_item);
+        let Some(expression) = syntax::expression(origin)? else { return Ok(None) };
+        let holds = model.scope.lower(origin, &expression, None)?;
+        let is_of_target = |slot| matches!(slot, Slot::Parameter(item) if item >= first_item);
+        if !holds.is_condition || model.scope.graph.reads(holds.id, |slot| !is_of_target(slot)) {
+            let fix = "write it as in \"V_m_post > theta\", with parameters that are not drawn";
+            return origin.at(expression.line).refuse("this is not a condition on the target alone", fix);
+        }
+        model.routine(origin, vec![(Slot::Result, holds.id)]).map(Some)
+    }
+}
+
+/// The `x` of a statement like `g_post += x`.
+fn addition_to_target<'a, 'b>(statement: &'b Statement<'a>) -> Option<&'b Expression<'a>> {
+    let (name, ExpressionKind::Call("+" | "-", terms)) = (statement.target.name, &statement.value.form)
+    else {
+        return None;
+    };
+    let [Expression { form: ExpressionKind::Name(first), .. }, term] = &terms[..] else { return None };
+    (name.ends_with(OF_TARGET) && first.name == name).then_some(term)
+}
+
+fn constant<'a>(
+    scope: &mut Scope<'a, '_>,
+    origin: TextLocation<'a>,
+    expression: &Expression<'a>,
+) -> Result<f64> {
+    let value = scope.lower(origin, expression, None)?.id;
+    scope.graph.value(value).filter(|it| it.is_finite()).map_or_else(
+        || {
+            origin.at(expression.line).refuse(
+                "this is not one finite number for all synapses",
+                "use only parameters that are not drawn",
+            )
+        },
+        Ok,
+    )
+}

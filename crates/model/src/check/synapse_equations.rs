@@ -1,0 +1,266 @@
+//! Synapse models that are made of equations: an entry of `synapse_models`, or a file of the library.
+
+use ranvier_equations::{Dimension, OF_TARGET, Parameter, SynapseDefinition, Usage};
+
+use super::definition::{blame_text, text_or_number};
+use super::equations::check_requirement;
+use super::parameters::Defaults;
+use super::receptor::{require_unit, weight_dimension};
+use crate::error::{ModelError, Result};
+use crate::node::Node;
+use crate::{Dynamics, NeuronValue, PscShape, Receptor, SynapseEquations, Value, library, schema};
+
+/// Checks each of a model's own definitions with its defaults, so that one that is not used yet is not wrong either.
+pub(super) fn check_own(model: Node, dt_ms: f64) -> Result<()> {
+    for (name, node) in model.entries_of("synapse_models")? {
+        if schema::synapse_models().contains(&name) {
+            return node.refuse(format!("there is a model {name} already"), "choose another name");
+        }
+        let (definition, setting) = (
+            SynapseNode::read(node, name, None)?,
+            Setting { dt_ms, is_learning: true, trace_params_ms: [1.0; 2] },
+        );
+        // What the names of a target stand for is known only where it is used.
+        if definition
+            .texts
+            .names_of_target()
+            .is_ok_and(|names| names.iter().all(|it| definition.defaults.names().contains(it)))
+        {
+            definition.compile(None, setting)?;
+        }
+    }
+    Ok(())
+}
+
+/// Lets `read` see the definition of the synapse model with this `name`. `None` if that is not made of equations.
+/// A model's own definition hides one of the library, so that the library can grow without breaking a model.
+pub(super) fn with_definition<T>(
+    projection: Node,
+    name: &str,
+    read: impl FnOnce(&SynapseNode) -> Result<T>,
+) -> Result<Option<T>> {
+    let own = projection.top().get("synapse_models").and_then(|all| all.get(name));
+    let of_library = library::synapse_definition(name).filter(|_| own.is_none());
+    let Some(node) = own.or(of_library.as_ref().map(Node::root)) else { return Ok(None) };
+    read(&SynapseNode::read(node, name, own.is_none().then_some(projection))?).map(Some)
+}
+
+/// Those of a `definition`, unless it is wrong.
+pub(crate) fn parameter_names(definition: Node) -> Vec<String> {
+    let names = |it: SynapseNode| it.defaults.names().into_iter().map(str::to_owned).collect();
+    SynapseNode::read(definition, "", None).map(names).unwrap_or_default()
+}
+
+/// How a projection uses a definition, beside its parameters and its target.
+#[derive(Clone, Copy)]
+pub(super) struct Setting {
+    pub dt_ms: f64,
+    pub is_learning: bool,
+    /// The target's values of the [`schema::TRACE_PARAMS`].
+    pub trace_params_ms: [f64; 2],
+}
+
+/// A definition, with its place for errors.
+pub(super) struct SynapseNode<'a> {
+    node: Node<'a>,
+    name: &'a str,
+    texts: SynapseDefinition,
+    pub defaults: Defaults<'a>,
+    /// The place of errors in the texts, if it is not there: a model of the library is right but for how it is used.
+    blamed: Option<Node<'a>>,
+}
+
+impl<'a> SynapseNode<'a> {
+    fn read(node: Node<'a>, name: &'a str, blamed: Option<Node<'a>>) -> Result<Self> {
+        node.table(schema::SYNAPSE_MODEL)?.require("equations")?;
+        let text = |key| Ok(node.optional(key, text_or_number)?.unwrap_or_default());
+        let weights = node.optional("weights", |weights| weights.table(schema::WEIGHTS))?;
+        let bound = |key| weights.and_then(|it| it.get(key)).map_or(Ok(String::new()), text_or_number);
+        let texts = SynapseDefinition {
+            equations: text("equations")?,
+            on_pre: text("on_pre")?,
+            on_post: text("on_post")?,
+            on_modulator: text("on_modulator")?,
+            post_event: text("post_event")?,
+            post_delays: text("post_delays")?,
+            initial: text("initial")?,
+            requires: text("requires")?,
+            bounds: [bound("min")?, bound("max")?],
+        };
+        let as_neuron = texts.as_neuron();
+        let declarations = texts.names_of_target().and_then(|_| as_neuron.declarations());
+        let declarations = declarations.map_err(|error| blame_text(node, &as_neuron, error))?;
+        let defaults = Defaults::new(node.entries_of("params")?, &as_neuron, declarations);
+        Ok(Self { node, name, texts, defaults, blamed })
+    }
+
+    /// The model as it is `used` by a projection onto a target. Without those, it has its defaults.
+    pub fn compile(&self, used: Option<(Node, &Dynamics)>, setting: Setting) -> Result<SynapseEquations> {
+        let projection = used.map(|(projection, _)| projection);
+        let (params, mut as_neuron) = (projection.and_then(|it| it.get("params")), self.texts.as_neuron());
+        let blame = |error: ranvier_equations::DefinitionError| match self.blamed {
+            Some(place) => place.blame(ModelError::invalid(error.problem_with_line(), error.fix)),
+            None => blame_text(self.node, &self.texts.as_neuron(), error),
+        };
+        let is_list = |name: &str| {
+            self.node.json["params"]
+                .as_object()
+                .is_some_and(|all| all.keys().any(|it| it.starts_with(&format!("{name}["))))
+        };
+        for (name, node) in projection.map_or(Ok(Vec::new()), |it| it.entries_of("params"))? {
+            if node.json.is_array() && !is_list(name) || node.get("except").is_some() {
+                return node
+                    .refuse("a synapse's parameter cannot be listed", "give one number, or a distribution");
+            }
+        }
+        let given = self.defaults.given(params, 1)?;
+        let mut values = Vec::new();
+        let mut parameters = Vec::from_iter(given.numbers.iter().map(|it| {
+            values.extend(it.item_names().zip(it.items.iter().map(|item| item.of(0))));
+            Parameter {
+                name: it.declared.clone(),
+                items: it.items.iter().map(NeuronValue::as_constant).collect(),
+            }
+        }));
+
+        let (mut variables, own_names) = (Vec::new(), self.defaults.names());
+        for name in
+            self.texts.names_of_target().map_err(blame)?.into_iter().filter(|it| !own_names.contains(it))
+        {
+            let (projection, target) = used.expect("a model that reads its target is compiled only for one");
+            match find_in_target(projection, target, name, setting)? {
+                Found::Variable(unit) => {
+                    variables.push(name);
+                    as_neuron.equations.extend((!unit.is_empty()).then(|| format!("\n{name} : {unit}")));
+                }
+                Found::Parameter(value) => {
+                    values.push((name.to_owned(), Value::Constant(value)));
+                    parameters.push(Parameter { name: name.to_owned(), items: vec![Some(value)] });
+                }
+            }
+        }
+        let (Setting { dt_ms, is_learning, .. }, functions) = (setting, &given.functions);
+        let usage = Usage { dt_ms, size: 1, parameters: &parameters, functions, initialised: &[] };
+        let compiled = self.texts.compile(usage, &variables, is_learning).map_err(blame)?;
+        let units = used.into_iter().flat_map(|(_, target)| target.recordables());
+        for (name, unit) in
+            units.filter(|&(name, unit)| Some(name) == compiled.added_to.as_deref() && !unit.is_empty())
+        {
+            as_neuron.equations += &format!("\n{name}{OF_TARGET} : {unit}");
+        }
+        self.defaults.check_dimensions(&as_neuron, params).map_err(blame)?;
+        for requirement in &compiled.requirements {
+            check_requirement(projection.unwrap_or(self.node), requirement, &given.numbers, 1)?;
+        }
+        let weight = self.defaults.declaration_of_variable("w").expect("it has been compiled");
+        if let Some(node) = projection.and_then(|it| it.get("weight")) {
+            match node.written_unit() {
+                Some(unit) if unit.dimension != weight.dimension && weight.dimension != Dimension::PURE => {
+                    let problem = format!(
+                        "this is {}, but w is {}",
+                        unit.dimension.described(),
+                        weight.dimension.described()
+                    );
+                    return node.refuse(problem, "give a unit of that kind");
+                }
+                None if !weight.fits_plain_numbers && node.json.as_f64() != Some(0.0) => {
+                    projection.map_or(Ok(()), require_unit)?
+                }
+                _ => {}
+            }
+        }
+        let passed_dimension =
+            self.defaults.with_known_units(params, |known| self.texts.passed_dimension(known));
+        let (name, definition, functions) = (self.name.to_owned(), self.texts.clone(), given.functions);
+        Ok(SynapseEquations { name, definition, compiled, params: values, functions, passed_dimension })
+    }
+}
+
+enum Found<'a> {
+    /// With its unit.
+    Variable(&'a str),
+    Parameter(f64),
+}
+
+/// What a `name` with its suffix is in the `target` of a `projection`.
+fn find_in_target<'a>(
+    projection: Node,
+    target: &'a Dynamics,
+    name: &str,
+    setting: Setting,
+) -> Result<Found<'a>> {
+    let (own_name, variables) = (name.strip_suffix(OF_TARGET).unwrap_or(name), target.recordables());
+    if let Some(&(_, unit)) = variables.iter().find(|it| it.0 == own_name) {
+        if target.takes_input_late(own_name) {
+            let problem = format!("its synapses read {name}, which this target knows only a step later");
+            return projection
+                .refuse(problem, "write the target as equations, or use iaf_psc_exp_multisynapse");
+        }
+        return Ok(Found::Variable(unit));
+    }
+    if let Some(nth) = schema::TRACE_PARAMS.iter().position(|&it| it == own_name) {
+        return Ok(Found::Parameter(setting.trace_params_ms[nth]));
+    }
+    match target.named_params().into_iter().find(|it| it.0 == own_name).map(|it| it.1.as_constant()) {
+        Some(Some(value)) => Ok(Found::Parameter(value)),
+        Some(None) => projection.refuse(
+            format!("its synapses read {name}, and {own_name} differs between their targets"),
+            "give those one number, or a population for each",
+        ),
+        None => projection.refuse(
+            format!("its synapses read {name}, but their target has no {own_name}"),
+            format!(
+                "choose a target that has it; this one has {}",
+                Vec::from_iter(variables.iter().map(|it| it.0)).join(", ")
+            ),
+        ),
+    }
+}
+
+/// Checks that the `receptor` of a `target` does with a weight what the `equations` of a `projection` say.
+pub(super) fn check_receptor(
+    projection: Node,
+    equations: &SynapseEquations,
+    target: &Dynamics,
+    receptor: Receptor,
+) -> Result<()> {
+    for nth in [false, true].map(|is_negative| receptor.index(is_negative)) {
+        let statement = match target {
+            Dynamics::Equations(model) => {
+                let text = &model.definition.receptors[model.compiled.receptor_texts[nth]].1;
+                let item = model.compiled.receptors[nth].rsplit('_').next().unwrap_or_default();
+                match text.split_once('[').and_then(|(list, rest)| Some((list, rest.split_once(']')?.1))) {
+                    Some((list, rest)) => format!("{list}_{item}{rest}"),
+                    None => text.clone(),
+                }
+            }
+            _ if weight_dimension(target, nth) == Some(Dimension::VOLTAGE) => "V_m += weight".to_owned(),
+            Dynamics::Iaf(iaf) if iaf.shape == PscShape::Exp => {
+                format!("I_syn_{} += weight", ["ex", "in"][nth])
+            }
+            _ => "an alpha function".to_owned(),
+        };
+        if let Some(variable) = &equations.compiled.added_to
+            && statement.replace(char::is_whitespace, "") != format!("{variable}+=weight")
+        {
+            return projection.refuse(
+                format!("its synapses add to {variable}{OF_TARGET}, but their receptor has {:?}", statement.trim()),
+                "choose the receptor that adds to it, or write \"weight = ...\" in on_pre and leave the rest to the receptor",
+            );
+        }
+        if let Some((ours, theirs)) = equations.passed_dimension.zip(weight_dimension(target, nth))
+            && ours != theirs
+            && ours != Dimension::PURE
+        {
+            return projection.refuse(
+                format!(
+                    "what its synapses pass on is {}, but a weight at this receptor is {}",
+                    ours.described(),
+                    theirs.described()
+                ),
+                "give w a unit of that kind",
+            );
+        }
+    }
+    Ok(())
+}

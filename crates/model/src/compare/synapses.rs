@@ -1,0 +1,128 @@
+//! What a projection's synapse model says.
+
+use ranvier_equations::SynapseDefinition;
+
+use super::{Aspect, FactList, end_text, joined, with_stream};
+use crate::{Network, Projection, StdpRule, SynapseEquations, SynapseModel, TraceRule, WeightRecord};
+
+impl FactList {
+    /// The synapse model of one projection of the model file, which joins these `pairs` of populations.
+    pub(super) fn synapses(&mut self, pairs: &[Projection], modulators: &[Projection], network: &Network) {
+        let stdp = match &pairs[0].synapse {
+            SynapseModel::Static => return self.circuit("synapse_model", "static_synapse"),
+            SynapseModel::Bernoulli { p_transmit } => {
+                self.circuit("synapse_model", "bernoulli_synapse");
+                return self
+                    .experiment("params.p_transmit", with_stream(&pairs[0], "p_transmit", p_transmit));
+            }
+            SynapseModel::Tsodyks(tsodyks) => {
+                self.circuit("synapse_model", tsodyks.name());
+                tsodyks.map(|name, value| {
+                    self.circuit(&format!("params.{name}"), with_stream(&pairs[0], name, value))
+                });
+                return;
+            }
+            SynapseModel::Stdp(stdp) => stdp,
+            SynapseModel::Modulator => unreachable!("a modulator follows the pairs that it is for"),
+        };
+        match &stdp.rule {
+            StdpRule::Traces(rule) => self.trace_rule(rule, pairs),
+            StdpRule::Equations(equations) => self.synapse_equations(equations, pairs),
+        }
+        self.circuit("axonal_delay", network.time_ms(stdp.axonal_steps));
+        let latency =
+            stdp.latency_steps.map_or("left out".to_owned(), |steps| network.time_ms(steps).to_string());
+        self.circuit("latency", latency);
+        if let Some(first) = modulators.first() {
+            self.circuit(
+                "modulator",
+                end_text(modulators, network, |it| (it.source, network.ends(it).sources)),
+            );
+            let steps = network.steps_to_sums(first) + stdp.axonal_steps - network.steps_to_sums(&pairs[0]);
+            self.circuit("modulator_delay", network.time_ms(steps));
+        }
+        self.experiment("learning", stdp.is_learning);
+        // Each pair of populations has records of its own, with the neurons that it has of those that were chosen.
+        let records = pairs.iter().filter_map(|pair| Some((pair, pair.stdp()?))).flat_map(|(pair, stdp)| {
+            let [source, target] = [pair.source, pair.target].map(|index| &network.populations[index].name);
+            stdp.records.iter().map(move |WeightRecord { sources, targets, interval_steps, histogram }| {
+                let what = histogram.map_or("weights".to_owned(), |it| {
+                    format!("{} bins from {} to {}", it.count, it.min, it.max)
+                });
+                let interval_ms = network.time_ms(*interval_steps);
+                format!("{what} of {source}{sources}->{target}{targets} every {interval_ms} ms")
+            })
+        });
+        self.add(Aspect::Recording, "record", joined(records, " and "));
+    }
+
+    fn trace_rule(&mut self, rule: &TraceRule, pairs: &[Projection]) {
+        self.circuit("synapse_model", rule.kind().name);
+        // Saved weights lie within Wmax, and saved traces have been forgotten as their time constants allowed.
+        for (name, value) in &rule.params.0 {
+            let is_fixed = name == "Wmax" || name.starts_with("Kplus") || name.starts_with("tau");
+            self.add(
+                if is_fixed { Aspect::Circuit } else { Aspect::Experiment },
+                &format!("params.{name}"),
+                value,
+            );
+        }
+        let all = || pairs.iter().filter_map(Projection::trace_rule);
+        self.circuit("target.tau_minus", joined(all().map(|it| it.tau_minus_ms.to_string()), ", "));
+        self.circuit(
+            "target.tau_minus_triplet",
+            joined(all().map(|it| it.tau_minus_triplet_ms.to_string()), ", "),
+        );
+    }
+
+    fn synapse_equations(&mut self, model: &SynapseEquations, pairs: &[Projection]) {
+        self.circuit("synapse_model", &model.name);
+        let SynapseDefinition {
+            equations,
+            on_pre,
+            on_post,
+            on_modulator,
+            post_event,
+            post_delays,
+            initial,
+            bounds,
+            requires: _,
+        } = &model.definition;
+        for (aspect, key, text) in [
+            (Aspect::Circuit, "equations", equations),
+            (Aspect::Circuit, "on_pre", on_pre),
+            (Aspect::Circuit, "on_post", on_post),
+            (Aspect::Circuit, "on_modulator", on_modulator),
+            (Aspect::Circuit, "post_event", post_event),
+            (Aspect::Circuit, "post_delays", post_delays),
+            (Aspect::Circuit, "weights.min", &bounds[0]),
+            (Aspect::Circuit, "weights.max", &bounds[1]),
+            (Aspect::Initial, "initial", initial),
+        ] {
+            let lines = text
+                .lines()
+                .filter_map(|line| line.split('#').next())
+                .map(str::trim)
+                .filter(|it| !it.is_empty());
+            self.formula(
+                aspect,
+                &format!("synapse_model.{key}"),
+                format!("{:?}", Vec::from_iter(lines).join("; ")),
+            );
+        }
+        // A saved variable is as its last event left it, so what happens between events must stay as it was.
+        let aspect =
+            |name: &str| match model.compiled.fixed_names.iter().any(|it| name.split('.').next() == Some(it))
+            {
+                true => Aspect::Circuit,
+                false => Aspect::Experiment,
+            };
+        let all = || pairs.iter().filter_map(Projection::synapse_equations).flat_map(|it| &it.params);
+        for name in std::collections::BTreeSet::from_iter(all().map(|it| &it.0)) {
+            let mut values = Vec::from_iter(all().filter(|it| it.0 == *name).map(|it| it.1.to_string()));
+            values.truncate(if values.iter().all(|it| *it == values[0]) { 1 } else { values.len() });
+            self.add(aspect(name), &format!("params.{name}"), values.join(", "));
+        }
+        self.functions(&model.functions);
+    }
+}

@@ -1,0 +1,164 @@
+"""Synapses that follow equations. `tests/against_nest` has those of the library."""
+
+import json
+import math
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+from examples import reward
+from tools.validation import synapses_in_brian as brian
+
+TRACES = "w : pA; dpre/dt = -pre/tau : 1 (event-driven); dpost/dt = -post/tau : 1 (event-driven)"
+ADDITIVE = {"on_pre": "w -= post*pA; pre += 1", "on_post": "w += pre*pA; post += 1"}
+
+
+def synapse(equations: str = TRACES, **keys: Any) -> rv.SynapseModel:
+    return rv.SynapseModel("own", equations, **{"params": {"tau": "20*ms"}, **keys})
+
+
+def feedforward(**keys: Any) -> rv.Model:
+    model = rv.Model()
+    inputs = model.add_poisson_source("inputs", 12, rate=60)
+    cells = model.add_population("cells", 3, "iaf_psc_exp", params={"I_e": [400, 500, 900]})
+    model.add_poisson_source("reward", 4, rate=10)
+    model.connect(inputs, cells, rv.AllToAll(), **{"weight": 100, "delay": 3, **keys})
+    return model
+
+
+@pytest.mark.parametrize("name", brian.SYNAPSES)
+def test_brians_examples_give_its_spikes_and_weights(name: str) -> None:
+    expected = json.loads(Path(__file__).with_name("synapses_in_brian.json").read_text())[name]
+    (steps, sources, weights), (equations, on_pre, on_post) = brian.inputs(), brian.SYNAPSES[name]
+    model = rv.Model(dt=brian.DT_MS)
+    trains = [(steps[sources == it] * brian.DT_MS).round(6) for it in range(brian.INPUTS)]
+    keys: dict[str, Any] = {"threshold": brian.THRESHOLD, "reset": brian.RESET, "initial": brian.RESET}
+    neuron = rv.NeuronModel("cell", brian.NEURON, method="euler", receptors={"ex": "ge += weight"}, **keys)
+    model.connect(
+        model.add_spike_source("inputs", trains),
+        model.add_population("cell", 1, neuron),
+        weight=weights[None],
+        delay=brian.DELAY_MS,
+        axonal_delay=brian.DELAY_MS,
+        synapse_model=rv.SynapseModel(name, equations, on_pre=on_pre, on_post=on_post),
+    )
+    run = rv.run(model, duration=brian.DURATION_MS)
+    assert len(expected["steps"]) > 30
+    np.testing.assert_array_equal((run.spikes("cell").times / brian.DT_MS).round(), expected["steps"])
+    np.testing.assert_allclose(run.weights().weight, expected["weights"], rtol=1e-9, atol=1e-14)
+
+
+@pytest.mark.parametrize("axonal_ms", [0, 1, 2.5, 3])
+def test_an_axonal_delay_shifts_the_spikes_that_a_synapse_sees(axonal_ms: float) -> None:
+    """Under the additive rule, each pair of spikes adds its part to the weight."""
+    built_in = {"Wmax": 1000, "lambda": 1e-3, "mu_plus": 0, "mu_minus": 0}
+    for keys in {"synapse_model": synapse(**ADDITIVE)}, {"synapse_model": "stdp_synapse", "params": built_in}:
+        run = rv.run(feedforward(axonal_delay=axonal_ms, **keys), duration=2500)
+        spikes, learnt, ties = run.spikes(), run.weights(), 0
+        steps, axonal = (spikes.times * 10).round(), round(axonal_ms * 10)
+        for source, target, weight in zip(learnt.source, learnt.target, learnt.weight, strict=True):
+            # The spikes of the last delay, and of one more step, are still on their way.
+            pre = steps[(spikes.neurons == source) & (steps <= 25_000 - 31)] + axonal
+            post = steps[spikes.neurons == target] + 30 - axonal
+            post = post[post + (axonal == 30) <= (pre[-1] if "params" in keys else 25_000 - 31 + axonal)]
+            lags = post[:, None] - pre
+            at_tie = 1 if axonal == 30 else 0 if "params" in keys else -1
+            ties += np.sum(lags == 0)
+            expected = 100 + np.sum(np.where(lags == 0, at_tie, np.sign(lags)) * np.exp(-np.abs(lags) / 200))
+            assert weight == pytest.approx(expected, rel=1e-11)
+        assert ties > 0
+
+
+def test_linear_equations_are_solved_exactly_between_events() -> None:
+    """A pulse passes through two variables into the weight."""
+    equations = "dx/dt = -x/(5*ms) : 1; dy/dt = (x - y)/tau : 1; dw/dt = y*pA/ms : pA"
+    model = rv.Model()
+    source, cell = model.add_spike_source("source", [[10]]), model.add_population("cell", 1)
+    model.connect(
+        source, cell, rv.OneToOne(), weight=1, delay=1, synapse_model=synapse(equations, on_pre="x += 1")
+    )
+    since = 50 - 1.1 - 10
+    expected = 1 + (20 * -math.expm1(-since / 20) - 5 * -math.expm1(-since / 5)) / 3
+    assert rv.run(model, duration=50).weights().weight == pytest.approx([expected], rel=1e-13)
+
+
+def test_a_parameter_is_drawn_for_each_synapse() -> None:
+    own = synapse("w : pA", on_pre="w = goal", params={"goal": "1*pA"})
+    model = feedforward(synapse_model=own, params={"goal": rv.Uniform(10, 20)})
+    first, second = (rv.run(model, duration=500, ranks=ranks, threads=1).weights().weight for ranks in (1, 3))
+    assert len(set(first)) == 36
+    assert 10 <= first.min() < first.max() <= 20
+    np.testing.assert_array_equal(first, second)
+
+
+DOPAMINE = {
+    "synapse_model": "stdp_dopamine_synapse",
+    "modulator": "reward",
+    "params": {"A_plus": 0.02, "A_minus": 0.02},
+}
+
+
+@pytest.mark.parametrize("keys", [DOPAMINE, {"synapse_model": synapse(**ADDITIVE)}])
+def test_reading_and_recording_change_nothing_and_setting_does(keys: dict[str, Any]) -> None:
+    whole = rv.run(feedforward(**keys), duration=600).weights().weight
+    recorded = rv.run(feedforward(record={"weights": {"interval": 7.5}}, **keys), duration=600, window=50)
+    traces = recorded.weight_traces()
+    np.testing.assert_array_equal([recorded.weights().weight, traces.weights[-1]], [whole] * 2)
+    with rv.Simulation(feedforward(**keys)) as simulation:
+        simulation.advance(300)
+        np.testing.assert_array_equal(simulation.weights().weight, traces.weights[39])
+        simulation.set_weights(50)
+        simulation.advance(0.1)
+        assert np.median(simulation.weights().weight) == pytest.approx(50, abs=0.01)
+    assert np.std(whole) > 0.5
+
+
+@pytest.mark.parametrize("keys", [DOPAMINE, {"synapse_model": synapse(**ADDITIVE)}])
+def test_learning_stops_and_goes_on_where_a_fork_says(keys: dict[str, Any]) -> None:
+    trained = rv.run(feedforward(**keys), "trained", 600)
+    frozen = rv.run(feedforward(learning=False, **keys), "frozen", 1200, start_from=trained)
+    np.testing.assert_array_equal(frozen.weights().weight, trained.weights().weight)
+    thawed = rv.run(feedforward(**keys), "thawed", 1200.1, start_from=frozen)
+    assert np.median(np.abs(thawed.weights().weight - trained.weights().weight)) < 0.003
+
+
+@pytest.mark.parametrize(
+    ("keys", "message"),
+    [
+        ({"equations": "x : 1"}, "needs the variable w"),
+        ({"equations": "dw/dt = -w*w/tau/pA : pA"}, "line 1.*integrated at every step.*not linear"),
+        ({"equations": "dw/dt = V_m_post*nS/tau : pA"}, "integrated at every step.*variable of the target"),
+        ({"equations": "dw/dt = sin(t/tau)*pA/ms : pA"}, "integrated at every step.*depends on t"),
+        ({"equations": "dw/dt = xi*pA/sqrt(tau) : pA"}, "integrated at every step.*noise"),
+        ({"equations": "dw/dt = x/tau : pA\ndx/dt = -w/tau : pA"}, "in a circle"),
+        ({"on_pre": "pre += 1\nw += tau"}, r"own\.on_pre.*line 2.*in pA.*in ms"),
+        ({"on_post": "w += V_m_post"}, r"own\.on_post.*in pA.*in mV"),
+        ({"equations": "w : nS"}, "pass on is in nS.*receptor is in pA"),
+        ({"on_post": "w += rand()*pA"}, "cannot draw random numbers"),
+        ({"on_post": "I_syn_ex_post += w"}, "only when its source fires"),
+        ({"on_pre": "I_syn_ex_post = w"}, "can only add"),
+        ({"on_pre": "I_syn_in_post += w"}, "add to I_syn_in_post, but their receptor has"),
+        ({"on_pre": "ge += w"}, "the target's is ge_post"),
+        ({"on_pre": "w += u_post"}, "their target has no u"),
+        ({"on_pre": "w += V_m_pre*nS"}, "only the spikes of a source"),
+        ({"on_modulator": "pre = 0"}, '"modulator" is missing'),
+        ({"weights": {"max": "50*pA"}}, "keep theirs between 0 and 50"),
+        ({"requires": "tau < 5*ms"}, "requires tau < 5"),
+    ],
+)
+def test_what_cannot_be_honoured_is_refused(keys: dict[str, Any], message: str) -> None:
+    with pytest.raises(rv.ModelError, match=message):
+        feedforward(synapse_model=synapse(**keys))
+
+
+def test_a_weight_that_runs_away_ends_the_run() -> None:
+    with pytest.raises(rv.RanvierError, match=r"passes on .* which is not between 0 and 100000"):
+        rv.run(feedforward(synapse_model=synapse(on_pre="w *= 2")), duration=1000)
+
+
+def test_the_rewarded_stimulus_wins() -> None:
+    rewarded, *others = reward.mean_weights(rv.run(reward.network(150_000), duration=150_000, threads=2))
+    assert rewarded > 1.2 * max(others)
