@@ -48,13 +48,13 @@ impl<'a> Planning<'a> {
     }
 
     pub fn ask(&mut self, question: Question, ranks: &impl LocalRanks) {
-        let (network, &Settings { plan: options, carrier, .. }) = (self.network, self.settings);
+        let (network, &Settings { plan: options, carrier, until, .. }) = (self.network, self.settings);
         let start = || {
             let ((questions, mut asked), (answered, answers)) = (unbounded(), unbounded());
             let (network, survey) = (network.clone(), ranks.survey());
             let memory = self.settings.handover_memory.clone();
             let work = ranks.aside(Box::pin(async move {
-                let mut balancer = Balancer::new(&network, options, carrier);
+                let mut balancer = Balancer::new(&network, options, carrier).until(until);
                 while let Some(question) = asked.next().await {
                     _ = answered.unbounded_send(answer(&mut balancer, &*survey, memory.as_deref(), question));
                 }

@@ -116,8 +116,13 @@ impl<'a> Forecaster<'a> {
 
     /// How long each rank computes in a step, not counting the time in which its cores run other ranks.
     pub fn ranks_s(&self, layout: &Layout) -> Vec<f64> {
+        self.segments_s(layout.segments())
+    }
+
+    /// The same for any `segments`.
+    pub fn segments_s(&self, segments: impl Iterator<Item = Segment>) -> Vec<f64> {
         let mut work_s = vec![0.0; self.hosts.len()];
-        for Segment { group, span, rank } in layout.segments() {
+        for Segment { group, span, rank } in segments {
             work_s[rank as usize] += self.work_s(group, &span);
         }
         let rank_s = |(work_s, &host): (f64, &usize)| {

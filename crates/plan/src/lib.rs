@@ -7,6 +7,7 @@
 //!
 //! ```text
 //! balance     learns from what windows took, and says when a new plan would pay
+//! lasting     plans for a whole run, where neurons are dear to move, and for the time after a loss
 //! transfer    who gives which neurons to whom between two plans
 //! plan        the plan as it is kept in the log, and the `memory` that it has to fit
 //! search      packs groups into bins of machines, cuts them into ranks, and keeps the best that fits
@@ -14,16 +15,18 @@
 //! routes      the channels between ranks
 //! cost        what computing and waiting cost
 //! placement   which rank owns which neurons
-//! graph, machine, options
+//! graph, phases, machine, options
 //! ```
 
 mod balance;
 mod cost;
 mod forecast;
 mod graph;
+mod lasting;
 mod machine;
 mod memory;
 mod options;
+mod phases;
 mod placement;
 mod plan;
 mod routes;
@@ -32,6 +35,7 @@ mod transfer;
 
 pub use balance::{Balancer, Measured, ProposedPlan};
 pub use cost::{Carrier, Costs, MeasuredWaits};
+pub use lasting::RunTimes;
 pub use machine::Machine;
 pub use memory::{Memory, Unlimited};
 pub use options::{ExchangeMode, Options, Pattern, Placement, UnknownChoice};

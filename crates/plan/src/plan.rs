@@ -207,12 +207,6 @@ impl Plan {
         }
     }
 
-    /// The time of its summary, if computing takes `work_factor` times the engine's estimate. Messages cost the same.
-    pub fn wall_s_per_bio_s(&self, network: &Network, work_factor: f64) -> f64 {
-        let costs = Costs { work_factor, ..self.costs.clone() };
-        Self { costs, ..self.clone() }.summary(network).wall_s_per_bio_s
-    }
-
     pub(crate) fn forecaster<'a>(&'a self, graph: &'a PopulationGraph) -> Forecaster<'a> {
         Forecaster::new(graph, &self.layout.groups, &self.machines, &self.costs)
     }

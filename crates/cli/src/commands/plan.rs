@@ -56,14 +56,24 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
         ("synapses", storage),
         ("memory", format!("{mean} a rank; {largest} in the largest, rank {largest_rank}")),
         ("window", format!("{} ms between commits", forecast.window_ms)),
-        ("state", format!("{} saved with each window", size(forecast.state_mib))),
         (
-            "recovery",
-            format!("roughly {:.1} s to build and load again, besides the lost window", forecast.recovery_s),
+            "state",
+            format!(
+                "{} saved with each window, in roughly {:.1} s",
+                size(forecast.state_mib),
+                forecast.saving_s
+            ),
         ),
+        ("recovery", format!("roughly {:.1} s for a lost machine", forecast.recovery_s)),
         ("groups", groups.to_string()),
         ("exchange", format!("{exchange}, {messages_per_step:.1} messages a step")),
-        ("time", format!("roughly {:.2} s a biological second", forecast.wall_s_per_bio_s)),
+        (
+            "time",
+            format!(
+                "roughly {:.2} s a biological second, and {:.1} s in all",
+                forecast.wall_s_per_bio_s, forecast.run_s
+            ),
+        ),
     ];
     let machines = (forecast.machines > 1)
         .then(|| ("machines", machines_in_use(forecast.working_machines, forecast.machines)));

@@ -4,7 +4,7 @@ use ranvier_model::Network;
 use ranvier_wiring::{self as wiring, MOST_NEURONS};
 
 use super::{cost, memory, spikes_each};
-use crate::delivery::InputSpec;
+use crate::delivery::{InputKind, InputSpec};
 
 /// Says what a step of each population of one network costs, at any rates.
 pub struct CostModel {
@@ -42,6 +42,16 @@ impl CostModel {
         let specs =
             |incoming: Vec<usize>| incoming.into_iter().map(|index| InputSpec::new(network, index)).collect();
         Self { inputs: wiring::incoming(network).into_iter().map(specs).collect() }
+    }
+
+    /// For each population, the time that a thread takes to build those synapses onto one neuron that are always stored.
+    pub fn building_ns_each(&self, network: &Network) -> Vec<f64> {
+        let each = self.inputs.iter().zip(&network.populations).map(|(inputs, population)| {
+            let stored = inputs.iter().filter(|spec| spec.is_ordered || matches!(spec.kind, InputKind::List));
+            let times_ns = stored.map(|spec| cost::storing_ns(spec, &spec.targets_in(&population.neurons)));
+            times_ns.sum::<f64>() / population.neurons.len() as f64
+        });
+        each.collect()
     }
 
     /// The cost of each population, if they all fire at these rates.

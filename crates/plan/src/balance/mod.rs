@@ -12,7 +12,6 @@
 mod backoff;
 mod calibration;
 mod history;
-mod phases;
 mod profile;
 
 use std::ops::Range;
@@ -21,12 +20,14 @@ use ranvier_model::{Network, Step};
 
 use self::backoff::{Cause, MoveBackoff};
 use self::history::PlanHistory;
-use self::phases::Phases;
 pub use self::profile::Measured;
 use self::profile::StepProfile;
+use crate::cost::Burdens;
 use crate::forecast::Forecaster;
 use crate::graph::PopulationGraph;
-use crate::placement::{Layout, grouping};
+use crate::lasting::Outlook;
+use crate::phases::{Phase, Phases};
+use crate::placement::{Group, Layout, Segment, grouping};
 use crate::{Carrier, Costs, Machine, Memory, Options, Plan, Unlimited};
 
 /// A gain of less than this share of the time is within the error of the forecast.
@@ -37,6 +38,13 @@ const REPAYMENT: f64 = 4.0;
 const RETRY_S: f64 = 200.0;
 /// An announced change is planned for when it is at most this many windows ahead, so that no rank has passed it.
 const WINDOWS_OF_NOTICE: Step = 3;
+
+/// After a loss, neurons that are cheap to move get a better plan within about so many seconds of catching up.
+const SETTLING_S: f64 = 5.0;
+/// A lasting plan is dear to correct if a machine turns out slow or an area hot. So it is made for this many times the work.
+const CAUTION: f64 = 1.5;
+/// No plan is made for more steps than this, even if the run has no end.
+const LONGEST_OUTLOOK: Step = 10_000_000;
 
 /// A plan to change to.
 #[derive(Clone, Debug, PartialEq)]
@@ -54,6 +62,8 @@ pub struct Balancer<'a> {
     options: Options,
     carrier: Carrier,
     phases: Phases<'a>,
+    /// The steps that the run has yet to take, as far as is known.
+    rest: Range<Step>,
     history: Option<PlanHistory>,
     backoff: MoveBackoff,
     /// The time of all windows so far.
@@ -68,10 +78,21 @@ impl<'a> Balancer<'a> {
             options,
             carrier,
             phases: Phases::new(network),
+            rest: 0..LONGEST_OUTLOOK,
             history: None,
             backoff: MoveBackoff::default(),
             now_s: 0.0,
         }
+    }
+
+    /// The same for a run that ends with the step `until`.
+    pub fn until(self, until: Step) -> Self {
+        Self { rest: 0..until.min(LONGEST_OUTLOOK), ..self }
+    }
+
+    /// The plan with which a run begins. If none is found that fits the `memory`, it is one that does not.
+    pub fn first_plan(&self, machines: &[Machine], costs: &Costs, memory: &dyn Memory) -> Plan {
+        self.search(&grouping::groups(&self.graph, self.options.placement), machines, costs, &[], memory)
     }
 
     /// A plan for the `members`, in which they keep their neurons of the `last` one as far as pays, and which knows what
@@ -87,8 +108,7 @@ impl<'a> Balancer<'a> {
         let latency_s = latency_s.unwrap_or(0.0).max(self.carrier.usual_latency_s());
         let (machines, held, costs) = match last {
             Some(last) if members.iter().any(|(_, place)| place.is_some()) => {
-                let history = self.history.as_ref().filter(|it| it.plan == *last);
-                let last = history.map_or_else(|| last.clone(), |it| it.learnt(&self.graph));
+                let last = self.learnt(last);
                 let (machines, mut held) = last.carried_over(members);
                 if last.layout.groups != groups {
                     held.clear();
@@ -108,7 +128,66 @@ impl<'a> Balancer<'a> {
                 )
             }
         };
-        Plan::search(&Forecaster::new(&self.graph, &groups, &machines, &costs), &held, &self.options, memory)
+        self.search(&groups, &machines, &costs, &held, memory)
+    }
+
+    /// A plan for the `members` in which each keeps all its neurons of the `last` one, unless none fits. Those that have lost
+    /// their owner are `behind` the others by so many steps, and so many more are `left` after that.
+    pub fn plan_after_loss(
+        &self,
+        members: &[(Machine, Option<usize>)],
+        last: &Plan,
+        behind: Step,
+        left: Step,
+        memory: &dyn Memory,
+    ) -> Option<Plan> {
+        let last = self.learnt(last);
+        let (machines, held) = last.carried_over(members);
+        let phases = if self.must_last(&machines) {
+            self.phases.outlook(self.rest.end.saturating_sub(left)..self.rest.end, None)
+        } else {
+            let settling = SETTLING_S / last.forecaster(&self.graph).step_s(&last.layout);
+            let steps = f64::from(left).min(3.0 * f64::from(behind) + settling);
+            vec![Phase { steps, rates_hz: last.rates_hz().to_vec() }]
+        };
+        let outlook = Outlook::new(&last.costs, phases);
+        let forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
+        forecaster.plan_after_loss(behind.into(), &self.options, memory)
+    }
+
+    fn search(
+        &self,
+        groups: &[Group],
+        machines: &[Machine],
+        costs: &Costs,
+        held: &[Segment],
+        memory: &dyn Memory,
+    ) -> Plan {
+        if !self.must_last(machines) {
+            return Plan::search(
+                &Forecaster::new(&self.graph, groups, machines, costs),
+                held,
+                &self.options,
+                memory,
+            );
+        }
+        let cautious = Costs { work_factor: CAUTION * costs.work_factor, ..costs.clone() };
+        let outlook = Outlook::new(&cautious, self.phases.outlook(self.rest.clone(), None));
+        let mut plan =
+            outlook.forecaster(&self.graph, groups, machines, held).best_plan(&self.options, memory);
+        plan.costs.work_factor = costs.work_factor;
+        plan
+    }
+
+    fn must_last(&self, machines: &[Machine]) -> bool {
+        let has_choice = machines.iter().map(|machine| machine.ranks).sum::<u32>() > 1;
+        has_choice && Burdens::new(&self.graph).are_dear(&self.graph, machines)
+    }
+
+    /// A `plan`, with all that the windows under it have shown.
+    fn learnt(&self, plan: &Plan) -> Plan {
+        let history = self.history.as_ref().filter(|it| it.plan == *plan);
+        history.map_or_else(|| plan.clone(), |it| it.learnt(&self.graph))
     }
 
     /// Takes note of a `window` that ran under `plan`, in a run that ends at step `until`. A proposal fits the `memory`.
@@ -129,6 +208,7 @@ impl<'a> Balancer<'a> {
             history.prior.forget_idle_machines(self.carrier);
         }
         self.now_s += window.wall_s;
+        self.rest = window.steps.end..until.min(window.steps.end.saturating_add(LONGEST_OUTLOOK));
         let saved_s = history.challenger.take().map_or(0.0, |challenger| {
             let present = history.calibrated(&self.graph, &profile);
             self.saving_s(&present, &challenger, &window.steps)
@@ -164,6 +244,9 @@ impl<'a> Balancer<'a> {
         steps: Range<Step>,
         memory: &dyn Memory,
     ) -> Option<ProposedPlan> {
+        if self.must_last(&present.machines) {
+            return self.repaying_by_the_end(present, window, steps.start, memory);
+        }
         let mut present = present.clone();
         present.costs.rates_hz =
             self.phases.expected_rates_hz(steps.start, &window.steps, present.rates_hz());
@@ -174,6 +257,24 @@ impl<'a> Balancer<'a> {
             plan = Some(self.refined(&present, memory)).filter(|plan| pays(plan) && memory.fits(plan))?;
         }
         Some(ProposedPlan { plan, at: steps.start })
+    }
+
+    /// The best plan for all steps from `at` on, if they repay the move.
+    fn repaying_by_the_end(
+        &self,
+        present: &Plan,
+        window: &Measured,
+        at: Step,
+        memory: &dyn Memory,
+    ) -> Option<ProposedPlan> {
+        let phases = self.phases.outlook(at..self.rest.end, Some((&window.steps, present.rates_hz())));
+        let (outlook, held) =
+            (Outlook::new(&present.costs, phases), Vec::from_iter(present.layout.segments()));
+        let forecaster = outlook.forecaster(&self.graph, &present.layout.groups, &present.machines, &held);
+        let plan = forecaster.best_plan(&self.options, memory);
+        let saving_s =
+            (1.0 - LEAST_GAIN) * forecaster.stepping_s(&present.layout) - forecaster.stepping_s(&plan.layout);
+        (saving_s > REPAYMENT * window.move_s && memory.fits(&plan)).then_some(ProposedPlan { plan, at })
     }
 
     fn refined(&self, plan: &Plan, memory: &dyn Memory) -> Plan {

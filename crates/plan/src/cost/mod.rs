@@ -1,11 +1,13 @@
 //! What computing and waiting cost: first estimated, later measured.
 
+mod burden;
 mod waiting;
 mod workload;
 
 use ranvier_model::{Network, NeuronId, stationary_rates_hz};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::burden::{Burden, Burdens, sending_s, transfer_s};
 pub use self::waiting::MeasuredWaits;
 pub(crate) use self::waiting::{LockStep, MeasuredWait};
 pub(crate) use self::workload::Workload;

@@ -12,6 +12,7 @@ pub(crate) mod grouping;
 mod line;
 mod ownership;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ use crate::{Machine, Rank};
 pub(crate) struct Group {
     /// In their order on the line.
     pub populations: Vec<usize>,
-    /// If set, a segment of the line stands for the same fraction of every population, and no rank has two.
+    /// If set, a segment of the line stands for the same fraction of every population.
     pub is_interleaved: bool,
 }
 
@@ -71,6 +72,11 @@ impl Layout {
         let (hosts, mut is_working) = (hosts(machines), vec![false; machines.len()]);
         self.segments().for_each(|segment| is_working[hosts[segment.rank as usize]] = true);
         is_working
+    }
+
+    /// How many machines have some of a `group`. `hosts` has the machine of each rank.
+    pub fn machine_count(&self, group: usize, hosts: &[usize]) -> usize {
+        BTreeSet::from_iter(self.cuts[group].iter().map(|&(_, rank)| hosts[rank as usize])).len()
     }
 
     pub fn working_machine_count(&self, machines: &[Machine]) -> usize {

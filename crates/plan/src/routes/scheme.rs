@@ -38,7 +38,12 @@ impl Scheme {
             // Spikes from other groups take up to three hops, for which short delays leave no time.
             let lookaheads = graph.lookaheads(layout.groups.iter().map(|group| &group.populations));
             let tightest = lookaheads.inside.iter().min();
-            ranks == working.len() && tightest.is_some_and(|&inside| lookaheads.between / 2 < inside)
+            // If several groups lie on all machines, each machine sends to each other anyway.
+            let hosts = hosts(machines);
+            let everywhere =
+                (0..layout.groups.len()).filter(|&it| layout.machine_count(it, &hosts) == working.len());
+            ranks == working.len()
+                && (tightest.is_some_and(|&inside| lookaheads.between / 2 < inside) || everywhere.count() > 1)
         };
         // On a sheet a rank has only its neighbours as peers, however many ranks there are.
         let is_local = || {

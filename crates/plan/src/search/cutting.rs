@@ -26,7 +26,7 @@ struct RankLoad {
     load_s: f64,
 }
 
-pub(super) struct Cutter<'a>(pub &'a Forecaster<'a>);
+pub(crate) struct Cutter<'a>(pub &'a Forecaster<'a>);
 
 impl Cutter<'_> {
     /// Moves few of the segments that are `held` now.

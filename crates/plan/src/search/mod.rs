@@ -7,7 +7,7 @@ mod packing;
 
 use std::collections::BTreeSet;
 
-use self::cutting::Cutter;
+pub(crate) use self::cutting::Cutter;
 use self::filling::Filler;
 use self::packing::Packer;
 use crate::forecast::{Bin, Forecaster};

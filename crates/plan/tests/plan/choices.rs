@@ -99,7 +99,7 @@ fn slower_cores_lengthen_the_computing_but_not_the_waiting() {
     let slowdown = |count| {
         let options = Options { placement: Placement::Interleaved, ..Options::default() };
         let plan = plan_at(&network, &machines(count, 1, 1, 1), 10e-3, options);
-        plan.wall_s_per_bio_s(&network, 2.0) / plan.summary(&network).wall_s_per_bio_s
+        plan.times(&network, 1000, 2.0).stepping_s / plan.times(&network, 1000, 1.0).stepping_s
     };
     assert!((slowdown(1) - 2.0).abs() < 1e-9);
     assert!((1.0..1.01).contains(&slowdown(4)));

@@ -4,6 +4,7 @@ mod balancing;
 mod choices;
 mod estimates;
 mod fixtures;
+mod lasting;
 mod memory;
 mod routing;
 mod world;

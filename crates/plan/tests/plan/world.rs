@@ -13,6 +13,25 @@ use crate::fixtures::{MemoryOf, checked};
 /// An ordinary network of 6M neurons, in which area `a` is populations `2a` and `2a + 1`. With `hot_spots`, one area
 /// after another is driven hard for 2 s.
 pub fn ordinary_network(seed: u64, areas: usize, hot_spots: usize) -> Network {
+    checked(&ordinary_model(seed, areas, hot_spots))
+}
+
+/// The same with 2,000 inputs a neuron, in which the synapses between excitatory neurons learn.
+pub fn learning_network(seed: u64, areas: usize, hot_spots: usize) -> Network {
+    let mut model = ordinary_model(seed, areas, hot_spots);
+    let projections = model["projections"].as_array_mut().unwrap();
+    let scale = 1200.0 / projections[0]["rule"]["fixed_indegree"].as_f64().unwrap();
+    for it in projections {
+        it["rule"]["fixed_indegree"] =
+            json!((scale * it["rule"]["fixed_indegree"].as_f64().unwrap()).round());
+        if ["source", "target"].iter().all(|end| it[end].as_str().unwrap().ends_with('E')) {
+            it["synapse_model"] = json!("stdp_synapse");
+        }
+    }
+    checked(&model)
+}
+
+fn ordinary_model(seed: u64, areas: usize, hot_spots: usize) -> serde_json::Value {
     let mut rng = Rng::with_seed(seed);
     let indegree = 50.0 * 100f64.powf(rng.f64());
     let least_delay_ms = [0.1, 0.2, 0.5, 1.0][rng.usize(..4)];
@@ -43,7 +62,7 @@ pub fn ordinary_network(seed: u64, areas: usize, hot_spots: usize) -> Network {
             }
         }
     }
-    checked(&json!({"name": "ordinary", "dt": 0.1, "populations": populations, "projections": projections}))
+    json!({"name": "ordinary", "dt": 0.1, "populations": populations, "projections": projections})
 }
 
 pub struct World<'a> {
@@ -161,6 +180,9 @@ impl<'a> World<'a> {
     /// What each rank computes in a step. Events cost what they do in the engine, roughly, but every third area's more.
     pub fn busy_s(&self) -> Vec<f64> {
         let work_s = self.sum_by_rank(|population, neurons, events, spikes| {
+            let learns =
+                self.network.projections.iter().any(|it| it.target == population && it.stdp().is_some());
+            let events = if learns { 5.0 * events } else { events };
             neurons * 2e-9 + events * if population / 2 % 3 == 2 { 4e-9 } else { 3e-9 } + spikes * 30e-9
         });
         let is_other = |good: &Plan| {

@@ -15,14 +15,9 @@ use serde::Serialize;
 use self::calibration::measure_work_factor;
 use self::dry_run::DryRunTask;
 pub use self::dry_run::{DRY_RUN_COMMAND, DryRun, serve_dry_run};
-use crate::resources::{LayoutRequest, Need, Resources, end_step};
+use crate::resources::{LayoutRequest, Need, Resources, end_step, saving_cost};
 use crate::results::mib;
 use crate::{Error, host};
-
-/// The rate at which one machine writes to an ordinary store or reads from it, including checksums and copies.
-const STORE_BYTES_PER_S: f64 = 4e8;
-/// A thread makes a synapse that is always stored in about this time.
-const BUILD_S: f64 = 8e-8;
 
 /// The plan that a run would begin with, if all its machines were like this one.
 pub struct RunEstimate {
@@ -62,7 +57,14 @@ pub struct Forecast {
     pub window_ms: f64,
     /// The state that each window saves, of all ranks. Plastic weights are most of it, if there are any.
     pub state_mib: f64,
-    /// Roughly how long the slowest machine takes to build its synapses and load its state, after a failure.
+    /// Roughly how long the slowest rank takes to build the synapses that are always stored.
+    pub build_s: f64,
+    /// Roughly how long an ordinary store takes for all the state.
+    pub saving_s: f64,
+    /// Roughly how long it is from the launch to the last commit.
+    pub run_s: f64,
+    /// Roughly how much longer the run takes if its largest machine is lost at an average moment. A run on one machine
+    /// has to be launched again for that.
     pub recovery_s: f64,
     /// The memory of the largest rank.
     pub memory_per_rank_mib: f64,
@@ -81,7 +83,7 @@ pub struct Forecast {
     pub messages_per_step: f64,
     /// The computing time of the busiest rank, divided by the mean.
     pub busiest_over_mean: f64,
-    /// A rough wall time for each simulated second, on cores like this machine's. Only this figure and the window vary
+    /// A rough wall time for each simulated second, on cores like this machine's. Only the times and the window vary
     /// from one call to the next.
     pub wall_s_per_bio_s: f64,
 }
@@ -128,16 +130,14 @@ impl RunEstimate {
         let synapses: f64 = network.projections.iter().map(|it| network.expected_synapses(it)).sum();
         let work_factor =
             measure_work_factor(resources.machine.ranks.saturating_mul(resources.machine.threads))?;
-        let wall_s_per_bio_s = plan.wall_s_per_bio_s(network, work_factor);
-        let machines = || needs.chunks(resources.machine.ranks as usize);
-        let machine_bytes =
-            machines().map(|needs| needs.iter().map(|need| need.state_bytes).sum::<u64>()).max();
-        let saving_s = machine_bytes.unwrap_or(0) as f64 / STORE_BYTES_PER_S;
-        let most_built = needs.iter().map(|need| need.always_stored_synapses).fold(0.0, f64::max);
-        let building_s = most_built * BUILD_S / f64::from(resources.machine.threads);
+        let times = plan.times(network, *steps, work_factor);
+        let step_s = times.stepping_s / f64::from(*steps);
         let window_steps = window
-            .expected_steps(1e3 / network.dt_ms / wall_s_per_bio_s, Duration::from_secs_f64(saving_s))
+            .with_saves_that_cost(saving_cost(network, &resources.machine, plan.machines().len() as u32))
+            .expected_steps(step_s.recip(), Duration::from_secs_f64(times.saving_s))
             .min(*steps);
+        let uncommitted_s =
+            (step_s * f64::from(window_steps) / 2.0 + times.saving_s).min(times.stepping_s / 2.0);
         Ok(Forecast {
             neurons: network.neuron_count(),
             synapses: synapses.round() as u64,
@@ -156,7 +156,10 @@ impl RunEstimate {
             always_stored_share: share(|need| need.always_stored_synapses),
             window_ms: network.time_ms(window_steps),
             state_mib: needs.iter().map(|need| mib(need.state_bytes)).sum(),
-            recovery_s: building_s + saving_s,
+            build_s: times.building_s,
+            saving_s: times.saving_s,
+            run_s: times.building_s + times.stepping_s + times.saving_s,
+            recovery_s: times.recovery_s(uncommitted_s),
             memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
             mean_memory_per_rank_mib: needs.iter().map(|need| mib(need.expected_bytes)).sum::<f64>()
                 / needs.len() as f64,
@@ -166,7 +169,7 @@ impl RunEstimate {
             groups: summary.groups,
             messages_per_step: summary.messages_per_step,
             busiest_over_mean: summary.imbalance,
-            wall_s_per_bio_s,
+            wall_s_per_bio_s: step_s * 1e3 / network.dt_ms,
         })
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ranvier_engine::{Config, SynapseMode, awaited_ms_each, footprint};
 use ranvier_model::{Network, Step};
-use ranvier_plan::{Costs, Machine, Memory, Options, Plan, Rank};
+use ranvier_plan::{Balancer, Carrier, Costs, Machine, Memory, Options, Plan, Rank};
 use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
@@ -76,6 +76,8 @@ pub struct Resources {
     pub own_cores: bool,
     /// The length of the longest possible window.
     window_steps: Step,
+    /// The run's last step.
+    end: Step,
     description: DescriptionMemory,
     /// For each population, how much of its past the plastic synapses onto it will await by the end of the run.
     awaited_ms: Vec<f64>,
@@ -123,7 +125,7 @@ impl Resources {
         let description = DescriptionMemory::of(network);
         let own_cores = ranks.saturating_mul(threads) <= cores;
         let awaited_ms = awaited_ms_each(network, end);
-        Ok(Self { machine, synapses, own_cores, window_steps, description, awaited_ms })
+        Ok(Self { machine, synapses, own_cores, window_steps, end, description, awaited_ms })
     }
 
     /// The plan that a run begins with on as many machines like this one as `layout` expects.
@@ -131,7 +133,8 @@ impl Resources {
         let machines = vec![self.machine; layout.machines as usize];
         let mut costs = Costs::estimate(network);
         costs.latency_s = round_trip_ms.map_or(costs.latency_s, |ms| ms / 2000.0);
-        Plan::fitting(network, &machines, &costs, &layout.plan, &RankMemory { resources: self, network })
+        let balancer = Balancer::new(network, layout.plan, Carrier::default()).until(self.end);
+        balancer.first_plan(&machines, &costs, &RankMemory { resources: self, network })
     }
 
     /// How to build a rank of this machine.

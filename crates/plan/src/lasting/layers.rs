@@ -1,0 +1,70 @@
+//! Layouts that are even in every phase of a run.
+//!
+//! Groups whose work rises and falls together form a layer, and each layer is cut among all ranks by itself:
+//!
+//! ```text
+//! hot first    | rank 0 | rank 1 | rank 2 | rank 3 |
+//! hot later    | rank 1 | rank 2 | rank 3 | rank 0 |
+//! steady       |     rank 2     |     rank 3     |     rank 0     |     rank 1     |
+//! ```
+//!
+//! That evens out the memory too. The price is that all machines are in lock step.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::RunForecaster;
+use crate::forecast::Bin;
+use crate::placement::Layout;
+use crate::search::Cutter;
+
+/// A group counts as hot if its work rises by the first factor, and as warm if by the second.
+const RISES: [f64; 2] = [2.2, 1.25];
+/// A rise by less than this share of all work is not worth a layer.
+const LEAST_SHARE: f64 = 0.01;
+/// A plan has a segment for each layer and rank.
+const MOST_LAYERS: usize = 24;
+
+impl RunForecaster<'_> {
+    /// One for each layering. The ranks keep what they hold, as far as that is even.
+    pub(super) fn layered(&self) -> Vec<Layout> {
+        let (cutter, count) = (Cutter(&self.mean), self.mean.machines.len());
+        let layout = |layers: Vec<Vec<usize>>| {
+            let segments = layers.iter().enumerate().flat_map(|(nth, groups)| {
+                let mut bin = Bin { machines: (0..count).collect(), groups: groups.clone() };
+                if self.held.is_empty() {
+                    // The ends of lines often have no plastic synapses, and should not all fall to one machine.
+                    bin.machines.rotate_left(nth * count / layers.len());
+                }
+                cutter.refine(&bin, self.held)
+            });
+            self.layout(segments.collect())
+        };
+        self.layerings().into_iter().map(layout).collect()
+    }
+
+    /// The groups of each layer: with one layer, with more for the hot groups and for the warm ones, and with one for each.
+    pub(super) fn layerings(&self) -> BTreeSet<Vec<Vec<usize>>> {
+        let groups = self.mean.groups.len();
+        let each = (groups <= MOST_LAYERS).then(|| (0..groups).map(|group| vec![group]).collect());
+        (0..=RISES.len()).map(|kinds| self.layers(kinds)).chain(each).collect()
+    }
+
+    /// The groups of each layer, if so many `kinds` of rise are told apart.
+    fn layers(&self, kinds: usize) -> Vec<Vec<usize>> {
+        let (mean, mut layers) = (&self.mean, BTreeMap::<_, Vec<usize>>::new());
+        let all_s: f64 =
+            mean.lines.iter().enumerate().map(|(group, line)| mean.work_s(group, &line.whole())).sum();
+        for (group, line) in mean.lines.iter().enumerate() {
+            let works_s = || self.phases.iter().map(|(_, phase)| phase.work_s(group, &line.whole()));
+            let least_s = works_s().fold(f64::INFINITY, f64::min);
+            let peak = works_s().enumerate().max_by(|a, b| a.1.total_cmp(&b.1));
+            let layer = peak.filter(|(_, most_s)| most_s - least_s > LEAST_SHARE * all_s).and_then(
+                |(phase, most_s)| {
+                    Some((phase, RISES[..kinds].iter().position(|rise| most_s > rise * least_s)?))
+                },
+            );
+            layers.entry(layer).or_default().push(group);
+        }
+        layers.into_values().collect()
+    }
+}

@@ -1,0 +1,244 @@
+//! Plans that have to last through changes of the rates, because their neurons are dear to move.
+//!
+//! Such a plan is judged by the whole rest of the run: building, the steps of each phase, the last save, and recovery.
+
+mod dealing;
+mod layers;
+
+use std::iter::zip;
+use std::ops::Range;
+
+use ranvier_model::{Network, Step};
+use serde::Serialize;
+
+use crate::cost::{Burden, Burdens, sending_s, transfer_s};
+use crate::forecast::{Forecaster, greatest};
+use crate::graph::PopulationGraph;
+use crate::phases::{Phase, Phases};
+use crate::placement::{Group, Layout, Segment};
+use crate::{Costs, Machine, Memory, Options, Placement, Plan};
+
+/// It takes about so long until the others go on without a lost machine.
+const DETECTION_S: f64 = 2.0;
+/// Sending a batch to another machine and receiving one from it take a core so long.
+const PEER_S: f64 = 30e-6;
+
+/// How long the parts of a run are expected to take.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct RunTimes {
+    /// Building the synapses that are always stored.
+    pub building_s: f64,
+    /// All steps.
+    pub stepping_s: f64,
+    /// Saving all state once, or loading it, with an ordinary store.
+    pub saving_s: f64,
+    /// The share of all work that the largest machine has, over that of the others. `None` if there is no other.
+    lost_share: Option<f64>,
+}
+
+/// The costs in each phase of the rest of a run.
+pub(crate) struct Outlook {
+    /// Each with its steps.
+    phases: Vec<(f64, Costs)>,
+    /// At each population's mean rate, and at its highest.
+    mean: Costs,
+    peak: Costs,
+}
+
+/// The conditions under which lasting plans are compared.
+pub(crate) struct RunForecaster<'a> {
+    phases: Vec<(f64, Forecaster<'a>)>,
+    mean: Forecaster<'a>,
+    peak: Forecaster<'a>,
+    burdens: Burdens,
+    /// What the ranks own now, in order.
+    held: &'a [Segment],
+}
+
+impl RunTimes {
+    /// What the loss of the largest machine costs, if the run has computed for `uncommitted_s` since its last commit. The
+    /// others build its neurons twice, load them and compute them again. A machine that was alone does all that by itself.
+    pub fn recovery_s(&self, uncommitted_s: f64) -> f64 {
+        let again_s = self.building_s + self.saving_s + uncommitted_s;
+        self.lost_share.map_or(again_s, |share| DETECTION_S + share * (self.building_s + again_s))
+    }
+}
+
+impl Plan {
+    /// What to expect of a run of so many `steps` that begins with this plan, if computing takes `work_factor` times the
+    /// engine's estimate.
+    pub fn times(&self, network: &Network, steps: Step, work_factor: f64) -> RunTimes {
+        let graph = PopulationGraph::new(network);
+        let phases = match Burdens::new(&graph).are_dear(&graph, &self.machines) {
+            true => Phases::new(network).outlook(0..steps, None),
+            // Other plans will follow the rates.
+            false => vec![Phase { steps: steps.into(), rates_hz: self.rates_hz().to_vec() }],
+        };
+        let outlook = Outlook::new(&Costs { work_factor, ..self.costs.clone() }, phases);
+        outlook.forecaster(&graph, &self.layout.groups, &self.machines, &[]).times(&self.layout)
+    }
+}
+
+impl Outlook {
+    /// All but the rates is as in the `known` costs.
+    pub fn new(known: &Costs, phases: Vec<Phase>) -> Self {
+        let steps: f64 = phases.iter().map(|phase| phase.steps.max(1.0)).sum();
+        let at = |rates_hz| Costs { rates_hz, ..known.clone() };
+        let each = |of: &dyn Fn(usize) -> f64| at((0..known.rates_hz.len()).map(of).collect());
+        Self {
+            mean: each(&|nth| phases.iter().map(|it| it.rates_hz[nth] * it.steps.max(1.0) / steps).sum()),
+            peak: each(&|nth| greatest(phases.iter().map(|it| it.rates_hz[nth]))),
+            phases: phases.into_iter().map(|it| (it.steps, at(it.rates_hz))).collect(),
+        }
+    }
+
+    pub fn forecaster<'a>(
+        &'a self,
+        graph: &'a PopulationGraph<'a>,
+        groups: &'a [Group],
+        machines: &'a [Machine],
+        held: &'a [Segment],
+    ) -> RunForecaster<'a> {
+        let at = |costs| Forecaster::new(graph, groups, machines, costs);
+        RunForecaster {
+            phases: self.phases.iter().map(|(steps, costs)| (*steps, at(costs))).collect(),
+            mean: at(&self.mean),
+            peak: at(&self.peak),
+            burdens: Burdens::new(graph),
+            held,
+        }
+    }
+}
+
+impl RunForecaster<'_> {
+    /// The plan with the shortest run. If none is found that fits the `memory`, it is one that does not.
+    pub fn best_plan(&self, options: &Options, memory: &dyn Memory) -> Plan {
+        let search = |forecaster, placement| {
+            Plan::search(forecaster, self.held, &Options { placement, ..*options }, memory)
+        };
+        let plain = search(&self.mean, options.placement);
+        let mut layouts = vec![plain.layout.clone(), search(&self.peak, options.placement).layout];
+        // A machine that makes no step quicker still has less to build and to save for the others.
+        if options.placement == Placement::Auto {
+            layouts.extend([&self.mean, &self.peak].map(|at| search(at, Placement::Area).layout));
+        }
+        layouts.extend(self.layered());
+        if self.orphans().is_empty() {
+            layouts.insert(0, self.layout(self.held.to_vec()));
+        }
+        self.least(layouts, |layout| self.run_s(layout), options, memory).unwrap_or(plain)
+    }
+
+    /// The plan of that one of the `layouts` which fits and has the least `score`.
+    fn least(
+        &self,
+        layouts: Vec<Layout>,
+        score: impl Fn(&Layout) -> f64,
+        options: &Options,
+        memory: &dyn Memory,
+    ) -> Option<Plan> {
+        let mut scored = Vec::from_iter(layouts.into_iter().map(|layout| (score(&layout), layout)));
+        scored.sort_by(|a, b| a.0.total_cmp(&b.0));
+        scored
+            .into_iter()
+            .map(|(_, layout)| Plan::of(&self.mean, layout, options))
+            .find(|plan| memory.fits(plan))
+    }
+
+    pub fn times(&self, layout: &Layout) -> RunTimes {
+        let segments = Vec::from_iter(layout.segments());
+        let (mean, ranks) = (&self.mean, self.burdens_by_rank(&segments));
+        let works =
+            zip(0.., mean.machines_s(&mean.ranks_s(layout))).map(|(at, time_s)| time_s * mean.power(at));
+        let (works, others) = (Vec::from_iter(works), mean.machines.len() - 1);
+        let working = layout.working_machine_count(mean.machines);
+        let largest = greatest(works.iter().copied()) / works.iter().sum::<f64>().max(f64::MIN_POSITIVE);
+        RunTimes {
+            building_s: self.building_s(&ranks),
+            stepping_s: self.stepping_s(layout),
+            saving_s: transfer_s(&self.by_machine(&ranks)),
+            lost_share: (others > 0).then(|| largest * working as f64 / others as f64),
+        }
+    }
+
+    /// All steps. Each machine of a bin sends to each other one about twice in their lookahead.
+    pub fn stepping_s(&self, layout: &Layout) -> f64 {
+        let mean = &self.mean;
+        let messages_s = greatest(mean.bins(layout.segments()).iter().map(|bin| {
+            let lookahead = bin.groups.iter().map(|&group| mean.lookaheads.inside[group]).min().unwrap_or(1);
+            let peers =
+                bin.groups.iter().map(|&group| layout.machine_count(group, &mean.hosts)).max().unwrap_or(1)
+                    - 1;
+            PEER_S * peers as f64 / f64::from((lookahead / 2).max(1)) / mean.machines[bin.machines[0]].power()
+        }));
+        self.phases.iter().map(|(steps, phase)| steps * (phase.step_s(layout) + messages_s)).sum()
+    }
+
+    /// From now to the last commit, apart from what the store takes in any layout. A cluster is taken to lose one machine.
+    fn run_s(&self, layout: &Layout) -> f64 {
+        let (times, all) = (self.times(layout), self.burdens_by_rank(&Vec::from_iter(layout.segments())));
+        self.taking_up_s(&self.new_in(layout))
+            + times.stepping_s
+            + sending_s(&self.by_machine(&all))
+            + times.lost_share.map_or(0.0, |_| times.recovery_s(times.saving_s.min(times.stepping_s)))
+    }
+
+    /// How long it takes until the ranks have built these `new` segments and, in a run that has begun, loaded them.
+    fn taking_up_s(&self, new: &[Segment]) -> f64 {
+        let ranks = self.burdens_by_rank(new);
+        self.building_s(&ranks) + if self.held.is_empty() { 0.0 } else { sending_s(&self.by_machine(&ranks)) }
+    }
+
+    fn building_s(&self, ranks: &[Burden]) -> f64 {
+        greatest(zip(ranks, &self.mean.hosts).map(|(burden, &host)| {
+            let machine = &self.mean.machines[host];
+            burden.building_s * self.mean.costs.work_factor * f64::from(machine.ranks) / machine.power()
+        }))
+    }
+
+    fn burdens_by_rank(&self, segments: &[Segment]) -> Vec<Burden> {
+        let mut ranks = vec![Burden::default(); self.mean.hosts.len()];
+        for &Segment { group, ref span, rank } in segments {
+            let pieces = self.mean.lines[group].pieces(span.clone());
+            ranks[rank as usize] = ranks[rank as usize] + pieces.map(|piece| self.burdens.of(piece)).sum();
+        }
+        ranks
+    }
+
+    fn by_machine(&self, ranks: &[Burden]) -> Vec<Burden> {
+        let of = |own: &Range<u32>| ranks[own.start as usize..own.end as usize].iter().copied().sum();
+        self.mean.ranks.iter().map(of).collect()
+    }
+
+    /// What the ranks have in a `layout` and do not hold now.
+    fn new_in(&self, layout: &Layout) -> Vec<Segment> {
+        let unheld = layout.segments().flat_map(|segment| {
+            let own = self.held.iter().filter(|it| (it.group, it.rank) == (segment.group, segment.rank));
+            gaps(&segment.span, own).into_iter().map(move |span| Segment { span, ..segment })
+        });
+        unheld.collect()
+    }
+
+    /// The spans that nobody holds, each with its group.
+    fn orphans(&self) -> Vec<(usize, Range<u32>)> {
+        let unheld = self.mean.lines.iter().enumerate().flat_map(|(group, line)| {
+            let gaps = gaps(&line.whole(), self.held.iter().filter(|it| it.group == group));
+            gaps.into_iter().map(move |span| (group, span))
+        });
+        unheld.collect()
+    }
+
+    fn layout(&self, segments: Vec<Segment>) -> Layout {
+        Layout::new(self.mean.groups.to_vec(), segments)
+    }
+}
+
+/// What some ascending `segments` leave of a `span`.
+fn gaps<'a>(span: &Range<u32>, segments: impl Iterator<Item = &'a Segment>) -> Vec<Range<u32>> {
+    let (mut gaps, mut start) = (Vec::new(), span.start);
+    for taken in segments.map(|it| it.span.clone()).chain(Some(span.end..span.end)) {
+        gaps.extend(Some(start..taken.start.min(span.end)).filter(|gap| !gap.is_empty()));
+        start = start.max(taken.end);
+    }
+    gaps
+}

@@ -1,0 +1,100 @@
+//! Plans for neurons that are dear to move, and plans after a loss.
+
+use ranvier_model::Network;
+use ranvier_plan::{Balancer, Carrier, Machine, Options, Placement, Plan, Unlimited};
+
+use crate::fixtures::{MemoryOf, machines, working};
+use crate::world::{World, learning_network, ordinary_network};
+
+/// The most neurons with plastic synapses that any rank has, over the mean.
+fn unevenness(network: &Network, plan: &Plan) -> f64 {
+    let counts = (0..plan.ranks()).map(|rank| {
+        let owned = plan.owned(network, rank).into_iter();
+        owned.filter(|it| network.population_of(it.start).is_multiple_of(2)).map(|it| it.len() as f64).sum()
+    });
+    counts.clone().fold(0.0, f64::max) * f64::from(plan.ranks()) / counts.sum::<f64>()
+}
+
+fn world(network: &Network, count: usize) -> World<'_> {
+    let mut world = World::new(network, machines(count, 1, 8, 8), 0.5e-3);
+    world.until = 100_000;
+    world.balancer = Balancer::new(network, Options::default(), Carrier::Tcp).until(world.until);
+    world.change_members(&vec![None; count]);
+    world.move_s = 10.0;
+    world
+}
+
+/// The busiest rank's work over the mean, each summed over the phases.
+fn imbalance(world: &mut World) -> f64 {
+    let (mut busiest_s, mut mean_s) = (0.0, 0.0);
+    for phase in (0..5).rev() {
+        world.step = 20_000 * phase;
+        let busy_s = world.busy_s();
+        busiest_s += busy_s.iter().copied().fold(0.0, f64::max);
+        mean_s += busy_s.iter().sum::<f64>() / busy_s.len() as f64;
+    }
+    busiest_s / mean_s
+}
+
+fn without(plan: &Plan, lost: usize) -> (Vec<(Machine, Option<usize>)>, Vec<Option<usize>>) {
+    let all = 0..plan.machines().len();
+    let members = all.clone().filter(|&it| it != lost).map(|it| (plan.machines()[it], Some(it)));
+    (members.collect(), all.map(|it| (it != lost).then(|| it - usize::from(it > lost))).collect())
+}
+
+#[test]
+fn a_network_that_learns_is_even_in_time_and_memory_wherever_its_hot_spot_is_and_never_moves() {
+    for (seed, areas) in [(1, 6), (2, 13), (3, 20)] {
+        let network = learning_network(seed, areas, 4);
+        let mut world = world(&network, 32);
+        let figures = (working(&world.plan), unevenness(&network, &world.plan), imbalance(&mut world));
+        assert!(figures.0 == 32 && figures.1 < 1.4 && figures.2 < 1.4, "{figures:?} with {areas} areas");
+        assert_eq!(world.run(f64::INFINITY), 0);
+    }
+}
+
+#[test]
+fn it_stays_even_after_losses() {
+    let network = learning_network(2, 13, 4);
+    let mut world = world(&network, 16);
+    for lost in [3, 11] {
+        let (members, _) = without(&world.plan, lost);
+        world.plan =
+            world.balancer.plan_after_loss(&members, &world.plan, 10_000, 90_000, &Unlimited).unwrap();
+        let imbalance = imbalance(&mut world);
+        assert!(imbalance < 1.3, "{imbalance}");
+    }
+}
+
+#[test]
+fn it_does_move_away_from_a_slow_machine_if_the_rest_of_the_run_repays_that() {
+    let network = learning_network(2, 13, 4);
+    let mut world = world(&network, 4);
+    (world.speeds[1], world.move_s) = (0.5, 3.0);
+    assert!(world.run(30.0) >= 1);
+    let imbalance = imbalance(&mut world);
+    assert!(imbalance < 1.25, "{imbalance}");
+}
+
+#[test]
+fn after_a_loss_only_the_lost_neurons_move() {
+    let networks = [ordinary_network(1, 1, 0), ordinary_network(4, 20, 0), learning_network(5, 9, 4)];
+    let placements = [Placement::Auto, Placement::Area, Placement::Interleaved];
+    for (network, placement) in networks.iter().flat_map(|it| placements.map(|placement| (it, placement))) {
+        let balancer = Balancer::new(network, Options { placement, ..Options::default() }, Carrier::Tcp);
+        let members = Vec::from_iter(machines(5, 2, 4, 8).into_iter().map(|it| (it, None)));
+        let mut plan = balancer.plan_for(&members, None, None, &Unlimited);
+        for (lost, has_spare, behind) in
+            [(2, false, 50_000), (0, true, 0), (3, false, 10), (0, false, 900), (1, false, 1)]
+        {
+            let (mut members, places) = without(&plan, lost);
+            members.extend(has_spare.then_some((members[0].0, None)));
+            assert_eq!(balancer.plan_after_loss(&members, &plan, behind, 1000, &MemoryOf(9)), None);
+            let next = balancer.plan_after_loss(&members, &plan, behind, behind % 7, &Unlimited).unwrap();
+            assert!(next.transfers(network, &plan, &places).iter().all(|it| it.from.is_none()));
+            let owned = (0..next.ranks()).flat_map(|rank| next.owned(network, rank));
+            assert_eq!(owned.map(|it| it.len()).sum::<usize>(), network.neuron_count() as usize);
+            plan = next;
+        }
+    }
+}
