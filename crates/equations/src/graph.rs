@@ -92,6 +92,9 @@ impl Graph {
         is_finite(a) = IsFinite;
         if_else(condition, a, b) = If;
         select(condition, a, b) = Select;
+        fused_multiply_add(a, b, c) = FusedMultiplyAdd;
+        fused_exp(a) = FusedExp;
+        fused_log(a) = FusedLog;
     }
 
     pub fn constant(&mut self, value: f64) -> Id {
@@ -267,10 +270,32 @@ impl Graph {
         self.multiply(a, inverse)
     }
 
-    /// The `roots` with [rough](Self::divide_roughly) divisions, except where the last bit could matter since it leads
-    /// to a comparison, a rounding or the edge of a function's domain.
+    /// The `roots` with [rough](Self::divide_roughly) divisions, where the last bit [cannot matter](Self::roughen).
     pub fn with_rough_divisions(&mut self, roots: &[Id]) -> Vec<Id> {
-        use Operation::{Divide, Equal, Floor, If, Less, LessOrEqual, Log, Power, Remainder, Sample, Sqrt};
+        self.roughen(roots, |graph, operation, operands| {
+            (operation == Operation::Divide).then(|| graph.divide_roughly(operands[0], operands[1]))
+        })
+    }
+
+    /// The same with the fused `exp`, and with one division in the place of two in `a / exprel(x)`.
+    pub fn with_fused_functions(&mut self, roots: &[Id]) -> Vec<Id> {
+        self.roughen(roots, |graph, operation, operands| {
+            let last = *operands.last().filter(|&&last| graph.varies(last) == Varies::InTime)?;
+            match (operation, graph.node(last).clone()) {
+                (Operation::Exp, _) => Some(graph.fused_exp(last)),
+                (Operation::Divide, GraphNode::Apply(Operation::Exprel, x)) => {
+                    let inverse = graph.apply(Operation::FusedInverseExprel, &x);
+                    Some(graph.multiply(operands[0], inverse))
+                }
+                _ => None,
+            }
+        })
+    }
+
+    /// The `roots` with what is `quicker` in the place of some operations, except where the last bit could matter since
+    /// it leads to a comparison, a rounding or the edge of a function's domain.
+    fn roughen(&mut self, roots: &[Id], quicker: fn(&mut Self, Operation, &[Id]) -> Option<Id>) -> Vec<Id> {
+        use Operation::{Equal, Floor, If, Less, LessOrEqual, Log, Power, Remainder, Sample, Sqrt};
         let nodes = self.reachable(roots.iter().copied());
         let exact = self.reachable(nodes.iter().flat_map(|&id| match self.node(id) {
             GraphNode::Apply(
@@ -284,12 +309,8 @@ impl Graph {
         for id in nodes {
             let GraphNode::Apply(operation, operands) = self.node(id).clone() else { continue };
             let operands: Vec<_> = operands.iter().map(|old| *new.get(old).unwrap_or(old)).collect();
-            let replacement = if operation == Divide && !exact.contains(&id) {
-                self.divide_roughly(operands[0], operands[1])
-            } else {
-                self.apply(operation, &operands)
-            };
-            new.insert(id, replacement);
+            let rough = if exact.contains(&id) { None } else { quicker(self, operation, &operands) };
+            new.insert(id, rough.unwrap_or_else(|| self.apply(operation, &operands)));
         }
         roots.iter().map(|old| *new.get(old).unwrap_or(old)).collect()
     }
@@ -320,6 +341,8 @@ impl Graph {
                 let negative = self.negate(b);
                 self.multiply(self.operands(a)[0], negative)
             }
+            (Operation::FusedMultiplyAdd, &[zero, _, c] | &[_, zero, c]) if is(zero, 0.0) => c,
+            (Operation::FusedMultiplyAdd, &[a, b, zero]) if is(zero, 0.0) => self.multiply(a, b),
             (Divide, &[a, _]) if is(a, 0.0) => a,
             (Divide, &[a, b]) if self.value(b).is_some_and(is_power_of_two) => {
                 let inverse = self.divide(1.0, b);

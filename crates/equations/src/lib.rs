@@ -32,10 +32,22 @@ pub use definition::{Declaration, Definition, Parameter, SampledFunction, Solver
 pub use dimensions::{Dimensions, KnownUnits};
 pub use error::{DefinitionError, DefinitionPart, misspelt_name, pasted_character};
 pub use formula::{Formula, Interval};
-pub use machine::{LANES, Program, Register, Routine, Slot};
+pub use machine::{Executable, LANES, Program, Register, Routine, Slot};
 /// `exp` and `log` with the same bits on every CPU, for kernels that are written by hand.
 pub mod math {
-    pub use crate::machine::math::{exp, log};
+    use ranvier_jit::Vector;
+
+    /// Gives 0 in place of a subnormal number.
+    #[inline(always)]
+    pub fn exp<V: Vector>(x: V) -> V {
+        crate::machine::math::exp::<false, V>(x)
+    }
+
+    /// Subnormal numbers count as 0.
+    #[inline(always)]
+    pub fn log<V: Vector>(x: V) -> V {
+        crate::machine::math::log::<false, V>(x)
+    }
 }
 pub use step::{MOST_SUBSTEPS, StepOutcome, StepRoutine};
 pub use synapse::{CompiledSynapse, DriftingWeight, OF_TARGET, SynapseDefinition, TargetVariable};

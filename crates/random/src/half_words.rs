@@ -53,7 +53,7 @@ impl HalfWordCounts {
     /// The count of one `item` at one `time`. This is the plain twin of [`Self::draw`].
     pub fn count(&self, key: Key, item: u32, time: u32) -> u32 {
         let (group, place) = (item / GROUP as u32, item as usize % GROUP);
-        let word = key.words([group * LANES as u32 + (place % LANES) as u32, time])[place / (2 * LANES)];
+        let word = key.mixed([time, group * LANES as u32 + (place % LANES) as u32])[place / (2 * LANES)];
         let value = (word >> (16 * (place / LANES % 2))) as i16;
         match self.edges.iter().position(|&edge| value <= edge) {
             Some(passed) => self.least + passed as u32,
@@ -80,9 +80,9 @@ impl HalfWordCounts {
             (0..).map(|nth| start.wrapping_add(nth * 2 * GROUP as u32)).zip(pairs_of_groups)
         {
             let counters = wide!(|i| simd::lane_numbers(simd) + (items / 4 + (i * LANES) as u32));
-            let words = key.words([counters, [u32x16::splat(simd, time); simd::VECTORS]]);
+            let words = wide!(|i| key.mixed([u32x16::splat(simd, time), counters[i]]));
             let values: [i16x32<S>; 4] =
-                simd::unrolled!(for nth in [0, 1, 2, 3] words[nth % 2][nth / 2].bitcast());
+                simd::unrolled!(for nth in [0, 1, 2, 3] words[nth / 2][nth % 2].bitcast());
             let passed = self.edges.count_below(values);
             simd::unrolled!(for nth in [0, 1, 2, 3] {
                 let both: u32x16<S> = passed[nth].bitcast();

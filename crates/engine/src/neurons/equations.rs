@@ -1,4 +1,4 @@
-//! Neurons that follow compiled equations. This feeds the interpreter of `ranvier_equations`, a batch at a time.
+//! Neurons that follow compiled equations. This feeds the programs of `ranvier_equations`, a batch at a time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,19 +7,21 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8, i64x8};
 use ranvier_equations::{Compiled, LANES, Register, Requirement, Routine, Slot, StepOutcome};
 use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
-use ranvier_random::{Key, Purpose, Words};
+use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
 
 use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::state::{STRIP, StateArrays, Strip};
 use super::values;
-use super::workspace::{Workspace, nonzero_lanes};
+use super::words::Words;
+use super::workspace::{StepPrograms, Workspace, nonzero_lanes};
 use crate::FaultKind;
 
 /// What the blocks of a population share. It has none of the values by neuron, so that an edit of those need not copy them.
 pub struct Programs {
     compiled: Compiled,
+    step: StepPrograms,
     spike_weights: Vec<Option<f64>>,
 }
 
@@ -41,8 +43,9 @@ pub struct EquationNeurons {
 }
 
 impl Programs {
-    pub fn of(model: &EquationModel) -> Arc<Self> {
-        Arc::new(Self { compiled: model.compiled.clone(), spike_weights: model.spike_weights.clone() })
+    pub fn of(level: Level, model: &EquationModel) -> Arc<Self> {
+        let step = StepPrograms::new(level, &model.compiled.step);
+        Arc::new(Self { compiled: model.compiled.clone(), step, spike_weights: model.spike_weights.clone() })
     }
 }
 
@@ -170,9 +173,9 @@ impl EquationNeurons {
             Slot::Time | Slot::StepStart => lanes.fill(f64::from(input.step - 1) * self.dt_ms),
             Slot::Uniform(stream) => {
                 let key = self.keys.noise.child(Purpose::EquationNoise, stream as u32);
-                let mut words = Words::<{ LANES + Key::FILL }>::default();
+                let mut words = Words::<LANES>::default();
                 let words = words.draw(simd, key, self.first + batch.start as u32, batch.len(), input.step);
-                for (lane, &word) in lanes.iter_mut().zip(&*words) {
+                for (lane, &word) in lanes.iter_mut().zip(words) {
                     *lane = uniform(word);
                 }
             }
@@ -194,7 +197,7 @@ impl EquationNeurons {
                 self.keys.noise.child(Purpose::EquationNoise, stream as u32).child(Purpose::Attempt, round);
             uniform(key.words([self.first + neuron, step])[0])
         };
-        workspace.advance(self.level, &self.programs.compiled.step, lanes, neuron_in, draw)
+        workspace.advance(self.level, &self.programs.step, lanes, neuron_in, draw)
     }
 
     /// Notes the spikes and the faults of those of so many `lanes` that have finished their step.
@@ -266,12 +269,12 @@ impl NeuronModel for EquationNeurons {
     }
 
     fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput) {
-        let step = &self.programs.compiled.step;
+        let step = &self.programs.step;
         output.workspace.step = input.step;
         for (at, batch) in batches(neurons).enumerate() {
             let (workspace, neuron_in) = (&mut output.workspace, |lane| (batch.start + lane) as u32);
             self.load(&batch, &state, input, workspace);
-            step.begin().run(self.level, &mut workspace.registers, batch.len());
+            step.begin.run(&mut workspace.registers, batch.len());
             let unfinished = self.advance(workspace, batch.len(), neuron_in);
             // What this writes for the unfinished neurons is overwritten when they finish.
             dispatch!(self.level, _simd => for (column, &register) in state.variables.iter_mut().zip(&self.state_registers) {
@@ -282,7 +285,7 @@ impl NeuronModel for EquationNeurons {
     }
 
     fn finish_step(&self, state: &mut StateArrays, output: &mut StepOutput) {
-        let (step, mut room) = (&self.programs.compiled.step, [0; LANES]);
+        let (step, mut room) = (&self.programs.step, [0; LANES]);
         while let neurons @ [_, ..] = output.workspace.resume(step, &mut room) {
             let unfinished = self.advance(&mut output.workspace, neurons.len(), |lane| neurons[lane]);
             for (lane, &neuron) in neurons.iter().enumerate().filter(|(lane, _)| unfinished >> lane & 1 == 0)

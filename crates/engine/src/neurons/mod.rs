@@ -19,6 +19,7 @@ mod state;
 mod stimulus;
 mod values;
 mod varying;
+mod words;
 mod workspace;
 
 use std::ops::Range;
@@ -26,7 +27,7 @@ use std::sync::Arc;
 
 use fearless_simd::Level;
 use ranvier_model::{Dynamics, Network, NeuronId, Population, Seeds, Span, Spike, Step};
-use ranvier_random::{Key, Purpose, Words};
+use ranvier_random::Purpose;
 use ranvier_simd::hints::Prefetcher;
 use ranvier_simd::{Aligned, dispatch};
 use ranvier_wiring::FixedPointScale;
@@ -48,6 +49,7 @@ use self::state::{STRIP, StateArrays};
 use self::stimulus::Stimulus;
 use self::values::Members;
 use self::varying::VaryingInput;
+use self::words::Words;
 use crate::sums::Sums;
 use crate::{FaultKind, NeuronFault};
 
@@ -81,7 +83,7 @@ pub struct Neurons {
 pub struct NeuronScratch {
     drive: DriveColumns,
     counts: Counts,
-    words: Words<{ STRIP + Key::FILL }>,
+    words: Words<STRIP>,
     output: StepOutput,
 }
 
@@ -267,7 +269,7 @@ fn models(
             each(&|block| Box::new(IafNeurons::new(level, network, keys.fixed, iaf, block)))
         }
         Dynamics::Equations(model) => {
-            let programs = Programs::of(model);
+            let programs = Programs::of(level, model);
             each(&|block| {
                 Box::new(EquationNeurons::new(level, model, Arc::clone(&programs), keys, dt_ms, block))
             })

@@ -17,11 +17,12 @@
 use fearless_simd::Level;
 use fearless_simd::prelude::*;
 use ranvier_model::{Distribution, Family, Noise, NoiseProcess, Step, Value};
-use ranvier_random::{Draws, InverseCdf, Key, Words};
+use ranvier_random::{Draws, InverseCdf, Key};
 use ranvier_simd::{self as simd, LANES, dispatch};
 
 use super::state::STRIP;
 use super::values::Members;
+use super::words::Words;
 
 /// Values that are this many time constants apart have a correlation of 2 × 10⁻⁹, which single precision cannot hold.
 const FORGOTTEN_AFTER_TAUS: f64 = 20.0;
@@ -121,7 +122,7 @@ fn bridges(process: NoiseProcess, dt_ms: f64) -> Vec<[f32; 2]> {
 impl Normals {
     /// `values` is a whole number of vectors long.
     fn fill(&self, time: u32, values: &mut [f32]) {
-        let (mut words, mut draws) = (Words::<{ STRIP + Key::FILL }>::default(), Draws::default());
+        let (mut words, mut draws) = (Words::<STRIP>::default(), Draws::default());
         dispatch!(self.level, simd => for (strip, values) in (0..).zip(values.chunks_mut(STRIP)) {
             let words = words.draw(simd, self.key, self.first_index + strip * STRIP as u32, values.len(), time);
             for at in (0..values.len()).step_by(LANES) {

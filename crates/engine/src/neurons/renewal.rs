@@ -7,7 +7,7 @@ use fearless_simd::Level;
 use ranvier_model::{
     Distribution, Dynamics, Family, IntervalDistribution, Network, SpikeTrains, Step, Value,
 };
-use ranvier_random::{Key, Purpose, Words};
+use ranvier_random::{Key, Purpose};
 use ranvier_simd::dispatch;
 
 use super::keys::PopulationKeys;
@@ -16,6 +16,7 @@ use super::signal::Signal;
 use super::sources::SourceRates;
 use super::state::{STRIP, Strip};
 use super::values::{Members, Values};
+use super::words::Words;
 
 /// What both kinds of source are made of.
 pub struct RenewalSource {
@@ -226,7 +227,7 @@ impl NeuronModel for RefractorySource {
         let (step, mut shares) = (f64::from(input.step), self.shares.borrow_mut());
         source.rates.with(&neurons, input.step, |rates_hz| {
             let dead_shares = shares.at(input.step, &source.rates);
-            let mut words = Words::<{ STRIP + Key::FILL }>::default();
+            let mut words = Words::<STRIP>::default();
             let first = source.first + neurons.start as u32;
             let words = dispatch!(source.level, simd => words.draw(simd, source.key, first, neurons.len(), input.step));
             for (at, place) in neurons.clone().enumerate() {

@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use fearless_simd::Level;
 use ranvier_model::{Dynamics, Network, Spike, Step};
-use ranvier_random::{Key, Words};
+use ranvier_random::Key;
 use ranvier_simd::dispatch;
 
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::signal::Signal;
 use super::state::{STRIP, Strip};
 use super::values::Values;
+use super::words::Words;
 
 /// The rates of a block of sources.
 pub struct SourceRates {
@@ -79,7 +80,7 @@ impl NeuronModel for PoissonSource {
     ) {
         let threshold = |rate_hz: f64| self.rates.spikes_a_step(rate_hz) * (1u64 << 32) as f64;
         self.rates.with(&neurons, input.step, |rates_hz| dispatch!(self.level, simd => {
-            let mut words = Words::<{ STRIP + Key::FILL }>::default();
+            let mut words = Words::<STRIP>::default();
             let words = words.draw(simd, self.key, self.first + neurons.start as u32, neurons.len(), input.step);
             let chunks = (neurons.start as u32..).step_by(32).zip(words[..neurons.len()].chunks(32));
             match rates_hz {

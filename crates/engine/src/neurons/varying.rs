@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use fearless_simd::Level;
 use ranvier_model::{Current, Drive, Receptor, Span, Step};
-use ranvier_random::{Key, Purpose, Words};
+use ranvier_random::{Key, Purpose};
 use ranvier_simd::{Aligned, LANES, dispatch};
 
 use super::drive::DriveColumns;
@@ -17,6 +17,7 @@ use super::noise::NoiseSampler;
 use super::signal::Signal;
 use super::state::{STRIP, StripColumn};
 use super::values::{Members, Values};
+use super::words::Words;
 
 /// That input for one block. It holds only numbers that follow from the step: no state.
 pub struct VaryingInput {
@@ -183,7 +184,7 @@ impl VaryingInput {
         &self,
         strip: &Range<usize>,
         step: Step,
-        words: &mut Words<{ STRIP + Key::FILL }>,
+        words: &mut Words<STRIP>,
         inputs: &mut DriveColumns,
     ) {
         for (_, drive) in &self.drives {

@@ -1,16 +1,40 @@
-//! Registers for the interpreter, and the neurons whose step is put off.
+//! Registers for the programs of equations, and the neurons whose step is put off.
 //!
 //! Most neurons need one substep in a step, but one that fires can need a hundred. If its whole batch waited for it,
 //! nearly all lanes would idle. So it is set aside, and goes on later in a batch of such neurons from all over the block.
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8};
-use ranvier_equations::{LANES, Register, Routine, Slot, StepRoutine};
+use ranvier_equations::{Executable, LANES, Register, Routine, Slot, StepRoutine};
 use ranvier_model::Step;
 use ranvier_simd::{dispatch, set_bits};
 
 /// So few lanes take no longer than one does.
 const FEW_LANES: usize = 8;
+
+/// The programs of a [`StepRoutine`], ready to run. One that is repeated comes with the register that says for whom.
+pub struct StepPrograms {
+    slots: Vec<Slot>,
+    pub begin: Executable,
+    substep: Option<(Executable, usize)>,
+    arrival: Option<(Executable, usize)>,
+    end: Executable,
+}
+
+impl StepPrograms {
+    pub fn new(level: Level, step: &StepRoutine) -> Self {
+        let ready = |program| Executable::new(&step.0, program, level);
+        let [substep, arrival] = [step.substep(), step.arrival()]
+            .map(|it| it.map(|(program, register)| (ready(program), register)));
+        Self {
+            slots: step.0.slots.clone(),
+            begin: ready(step.begin()),
+            substep,
+            arrival,
+            end: ready(step.end()),
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Workspace {
@@ -39,15 +63,15 @@ impl Workspace {
     pub fn advance(
         &mut self,
         level: Level,
-        step: &StepRoutine,
+        step: &StepPrograms,
         lanes: usize,
         neuron_in: impl Fn(usize) -> u32,
         draw: impl Fn(usize, u32, u32) -> f64,
     ) -> u64 {
         let mut unfinished = 0;
-        if let Some((substep, register)) = step.substep() {
+        if let Some((ref substep, register)) = step.substep {
             loop {
-                substep.run(level, &mut self.registers, lanes);
+                substep.run(&mut self.registers, lanes);
                 unfinished = nonzero_lanes(level, &self.registers[register], lanes);
                 if unfinished == 0 || (2 * unfinished.count_ones() as usize <= lanes && lanes > FEW_LANES) {
                     break;
@@ -55,32 +79,31 @@ impl Workspace {
             }
             for lane in set_bits(unfinished) {
                 self.set_aside.push(neuron_in(lane));
-                self.slots
-                    .extend(self.registers[..step.0.slots.len()].iter().map(|register| register.0[lane]));
+                self.slots.extend(self.registers[..step.slots.len()].iter().map(|register| register.0[lane]));
             }
         }
-        if let Some((arrival, register)) = step.arrival() {
+        if let Some((ref arrival, register)) = step.arrival {
             for round in 0.. {
                 let waiting = nonzero_lanes(level, &self.registers[register], lanes) & !unfinished;
                 if waiting == 0 {
                     break;
                 }
-                for (slot, register) in step.0.slots.iter().zip(&mut self.registers) {
+                for (slot, register) in step.slots.iter().zip(&mut self.registers) {
                     if let Slot::SpikeUniform(stream) = *slot {
                         set_bits(waiting)
                             .for_each(|lane| register.0[lane] = draw(stream, neuron_in(lane), round));
                     }
                 }
-                arrival.run(level, &mut self.registers, lanes);
+                arrival.run(&mut self.registers, lanes);
             }
         }
-        step.end().run(level, &mut self.registers, lanes);
+        step.end.run(&mut self.registers, lanes);
         unfinished
     }
 
     /// Puts a batch of the neurons that were set aside back into the registers, and gives them.
-    pub fn resume<'a>(&mut self, step: &StepRoutine, neurons: &'a mut [u32; LANES]) -> &'a [u32] {
-        let (kept, width) = (self.set_aside.len().saturating_sub(LANES), step.0.slots.len());
+    pub fn resume<'a>(&mut self, step: &StepPrograms, neurons: &'a mut [u32; LANES]) -> &'a [u32] {
+        let (kept, width) = (self.set_aside.len().saturating_sub(LANES), step.slots.len());
         for (lane, slots) in self.slots[kept * width..].chunks_exact(width).enumerate() {
             self.registers.iter_mut().zip(slots).for_each(|(register, &value)| register.0[lane] = value);
         }

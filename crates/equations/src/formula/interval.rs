@@ -145,5 +145,9 @@ pub(super) fn apply(instruction: &Instruction, [a, b, c]: [Interval; 3]) -> Inte
         Operation::MultiplyAdd => product().plus(c),
         Operation::MultiplySubtract => c.plus(product().negated()),
         Operation::SubtractMultiply => times(a.plus(b.negated()), c),
+        Operation::FusedMultiplyAdd
+        | Operation::FusedExp
+        | Operation::FusedInverseExprel
+        | Operation::FusedLog => unreachable!("only a solver fuses"),
     }
 }

@@ -3,6 +3,9 @@
 mod interval;
 
 use std::f64::consts::PI;
+use std::fmt;
+use std::mem::{Discriminant, discriminant};
+use std::sync::{Arc, OnceLock};
 
 use fearless_simd::Level;
 use serde::{Deserialize, Serialize};
@@ -11,7 +14,7 @@ pub use self::interval::Interval;
 use crate::codegen;
 use crate::error::{Result, TextLocation};
 use crate::graph::Graph;
-use crate::machine::{LANES, Operand, Register, Routine, Slot};
+use crate::machine::{Executable, LANES, Operand, Register, Routine, Slot};
 use crate::syntax::{self, Expression, ExpressionKind, Name};
 use crate::system::{TypedNode, functions};
 
@@ -39,6 +42,32 @@ pub struct Formula {
     text: String,
     /// The `n`th variable is [`Slot::State`] `n`.
     routine: Routine,
+    #[serde(skip)]
+    executable: LazyExecutable,
+}
+
+/// One for each level that is used, made at its first use. They follow from the routine, so they make no difference between formulas.
+#[derive(Clone, Default)]
+struct LazyExecutable(Arc<[OnceLock<(Discriminant<Level>, Executable)>; 8]>);
+
+impl LazyExecutable {
+    fn get(&self, routine: &Routine, level: Level) -> &Executable {
+        let make = || (discriminant(&level), Executable::new(routine, &routine.programs[0], level));
+        let mut known = self.0.iter().map(|place| place.get_or_init(make));
+        &known.find(|(of, _)| *of == discriminant(&level)).expect("there are fewer levels than places").1
+    }
+}
+
+impl PartialEq for LazyExecutable {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for LazyExecutable {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("..")
+    }
 }
 
 impl Formula {
@@ -51,7 +80,11 @@ impl Formula {
         let value = lower_text(&mut graph, TextLocation::field("formula", text), &names)?;
         let result = graph.with_rough_divisions(&[value.id])[0];
         let routine = codegen::routine(&graph, &[vec![(Slot::Result, result)]]);
-        Ok(Self { text: text.split_whitespace().collect::<Vec<_>>().join(" "), routine })
+        Ok(Self {
+            text: text.split_whitespace().collect::<Vec<_>>().join(" "),
+            routine,
+            executable: LazyExecutable::default(),
+        })
     }
 
     /// As it was written.
@@ -73,6 +106,7 @@ impl Formula {
         results: &mut [f64],
         registers: &mut Vec<Register>,
     ) {
+        let executable = self.executable.get(&self.routine, level);
         registers.resize(registers.len().max(self.routine.registers), Register::default());
         for (first, results) in (0..).step_by(LANES).zip(results.chunks_mut(LANES)) {
             for (register, slot) in registers.iter_mut().zip(&self.routine.slots) {
@@ -80,7 +114,7 @@ impl Formula {
                     register.0[..results.len()].copy_from_slice(&columns[variable][first..][..results.len()]);
                 }
             }
-            self.routine.run(level, registers, results.len());
+            executable.run(registers, results.len());
             results.copy_from_slice(&registers[self.result_register()].0[..results.len()]);
         }
     }

@@ -1,31 +1,21 @@
 //! Programs without branches, and the machine that runs them on many neurons at once.
 //!
 //! A register holds one number for each neuron, in its *lane*. Lanes never meet, so a neuron gets the same bits
-//! whichever others it is run with. Every operation is made of IEEE arithmetic and none is fused, so it also gets
+//! whichever others it is run with. Every operation is made of IEEE arithmetic, so it also gets
 //! the same bits on every CPU.
 
+mod executable;
 mod integral;
 mod interpreter;
 pub mod math;
+mod meaning;
 
+pub use ranvier_jit::{LANES, Register};
 use serde::{Deserialize, Serialize};
 
+pub use self::executable::Executable;
 pub use self::integral::{Arithmetic, LaneArithmetic};
 pub use self::math::HIGHEST_WHOLE_POWER;
-
-/// The most neurons that a program runs on at once. The registers of a large model then just fit the fastest cache.
-pub const LANES: usize = 64;
-
-/// One number for each lane.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-pub struct Register(pub [f64; LANES]);
-
-impl Default for Register {
-    fn default() -> Self {
-        Self([0.0; LANES])
-    }
-}
 
 /// A number with a meaning outside a program, which the caller puts into its register or takes from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -79,7 +69,8 @@ pub struct Routine {
     pub slots: Vec<Slot>,
     /// How many registers it needs in all.
     pub registers: usize,
-    pub(crate) programs: Vec<Program>,
+    /// In the order in which they run.
+    pub programs: Vec<Program>,
 }
 
 impl Routine {
@@ -171,6 +162,12 @@ pub enum Operation {
     MultiplySubtract,
     /// `(a - b) * c`
     SubtractMultiply,
+    /// `a * b + c`, rounded once. This and the next three are for solvers, which are not exact to the last bit anyway.
+    FusedMultiplyAdd,
+    FusedExp,
+    /// `1 / exprel(a)`
+    FusedInverseExprel,
+    FusedLog,
     /// Replaces the matrix in the `a` registers from the result's on by the integral of its exponential over `b` ms.
     IntegralOfExponential,
 }
@@ -179,9 +176,10 @@ impl Operation {
     fn cost(self) -> f64 {
         match self {
             Self::Divide | Self::Sqrt | Self::Sample => 8.0,
-            Self::Exp | Self::Expm1 | Self::Sin | Self::Cos => 12.0,
+            Self::FusedExp => 9.0,
+            Self::Exp | Self::Expm1 | Self::FusedLog | Self::Sin | Self::Cos => 12.0,
             Self::Log => 14.0,
-            Self::Exprel => 20.0,
+            Self::Exprel | Self::FusedInverseExprel => 20.0,
             Self::Power | Self::Arctan => 45.0,
             Self::Remainder => 100.0,
             _ => 1.0,

@@ -38,8 +38,9 @@ impl<'a> Odes<'a> {
             Some(Ode { origin: of.origin, variable, value: of.value, slope: of.derivative?, is_held })
         });
         let mut equations: Vec<_> = equations.collect();
-        // No solver is exact to the last bit, so its divisions may be replaced by multiplications with the inverse.
+        // No solver is exact to the last bit, so its divisions and functions may be replaced by quicker ones.
         let slopes = graph.with_rough_divisions(&Vec::from_iter(equations.iter().map(|ode| ode.slope)));
+        let slopes = graph.with_fused_functions(&slopes);
         equations.iter_mut().zip(slopes).for_each(|(ode, slope)| ode.slope = slope);
         Self { equations, not_refractory: system.not_refractory, dt_ms: system.dt_ms }
     }

@@ -55,7 +55,9 @@ pub fn attempt(graph: &mut Graph, odes: &Odes, tolerance: Tolerance, elapsed: Id
     let values = advanced(graph, &odes.values(), length, FEHLBERG.weights, &slopes);
     let final_slopes = odes.slopes(graph, ends, &values);
     let errors = (0..values.len()).map(|at| {
-        let difference = graph.dot(slopes.iter().map(|slopes| slopes[at]).zip(ERROR_WEIGHTS));
+        let (terms, zero) = (slopes.iter().zip(ERROR_WEIGHTS), graph.constant(0.0));
+        let difference =
+            terms.fold(zero, |sum, (slopes, weight)| graph.fused_multiply_add(slopes[at], weight, sum));
         let size = graph.abs(difference);
         let allowed = allowed_error(graph, tolerance, odes.dt_ms, length, values[at], final_slopes[at]);
         graph.divide_roughly(size, allowed)
@@ -100,9 +102,9 @@ fn allowed_error(
 /// Shorter by `0.9 error^(-1/5)`, but at most five times, after too large an error. Longer by `0.9 error^(-1/6)`, but
 /// at most five times, after an error below a half.
 fn proposed_length(graph: &mut Graph, length: Id, error: Id, is_small_enough: Id) -> Id {
-    let (log, exponent) = (graph.log(error), graph.select(is_small_enough, -1.0 / 6.0, -1.0 / 5.0));
+    let (log, exponent) = (graph.fused_log(error), graph.select(is_small_enough, -1.0 / 6.0, -1.0 / 5.0));
     let scaled = graph.multiply(log, exponent);
-    let power = graph.exp(scaled);
+    let power = graph.fused_exp(scaled);
     let factor = graph.multiply(power, 0.9);
 
     let is_above_least = graph.less(0.2, factor);

@@ -52,7 +52,10 @@ pub fn advanced(
 ) -> Vec<Id> {
     let spans: Vec<_> = weights.iter().map(|&weight| graph.multiply(length, weight)).collect();
     let moved = |(at, &value): (usize, &Id)| {
-        spans.iter().zip(slopes).fold(value, |sum, (&span, slopes)| graph.multiply_add(slopes[at], span, sum))
+        spans
+            .iter()
+            .zip(slopes)
+            .fold(value, |sum, (&span, slopes)| graph.fused_multiply_add(slopes[at], span, sum))
     };
     values.iter().enumerate().map(moved).collect()
 }

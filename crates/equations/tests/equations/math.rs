@@ -1,35 +1,36 @@
 //! The elementary functions are accurate, and give the same bits with any instructions.
 
-use fearless_simd::Level;
-use ranvier_equations::{LANES, Register, Slot};
+use ranvier_equations::{Executable, LANES, Register, Slot};
+use ranvier_simd::Instructions;
 
 use crate::{compile, equations};
 
-fn levels() -> Vec<Level> {
-    let mut levels = vec![Level::baseline(), Level::new()];
-    #[cfg(target_arch = "x86_64")]
-    levels.extend(Level::new().as_avx2().map(Level::Avx2));
-    levels
-}
-
-/// The value of an `expression` in `x` at each of the `points`, on which all levels must agree.
+/// The value of an `expression` in `x` at each of the `points`, on which the interpreter and the machine code must
+/// agree at all levels.
 fn values(expression: &str, points: &[f64]) -> Vec<f64> {
     let model = compile(&equations(&format!("x : 1\ny = {expression} : 1")), &[]).unwrap();
     let routine = &model.recordables[1].routine;
     let [x, y] = [Slot::State(0), Slot::Result].map(|slot| routine.register_of(slot).unwrap());
     let mut registers = vec![Register::default(); routine.registers];
-    let mut at_level = |level| {
+    let mut at_level = |instructions: Instructions, compiles: bool| {
+        let level = instructions.level();
+        let executable = Executable::new(routine, &routine.programs[0], level);
         let values = points.chunks(LANES).flat_map(|points| {
             registers[x].0[..points.len()].copy_from_slice(points);
-            routine.run(level, &mut registers, points.len());
+            match compiles {
+                true => executable.run(&mut registers, points.len()),
+                false => routine.run(level, &mut registers, points.len()),
+            }
             registers[y].0[..points.len()].to_vec()
         });
         values.map(|value| if value.is_nan() { f64::NAN } else { value }.to_bits()).collect::<Vec<_>>()
     };
-    let bits = at_level(Level::baseline());
-    levels()
-        .into_iter()
-        .for_each(|level| assert!(at_level(level) == bits, "{expression} differs on {level:?}"));
+    let bits = at_level(Instructions::Portable, false);
+    for instructions in [Instructions::Avx2, Instructions::Best] {
+        for compiles in [false, true] {
+            assert!(at_level(instructions, compiles) == bits, "{expression} differs on {instructions:?}");
+        }
+    }
     bits.into_iter().map(f64::from_bits).collect()
 }
 

@@ -1,0 +1,87 @@
+//! Machine code in executable memory, and the registers that it works on.
+
+use fearless_simd::Level;
+use memmap2::{Mmap, MmapMut};
+
+use crate::allocator;
+use crate::trace::Trace;
+use crate::x86::{Assembler, InstructionSet};
+
+/// The most lanes that one call works on. The registers of a large model then just fit the fastest cache.
+pub const LANES: usize = 64;
+
+/// There is a function for each of these numbers of vectors. The most keep a core busy, and the fewest end soonest.
+const VECTORS: [usize; 3] = [1, 2, 4];
+
+/// One number for each lane.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+pub struct Register(pub [f64; LANES]);
+
+impl Default for Register {
+    fn default() -> Self {
+        Self([0.0; LANES])
+    }
+}
+
+/// The bits of a number, in each lane of the widest vector.
+#[repr(C, align(64))]
+pub struct Constant([u64; 8]);
+
+/// A [`Trace`], compiled for this CPU.
+pub struct MachineCode {
+    memory: Mmap,
+    /// The lanes that each function works on, and where it begins.
+    functions: [(usize, usize); VECTORS.len()],
+    constants: Vec<Constant>,
+    /// How many registers hold its inputs and outputs, and how many more it needs for itself.
+    named: usize,
+    spare: usize,
+}
+
+impl MachineCode {
+    /// `None` if the `level` has neither AVX2 nor AVX-512, or if the system lets no program make machine code.
+    pub fn new(trace: &Trace, level: Level) -> Option<Self> {
+        let set = InstructionSet::of(level)?;
+        let (mut assembler, mut constants, mut bytes) = (Assembler::new(set), Vec::new(), Vec::new());
+        let functions = VECTORS.map(|vectors| {
+            let start = bytes.len();
+            allocator::emit(set, &trace.side_by_side(vectors), &mut assembler, &mut constants);
+            bytes.extend(assembler.finish());
+            (vectors * set.vector_bytes() / size_of::<f64>(), start)
+        });
+        let constants = Vec::from_iter(constants.into_iter().map(|bits| Constant([bits; 8])));
+        let [named, spare, _] = assembler.extents.map(|bytes| bytes.div_ceil(size_of::<Register>()));
+        assert!(assembler.extents[2] <= size_of_val(&constants[..]));
+
+        let mut memory = MmapMut::map_anon(bytes.len()).ok()?;
+        memory.copy_from_slice(&bytes);
+        Some(Self { memory: memory.make_exec().ok()?, functions, constants, named, spare })
+    }
+
+    /// Runs on the first so many `lanes`, and perhaps on more. It overwrites only its outputs among the first `kept`
+    /// registers, and any of those after them. It adds registers if there are too few.
+    pub fn run(&self, registers: &mut Vec<Register>, kept: usize, lanes: usize) {
+        let first_spare = self.named.max(kept);
+        if registers.len() < first_spare.strict_add(self.spare) {
+            registers.resize(first_spare + self.spare, Register::default());
+        }
+        let mut done = 0;
+        while done < lanes {
+            let [.., widest] = self.functions;
+            let (width, start) = self.functions.into_iter().find(|it| done + it.0 >= lanes).unwrap_or(widest);
+            assert!(done + width <= LANES);
+            let (first, code) = (registers.as_mut_ptr(), self.memory[start..].as_ptr());
+            #[expect(unsafe_code, reason = "there is no safe way to call code that is made at run time")]
+            // SAFETY: a function begins at `start`, and the level's token has proved that the CPU has its instructions.
+            // It changes no register that the C convention of Unix keeps. It touches `width` lanes of each of the
+            // `named` registers, the `spare` ones, and the constants, which it only reads. All of these exist.
+            unsafe {
+                let function: unsafe extern "C" fn(*mut f64, *mut Register, *const Constant) =
+                    std::mem::transmute(code);
+                function(first.cast::<f64>().add(done), first.add(first_spare), self.constants.as_ptr());
+            }
+            done += width;
+        }
+    }
+}

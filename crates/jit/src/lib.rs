@@ -1,0 +1,20 @@
+//! Compiles arithmetic on vectors to machine code at run time, for CPUs with AVX2 or AVX-512.
+//!
+//! A formula is written once, for any [`Vector`]. On the CPU's own vectors it is worked out at once. On [`Traced`] ones
+//! it leaves a [`Trace`] of its operations, which becomes [`MachineCode`]. Both give the same bits, but for those of a NaN.
+//!
+//! ```text
+//! vector ─► trace ─► allocator ─► x86 ─► code
+//! ```
+//!
+//! The machine code has no branch and no call, and all its addresses are fixed distances from its three arguments.
+
+mod allocator;
+mod code;
+mod trace;
+mod vector;
+mod x86;
+
+pub use code::{LANES, MachineCode, Register};
+pub use trace::{Trace, Traced};
+pub use vector::{Binary, Comparison, Condition, Term, Unary, Vector};
