@@ -2,8 +2,8 @@
 
     python examples/reward.py
 
-A random network is shown one of 16 stimuli every 100 to 300 ms, each of which excites 50 of its neurons. Up to
-a second after the first of them, a reward reaches all synapses. Other stimuli have come in between, and yet
+A random network is shown one of 16 stimuli every 100 to 300 ms, each of which excites 50 of its neurons.
+Up to a second after the first of them, a reward reaches all synapses. Others have come in between, and yet
 the synapses from the first one's neurons grow most. Each keeps a trace of its recent pairs of spikes,
 which dopamine turns into a change of its weight.
 """

@@ -6,8 +6,10 @@
 //!
 //! A weight that comes from a formula is in the same 19 bits, as a short float: see [`ComputedWeights`].
 
+use fearless_simd::Level;
 use ranvier_model::Projection;
-use ranvier_random::Value;
+use ranvier_random::{Draws, Value};
+use ranvier_simd::{self as simd, LANES, dispatch};
 
 use crate::constants::MOST_NEURONS;
 use crate::old::inverse_cdf_of;
@@ -85,5 +87,37 @@ pub fn weight_counts(projection: &Projection, scale: FixedPointScale) -> impl Fn
         (_, Some(counts_a_unit)) => ComputedWeights::count(entry, counts_a_unit),
         (Value::Constant(weight), _) => scale.count(weight),
         (Value::Drawn(_), _) => inverse_cdf.draw_whole(middle_of_share(entry)),
+    }
+}
+
+/// Gives the weights of many entries, in vectors if they are drawn. It may lengthen the entries to whole vectors.
+pub(crate) fn weights_of_entries(
+    level: Level,
+    projection: &Projection,
+    scale: FixedPointScale,
+) -> impl FnMut(&mut Vec<u32>, &mut Vec<f64>) + use<> {
+    let is_drawn = matches!(projection.weight, Value::Drawn(_)) && ComputedWeights::of(projection).is_none();
+    let (inverse_cdf, count_of) = (inverse_cdf_of(projection, scale), weight_counts(projection, scale));
+    let mut draws = Draws::default();
+    move |entries, weights| {
+        weights.clear();
+        if !is_drawn {
+            return weights.extend(entries.iter().map(|&entry| count_of(entry) as f64 * scale.quantum()));
+        }
+        entries.resize(entries.len().next_multiple_of(LANES), 0);
+        // No count has more bits than a float can hold, so the sum is exact.
+        let (origin, quantum) = (inverse_cdf.origin as f64, scale.quantum());
+        dispatch!(level, simd => for entries in entries.chunks(Draws::ROOM) {
+            for at in (0..entries.len()).step_by(LANES) {
+                draws.set(at, (simd::load(simd, entries, at) & !TARGET_MASK) | middle_of_share(0));
+            }
+            inverse_cdf.draw_each(simd, &mut draws, entries.len(), #[inline(always)] |_, drawn| {
+                let mut vector = [0.0; LANES];
+                for (weight, drawn) in vector.iter_mut().zip(<[f32; LANES]>::from(drawn)) {
+                    *weight = (origin + f64::from(drawn.round_ties_even())) * quantum;
+                }
+                weights.extend_from_slice(&vector);
+            });
+        });
     }
 }

@@ -1,14 +1,15 @@
 //! The synapses themselves, for those who want to look. They come from the code that wires an engine.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fearless_simd::Level;
 use ranvier_model::{ConnectionList, Digest, ModelError, Network, NeuronId, Synapse};
 use ranvier_simd::Instructions;
 
 use crate::batch::TileSynapse;
-use crate::drawn::{TileScratch, Tiling, tiles};
-use crate::entry::{TARGET_MASK, weight_counts};
+use crate::drawn::{Tile, TileScratch, Tiling, tiles};
+use crate::entry::{TARGET_MASK, weight_counts, weights_of_entries};
 use crate::listed::listed_synapses;
 use crate::scale::{FixedPointScale, fixed_point_scale, incoming};
 use crate::spatial::{SpatialScratch, SpatialWiring};
@@ -81,8 +82,18 @@ fn list(
                 continue;
             }
             let source = source.map(|source| source - sources.start);
-            Listing { network, seed, index, source, targets: targets.clone(), scale, method, level }
-                .emit(&mut emit)?;
+            Listing {
+                network,
+                seed,
+                index,
+                source,
+                targets: targets.clone(),
+                scale,
+                method,
+                level,
+                tiles: Vec::new(),
+            }
+            .emit(&mut emit)?;
         }
     }
     Ok(())
@@ -107,6 +118,8 @@ pub struct Listing<'a> {
     method: Method,
     /// The instructions that make them.
     pub level: Level,
+    /// The tiles that hold its targets, if they have been drawn already.
+    pub tiles: Vec<Arc<Tile>>,
 }
 
 impl<'a> Listing<'a> {
@@ -128,6 +141,7 @@ impl<'a> Listing<'a> {
             scale,
             method: Method::Kernels(Instructions::Best),
             level,
+            tiles: Vec::new(),
         }
     }
 
@@ -139,6 +153,7 @@ impl<'a> Listing<'a> {
     /// [`MOST_NEURONS`] targets, each chunk has all synapses of its sources, and later chunks have later sources.
     pub(crate) fn emit_chunks(&self, together: usize, emit: &mut Chunks) -> Result<(), ModelError> {
         match Wiring::of(self.network, &self.network.projections[self.index]) {
+            Wiring::Drawn(_) if !self.tiles.is_empty() => self.of_tiles(&self.tiles, emit),
             Wiring::Drawn(tiling) => self.drawn(tiling, together, emit),
             Wiring::Listed(list) => self.listed(list, emit)?,
             Wiring::Spatial(_) => self.spatial(emit),
@@ -147,7 +162,7 @@ impl<'a> Listing<'a> {
     }
 
     fn drawn(&self, tiling: Tiling, together: usize, emit: &mut Chunks) {
-        let Self { network, seed, index, source, ref targets, scale, method, level } = *self;
+        let Self { network, seed, index, source, ref targets, scale, method, level, .. } = *self;
         let projection = &network.projections[index];
         let [first_source, first] =
             [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
@@ -187,6 +202,54 @@ impl<'a> Listing<'a> {
                 emit(&mut chunk);
                 chunk.clear();
             }
+        }
+    }
+
+    /// Those in some `tiles`. The kernels leave out other targets, since a block may have only a small part of a tile.
+    fn of_tiles(&self, tiles: &[Arc<Tile>], emit: &mut Chunks) {
+        let (network, projection) = (self.network, &self.network.projections[self.index]);
+        let [first_source, first] =
+            [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
+        let (ends, mut weights_of) =
+            (network.ends(projection), weights_of_entries(self.level, projection, self.scale));
+        let (wanted, own) = (
+            ends.targets.positions(&(self.targets.start - first..self.targets.end - first)),
+            ends.sources.own(),
+        );
+        let targets = Vec::from_iter(wanted.clone().map(|position| first + ends.targets.index(position)));
+        let (mut scratch, mut weights, mut chunk) = (TileScratch::default(), Vec::new(), Vec::new());
+        let [mut sources, mut delays, mut entries] = [const { Vec::<u32>::new() }; 3];
+        for some in tiles[0].tiling().source_chunks(own.clone(), wanted.len()) {
+            for tile in tiles {
+                tile.generate_all(some.clone(), &wanted, &mut scratch, &mut |batch| {
+                    sources.extend_from_slice(&batch.sources[..batch.len]);
+                    delays.extend_from_slice(&batch.steps[..batch.len]);
+                    entries.extend_from_slice(&batch.entries[..batch.len]);
+                });
+                for synapse in tile.replacements_of(some.clone(), &wanted) {
+                    sources.push(synapse.source);
+                    delays.push(synapse.delay);
+                    entries.push(synapse.entry);
+                }
+            }
+            weights_of(&mut entries, &mut weights);
+            // A chunk may have neighbours of the sources too.
+            let ids = Vec::from_iter(some.clone().map(|it| {
+                if own.contains(&it) { first_source + ends.sources.index(it) } else { NeuronId::MAX }
+            }));
+            let columns = sources.iter().zip(&delays).zip(&entries).zip(&weights);
+            chunk.extend(columns.map(|(((&source, &delay_steps), &entry), &weight)| Synapse {
+                source: ids[(source - some.start) as usize],
+                target: targets[(entry & TARGET_MASK) as usize],
+                weight,
+                delay_steps,
+            }));
+            if ids.contains(&NeuronId::MAX) {
+                chunk.retain(|synapse| synapse.source != NeuronId::MAX);
+            }
+            emit(&mut chunk);
+            chunk.clear();
+            [&mut sources, &mut delays, &mut entries].into_iter().for_each(Vec::clear);
         }
     }
 

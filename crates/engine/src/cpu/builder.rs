@@ -118,12 +118,24 @@ impl Builder {
         let new: Vec<_> = layout.blocks.iter().filter(is_new).collect();
         self.add_projections(network, layout);
         let has_other_synapses = keep < Keep::EventsInFlight || !new.is_empty();
-        if has_other_synapses {
-            self.draw_tiles(network, layout);
-        }
         let with_new_neurons = if keep < Keep::State { layout.blocks.iter().collect() } else { new };
+        if has_other_synapses {
+            // Synapses with a state need their tiles only once, and the blocks that are built together share those.
+            let is_spare = |block: NeuronId, index| {
+                spare.range((block, Vec::new())..(block + 1, Vec::new())).any(|it| it.0.1.contains(&index))
+            };
+            let ordered = inputs_of(layout, with_new_neurons.iter().copied()).filter(|(spec, block)| {
+                spec.is_ordered
+                    && !network.projections[spec.projection].is_modulator()
+                    && !is_spare(block.start, spec.projection)
+            });
+            self.draw_tiles(network, layout, static_inputs(layout).chain(ordered));
+        }
         let mut neurons =
             self.build_neurons(network, layout, &with_new_neurons, step, &states, &spare.into())?;
+        if has_other_synapses {
+            self.synapses.keep_tiles(static_inputs(layout), 0);
+        }
 
         let tasks = layout.blocks.iter().map(|planned| {
             (planned, kept.remove(&planned.neurons.start), neurons.remove(&planned.neurons.start))
@@ -196,11 +208,12 @@ impl Builder {
         }
     }
 
-    fn draw_tiles(&mut self, network: &Network, layout: &EngineLayout) {
-        let inputs = layout
-            .blocks
-            .iter()
-            .flat_map(|block| layout.inputs(block).iter().map(|spec| (spec, &block.neurons)));
+    fn draw_tiles<'a>(
+        &mut self,
+        network: &Network,
+        layout: &EngineLayout,
+        inputs: impl Iterator<Item = BlockInput<'a>>,
+    ) {
         let neurons: usize = layout.blocks.iter().map(|block| block.neurons.len()).sum();
         let missing = self.synapses.keep_tiles(inputs, neurons.div_ceil(layout.config.threads) as u32);
         // A run that is much of the work gets as much of the threads.
@@ -229,20 +242,30 @@ impl Builder {
             blocks.chunk_by(|a, b| a.population == b.population).flat_map(|blocks| blocks.chunks(together));
         let built = in_parallel(layout.config.threads, groups.collect(), |blocks| {
             let ids: Vec<Range<NeuronId>> = blocks.iter().map(|block| block.neurons.clone()).collect();
-            let built = Neurons::build(self.level, network, self.seeds, blocks[0].population, &ids);
-            let with_state = |neurons: Neurons| {
-                let inputs = self.ordered_inputs(network, layout.inputs(blocks[0]), neurons.ids(), spare)?;
-                let factors = SourceFactors::new(network, blocks[0].population, neurons.ids());
+            Vec::from_iter(blocks.iter().zip(Neurons::build(
+                self.level,
+                network,
+                self.seeds,
+                blocks[0].population,
+                &ids,
+            )))
+        });
+        // Synapses with a state are most of the work, so the threads share that out block by block.
+        let built = in_parallel(
+            layout.config.threads,
+            built.into_iter().flatten().collect(),
+            |(planned, neurons)| {
+                let inputs = self.ordered_inputs(network, layout.inputs(planned), neurons.ids(), spare)?;
+                let factors = SourceFactors::new(network, planned.population, neurons.ids());
                 let mut block = BlockState::new(neurons, inputs, factors);
                 if step > 0 {
                     block.neurons.await_state();
                     holding(states, block.neurons.ids()).iter().try_for_each(|states| block.load(states))?;
                 }
                 Ok((block.neurons.ids().start, block))
-            };
-            built.into_iter().map(with_state).collect::<Vec<_>>()
-        });
-        built.into_iter().flatten().collect()
+            },
+        );
+        built.into_iter().collect()
     }
 
     /// Those of the `inputs` of a population whose synapses have a state of their own, onto one `block` of it.
@@ -257,8 +280,14 @@ impl Builder {
             let known = lock(spare).remove(&(block.start, indices.clone()));
             let Some(mut known) = known else {
                 let scale = self.scales[&network.projections[indices[0]].target];
-                let listing =
-                    |index| Listing::new(self.level, network, self.seeds.seed, index, block.clone(), scale);
+                let listing = |index| {
+                    let mut listing =
+                        Listing::new(self.level, network, self.seeds.seed, index, block.clone(), scale);
+                    let spec =
+                        inputs.iter().find(|spec| spec.projection == index).expect("the groups are of these");
+                    listing.tiles = self.synapses.tiles_of(spec, block);
+                    listing
+                };
                 return ordered::build(&Vec::from_iter(indices.into_iter().map(listing)));
             };
             known.clear(network);
@@ -318,6 +347,20 @@ impl Builder {
         tasks.sort_by(|a, b| b.expected_synapses().total_cmp(&a.expected_synapses()));
         in_parallel(layout.config.threads, tasks, |projection| self.synapses.store(projection));
     }
+}
+
+/// An input of a block, with the block's neurons.
+type BlockInput<'a> = (&'a InputSpec, &'a Range<NeuronId>);
+
+fn inputs_of<'a>(
+    layout: &'a EngineLayout,
+    blocks: impl Iterator<Item = &'a BlockLayout>,
+) -> impl Iterator<Item = BlockInput<'a>> {
+    blocks.flat_map(|block| layout.inputs(block).iter().map(|spec| (spec, &block.neurons)))
+}
+
+fn static_inputs(layout: &EngineLayout) -> impl Iterator<Item = BlockInput<'_>> {
+    inputs_of(layout, layout.blocks.iter()).filter(|(spec, _)| !spec.is_ordered)
 }
 
 /// Those of some `states`, which are in order, that have some of these `neurons`.

@@ -124,7 +124,7 @@ impl SynapseBuilder {
         let (known, mut missing) = (std::mem::take(&mut self.tiles), BTreeMap::<usize, Vec<TileRun>>::new());
         for (spec, block) in inputs {
             let targets = spec.targets_in(block);
-            let Some(tiling) = spec.tiling().filter(|_| !targets.is_empty() && !spec.is_ordered) else {
+            let Some(tiling) = spec.tiling().filter(|_| !targets.is_empty()) else {
                 continue;
             };
             for number in tiling.covering(&targets) {
@@ -158,6 +158,14 @@ impl SynapseBuilder {
         let tiling = self.commons[projection].spec.tiling().cloned().expect("only a rule has tiles");
         let targets = tiling.targets_before(numbers.start)..tiling.targets_before(numbers.end);
         wiring::tiles(self.level, network, self.seeds.seed, *projection, tiling, &targets, executor)
+    }
+
+    /// Those that it has of an input of a `block`.
+    pub fn tiles_of(&self, spec: &InputSpec, block: &Range<NeuronId>) -> Vec<Arc<Tile>> {
+        let targets = spec.targets_in(block);
+        let numbers = spec.tiling().filter(|_| !targets.is_empty()).map_or(0..0, |it| it.covering(&targets));
+        Option::from_iter(numbers.map(|it| self.tiles.get(&(spec.projection, it)).cloned()))
+            .unwrap_or_default()
     }
 
     pub fn add_tiles(&mut self, run: TileRun, tiles: Vec<Tile>) {

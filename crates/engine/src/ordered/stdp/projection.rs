@@ -114,7 +114,9 @@ impl PlasticProjection {
             values,
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: records
-                .map(|(_, record, variable)| WeightProbe::new(network, projection, record, variable, &table))
+                .filter_map(|(_, record, variable)| {
+                    WeightProbe::new(network, projection, record, variable, &table)
+                })
                 .collect(),
             table,
             weights,

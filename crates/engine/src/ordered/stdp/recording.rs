@@ -30,26 +30,28 @@ enum ChosenSynapses {
 }
 
 impl WeightProbe {
+    /// `None` if the `table` has none of the record's synapses.
     pub fn new(
         network: &Network,
         projection: &Projection,
         record: &WeightRecord,
         variable: usize,
         table: &SynapseTable,
-    ) -> Self {
+    ) -> Option<Self> {
         let [first_source, first_target] =
             [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
         let has_target = Vec::from_iter(
             table.neurons.clone().map(|id| record.targets.position(id - first_target).is_some()),
         );
         // Rows are ordered by target, so only their parts between the first and the last chosen target are looked at.
-        let first_place = has_target.iter().position(|&it| it).unwrap_or(0);
-        let end_place = has_target.iter().rposition(|&it| it).map_or(0, |last| last + 1);
+        let first_place = has_target.iter().position(|&it| it)?;
+        let end_place = has_target.iter().rposition(|&it| it)? + 1;
         let runs = table
             .rows_onto(first_place..end_place)
             .filter(|&(source, _)| record.sources.position(source - first_source).is_some())
             .map(|(_, synapses)| synapses);
-        let synapses = runs.flatten().filter(|&it| has_target[table.place(it)]);
+        let mut synapses = runs.flatten().filter(|&it| has_target[table.place(it)]).peekable();
+        synapses.peek()?;
         let chosen = match record.histogram {
             Some(bins) => {
                 let (mut runs, mut numbers) = (Vec::<Range<u32>>::new(), 0..);
@@ -68,7 +70,7 @@ impl WeightProbe {
                 ChosenSynapses::OneByOne(synapses)
             }
         };
-        Self { variable, samples: Vec::new(), interval: record.interval_steps, chosen }
+        Some(Self { variable, samples: Vec::new(), interval: record.interval_steps, chosen })
     }
 
     /// The first step from `step` on after which it takes samples.
@@ -97,7 +99,6 @@ impl WeightProbe {
             ChosenSynapses::OneByOne(synapses) => {
                 self.samples.extend(synapses.iter().map(|&it| sample(table.place(it), weights[it])));
             }
-            ChosenSynapses::Histogram { runs, .. } if runs.is_empty() => {}
             ChosenSynapses::Histogram { bins, runs, places } => {
                 let (width, chosen) = (bins.count as usize, places.iter().flatten().count());
                 let mut counts = vec![0; chosen * width];
