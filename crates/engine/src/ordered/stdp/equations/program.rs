@@ -1,10 +1,10 @@
 //! A routine of a synapse model, with where its registers get their numbers.
 
 use fearless_simd::Level;
-use ranvier_equations::{Program, Register, Routine, Slot};
+use ranvier_equations::{Executable, Register, Routine, Slot};
 
 pub struct BoundProgram {
-    executable: (Program, Level),
+    executable: Executable,
     registers: usize,
     /// The register of each of a synapse's values that it uses, with the number of that value...
     pub values: Vec<(usize, usize)>,
@@ -25,7 +25,7 @@ impl BoundProgram {
             )
         };
         Self {
-            executable: (routine.only_program().clone(), level),
+            executable: Executable::new(routine, routine.only_program(), level),
             registers: routine.registers,
             values: bound(&number_of),
             changed: bound(&|slot| if let Slot::State(nth) = slot { Some(nth) } else { None }),
@@ -41,7 +41,7 @@ impl BoundProgram {
     }
 
     #[inline]
-    pub fn run(&self, registers: &mut [Register], lanes: usize) {
-        self.executable.0.run(self.executable.1, registers, lanes);
+    pub fn run(&self, registers: &mut Vec<Register>, lanes: usize) {
+        self.executable.run(registers, lanes);
     }
 }
