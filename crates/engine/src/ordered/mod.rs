@@ -22,7 +22,8 @@ use ranvier_model::{
 use ranvier_wiring::Listing;
 
 pub use self::sizes::{
-    archive_bytes, awaited_ms_each, bytes, saved_bytes_each, source_bytes, usual_archive_bytes_each,
+    TracedSources, archive_bytes, awaited_ms_each, bytes, saved_bytes_each, source_bytes,
+    usual_archive_bytes_each,
 };
 use self::stdp::{ReadVariable, StdpInput, StdpScratch};
 pub use self::stdp::{

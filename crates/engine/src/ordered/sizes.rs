@@ -11,8 +11,6 @@ use super::stdp::{
 };
 use super::tsodyks::TsodyksInput;
 
-/// The size of a checkpoint is foretold for ranks with so many neurons of a population.
-const SMALL_RANK_NEURONS: usize = 1 << 16;
 /// A condition on a target is taken to hold for so long around each of its spikes.
 const EVENT_MS_A_SPIKE: f64 = 3.0;
 
@@ -81,28 +79,48 @@ pub fn awaited_ms_each(network: &Network, end: Step) -> Vec<f64> {
     awaited
 }
 
-/// About how much the ordered inputs add to a checkpoint, for each neuron of each population.
+/// About how much the ordered inputs add to a checkpoint, for each neuron of each population, beside the [`TracedSources`].
 pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
     let mut bytes = plastic_indegrees(network, |_| StdpInput::SAVED_TARGET_BYTES as f64);
     for projection in network.projections.iter().filter(|projection| projection.has_state()) {
-        // Each rank saves the traces of its sources, so small ranks save the most. They are assumed here, since a rank
-        // whose state exceeds this estimate has to wait for the store in the middle of copying it.
-        let in_rank = network.populations[projection.target].neurons.len().min(SMALL_RANK_NEURONS) as f64;
-        let synapses = indegree(network, projection) * in_rank;
-        let rows = rows(synapses, network.ends(projection).sources.view.size().into()).max(0.0);
-        let saved = match projection.stdp() {
+        let synapses = indegree(network, projection);
+        bytes[projection.target] += match projection.stdp() {
             _ if let Some(it) = projection.synapse_equations() => {
-                StdpInput::saved_bytes(synapses, in_rank) * saved_values(&it.compiled) as f64
-                    + recent_bytes(network, projection) * in_rank
+                StdpInput::saved_bytes(synapses, 1.0) * saved_values(&it.compiled) as f64
+                    + recent_bytes(network, projection)
             }
-            Some(_) => {
-                StdpInput::saved_bytes(synapses, in_rank) + rows * SourceTraces::SAVED_BYTES_EACH as f64
-            }
-            None => TsodyksInput::saved_bytes(synapses, in_rank),
+            Some(_) => StdpInput::saved_bytes(synapses, 1.0),
+            None => TsodyksInput::saved_bytes(synapses, 1.0),
         };
-        bytes[projection.target] += saved / in_rank;
     }
     bytes
+}
+
+/// Counts the sources whose last spikes are saved with some neurons. Small ranges of neurons save the most for their size.
+pub struct TracedSources(Vec<Vec<(f64, f64)>>);
+
+impl TracedSources {
+    /// The most that one takes in a copy of the state.
+    pub const BYTES_EACH: f64 = SourceTraces::SAVED_BYTES_EACH as f64;
+    /// About what it takes once a store has packed it.
+    pub const PACKED_BYTES_EACH: f64 = 8.0;
+
+    /// It notes the in-degree and the sources of each such projection, by its target.
+    pub fn new(network: &Network) -> Self {
+        let mut onto = vec![Vec::new(); network.populations.len()];
+        for projection in network.projections.iter().filter(|it| it.trace_rule().is_some()) {
+            let sources = network.ends(projection).sources.view.size();
+            onto[projection.target].push((indegree(network, projection), sources.into()));
+        }
+        Self(onto)
+    }
+
+    /// For so many consecutive `neurons` of a `population`.
+    pub fn count(&self, population: usize, neurons: usize) -> f64 {
+        self.0[population]
+            .iter()
+            .fold(0.0, |sum, &(indegree, sources)| sum + rows(indegree * neurons as f64, sources).max(0.0))
+    }
 }
 
 /// What the archived spikes of a neuron of each population may add to that, if none of its sources fires rarely.

@@ -3,7 +3,7 @@
 use std::iter::{Sum, zip};
 use std::ops::Add;
 
-use ranvier_engine::{saved_bytes_each, state_bytes};
+use ranvier_engine::{TracedSources, saved_bytes_each, state_bytes};
 use ranvier_model::PopulationRange;
 
 use crate::Machine;
@@ -25,7 +25,7 @@ pub(crate) struct Burden {
 }
 
 /// That of one neuron of each population.
-pub(crate) struct Burdens(Vec<Burden>);
+pub(crate) struct Burdens(Vec<Burden>, TracedSources);
 
 impl Burdens {
     pub fn new(graph: &PopulationGraph) -> Self {
@@ -38,12 +38,13 @@ impl Burdens {
             building_s: 1e-9 * building_ns,
             state_bytes: state_bytes(population, 0.0) + bytes,
         };
-        Self(each.map(burden).collect())
+        Self(each.map(burden).collect(), TracedSources::new(network))
     }
 
     pub fn of(&self, (population, neurons): PopulationRange) -> Burden {
         let (each, count) = (self.0[population], neurons.len() as f64);
-        Burden { building_s: each.building_s * count, state_bytes: each.state_bytes * count }
+        let trace_bytes = TracedSources::PACKED_BYTES_EACH * self.1.count(population, neurons.len());
+        Burden { building_s: each.building_s * count, state_bytes: each.state_bytes * count + trace_bytes }
     }
 
     /// Whether a plan on these `machines` has to last, since it would take too long to follow the rates with moves.

@@ -23,6 +23,8 @@ const RISES: [f64; 2] = [2.2, 1.25];
 const LEAST_SHARE: f64 = 0.01;
 /// A plan has a segment for each layer and rank.
 const MOST_LAYERS: usize = 24;
+/// Each of those saves the traces of its sources again. That may make a commit so many times as large.
+const MOST_GROWTH: f64 = 1.1;
 
 impl RunForecaster<'_> {
     /// One for each layering. The ranks keep what they hold, as far as that is even.
@@ -39,7 +41,15 @@ impl RunForecaster<'_> {
             });
             self.layout(segments.collect())
         };
-        self.layerings().into_iter().map(layout).collect()
+        let lines = self.mean.lines.iter().flat_map(|line| line.pieces(line.whole()));
+        let least_bytes = lines.map(|piece| self.burdens.of(piece).state_bytes).sum::<f64>();
+        let bytes = |layout: &Layout| {
+            self.burdens_by_rank(&Vec::from_iter(layout.segments()))
+                .iter()
+                .map(|it| it.state_bytes)
+                .sum::<f64>()
+        };
+        self.layerings().into_iter().map(layout).filter(|it| bytes(it) <= MOST_GROWTH * least_bytes).collect()
     }
 
     /// The groups of each layer: with one layer, with more for the hot groups and for the warm ones, and with one for each.

@@ -174,11 +174,13 @@ impl RunForecaster<'_> {
         self.phases.iter().map(|(steps, phase)| steps * (phase.step_s(layout) + messages_s)).sum()
     }
 
-    /// From now to the last commit, apart from what the store takes in any layout. A cluster is taken to lose one machine.
+    /// From now to the last commit. A cluster is taken to lose one machine.
     fn run_s(&self, layout: &Layout) -> f64 {
         let (times, all) = (self.times(layout), self.burdens_by_rank(&Vec::from_iter(layout.segments())));
         self.taking_up_s(&self.new_in(layout))
             + times.stepping_s
+            // Nobody knows yet whether the store or the largest machine will be the limit.
+            + times.saving_s
             + sending_s(&self.by_machine(&all))
             + times.lost_share.map_or(0.0, |_| times.recovery_s(times.saving_s.min(times.stepping_s)))
     }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::slice;
 use std::time::Duration;
 
-use ranvier_engine::ARCHIVED_SPIKE_BYTES;
+use ranvier_engine::{ARCHIVED_SPIKE_BYTES, TracedSources};
 use ranvier_epoch::PARTS_IN_FLIGHT;
 use ranvier_model::{Network, NeuronId, Payload, Sample, Spike, Step};
 use ranvier_plan::Machine;
@@ -74,7 +74,7 @@ pub fn kept_state_bytes(machine: &Machine) -> u64 {
 }
 
 /// About what a neuron of each population saves, with the synapses onto it.
-pub struct StateSizes(Vec<f64>);
+pub struct StateSizes(Vec<f64>, TracedSources);
 
 impl StateSizes {
     /// At these `rates_hz`, and with the spikes of `awaited_ms`. Both have an entry for each population.
@@ -84,7 +84,9 @@ impl StateSizes {
         let own = own.map(|(population, hz)| ranvier_engine::state_bytes(population, hz * flight_s));
         let awaited =
             rates_hz.iter().zip(awaited_ms).map(|(hz, ms)| hz * ms / 1e3 * ARCHIVED_SPIKE_BYTES as f64);
-        Self(own.collect()).plus(ranvier_engine::saved_bytes_each(network)).plus(awaited)
+        Self(own.collect(), TracedSources::new(network))
+            .plus(ranvier_engine::saved_bytes_each(network))
+            .plus(awaited)
     }
 
     /// With room for the spikes that any plastic synapses may hold back.
@@ -97,9 +99,22 @@ impl StateSizes {
         self
     }
 
+    /// In memory.
     pub fn bytes(&self, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
+        self.with_traces_of(TracedSources::BYTES_EACH, network, neurons)
+    }
+
+    /// In the store.
+    pub fn packed_bytes(&self, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
+        self.with_traces_of(TracedSources::PACKED_BYTES_EACH, network, neurons)
+    }
+
+    fn with_traces_of(&self, trace_bytes: f64, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
         let pieces = neurons.iter().flat_map(|range| network.pieces(range.clone()));
-        pieces.fold(0.0, |sum, (population, neurons)| sum + neurons.len() as f64 * self.0[population])
+        pieces.fold(0.0, |sum, (population, neurons)| {
+            sum + neurons.len() as f64 * self.0[population]
+                + trace_bytes * self.1.count(population, neurons.len())
+        })
     }
 }
 
@@ -112,6 +127,8 @@ pub struct OutputMemory {
     pub machine_bytes: u64,
     /// A copy of all its state. With room for that, the rank computes on while the state is saved.
     pub snapshot_bytes: u64,
+    /// What that takes in the store.
+    pub saved_bytes: u64,
 }
 
 impl OutputMemory {
@@ -148,6 +165,7 @@ impl OutputMemory {
                 + PAYLOAD_COPIES * payload_bytes) as u64,
             machine_bytes: (PARTS_IN_MACHINE as f64 * part_bytes) as u64,
             snapshot_bytes: state_bytes as u64,
+            saved_bytes: sizes.packed_bytes(network, owned) as u64,
         }
     }
 

@@ -198,8 +198,10 @@ impl Resources {
                 .saturating_add(beside_engine)
                 .saturating_add(PROGRAM_BYTES + output.rank_bytes + snapshot_bytes),
             machine_bytes: output.machine_bytes,
-            snapshot_bytes,
-            state_bytes: output.snapshot_bytes,
+            // A state is often a little larger than foretold, and its last bytes must not have to wait for the store.
+            snapshot_bytes: (output.snapshot_bytes.saturating_add(output.snapshot_bytes / 8))
+                .min(spare_bytes / 2),
+            state_bytes: output.saved_bytes,
             synapses: engine.synapses,
             stored_synapses: engine.synapses * stored_share,
             always_stored_synapses: engine.synapses * engine.always_stored_share,

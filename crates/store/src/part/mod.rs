@@ -2,6 +2,7 @@
 
 mod body;
 mod file;
+mod packing;
 mod rice;
 mod section;
 mod states;

@@ -7,6 +7,7 @@ use ranvier_model::{ElementType, StateColumn};
 use serde::{Deserialize, Serialize};
 
 use super::body::SectionBody;
+use super::packing::{pack, unpack};
 
 /// A column of this size is dearer to copy than to handle as a chunk of its own.
 const LARGE_COLUMN_BYTES: usize = 4 << 10;
@@ -22,8 +23,10 @@ struct ColumnHeader<'a> {
 enum ColumnShape {
     Values,
     Lists,
-    /// So many values, which all of the neurons share.
+    /// Before format 4: so many values, which all of the neurons share.
     Common(usize),
+    /// The same, but packed.
+    Packed,
 }
 
 /// A large column becomes a chunk of its own, which shares its memory. All else is copied.
@@ -33,7 +36,7 @@ pub fn encode(columns: &[StateColumn]) -> SectionBody {
         element: column.element,
         shape: match column.list_lengths() {
             Some(_) => ColumnShape::Lists,
-            None if column.is_common() => ColumnShape::Common(column.values.len() / column.element.bytes()),
+            None if column.is_common() => ColumnShape::Packed,
             None => ColumnShape::Values,
         },
     });
@@ -41,7 +44,9 @@ pub fn encode(columns: &[StateColumn]) -> SectionBody {
     let mut chunks = Vec::new();
     for column in columns {
         copied.extend(column.list_lengths().into_iter().flatten().flat_map(u32::to_le_bytes));
-        if column.values.len() >= LARGE_COLUMN_BYTES {
+        if column.is_common() {
+            copied = pack(&column.values, column.element.bytes(), copied);
+        } else if column.values.len() >= LARGE_COLUMN_BYTES {
             chunks.extend([mem::take(&mut copied).into(), column.values.clone()]);
         } else {
             copied.extend_from_slice(&column.values);
@@ -55,12 +60,12 @@ pub fn encode(columns: &[StateColumn]) -> SectionBody {
 pub fn decode(body: &Bytes, neurons: usize) -> Option<Vec<StateColumn>> {
     let (headers, rest) = postcard::take_from_bytes::<Vec<ColumnHeader>>(body).ok()?;
     let mut rest = body.slice_ref(rest);
-    let mut take = |count: usize, bytes_each: usize| {
-        let bytes = count.checked_mul(bytes_each)?;
-        (bytes <= rest.len()).then(|| rest.split_to(bytes))
-    };
     let mut columns = Vec::new();
     for ColumnHeader { name, element, shape } in headers {
+        let mut take = |count: usize, bytes_each: usize| {
+            let bytes = count.checked_mul(bytes_each)?;
+            (bytes <= rest.len()).then(|| rest.split_to(bytes))
+        };
         columns.push(match shape {
             ColumnShape::Lists => {
                 let lengths = take(neurons, size_of::<u32>())?;
@@ -69,6 +74,11 @@ pub fn decode(body: &Bytes, neurons: usize) -> Option<Vec<StateColumn>> {
                 StateColumn::of_lists(name, element, lengths, values)
             }
             ColumnShape::Values => StateColumn::of_values(name, element, take(neurons, element.bytes())?),
+            ColumnShape::Packed => {
+                let (values, after) = unpack(&rest, element.bytes())?;
+                rest = rest.slice_ref(after);
+                StateColumn::of_common(name, element, values)
+            }
             ColumnShape::Common(count) => {
                 StateColumn::of_common(name, element, take(count, element.bytes())?)
             }
