@@ -2,14 +2,16 @@
 //!
 //! `cargo run --release --example one_rank -- MODEL FIRST_NEURON NEURONS STEPS auto|stored|drawn [best|avx2|portable]`
 
+mod others;
+
 use std::error::Error;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use ranvier_engine::{Config, CpuEngine, Engine};
-use ranvier_model::{Model, Network, NeuronId, Spike, Step};
+use ranvier_model::{Model, NeuronId, Spike, Step};
+
+use self::others::others_spikes;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
@@ -52,17 +54,4 @@ fn main() -> Result<(), Box<dyn Error>> {
         run_s / (second_half.len() as f64 * network.dt_ms / 1000.0),
     );
     Ok(())
-}
-
-/// The gaps between the neurons that fire in a step are geometric.
-fn others_spikes(network: &Network, rates_hz: &[f64], owned: &Range<NeuronId>, step: Step) -> Vec<Spike> {
-    let firing = network.populations.iter().zip(rates_hz).flat_map(|(population, rate_hz)| {
-        let next_from = move |neuron: NeuronId| {
-            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((step, neuron));
-            let gap = -(hash as f64 / u64::MAX as f64).ln() * 1000.0 / (rate_hz * network.dt_ms);
-            Some(neuron.saturating_add(gap as u32)).filter(|it| population.neurons.contains(it))
-        };
-        std::iter::successors(next_from(population.neurons.start), move |last| next_from(last + 1))
-    });
-    firing.filter(|neuron| !owned.contains(neuron)).map(|neuron| Spike { step, neuron }).collect()
 }

@@ -1,6 +1,6 @@
 //! The engine as its caller sees it.
 
-use std::ops::Range;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,6 +55,9 @@ pub trait Engine: Send {
     ///
     /// It fails as [`edit`](Self::edit) does.
     fn read(&mut self, query: &Query) -> Result<Answer, BuildError>;
+
+    /// Its network, with all edits so far.
+    fn network(&self) -> Arc<Network>;
 
     /// The last step taken.
     fn step(&self) -> Step;
@@ -129,4 +132,19 @@ pub struct Tally {
     pub deliver: Duration,
     /// The part of the calls to [`Engine::advance`] that went on storing synapses and splitting blocks.
     pub storing: Duration,
+}
+
+impl Add for Tally {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            synapses: self.synapses + other.synapses,
+            stored_synapses: self.stored_synapses + other.stored_synapses,
+            synaptic_events: self.synaptic_events + other.synaptic_events,
+            update: self.update + other.update,
+            deliver: self.deliver + other.deliver,
+            storing: self.storing + other.storing,
+        }
+    }
 }

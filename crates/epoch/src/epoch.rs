@@ -1,6 +1,7 @@
 //! An epoch record, with the parts that the store leaves uninterpreted.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use ranvier_store::{EpochRecord, Handover, LogSummary, Record, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, name_of};
-use crate::{DeadEnd, Listeners, Process, Schedule, Timeouts};
+use crate::{DeadEnd, Listeners, Process, Recovery, Schedule, Timeouts};
 
 /// An epoch. One without members is a machine's claim to lead; all ranks halt until the next.
 #[derive(Clone, Debug)]
@@ -55,6 +56,9 @@ pub struct EpochMetadata {
     /// The spares that have been replaced. They are no members any more, but have to hand their neurons over first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relieved: Vec<Member>,
+    /// Set if the survivors of the epoch before may keep their work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery: Option<Recovery>,
     /// Set in an epoch without members that tells all machines of the run why it cannot go on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dead_end: Option<DeadEnd>,
@@ -172,8 +176,14 @@ impl Epoch {
             name: name_of(member.process.id),
             details: serde_json::json!(member),
         });
+        let inherited = if self.metadata.recovery.is_some() {
+            let workers = BTreeSet::from_iter(self.workers().map(|member| name_of(member.process.id)));
+            log.inheritance(|name| workers.contains(name))
+        } else {
+            log.inheritance(|_| self.handover.is_some() && log.may_inherit())
+        };
         Record::Epoch(EpochRecord {
-            inherited: Vec::new(),
+            inherited,
             number: self.number,
             leader: name_of(self.metadata.leader.id),
             members: members.collect(),
@@ -266,7 +276,8 @@ impl Epoch {
     }
 
     pub(crate) fn first_schedule(&self) -> Schedule {
-        Schedule { epoch: self.number, limit: self.until, ..Schedule::default() }
+        let ends = self.metadata.recovery.as_ref().map(|recovery| recovery.ends.clone()).unwrap_or_default();
+        Schedule { epoch: self.number, ends, limit: self.until, ..Schedule::default() }
     }
 
     /// The epoch as it is until its first commit shows that the handover is complete: those who hand their neurons

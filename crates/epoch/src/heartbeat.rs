@@ -7,6 +7,7 @@ use ranvier_plan::{Machine, Rank};
 use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, Trial};
 use serde::{Deserialize, Serialize};
 
+use crate::recovery::Paused;
 use crate::{Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
@@ -40,7 +41,10 @@ pub(crate) struct Heartbeat {
     /// The machines that it watches and exchanges no hints with, in ascending order.
     #[serde(default)]
     pub links_down: Vec<u64>,
-    /// The latest epoch that it has seen. The next thirteen fields speak of that epoch.
+    /// Set during a change of leader, if its ranks have work to keep.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paused: Option<Paused>,
+    /// The latest epoch that it has seen. The next fourteen fields speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
     pub step: Option<Step>,
@@ -62,6 +66,9 @@ pub(crate) struct Heartbeat {
     /// One of its ranks could not read a file.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_build_again: bool,
+    /// One of its ranks was to keep its work, and cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub must_roll_back: bool,
     #[serde(default)]
     pub standstill: Standstill,
     /// The ranks to which a connection has broken.
@@ -157,6 +164,8 @@ impl Heartbeat {
             is_still_building: false,
             must_load_again: false,
             must_build_again: false,
+            must_roll_back: false,
+            paused: None,
             standstill: Standstill::default(),
             unreachable: Vec::new(),
             unanswered: Vec::new(),
@@ -185,8 +194,13 @@ impl Heartbeat {
         self.position.filter(|_| self.epoch == epoch)
     }
 
+    /// The latest that it has heard of its slowest rank.
+    pub fn furthest_step(&self) -> Option<Step> {
+        self.step.max(self.position.map(|position| position.step))
+    }
+
     pub fn enter(&mut self, epoch: u64) {
-        self.loaded_share = None;
+        (self.loaded_share, self.must_roll_back) = (None, false);
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
         (self.standstill, self.must_load_again, self.must_build_again) =
             (Standstill::default(), false, false);

@@ -33,6 +33,7 @@ mod planning;
 mod presence;
 mod protocol;
 mod rate_limit;
+mod recovery;
 mod roll;
 mod settings;
 mod standstill;
@@ -54,6 +55,7 @@ pub use presence::{Presence, live_machine, live_machine_beyond, machines_present
 pub use protocol::PARTS_IN_FLIGHT;
 pub use ranvier_request::Experiment;
 pub use rate_limit::check_rate_limit;
+pub use recovery::Recovery;
 pub use settings::*;
 pub use standstill::{Standstill, Waiter};
 pub use status::{MachineState, Silence, State, Status, status, watched_status};

@@ -12,6 +12,7 @@ use ranvier_store::{Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::recovery::keeper_of;
 use crate::{DeadEnd, Position, Process, Reply, Schedule, Standstill, Steer, WindowTracker};
 
 /// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.
@@ -89,6 +90,8 @@ pub enum Command {
         /// What it says.
         steer: Steer,
     },
+    /// Stop, and wait. The next epoch may go on with the work so far.
+    Pause,
     /// Drop whatever is being done, and wait.
     Halt,
 }
@@ -96,7 +99,7 @@ pub enum Command {
 impl Command {
     /// Whether it ends what the ranks are doing.
     pub fn ends_epoch(&self) -> bool {
-        matches!(self, Self::Begin(_) | Self::Halt)
+        matches!(self, Self::Begin(_) | Self::Pause | Self::Halt)
     }
 
     /// Gives a command about windows or steering to the tracker of a rank that has taken `step`, and gives back any other.
@@ -142,6 +145,12 @@ pub struct Assignment {
     pub schedule: Schedule,
     /// Where the neurons' state at `start` comes from.
     pub origin: Origin,
+    /// Whether the ranks keep their spikes since the last commit, so that they can keep their work after a loss.
+    pub keeps_spikes: bool,
+    /// They keep their work of so many epochs before this one. The `origin` is then only that of the neurons which they lack.
+    pub kept_epochs: u64,
+    /// See [`Recovery::copies`](crate::Recovery::copies).
+    pub copies: Vec<(Rank, Rank)>,
 }
 
 /// Where the ranks of an epoch get their state.
@@ -187,6 +196,32 @@ impl Assignment {
             moves.had_neurons = !old.owned(network, old_rank).is_empty();
         }
         moves
+    }
+
+    /// The rank that holds a copy of this one's spikes.
+    pub fn keeper(&self, rank: Rank) -> Option<Rank> {
+        keeper_of(&self.working, rank).filter(|_| self.keeps_spikes)
+    }
+
+    /// The ranks whose keeper this one is.
+    pub fn wards(&self, rank: Rank) -> Vec<Rank> {
+        self.working.iter().cloned().flatten().filter(|&ward| self.keeper(ward) == Some(rank)).collect()
+    }
+
+    /// The ranks to which this one sends its copy of lost neurons' spikes. It may be among them.
+    pub fn heirs(&self, rank: Rank) -> impl Iterator<Item = Rank> {
+        self.copies.iter().filter(move |&&(keeper, _)| keeper == rank).map(|&(_, heir)| heir)
+    }
+
+    /// The other ranks from which this one gets such a copy.
+    pub fn copy_senders(&self, rank: Rank) -> impl Iterator<Item = Rank> {
+        let copies = self.copies.iter().filter(move |&&(keeper, heir)| heir == rank && keeper != rank);
+        copies.map(|&(keeper, _)| keeper)
+    }
+
+    /// Whether a rank keeps what it has computed in an earlier `epoch`.
+    pub fn keeps_work_of(&self, epoch: u64) -> bool {
+        (self.epoch - self.kept_epochs..self.epoch).contains(&epoch)
     }
 
     /// For one of its ranks, which may have had an `earlier` one.
@@ -264,6 +299,13 @@ pub enum RankEvent {
         /// Names the rank and the file.
         reason: String,
     },
+    /// A rank was to keep its work, and cannot. It waits for the next epoch.
+    CannotKeep {
+        /// From the assignment.
+        epoch: u64,
+        /// Why not, for the user.
+        reason: String,
+    },
     /// The result of a [`Probe`].
     Probed {
         /// From the probe.
@@ -301,6 +343,7 @@ impl RankEvent {
             | Self::Progress { epoch, .. }
             | Self::LinkBroken { epoch, .. }
             | Self::BuildFailed { epoch, .. }
+            | Self::CannotKeep { epoch, .. }
             | Self::Probed { epoch, .. } => Some(epoch),
             Self::Ready(_)
             | Self::Refused { .. }

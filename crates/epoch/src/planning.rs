@@ -14,11 +14,25 @@ use crate::{HandoverMemory, Listeners, LocalRanks, Settings, Survey};
 /// Each gets one [`Answer`], of the same name.
 pub(crate) enum Question {
     /// Each of the `members` comes with its place in the `last` plan, if it had one.
-    Plan { members: Vec<(Machine, Option<usize>)>, listeners: Vec<Listeners>, last: Option<Plan> },
+    Plan {
+        members: Vec<(Machine, Option<usize>)>,
+        listeners: Vec<Listeners>,
+        last: Option<Plan>,
+        loss: Option<Loss>,
+    },
     /// Whether another plan would pay, after this `window` of a run that ends at `until`.
     Proposal { plan: Plan, window: Measured, until: Step },
     /// Whether the machines have room for a handover. `places` has the place of each `old` machine in the `new` plan.
     Room { old: Plan, new: Plan, places: Vec<Option<usize>> },
+}
+
+/// What a plan has to know in which survivors keep their neurons.
+pub(crate) struct Loss {
+    /// As in the question, but only a machine that still has its neurons has a place.
+    pub members: Vec<(Machine, Option<usize>)>,
+    /// How many steps the lost neurons have to catch up, and how many of the run are left after that.
+    pub behind: Step,
+    pub left: Step,
 }
 
 pub(crate) enum Answer {
@@ -85,7 +99,12 @@ fn answer(
     question: Question,
 ) -> Answer {
     match question {
-        Question::Plan { members, listeners, last } => {
+        Question::Plan { members, listeners, last, loss } => {
+            if let Some((Loss { members, behind, left }, last)) = loss.zip(last.as_ref())
+                && let Some(plan) = balancer.plan_after_loss(&members, last, behind, left, survey)
+            {
+                return Answer::Plan(Ok(plan));
+            }
             let latency_s = survey.latency(&listeners).map(|latency| latency.as_secs_f64());
             let plan_after = |last| {
                 let plan = balancer.plan_for(&members, last, latency_s, survey);

@@ -88,6 +88,16 @@ impl Timing {
         self.plus(0, next)
     }
 
+    /// Adds what the same ranks have spent on the window in `earlier` epochs, which numbered their peers otherwise.
+    pub(crate) fn inheriting(self, earlier: Self) -> Self {
+        self.plus(0, &Self { awaited_us: Vec::new(), round_trips_us: Vec::new(), ..earlier })
+    }
+
+    /// Adds some `times` of the rank at this `place` among its own.
+    pub(crate) fn with_rank(self, place: Rank, times: &PhaseTimes) -> Self {
+        self.plus(place, &Self::from_phase_times(place, std::slice::from_ref(times)))
+    }
+
     /// Adds the times of the ranks from the `first` on.
     fn plus(mut self, first: Rank, next: &Self) -> Self {
         let phases = [

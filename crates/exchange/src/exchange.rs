@@ -8,6 +8,8 @@ use bytes::Bytes;
 use ranvier_model::{Network, NeuronId, Payload, Spike, Step};
 use ranvier_plan::{ChannelId, Inbound, Rank, Routes};
 
+use crate::Chunk;
+use crate::copies::Copies;
 use crate::inlet::{BatchPiece, Inlet, ParsedFrame};
 use crate::outlet::{Frames, Outlet, multiple_after};
 use crate::pace::{Pace, PaceReport};
@@ -66,6 +68,7 @@ pub struct Exchange {
     received: Vec<Spike>,
     received_payloads: Vec<Payload>,
     pace: Pace,
+    copies: Copies,
 }
 
 impl Exchange {
@@ -128,6 +131,7 @@ impl Exchange {
             received: Vec::new(),
             received_payloads: Vec::new(),
             pace: Pace::new(&[], start, usize::MAX),
+            copies: Copies::default(),
         }
     }
 
@@ -135,6 +139,23 @@ impl Exchange {
     /// may send `most_bytes` of spikes.
     pub fn keeping_pace(self, neighbours: &[Rank], most_bytes: usize) -> Self {
         Self { pace: Pace::new(neighbours, self.start, most_bytes), ..self }
+    }
+
+    /// Has it send copies of the rank's [kept spikes](crate::KeptSpikes) to a `keeper`, and take those of its `wards`.
+    pub fn keeping_copies(self, keeper: Option<Rank>, wards: &[Rank]) -> Self {
+        Self { copies: Copies::new(keeper, wards), ..self }
+    }
+
+    pub(crate) fn send_copy(&mut self, chunk: &Chunk) {
+        self.frames.closed.extend(self.copies.frames(chunk));
+    }
+
+    pub(crate) fn take_copies(&mut self) -> Vec<Chunk> {
+        std::mem::take(&mut self.copies.arrived)
+    }
+
+    pub(crate) fn start(&self) -> Step {
+        self.start
     }
 
     /// What holds it back when it is far ahead of another rank.
@@ -191,6 +212,9 @@ impl Exchange {
         let refused = |violation| ProtocolError { peer: from, violation };
         if let Some(report) = PaceReport::read(frame).map_err(refused)? {
             return self.pace.hear(from, report).map_err(refused);
+        }
+        if self.copies.handle(from, frame).map_err(refused)? {
+            return Ok(());
         }
         self.parse(from, frame).map_err(refused)?;
         self.received_payloads.extend_from_slice(&self.parsed.taken_payloads);
@@ -273,6 +297,7 @@ impl Exchange {
         self.inlets.iter().any(|it| it.route.from == rank)
             || self.outlets.iter().any(|it| it.route.to == rank)
             || self.pace.has_neighbour(rank)
+            || self.copies.has_peer(rank)
     }
 
     /// How many frames [`poll_transmit`](Self::poll_transmit) has given.

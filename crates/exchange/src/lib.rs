@@ -3,8 +3,10 @@
 //! [`Exchange`] is the protocol, without I/O or clocks. A [`Transport`] carries its frames without looking
 //! inside. `WIRE.md` describes the bytes.
 
+mod copies;
 mod exchange;
 mod inlet;
+mod kept;
 mod migration;
 #[cfg(feature = "mpi")]
 pub mod mpi;
@@ -19,6 +21,7 @@ mod transport;
 mod wire;
 
 pub use exchange::{Exchange, ProtocolError};
+pub use kept::{Chunk, Divergence, Fired, KeptSpikes};
 pub use migration::Migration;
 pub use pace::{LONGEST_LEAD, Pace, PaceReport, SHORTEST_LEAD, pace_neighbours};
 pub use transport::{LinkError, MAX_FRAME_BYTES, Transport};

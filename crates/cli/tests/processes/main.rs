@@ -30,6 +30,7 @@ mod plasticity;
 mod rate_limit;
 mod reading;
 mod recording;
+mod recovery;
 mod refusals;
 mod removing;
 mod repeating;

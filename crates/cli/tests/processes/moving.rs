@@ -15,7 +15,7 @@ use crate::memory::{after_saving, least_mib, plastic, private_peak_mib};
 /// Every machine gets neurons, so each that joins makes some move.
 const JOINING: &str = "--machines 2 --address 127.0.0.1 --placement interleaved --no-replan --timeout 4";
 
-fn epochs(lab: &Lab) -> Vec<EpochRecord> {
+pub fn epochs(lab: &Lab) -> Vec<EpochRecord> {
     let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(store.existing_history()).unwrap().epochs().to_vec()

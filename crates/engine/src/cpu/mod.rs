@@ -235,6 +235,10 @@ impl Engine for CpuEngine {
         self.answer(query)
     }
 
+    fn network(&self) -> Arc<Network> {
+        Arc::clone(&self.network)
+    }
+
     fn step(&self) -> Step {
         self.step
     }

@@ -20,7 +20,9 @@ const LEAST_ORDERED_ROW: f64 = 16.0;
 impl EngineLayout {
     /// Makes its blocks cover just these `pieces`, which are in order.
     pub(super) fn cut(&mut self, pieces: Vec<PopulationRange>) {
-        let (mut kept, uncovered) = keep(std::mem::take(&mut self.blocks), pieces);
+        let blocks = std::mem::take(&mut self.blocks);
+        let has_state = |block: &BlockLayout| self.inputs_onto(block).any(|(spec, ..)| spec.is_ordered);
+        let (mut kept, uncovered) = keep(blocks, pieces, has_state);
         kept.iter_mut().for_each(|block| block.step_ns = self.estimate_ns(block.population, &block.neurons));
         let piece_ns = |(population, neurons): &PopulationRange| {
             let blocks = self.blocks_of(*population, neurons.clone());
@@ -115,10 +117,12 @@ impl EngineLayout {
 /// The `blocks` that lie inside the `pieces`, and the parts of those that they leave uncovered.
 ///
 /// Neurons often come a few at a time. So that this does not end in many small blocks, a block is given up if the
-/// uncovered neurons beside it are at least half as many as its own.
+/// uncovered neurons beside it are at least half as many as its own. But never if its synapses have a state, since those take
+/// long to build and to load.
 fn keep(
     blocks: Vec<BlockLayout>,
     mut pieces: Vec<PopulationRange>,
+    has_state: impl Fn(&BlockLayout) -> bool,
 ) -> (Vec<BlockLayout>, Vec<PopulationRange>) {
     pieces.dedup_by(|later, earlier| {
         let touch = later.0 == earlier.0 && later.1.start == earlier.1.end;
@@ -135,7 +139,10 @@ fn keep(
             let following = inside.get(at + 1).map_or(neurons.end, |block| block.neurons.start);
             let beside = (block.neurons.start - last_end).max(following - block.neurons.end);
             last_end = block.neurons.end;
-            if block.neurons.len() > 2 * beside as usize || block.neurons.len() > MOST_NEURONS as usize / 2 {
+            if block.neurons.len() > 2 * beside as usize
+                || block.neurons.len() > MOST_NEURONS as usize / 2
+                || has_state(block)
+            {
                 uncovered.push((population, next..block.neurons.start));
                 next = block.neurons.end;
                 kept.push(block.clone());

@@ -259,6 +259,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 Action::CancelTransfers => {
                     calls.cancel(|kind| matches!(kind, CallKind::Load | CallKind::Write(_)))
                 }
+                Action::CancelLoad => calls.cancel(|kind| kind == CallKind::Load),
                 Action::CancelListing => calls.cancel(|kind| kind == CallKind::ListHeartbeats),
                 Action::CancelRead(id) => calls.cancel(|kind| kind == CallKind::ReadHeartbeat(id)),
             }

@@ -91,6 +91,10 @@ impl FailureDiagnosis {
             return Diagnosis::Over(format!("{process} could not read a connection list"));
         }
 
+        if let Some(Heartbeat { process, .. }) = heartbeats(view, epoch).find(|it| it.must_roll_back) {
+            return Diagnosis::Over(format!("{process} could not keep its work"));
+        }
+
         let cuts = links(view, epoch, |heartbeat| heartbeat.cut_off_from().collect());
         if cuts.is_empty() {
             self.cut_since = None;

@@ -7,6 +7,7 @@ mod diagnosis;
 mod lost_messages;
 mod quarantine;
 mod selection;
+mod survivors;
 mod view;
 
 use std::task::{Poll, ready};
@@ -22,13 +23,14 @@ use self::diagnosis::{Diagnosis, FailureDiagnosis};
 pub(crate) use self::lost_messages::check_for_lost_messages;
 use self::quarantine::{Eligibility, Quarantine};
 use self::selection::MemberSelection;
+pub(crate) use self::survivors::surviving_place;
 pub(crate) use self::view::LeaderView;
 use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 use crate::planning::Question;
 use crate::windows::{Situation, WindowScheduler};
-use crate::{Schedule, Settings};
+use crate::{Recovery, Schedule, Settings};
 
 /// How long a new run waits for all of its machines: batch systems and people start them unevenly.
 const FIRST_GATHERING: Duration = Duration::from_secs(60);
@@ -44,6 +46,7 @@ pub(crate) enum Decision<'a> {
         reason: String,
         /// The step at which it takes over from the running epoch, if it does not start from the last commit.
         handover: Option<Step>,
+        recovery: Option<Recovery>,
     },
     /// Nothing, and if that holds the run up, why.
     Wait(Option<String>),
@@ -53,8 +56,9 @@ pub(crate) enum Decision<'a> {
     TooSmall(String),
 }
 
-/// Gives a plan for some machines, or says why they cannot hold the model, once that has been worked out.
-pub(crate) type PlanFor<'p> = dyn FnMut(&[&Heartbeat]) -> Poll<Result<Plan, String>> + 'p;
+/// Gives a plan for some machines, or says why they cannot hold the model, once that has been worked out. If it is
+/// given the step that survivors have reached, they keep their neurons if that can be done.
+pub(crate) type PlanFor<'p> = dyn FnMut(&[&Heartbeat], Option<Step>) -> Poll<Result<Plan, String>> + 'p;
 
 /// What a leader remembers. Any machine can take over without it.
 #[derive(Debug, Default)]
@@ -65,6 +69,8 @@ pub(crate) struct Leader {
     diagnosis: FailureDiagnosis,
     /// Why a new epoch is needed, and since when, counting only the time in which the store worked.
     vacancy: Option<(String, Duration)>,
+    /// The epoch is over for a reason that would hold again if anybody kept any work.
+    must_roll_back: bool,
     /// The machines for which the plan that ends the vacancy is being made.
     planned_for: Option<Vec<u64>>,
     /// Set by a commit, after which it looks for a better epoch. Holds the balancer's proposal, if it made one.
@@ -84,13 +90,18 @@ impl Leader {
         Self { since, vacancy: Some((reason, store_time)), ..Self::default() }
     }
 
-    pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings) {
+    /// No work has been committed or dropped since `uncommitted_since`.
+    pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings, uncommitted_since: Instant) {
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
         (self.opportunity, self.change, self.closing, self.failed_handover) = (None, None, None, None);
-        self.planned_for = None;
+        (self.planned_for, self.must_roll_back) = (None, false);
         let earlier = self.scheduler.as_ref();
-        self.scheduler =
-            Some(WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier));
+        let mut scheduler =
+            WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier);
+        if epoch.metadata.recovery.is_some() {
+            scheduler.continue_window(uncommitted_since);
+        }
+        self.scheduler = Some(scheduler);
     }
 
     /// The ranks stood still for at most `stall` to save the window.
@@ -187,9 +198,24 @@ impl Leader {
             return if is_agreed {
                 Ok(Decision::Commit(shares))
             } else {
+                self.must_roll_back = true;
                 Err("machines disagreed on a window's end".into())
             };
         }
+        let finds_no_room =
+            |member: &Member| view.heartbeat(member.process.id).is_some_and(|it| it.finds_no_room);
+        // A rollback makes garbage of all uncommitted parts, and the next commit may need their room.
+        if epoch.metadata.recovery.as_ref().is_some_and(|recovery| view.committed < recovery.reached)
+            && epoch.workers().any(finds_no_room)
+        {
+            self.must_roll_back = true;
+            return Err("the store had no room for the work that was kept".into());
+        }
+        // All would wait for that machine, and might have dropped their own spikes by the next epoch.
+        let cannot_keep = |member: &Member| {
+            view.heartbeat(member.process.id).is_some_and(|it| it.epoch == epoch.number && it.must_roll_back)
+        };
+        self.must_roll_back |= epoch.workers().any(cannot_keep);
         let why = self.judge(view, epoch)?;
         if let Some((change, scheduler)) = self.change.as_mut().zip(self.scheduler.as_mut()) {
             match change.next(view, epoch, scheduler) {
@@ -198,7 +224,7 @@ impl Leader {
                 ChangeProgress::Abort => return Err("a machine dropped out of a handover".into()),
                 ChangeProgress::Begin { members, handover } => {
                     let (plan, reason) = (change.plan.clone(), change.reason.clone());
-                    return Ok(Decision::NewEpoch { members, plan, reason, handover });
+                    return Ok(Decision::NewEpoch { members, plan, reason, handover, recovery: None });
                 }
             }
         }
@@ -261,7 +287,7 @@ impl Leader {
             selection.chosen.iter().filter(|heartbeat| !view.is_member(heartbeat.id())).collect();
         if !joining.is_empty() && is_settled {
             let reason = format!("{} joined", names(joining.iter().map(|heartbeat| &heartbeat.process)));
-            if let Ok(plan) = ready!(plan_with_reserve(&mut selection, plan_for)) {
+            if let Ok(plan) = ready!(plan_with_reserve(&mut selection, plan_for, None)) {
                 return Poll::Ready(Some(PlannedChange::new(&selection.chosen, plan, reason)));
             }
         }
@@ -273,7 +299,7 @@ impl Leader {
             Some(members) => Some(PlannedChange::new(&members, plan.clone(), reason).not_before(*at)),
             // The proposal counts on a machine that stood by and has gone since.
             None if is_settled && selection.chosen.len() >= view.settings.min_machines => {
-                let plan = ready!(plan_with_reserve(&mut selection, plan_for));
+                let plan = ready!(plan_with_reserve(&mut selection, plan_for, None));
                 plan.ok().map(|plan| PlannedChange::new(&selection.chosen, plan, reason))
             }
             None => None,
@@ -320,18 +346,26 @@ impl Leader {
                 "for machines: {present} here, {min_machines} needed{missing}"
             )));
         }
-        let mut plan = plan_with_reserve(&mut selection, plan_for);
+        let (schedule, may_keep) =
+            (self.scheduler.as_ref().map(WindowScheduler::schedule), !self.must_roll_back);
+        let recovery =
+            |members: &[&Heartbeat]| survivors::recovery(view, members, schedule).filter(|_| may_keep);
+        let reached = recovery(&selection.chosen).map(|recovery| recovery.reached);
+        let mut plan = plan_with_reserve(&mut selection, plan_for, reached);
         // The side that a partition left at work may be too small, and the other large enough by itself.
         let side = self.quarantine.other_side(&selection.chosen).filter(|side| side.len() >= min_machines);
         if let Some(side) = side.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
-            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side)
+            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, reached)
         {
             (plan, selection.chosen) = (alone, side);
         }
         self.planned_for = plan.is_pending().then(|| selection.chosen.iter().map(|it| it.id()).collect());
         let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };
         match plan {
-            Ok(plan) => Decision::NewEpoch { members: selection.chosen, plan, reason, handover: None },
+            Ok(plan) => {
+                let recovery = recovery(&selection.chosen);
+                Decision::NewEpoch { members: selection.chosen, plan, reason, handover: None, recovery }
+            }
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
             Err(lack) => Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}"))),
         }
@@ -350,9 +384,13 @@ impl Leader {
     }
 }
 
-fn plan_with_reserve(selection: &mut MemberSelection, plan_for: &mut PlanFor) -> Poll<Result<Plan, String>> {
+fn plan_with_reserve(
+    selection: &mut MemberSelection,
+    plan_for: &mut PlanFor,
+    reached: Option<Step>,
+) -> Poll<Result<Plan, String>> {
     loop {
-        let plan = ready!(plan_for(&selection.chosen));
+        let plan = ready!(plan_for(&selection.chosen, reached));
         if plan.is_ok() || !selection.add_from_reserve(selection.chosen.len() + 1) {
             return Poll::Ready(plan);
         }

@@ -46,6 +46,7 @@ pub(crate) enum Action {
     Event(Event),
     /// Give up loading state and writing parts.
     CancelTransfers,
+    CancelLoad,
     CancelListing,
     /// Give up reading the heartbeat of the machine with this id.
     CancelRead(u64),

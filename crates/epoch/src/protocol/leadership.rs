@@ -13,7 +13,7 @@ use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 use crate::leader::{Decision, Leader, check_for_lost_messages};
 use crate::planning::Answer;
-use crate::{DeadEnd, Epoch, EpochMetadata, Error, Member, OPEN_END, Timing};
+use crate::{DeadEnd, Epoch, EpochMetadata, Error, Member, OPEN_END, Recovery, Timing, recovery};
 
 pub(crate) struct Leadership<'a> {
     /// Set while this machine leads the latest epoch.
@@ -62,7 +62,7 @@ impl<'a> Leadership<'a> {
         }
         self.leader = known.leads().then(|| self.leader.take().unwrap_or_else(first));
         if let Some(leader) = self.leader.as_mut().filter(|_| !epoch.members.is_empty()) {
-            leader.epoch_began(epoch, known.settings);
+            leader.epoch_began(epoch, known.settings, known.log.uncommitted_since);
         }
     }
 
@@ -121,7 +121,7 @@ impl<'a> Leadership<'a> {
                 return Ok(None);
             };
             if !known.is_standalone() {
-                return Ok(Some(self.epoch(known, &[], None, reason, None)));
+                return Ok(Some(self.epoch(known, &[], None, reason, None, None)));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
             candidate = Some(Leader::new(0, reason, known.detector.store_time()));
@@ -136,14 +136,16 @@ impl<'a> Leadership<'a> {
         if was_sound {
             check_for_lost_messages(&view)?;
         }
-        let decision = leader.decide(&view, &mut |members| self.planner.plan_for(members, view.epoch));
+        let decision = leader.decide(&view, &mut |members, reached| {
+            self.planner.plan_for(members, view.epoch, reached.map(|it| view.committed..it))
+        });
         self.planner.ask(view.epoch, || leader.question(&view));
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {
             Decision::Commit(saved) => (Some(NextRecord::Commit(saved)), None),
-            Decision::NewEpoch { members, plan, reason, handover } => {
-                (Some(self.epoch(known, &members, Some(plan), reason, handover)), None)
+            Decision::NewEpoch { members, plan, reason, handover, recovery } => {
+                (Some(self.epoch(known, &members, Some(plan), reason, handover, recovery)), None)
             }
             Decision::Wait(why) => (None, why),
             Decision::AwaitPlan => {
@@ -164,7 +166,7 @@ impl<'a> Leadership<'a> {
 
     /// The epoch that tells the other machines of a `dead_end`. Like any claim to lead, it needs nobody's consent.
     pub fn last_word(&self, known: &Knowledge, dead_end: &DeadEnd) -> NextRecord {
-        let mut record = self.epoch(known, &[], None, dead_end.to_string(), None);
+        let mut record = self.epoch(known, &[], None, dead_end.to_string(), None, None);
         if let NextRecord::Epoch(epoch) = &mut record {
             epoch.metadata.dead_end = Some(dead_end.clone());
         }
@@ -179,6 +181,7 @@ impl<'a> Leadership<'a> {
         plan: Option<Plan>,
         reason: String,
         handover: Option<Step>,
+        recovery: Option<Recovery>,
     ) -> NextRecord {
         let Knowledge { settings, log, .. } = known;
         let until = members.iter().map(|heartbeat| heartbeat.until).fold(settings.until, Ord::min);
@@ -199,7 +202,7 @@ impl<'a> Leadership<'a> {
         let relieved =
             log.workers().filter(is_relieved).map(|it| Member { hands_over: true, ..it.clone() }).collect();
         let start = handover.unwrap_or(log.committed);
-        let epoch = Epoch {
+        let mut epoch = Epoch {
             number: log.latest_epoch + 1,
             start,
             handover: handover.map(|step| Handover { step, members: givers.len() }),
@@ -215,11 +218,16 @@ impl<'a> Leadership<'a> {
                 machines_wanted: settings.machines,
                 plan,
                 relieved,
+                recovery,
                 dead_end: None,
                 longest_until: (longest > until).then_some(longest),
                 controller: settings.controller,
             },
         };
+        if let Some((recovery, last)) = epoch.metadata.recovery.take().zip(log.epoch.as_ref()) {
+            let copies = recovery::copies(known.network, last, &epoch);
+            epoch.metadata.recovery = Some(Recovery { copies, ..recovery });
+        }
         NextRecord::Epoch(Box::new(epoch))
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct LogView {
     pub earlier_epoch: Option<Epoch>,
     /// How many epochs with members a change of leader has ended since the last commit.
     pub takeovers_since_commit: u32,
+    /// When it last saw a commit, or an epoch in which all begin anew.
+    pub uncommitted_since: Instant,
     pub meter: CostMeter,
 }
 
@@ -34,6 +36,7 @@ impl LogView {
             epoch: None,
             earlier_epoch: None,
             takeovers_since_commit: 0,
+            uncommitted_since: Instant::now(),
             meter: CostMeter::new(log),
         }
     }
@@ -56,6 +59,7 @@ impl LogView {
             self.meter.add(commit, timing, launched);
         }
         (self.committed, self.takeovers_since_commit) = (commit.end(), 0);
+        self.uncommitted_since = Instant::now();
     }
 
     /// Notes an epoch that may be over already. The `previous` one is given if it came with the same read.
@@ -68,6 +72,9 @@ impl LogView {
     pub(super) fn enter(&mut self, latest: &Epoch) -> Result<(), StoreError> {
         if let Some(record) = self.summary.epoch_with_members().filter(|it| it.number > self.latest_epoch) {
             let epoch = if latest.members.is_empty() { Epoch::of(record)? } else { latest.clone() };
+            if epoch.metadata.recovery.is_none() {
+                self.uncommitted_since = Instant::now();
+            }
             self.meter.begin_epoch(self.epoch.insert(epoch));
         }
         let is_replaced =

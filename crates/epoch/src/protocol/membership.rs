@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use ranvier_model::Step;
+use ranvier_plan::Carrier;
 use ranvier_store::{Commit, RunId, SavedState, StateReader};
 use tokio::time::Instant;
 
+use super::kept_work::KeptWork;
 use super::knowledge::{Action, Knowledge};
 use super::loading::Loading;
 use super::probing::Stall;
 use super::saver::Saver;
 use crate::heartbeat::Heartbeat;
+use crate::recovery::Paused;
 use crate::{Assignment, Command, Epoch, Error, Event, Origin, RankEvent, Schedule, Settings};
 
 /// Ranks that fail this often without a commit will not do better next time.
@@ -22,6 +25,8 @@ const WORD_FROM_RANKS: Duration = Duration::from_millis(250);
 pub(crate) struct Membership {
     /// Set while this machine's ranks take part in the latest epoch.
     current: Option<Participation>,
+    /// Set while they have work that the saver has not dropped, which is also during a change of leader.
+    work: Option<KeptWork>,
     pub saver: Saver,
     /// Whether it has committed a window together with others, which shows that they can reach it.
     pub(super) has_committed_with_others: bool,
@@ -48,6 +53,7 @@ impl Membership {
     pub(super) fn new(run: RunId, settings: &Settings, secret: [u8; 32]) -> Self {
         Self {
             current: None,
+            work: None,
             saver: Saver::new(run, settings),
             has_committed_with_others: false,
             rank_failures: 0,
@@ -59,13 +65,17 @@ impl Membership {
         self.current.is_some()
     }
 
-    /// Begins this machine's part in `epoch`. Unless that is a handover, all that belongs to earlier ones is dropped.
+    /// Begins this machine's part in `epoch`. All that belongs to earlier ones is dropped, unless a handover or a recovery
+    /// goes on with it.
     pub(super) fn enter(&mut self, known: &mut Knowledge, epoch: &Epoch) {
-        let last = self.current.take().map(|last| last.epoch);
-        // A machine that was cut off may have missed epochs, and what it has computed meanwhile is void.
-        if epoch.handover.is_none() || last.as_ref().is_none_or(|last| last.number + 1 != epoch.number) {
-            self.roll_back(known);
+        if epoch.members.is_empty() && self.work.is_some() {
+            return self.pause(known, epoch);
         }
+        let (last, work) = (self.current.take().map(|last| last.epoch), self.work.take());
+        // A machine that was cut off may have missed epochs, and what it has computed meanwhile is void.
+        let hands_over =
+            epoch.handover.is_some() && last.as_ref().is_some_and(|last| last.number + 1 == epoch.number);
+        known.heartbeat.paused = None;
         known.heartbeat.enter(epoch.number);
         let (me, committed) = ((known.id(), known.heartbeat.restarts), known.log.committed);
         let with_givers = epoch.while_handing_over(committed).into_owned();
@@ -73,7 +83,10 @@ impl Membership {
             .working_places()
             .find(|&it| (with_givers.members[it].process.id, with_givers.members[it].restarts) == me);
         let Some((place, plan)) = place.zip(with_givers.metadata.plan.clone()) else {
-            if last.is_some() {
+            if !hands_over {
+                self.roll_back(known);
+            }
+            if last.is_some() || work.is_some() {
                 known.command(Command::Halt);
             }
             return;
@@ -81,9 +94,23 @@ impl Membership {
 
         let Epoch { number, start, until, window, .. } = *epoch;
         let (ranks, mut schedule) = (with_givers.ranks_of(place), epoch.first_schedule());
+        let work =
+            KeptWork::new(work, epoch, ranks.clone().map(|rank| plan.owned(known.network, rank)).collect());
+        let (kept_epochs, neurons) = (work.earlier_epochs(), work.to_load());
+        if !hands_over && kept_epochs == 0 {
+            self.roll_back(known);
+        }
         match epoch.working_places().position(|working| working == place) {
-            Some(share) => self.saver.join(number, share, epoch.workers().count(), ranks.clone()),
+            Some(share) => {
+                self.saver.join(number, share, epoch.workers().count(), ranks.clone());
+                self.work = Some(work);
+            }
             None => schedule.limit = start,
+        }
+        if kept_epochs > 0 {
+            known.actions.push(Action::CancelLoad);
+            known.news.saved.clear();
+            self.saver.inherit(std::mem::take(&mut known.heartbeat.saved));
         }
         let earlier = known.log.earlier_epoch.as_ref().filter(|_| epoch.handover.is_some());
         let (origin, loading) = match earlier
@@ -95,7 +122,6 @@ impl Membership {
             ),
             None if start == 0 => (Origin::Model, None),
             None => {
-                let neurons = Vec::from_iter(ranks.clone().flat_map(|rank| plan.owned(known.network, rank)));
                 (Origin::Store, StateReader::of_last_commit(&known.log.summary, &neurons).map(Loading::new))
             }
         };
@@ -123,11 +149,26 @@ impl Membership {
             window,
             schedule,
             origin,
+            keeps_spikes: epoch.workers().count() > 1 && known.settings.carrier != Carrier::Mpi,
+            kept_epochs,
+            copies: epoch.metadata.recovery.as_ref().map(|it| it.copies.clone()).unwrap_or_default(),
         })));
+    }
+
+    /// Has the ranks wait for the epoch that follows a new leader's `claim`. Saving goes on meanwhile.
+    fn pause(&mut self, known: &mut Knowledge, claim: &Epoch) {
+        if let Some(Participation { epoch, schedule, .. }) = self.current.take() {
+            let step = known.heartbeat.furthest_step().unwrap_or(epoch.start);
+            known.heartbeat.paused = Some(Paused { epoch: epoch.number, step, ends: schedule.ends });
+            known.actions.push(Action::CancelLoad);
+            known.command(Command::Pause);
+        }
+        known.heartbeat.enter(claim.number);
     }
 
     /// Drops what has been computed since the last commit.
     fn roll_back(&mut self, known: &mut Knowledge) {
+        self.work = None;
         known.actions.push(Action::CancelTransfers);
         self.saver.roll_back(known.log.committed);
         known.heartbeat.saved.clear();
@@ -194,7 +235,7 @@ impl Membership {
     /// Forgets what a commit has made needless, and tells the ranks of it.
     pub(super) fn handle_commit(&mut self, known: &mut Knowledge, commit: &Commit) {
         known.heartbeat.saved.retain(|saved| saved.share.end > commit.end());
-        self.saver.committed(commit.start);
+        self.saver.committed(commit.start, commit.computing_epoch());
         if self.is_member() || known.stands_by() {
             self.rank_failures = 0;
         }
@@ -265,6 +306,7 @@ impl Membership {
                 let limit = Some(current.schedule.limit).filter(|&limit| limit < current.epoch.until);
                 let delay = 3 * known.intervals().linked_heartbeat() / 2;
                 let earlier = known.heartbeat.position.replace(position);
+                self.work.iter_mut().filter(|_| earlier.is_none()).for_each(KeptWork::note_begun);
                 known.news.is_unwritten |= position.is_urgent(earlier, limit, delay) && !known.leads();
             }
             (RankEvent::Progress { step, waiting_for, standstill, .. }, Some(current)) => {
@@ -291,6 +333,13 @@ impl Membership {
                     known.news.is_unwritten = true;
                     self.count_failure(&reason)?;
                     known.report(Event::Warning(format!("{reason}; trying again")));
+                }
+            }
+            (RankEvent::CannotKeep { reason, .. }, Some(_)) => {
+                if !std::mem::replace(&mut known.heartbeat.must_roll_back, true) {
+                    self.roll_back(known);
+                    known.news.is_unwritten = true;
+                    known.report(Event::Warning(format!("{reason}; the run goes back to the last commit")));
                 }
             }
             (RankEvent::Probed { unanswered, .. }, Some(current)) => {

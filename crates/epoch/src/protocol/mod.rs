@@ -5,6 +5,7 @@
 //! the [`Action`]s. The parts share nothing but the machine's [`Knowledge`].
 
 mod fault_search;
+mod kept_work;
 mod knowledge;
 mod leadership;
 mod loading;

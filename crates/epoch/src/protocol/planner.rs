@@ -1,17 +1,19 @@
 //! What the leader asks of [planning](crate::planning): plans for new members, and better ones from measured costs.
 
 use std::collections::BTreeMap;
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Range};
 use std::task::Poll;
 use std::time::Duration;
 
+use ranvier_model::Step;
 use ranvier_plan::{Measured, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
 use crate::epoch::Epoch;
 use crate::heartbeat::Heartbeat;
-use crate::planning::{Answer, Question};
+use crate::leader::surviving_place;
+use crate::planning::{Answer, Loss, Question};
 use crate::{Settings, Timing};
 
 /// The balancer takes a core from the ranks while it thinks, so it gets no more than one part in this many of the time.
@@ -23,8 +25,9 @@ pub(crate) struct Planner<'a> {
     pub question: Option<Question>,
     /// There is one question at a time, so that none waits until it is out of date.
     open: Option<OpenQuestion>,
-    /// By the ids of their machines: those that were made to follow the epoch with the number `plans_follow`.
-    plans: BTreeMap<Vec<u64>, Plan>,
+    /// By the ids of their machines, and by whether they are for a recovery: those that were made to follow the epoch with
+    /// the number `plans_follow`.
+    plans: BTreeMap<(Vec<u64>, bool), Plan>,
     plans_follow: Option<u64>,
     /// Sets of machines found too small. A waiting leader asks at every poll, and planning is not free.
     refused: BTreeMap<Vec<u64>, String>,
@@ -41,6 +44,7 @@ struct OpenQuestion {
     epoch: Option<u64>,
     /// Of the machines for which a plan was asked.
     ids: Vec<u64>,
+    is_for_recovery: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -59,11 +63,12 @@ impl<'a> Planner<'a> {
     }
 
     /// A plan for `members`, with all that the plan of the `last` epoch knew. If it has yet to be made, ask again after
-    /// the next answer.
+    /// the next answer. Survivors keep their neurons if they have `kept` the work of some steps, and such a plan fits.
     pub(super) fn plan_for(
         &mut self,
         members: &[&Heartbeat],
         last: Option<&Epoch>,
+        kept: Option<Range<Step>>,
     ) -> Poll<Result<Plan, String>> {
         let ids: Vec<_> = members.iter().map(|heartbeat| heartbeat.id()).collect();
         if let Some(lack) = self.refused.get(&ids) {
@@ -73,16 +78,23 @@ impl<'a> Planner<'a> {
         let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
         let is_for_them = |plan: &&Plan| plan.machines().iter().eq(members.iter().map(|it| &it.capacity));
         let first = self.first_plan.filter(|_| last_plan.is_none()).filter(is_for_them);
-        if let Some(plan) = first.or(self.plans.get(&ids).filter(|_| self.plans_follow == epoch)) {
+        let is_for_recovery = kept.is_some();
+        let made = self.plans.get(&(ids.clone(), is_for_recovery)).filter(|_| self.plans_follow == epoch);
+        if let Some(plan) = first.or(made) {
             return Poll::Ready(Ok(plan.clone()));
         }
         if self.open.is_none() {
             let place = |heartbeat: &Heartbeat| last.and_then(|last| last.place_of(heartbeat.id()));
-            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids });
+            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids, is_for_recovery });
             self.question = Some(Question::Plan {
                 members: members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect(),
                 listeners: members.iter().filter_map(|heartbeat| heartbeat.listeners.clone()).collect(),
                 last: last_plan.cloned(),
+                loss: kept.zip(last).map(|(kept, last)| Loss {
+                    members: members.iter().map(|it| (it.capacity, surviving_place(last, it))).collect(),
+                    behind: kept.end - kept.start,
+                    left: last.until.saturating_sub(kept.end),
+                }),
             });
         }
         Poll::Pending
@@ -99,20 +111,21 @@ impl<'a> Planner<'a> {
             && let Some(question) = question()
         {
             let epoch = present.map(|present| present.number);
-            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids: Vec::new() });
+            self.open =
+                Some(OpenQuestion { since: Instant::now(), epoch, ids: Vec::new(), is_for_recovery: false });
             self.question = Some(question);
         }
     }
 
     /// Keeps a plan. Any other answer is given back, if it is about the `present` epoch.
     pub(super) fn handle_answer(&mut self, answer: Answer, present: Option<&Epoch>) -> Option<Answer> {
-        let OpenQuestion { since, epoch, ids } = self.open.take()?;
+        let OpenQuestion { since, epoch, ids, is_for_recovery } = self.open.take()?;
         match answer {
             Answer::Plan(Ok(plan)) => {
                 if std::mem::replace(&mut self.plans_follow, epoch) != epoch {
                     self.plans.clear();
                 }
-                self.plans.insert(ids, plan);
+                self.plans.insert((ids, is_for_recovery), plan);
             }
             Answer::Plan(Err(lack)) => _ = self.refused.insert(ids, lack),
             Answer::Proposal(_) | Answer::Room(_) => {
@@ -136,6 +149,10 @@ impl<'a> Planner<'a> {
         let storing_s = timing.storing_us.iter().max().map_or(0.0, |&us| us as f64 / 1e6);
         self.move_s += storing_s;
         let Some(plan) = &epoch.metadata.plan else { return };
+        // Such a window was computed under two plans, and has the wait for a lost machine.
+        if epoch.metadata.recovery.as_ref().is_some_and(|recovery| commit.start <= recovery.reached) {
+            return;
+        }
         let links =
             timing.round_trips_us.iter().map(|&(rank, peer, time_us)| ([rank, peer], time_us as f64 / 1e6));
         let (busy_s, wall_s) = busy_and_wall_s(timing, plan.ranks() as usize);

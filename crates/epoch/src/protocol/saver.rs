@@ -22,8 +22,8 @@ pub(crate) struct Saver {
     /// The step whose state waits for now.
     deferred: Option<Step>,
     kept_state_bytes: u64,
-    /// By epoch: this machine's place among those that save, and its ranks. There are two during a handover.
-    roles: BTreeMap<u64, (usize, Range<Rank>)>,
+    /// By epoch. There are several after a handover or a recovery.
+    roles: BTreeMap<u64, Role>,
     /// By their starts.
     windows: BTreeMap<Step, Window>,
     /// Each with the start of its window, by a number that is never used again.
@@ -33,9 +33,27 @@ pub(crate) struct Saver {
     kept: Vec<(Step, EncodedPart)>,
 }
 
+/// What becomes of the pieces of one epoch.
+#[derive(Clone)]
+struct Role {
+    /// The epoch whose shares they go into. It is a later one if that has inherited them.
+    epoch: u64,
+    /// This machine's place among those that save there.
+    share: usize,
+    /// Its ranks, as the pieces number them.
+    ranks: Range<Rank>,
+}
+
+struct OpenWindow {
+    builder: ShareBuilder,
+    /// The costs of the ranks that have finished it, by their places in the machine.
+    finished: BTreeMap<Rank, PhaseTimes>,
+    /// What it has cost in earlier epochs.
+    inherited: Timing,
+}
+
 enum Window {
-    /// With the costs of the ranks that have finished it.
-    Open(Box<ShareBuilder>, BTreeMap<Rank, PhaseTimes>),
+    Open(Box<OpenWindow>),
     Finished(Box<Saved>),
 }
 
@@ -58,8 +76,29 @@ impl Saver {
     /// From now on it takes the pieces of these ranks in this epoch, for one of so many `shares`.
     pub fn join(&mut self, epoch: u64, share: usize, shares: usize, ranks: Range<Rank>) {
         self.limit.is_alone = shares == 1;
-        self.roles.retain(|&earlier, _| earlier + 1 == epoch);
-        self.roles.insert(epoch, (share, ranks));
+        self.roles.insert(epoch, Role { epoch, share, ranks });
+    }
+
+    /// The epoch that it has just joined takes over all uncommitted windows, those that were `saved` too. Each rank
+    /// finishes them once more, with the output of the neurons that it inherits.
+    pub fn inherit(&mut self, saved: Vec<Saved>) {
+        let (_, &Role { epoch, share, .. }) = self.roles.last_key_value().expect("it has joined an epoch");
+        self.roles.values_mut().for_each(|role| (role.epoch, role.share) = (epoch, share));
+        let saved = saved.into_iter().map(|saved| (saved.share.start, Window::Finished(saved.into())));
+        for (start, window) in std::mem::take(&mut self.windows).into_iter().chain(saved) {
+            let (mut builder, inherited) = match window {
+                Window::Open(open) => {
+                    let add = |timing: Timing, (&slot, times)| timing.with_rank(slot, times);
+                    (open.builder, open.finished.iter().fold(open.inherited, add))
+                }
+                Window::Finished(saved) => {
+                    (ShareBuilder::reopen(self.run, saved.share, self.limit.part_bytes()), saved.timing)
+                }
+            };
+            self.queue(start, Vec::from_iter(builder.pass_to(Author::Epoch(epoch), share)));
+            let open = OpenWindow { builder, finished: BTreeMap::new(), inherited };
+            self.windows.insert(start, Window::Open(open.into()));
+        }
     }
 
     /// Forgets all that comes after the `committed` step.
@@ -68,8 +107,10 @@ impl Saver {
         self.kept.retain(|&(start, _)| start < committed);
     }
 
-    /// The window after `start` is committed, so no rollback needs an earlier state.
-    pub fn committed(&mut self, start: Step) {
+    /// The window after `start` is committed, with the shares of this `epoch`. So no rollback needs an earlier state, and
+    /// no more pieces come for an earlier epoch.
+    pub fn committed(&mut self, start: Step, epoch: u64) {
+        self.roles.retain(|_, role| role.epoch >= epoch);
         self.kept.retain(|&(kept, _)| kept >= start);
     }
 
@@ -102,26 +143,34 @@ impl Saver {
 
     /// Gives the end of the piece's window, if all ranks have now finished it.
     pub fn push(&mut self, RankPiece { epoch, rank, start, piece, phase_times }: RankPiece) -> Option<Step> {
-        let (share, ranks) = self.roles.get(&epoch)?.clone();
-        let part_bytes = self.limit.part_bytes();
-        let (mut builder, mut finished) = match self.windows.remove(&start) {
-            Some(Window::Open(builder, finished)) => (builder, finished),
-            _ => (
-                Box::new(ShareBuilder::new(self.run, Author::Epoch(epoch), share, start, part_bytes)),
-                BTreeMap::new(),
-            ),
+        let Role { epoch: author, share, ranks } = self.roles.get(&epoch)?.clone();
+        let (part_bytes, is_inherited) = (self.limit.part_bytes(), author != epoch);
+        let mut open = match self.windows.remove(&start) {
+            Some(Window::Open(open)) => open,
+            _ => Box::new(OpenWindow {
+                builder: ShareBuilder::new(self.run, Author::Epoch(author), share, start, part_bytes),
+                finished: BTreeMap::new(),
+                inherited: Timing::default(),
+            }),
         };
-        builder.set_part_bytes(part_bytes);
-        self.queue(start, builder.push(piece));
-        finished.extend(phase_times.map(|phase_times| (rank, phase_times)));
-        if finished.len() < ranks.len() {
-            self.windows.insert(start, Window::Open(builder, finished));
+        open.builder.set_part_bytes(part_bytes);
+        // Each epoch's first rank saves all inputs since its start.
+        self.queue(start, open.builder.push(if is_inherited { piece.without_inputs() } else { piece }));
+        match phase_times {
+            Some(times) if is_inherited => {
+                open.inherited = open.inherited.with_rank(rank - ranks.start, &times)
+            }
+            Some(times) => _ = open.finished.insert(rank - ranks.start, times),
+            None => {}
+        }
+        if open.finished.len() < ranks.len() {
+            self.windows.insert(start, Window::Open(open));
             return None;
         }
-        let (share, last_parts) = builder.finish();
+        let (share, last_parts) = open.builder.finish();
         self.queue(start, last_parts);
-        let (end, timing) =
-            (share.end, Timing::from_phase_times(ranks.start, &Vec::from_iter(finished.into_values())));
+        let timing = Timing::from_phase_times(ranks.start, &Vec::from_iter(open.finished.into_values()));
+        let (end, timing) = (share.end, timing.inheriting(open.inherited));
         self.windows.insert(start, Window::Finished(Box::new(Saved { share, timing })));
         Some(end)
     }

@@ -124,8 +124,14 @@ pub async fn close_open_run(store: &Store, step: Step) -> Result<(), StoreError>
     let mut log = store.existing_summary().await?;
     while let Some(last) = closing(&log).transpose()? {
         let (reason, number) = ("its script has ended".into(), last.number + 1);
-        let metadata =
-            EpochMetadata { reason, plan: None, relieved: Vec::new(), longest_until: None, ..last.metadata };
+        let metadata = EpochMetadata {
+            reason,
+            plan: None,
+            relieved: Vec::new(),
+            recovery: None,
+            longest_until: None,
+            ..last.metadata
+        };
         let end =
             Epoch { number, start: step, handover: None, until: step, members: Vec::new(), metadata, ..last };
         let record = end.record(&log);

@@ -107,6 +107,11 @@ impl WindowScheduler {
         }
     }
 
+    /// The ranks have kept a window that they `began` in an earlier epoch, so it is due no later than it was there.
+    pub fn continue_window(&mut self, began: Instant) {
+        self.window_began = Some(began);
+    }
+
     pub fn schedule(&self) -> &Schedule {
         &self.schedule
     }

@@ -27,6 +27,10 @@ pub struct WindowTracker {
     committed: Step,
     /// Where the window in progress began.
     start: Step,
+    /// The uncommitted ends at which the rank has begun to save neurons, in this epoch or in one whose work it has kept.
+    ended: Vec<Step>,
+    /// The step that the neurons of such an epoch have reached. No other window can end before it.
+    reached: Step,
     schedule: Schedule,
     /// The latest, and when it was made.
     proposal: Option<(Proposal, Instant)>,
@@ -53,6 +57,8 @@ impl WindowTracker {
             fixed_steps,
             committed,
             start,
+            ended: Vec::new(),
+            reached: start,
             schedule,
             proposal: None,
             answer_times: earlier.map_or([Duration::MAX; 2], |earlier| earlier.answer_times),
@@ -60,6 +66,20 @@ impl WindowTracker {
             told: None,
             instructions: (until == OPEN_END).then(|| InstructionQueue::new(start)),
         }
+    }
+
+    /// The rank keeps neurons that have taken `step` under an `earlier` tracker.
+    pub fn keep_work(&mut self, earlier: &Self, step: Step) {
+        self.ended = earlier.ended.iter().copied().filter(|&end| end > self.start).collect();
+        self.reached = earlier.reached.max(step);
+    }
+
+    /// Whether a rank that has taken `step` is about to cut its windows otherwise than it has for the neurons that it kept.
+    pub fn is_at_odds(&self, step: Step) -> bool {
+        let has_ended = step > self.start && self.ended.contains(&step);
+        let is_ending = self.ends_at(step);
+        self.reached > self.until
+            || if has_ended { step < self.scheduled_stop() } else { is_ending && step < self.reached }
     }
 
     /// Takes in the leader's latest word, for a rank that has taken `step`.
@@ -78,6 +98,7 @@ impl WindowTracker {
                 step.saturating_add(ahead).min(self.limit()).max(step).max(self.start + 1).min(self.until);
             // A controller may never let it get any further.
             let step = self.instructions.as_ref().map_or(step, |queue| step.min(queue.furthest()));
+            let step = step.max(self.reached);
             self.proposal = Some((Proposal { request, step }, now));
         }
     }
@@ -92,6 +113,12 @@ impl WindowTracker {
     /// All through `step` is committed.
     pub fn commit(&mut self, step: Step) {
         self.committed = self.committed.max(step);
+        self.ended.retain(|&end| end > step);
+    }
+
+    /// The last step that is known to be committed.
+    pub fn committed(&self) -> Step {
+        self.committed
     }
 
     /// What to report to the leader about a rank that has taken `step`, if anything.
@@ -114,6 +141,10 @@ impl WindowTracker {
 
     /// The step that the rank may not pass for now.
     pub fn stop(&self) -> Step {
+        self.ended.iter().copied().filter(|&end| end > self.start).fold(self.scheduled_stop(), Step::min)
+    }
+
+    fn scheduled_stop(&self) -> Step {
         let promised = self.proposal.filter(|_| self.schedule.request.is_some());
         let permitted = self.instructions.as_ref().map_or(Step::MAX, InstructionQueue::permitted);
         promised
@@ -140,6 +171,13 @@ impl WindowTracker {
     /// Whether several windows may be committed as one. Those of a fixed length may not.
     pub fn may_be_joined(&self) -> bool {
         self.fixed_steps.is_none()
+    }
+
+    /// The rank is about to hand over some of its state at this `end` of the window in progress.
+    pub fn begin_saving(&mut self, end: Step) {
+        if !self.ended.contains(&end) {
+            self.ended.push(end);
+        }
     }
 
     /// The window in progress has been handed over for saving, with this last step.

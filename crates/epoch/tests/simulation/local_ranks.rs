@@ -10,9 +10,9 @@ use ranvier_epoch::{
     Assignment, Command, DeadEnd, Listeners, OPEN_END, Origin, PhaseTimes, Position, RankEvent, RankPiece,
     Reply, WindowTracker,
 };
-use ranvier_exchange::{Exchange, Migration, pace_neighbours};
+use ranvier_exchange::{Chunk, Exchange, Fired, KeptSpikes, Migration, pace_neighbours};
 use ranvier_model::{NeuronId, Spike, Step};
-use ranvier_plan::Rank;
+use ranvier_plan::{Rank, neurons_without};
 use ranvier_store::{RankOutput, SavedState};
 use tokio::time::Instant;
 
@@ -59,12 +59,20 @@ pub struct RunningRanks {
     is_loading: bool,
     position: Option<Position>,
     is_stalled: bool,
+    is_paused: bool,
 }
 
 struct SimulatedRank {
+    epoch: u64,
     rank: Rank,
+    /// Without those that wait.
     owned: Vec<Range<NeuronId>>,
     neurons: Neurons,
+    /// The rank as it was in an earlier epoch whose work it keeps.
+    waiting: Option<Box<SimulatedRank>>,
+    kept: KeptSpikes,
+    /// Of the spikes of the neurons that it inherits.
+    copies: Vec<Chunk>,
     exchange: Exchange,
     migration: Migration,
     /// The frames with the neurons that it hands over, until they are sent.
@@ -72,8 +80,8 @@ struct SimulatedRank {
     has_begun: bool,
     /// Whether a controller has yet to say what the model is.
     awaits_model: bool,
-    /// The spikes through this step belong in no reply that is still to come.
-    replied_through: Step,
+    /// Those of the present instruction.
+    spikes_for_reply: Vec<Spike>,
     windows: WindowTracker,
     position: Option<Position>,
     receivers: BTreeSet<Rank>,
@@ -87,10 +95,101 @@ struct SimulatedRank {
 }
 
 impl SimulatedRank {
-    fn load(&mut self, state: &SavedState) -> u64 {
+    fn load(&mut self, state: &SavedState) {
         let SavedState { states, in_flight, .. } = state.slice(&self.owned);
         self.fired.extend(in_flight);
-        self.neurons.load(&states)
+        self.neurons.load(&states);
+    }
+
+    /// Its earlier selves that wait, from the earliest step to the latest.
+    fn all_waiting(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(self.waiting.as_deref(), |it| it.waiting.as_deref())
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.waiting.as_ref().is_some_and(|waiting| waiting.neurons.step == self.neurons.step)
+    }
+
+    fn hand_over(
+        &self,
+        world: &World,
+        machine: &Machine,
+        output: &RankOutput,
+        phase_times: Option<PhaseTimes>,
+    ) {
+        let (start, piece) = (self.windows.start(), output.encode(&world.experiment.network));
+        machine.hand_over(RankPiece { epoch: self.epoch, rank: self.rank, start, piece, phase_times });
+    }
+
+    fn flush(&mut self, world: &World, machine: &Machine, phase_times: Option<PhaseTimes>) {
+        if self.windows.start() < self.neurons.step {
+            let output = self.take_spikes();
+            self.hand_over(world, machine, &output, phase_times);
+        }
+    }
+
+    fn recover(
+        &mut self,
+        world: &World,
+        machine: &Machine,
+        assignment: &Assignment,
+        waiting: Option<Box<Self>>,
+    ) {
+        let (network, &Assignment { epoch, start, ref plan, .. }) =
+            (self.neurons.network.clone(), assignment);
+        self.waiting = waiting;
+        if let Some(waiting) = &mut self.waiting {
+            if !waiting.kept.reaches_back_to(start) {
+                self.is_broken = true;
+                return machine.report(RankEvent::CannotKeep { epoch, reason: "spikes were dropped".into() });
+            }
+            waiting.flush(world, machine, Some(PhaseTimes::default()));
+            self.windows.keep_work(&waiting.windows, waiting.neurons.step);
+        }
+        self.owned =
+            self.all_waiting().fold(self.owned.clone(), |rest, it| neurons_without(&rest, &it.owned));
+        self.neurons = Neurons::new(&network, &self.owned, start);
+        let heirs = Vec::from_iter(assignment.heirs(self.rank).map(|heir| plan.owned(&network, heir)));
+        let copies =
+            self.waiting.as_ref().map_or(&self.kept, |waiting| &waiting.kept).copies_for(&heirs, start);
+        for (heir, copies) in assignment.heirs(self.rank).zip(copies) {
+            if heir == self.rank {
+                self.copies = copies;
+            } else {
+                let frames = Migration::frames(postcard::to_stdvec(&copies).unwrap().into());
+                self.leaving.extend(frames.map(|frame| (heir, frame)));
+            }
+        }
+    }
+
+    fn begin_exchange(&mut self, most_bytes: usize) {
+        self.neurons.hear(&self.fired);
+        let mut kept =
+            std::mem::take(self.waiting.as_mut().map_or(&mut self.kept, |waiting| &mut waiting.kept));
+        let waiting = std::iter::successors(self.waiting.as_deref(), |it| it.waiting.as_deref());
+        let mut waiting = Vec::from_iter(waiting.map(|it| (it.neurons.step, &it.owned[..])));
+        waiting.reverse();
+        let in_flight = Fired { spikes: self.fired.clone(), payloads: Vec::new() };
+        kept.begin(&mut self.exchange, (&self.owned, &in_flight), &self.copies, &waiting, most_bytes);
+        self.kept = kept;
+    }
+
+    fn join_the_waiting(&mut self, world: &World, machine: &Machine) {
+        let place = (self.neurons.step, self.windows.start());
+        while let Some(waiting) = self.waiting.take_if(|it| (it.neurons.step, it.windows.start()) == place) {
+            self.flush(world, machine, None);
+            self.owned.extend(waiting.owned);
+            self.owned.sort_by_key(|range| range.start);
+            self.fired.extend(waiting.fired);
+            self.fired.sort();
+            self.neurons.join(waiting.neurons);
+            self.neurons.hear(&self.fired);
+            let again = self.kept.join(&mut self.exchange, &self.owned);
+            if world.bug != Some(Bug::ForgetAtJoin) {
+                self.neurons.hear(&again.spikes);
+            }
+            self.waiting = waiting.waiting;
+        }
     }
 
     fn state_of(&self, world: &World, neurons: &[Range<NeuronId>]) -> SavedState {
@@ -115,6 +214,7 @@ impl SimulatedRank {
     fn hear_others(&mut self) {
         let mut heard = Vec::new();
         self.exchange.take_received(&mut heard);
+        self.kept.note_received(&heard, &[]);
         self.neurons.hear(&heard);
     }
 
@@ -125,15 +225,16 @@ impl SimulatedRank {
             let Some(due) = queue.due(step) else { return };
             if !due.queries.is_empty() {
                 self.exchange.flush(step);
-                if self.exchange.lacking().is_some() && world.bug != Some(Bug::AnswerOnPartialInput) {
+                let lacks_spikes =
+                    self.exchange.lacking().is_some() && world.bug != Some(Bug::AnswerOnPartialInput);
+                if lacks_spikes || self.waiting.is_some() {
                     return;
                 }
             }
             let answers =
                 due.queries.iter().map(|_| self.neurons.read().to_le_bytes().to_vec().into()).collect();
-            let after = std::mem::replace(&mut self.replied_through, step);
+            let spikes = std::mem::take(&mut self.spikes_for_reply);
             if let Some(number) = queue.finish() {
-                let spikes = self.fired.iter().filter(|spike| spike.step > after).copied().collect();
                 world.script.tell(Word::Reply(Reply { epoch, number, spikes, answers }));
             }
         }
@@ -146,7 +247,10 @@ impl RunningRanks {
             if world.bug == Some(Bug::KeepOldModel) { &world.experiment } else { &machine.experiment };
         let (network, Assignment { plan, start, .. }) = (&experiment.network, &assignment);
         let is_handover = matches!(assignment.origin, Origin::Handover { .. });
-        let mut earlier = earlier.filter(|it| is_handover && it.assignment.epoch + 1 == assignment.epoch);
+        let mut earlier = earlier.filter(|it| {
+            let epoch = it.assignment.epoch;
+            is_handover && epoch + 1 == assignment.epoch || assignment.keeps_work_of(epoch)
+        });
         let mut earlier_ranks =
             earlier.as_mut().map(|it| std::mem::take(&mut it.ranks)).unwrap_or_default().into_iter();
         let worker = |rank| {
@@ -154,7 +258,12 @@ impl RunningRanks {
                 (plan.owned(network, rank), plan.routes(network, rank), assignment.moves(network, rank));
             let before = earlier_ranks.next();
             let neighbours = pace_neighbours(&assignment.working, rank);
+            let keeper = assignment.keeper(rank);
             let mut worker = SimulatedRank {
+                epoch: assignment.epoch,
+                waiting: None,
+                kept: KeptSpikes::new(network.memory_steps(), world.chunk_steps.get()),
+                copies: Vec::new(),
                 rank,
                 neurons: Neurons::new(network, &owned, *start),
                 owned,
@@ -163,13 +272,16 @@ impl RunningRanks {
                     .iter()
                     .map(|channel| channel.to)
                     .chain(neighbours.clone())
+                    .chain(keeper)
                     .collect(),
-                exchange: Exchange::new(network, routes, *start).keeping_pace(&neighbours, LEAD_BYTES),
-                migration: Migration::new(moves.senders),
+                exchange: Exchange::new(network, routes, *start)
+                    .keeping_pace(&neighbours, LEAD_BYTES)
+                    .keeping_copies(keeper, &assignment.wards(rank)),
+                migration: Migration::new(moves.senders.into_iter().chain(assignment.copy_senders(rank))),
                 leaving: Vec::new(),
                 has_begun: false,
                 awaits_model: assignment.until == OPEN_END,
-                replied_through: *start,
+                spikes_for_reply: Vec::new(),
                 windows: assignment.tracker(before.as_ref().map(|it| &it.windows)),
                 position: None,
                 fired: Vec::new(),
@@ -178,6 +290,12 @@ impl RunningRanks {
                 is_broken: false,
                 idle_ticks: 0,
             };
+            if !is_handover {
+                // A rank that had not begun has only what it kept from the epochs before.
+                let begun = before.and_then(|it| if it.has_begun { Some(it.into()) } else { it.waiting });
+                worker.recover(world, machine, &assignment, begun);
+                return worker;
+            }
             let Some((mut before, earlier)) =
                 before.filter(|it| it.neurons.step == *start).zip(earlier.as_ref())
             else {
@@ -203,15 +321,23 @@ impl RunningRanks {
             is_loading: matches!(assignment.origin, Origin::Store),
             position: None,
             is_stalled: false,
+            is_paused: false,
             assignment,
         }
+    }
+
+    pub fn pause(&mut self) {
+        self.is_paused = true;
     }
 
     pub fn obey(&mut self, machine: &Machine, mut command: Command) {
         for worker in &mut self.ranks {
             match command.clone().unless_for(&mut worker.windows, worker.neurons.step) {
                 Some(Command::Load(state)) => {
-                    let neurons = worker.load(&state);
+                    worker.load(&state);
+                    let neurons = state
+                        .slice(&self.assignment.plan.owned(&worker.neurons.network, worker.rank))
+                        .neuron_count();
                     machine.report(RankEvent::Loaded { epoch: self.assignment.epoch, neurons });
                 }
                 Some(Command::Start) => self.is_loading = false,
@@ -236,7 +362,7 @@ impl RunningRanks {
 
     /// Every rank receives, takes a few steps if it may, and sends.
     pub fn tick(&mut self, world: &World, machine: &Machine) {
-        if Instant::now() < self.built || self.is_loading {
+        if Instant::now() < self.built || self.is_loading || self.is_paused {
             return;
         }
         let epoch = self.assignment.epoch;
@@ -248,7 +374,10 @@ impl RunningRanks {
                 if !worker.migration.awaits(frame.from) {
                     worker.exchange.handle(frame.from, &frame.bytes).unwrap();
                 } else if let Some(message) = worker.migration.handle(frame.from, &frame.bytes) {
-                    worker.load(&postcard::from_bytes(&message).unwrap());
+                    match self.assignment.origin {
+                        Origin::Handover { .. } => worker.load(&postcard::from_bytes(&message).unwrap()),
+                        _ => worker.copies.extend(postcard::from_bytes::<Vec<Chunk>>(&message).unwrap()),
+                    }
                 }
             }
             is_held
@@ -297,13 +426,24 @@ impl RunningRanks {
 
     fn step(&self, world: &World, machine: &Machine, worker: &mut SimulatedRank) {
         if !std::mem::replace(&mut worker.has_begun, true) {
-            worker.neurons.hear(&worker.fired);
-            worker.exchange.publish(self.assignment.start, &worker.fired);
+            worker.begin_exchange(if self.assignment.keeps_spikes {
+                world.kept_spike_bytes.get()
+            } else {
+                0
+            });
         }
+        worker.kept.forget_before(worker.windows.committed());
+        worker.kept.publish_ahead(&mut worker.exchange);
         worker.hear_others();
         let is_impatient = world.bug == Some(Bug::StepOnPartialInput) && worker.idle_ticks > 21;
-        let until =
-            worker.exchange.horizon().saturating_add(is_impatient.into()).min(worker.neurons.step + 3);
+        // Fewer neurons take their steps sooner.
+        let waiting: usize = worker.all_waiting().map(|it| it.neurons.states.len()).sum();
+        let steps = 3 + 3 * waiting / worker.neurons.states.len().max(1);
+        let until = worker
+            .exchange
+            .horizon()
+            .saturating_add(is_impatient.into())
+            .min(worker.neurons.step + steps as Step);
         if worker.neurons.step < worker.windows.stop().min(worker.exchange.pace().limit()) {
             worker.exchange.spend(world.physics.tick * machine.slowness.get());
         }
@@ -313,16 +453,23 @@ impl RunningRanks {
                     && self.assignment.start == 0
                     && self.assignment.epoch <= 2));
         loop {
+            worker.join_the_waiting(world, machine);
             worker.follow_instructions(world, self.assignment.epoch);
             let step = worker.neurons.step;
-            worker.position = worker.windows.poll_position(step, Instant::now()).or(worker.position);
+            if !worker.has_caught_up() {
+                worker.position = worker.windows.poll_position(step, Instant::now()).or(worker.position);
+            }
             let ends_here = worker.windows.ends_at(step);
             let is_one_short = ends_here && is_late && step < self.assignment.until;
-            if machine.pieces_held() >= PIECES_HELD {
+            if worker.windows.is_at_odds(step) {
+                worker.is_broken = true;
+                return machine
+                    .report(RankEvent::CannotKeep { epoch: worker.epoch, reason: "other windows".into() });
+            } else if machine.pieces_held() >= PIECES_HELD {
                 return;
             } else if ends_here && !is_one_short {
                 self.end_window(world, machine, worker, step);
-            } else if step < until.min(worker.exchange.pace().limit())
+            } else if step < until.min(worker.exchange.pace().limit()).min(worker.kept.limit())
                 && (is_one_short || step < worker.windows.stop())
             {
                 let is_unchanged = machine.experiment.change_at.is_none();
@@ -334,9 +481,14 @@ impl RunningRanks {
                     return machine
                         .report(RankEvent::DeadEnd(DeadEnd { step: step + 1, reason: "NaN".into() }));
                 }
+                let of_waiting = worker.kept.of_waiting(step + 1).spikes;
+                worker.neurons.hear(&of_waiting);
                 let fired = worker.neurons.take_step();
                 world.auditor.stepped(&worker.neurons);
-                worker.exchange.publish(step + 1, &fired);
+                worker.kept.publish(&mut worker.exchange, step + 1, &fired, &[]).unwrap();
+                worker
+                    .spikes_for_reply
+                    .extend(of_waiting.iter().filter(|spike| spike.step > step).chain(&fired));
                 worker.fired.extend(fired);
                 worker.idle_ticks = 0;
                 if is_one_short {
@@ -353,8 +505,7 @@ impl RunningRanks {
                     .nth(SPIKES_A_PIECE)
                     .is_some_and(|it| it.step > worker.streamed_through)
                 {
-                    let output = worker.take_spikes();
-                    self.hand_over(world, machine, worker, &output, None);
+                    worker.flush(world, machine, None);
                 }
             } else {
                 return;
@@ -376,33 +527,15 @@ impl RunningRanks {
         };
         let SavedState { states, in_flight, .. } = worker.state_of(world, &worker.owned);
         let spikes = RankOutput { step: end, in_flight, ..worker.take_spikes() };
-        self.hand_over(world, machine, worker, &spikes, None);
-        self.hand_over(
+        worker.windows.begin_saving(end);
+        worker.hand_over(world, machine, &spikes, None);
+        worker.hand_over(
             world,
             machine,
-            worker,
             &RankOutput { step: end, states, ..RankOutput::default() },
             Some(phase_times),
         );
         worker.windows.finish_window(end);
-    }
-
-    fn hand_over(
-        &self,
-        world: &World,
-        machine: &Machine,
-        worker: &SimulatedRank,
-        output: &RankOutput,
-        phase_times: Option<PhaseTimes>,
-    ) {
-        let (epoch, piece) = (self.assignment.epoch, output.encode(&world.experiment.network));
-        machine.hand_over(RankPiece {
-            epoch,
-            rank: worker.rank,
-            start: worker.windows.start(),
-            piece,
-            phase_times,
-        });
     }
 
     /// As with TCP: a process that died breaks its links at once, a cut or a dead host after a while, and a

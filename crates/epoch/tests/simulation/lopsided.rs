@@ -96,7 +96,7 @@ fn a_machine_that_cannot_load_its_state_is_left_out() {
     scenario(CLUSTER, async |world| {
         let machines = running(world, &settings(3)).await;
         handicap(world, &machines[1], Handicap::CannotLoad);
-        machines[2].lose_a_rank(SECOND);
+        machines[1].lose_a_rank(SECOND);
         assert!(recovery(world).await < 60 * SECOND);
         assert_eq!(sizes(world).await, [3, 3, 2]);
     });
@@ -108,10 +108,10 @@ fn so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not() {
         scenario_with(seed, CLUSTER, async |world| {
             let machines = running(world, &settings(3)).await;
             handicap(world, &machines[victim], Handicap::CannotReadState);
-            machines[2].end(Fate::Killed);
+            machines[victim].lose_a_rank(SECOND);
             assert!(recovery(world).await < 40 * SECOND);
             world.pass(CLUSTER.until - 1).await;
-            assert_eq!(sizes(world).await, [3, 2, 1]);
+            assert_eq!(sizes(world).await, [3, 3, 2]);
         });
     }
 }

@@ -311,6 +311,7 @@ impl LocalRanks for Ranks {
                 }
                 *running = Some(RunningRanks::begin(&self.world, &self.machine, *assignment, running.take()))
             }
+            Command::Pause => running.iter_mut().for_each(RunningRanks::pause),
             Command::Halt => *running = None,
             command => {
                 if let Command::Committed(step) = command {

@@ -8,6 +8,7 @@ mod auditor;
 mod datagrams;
 mod detection;
 mod forks;
+mod keeping_work;
 mod large_parts;
 mod local_ranks;
 mod lopsided;

@@ -73,13 +73,18 @@ impl Neurons {
         Self { network: network.clone(), step, states, bias: 0, heard: BTreeMap::new() }
     }
 
-    /// Takes the states of those neurons that are its own, and says how many those are.
-    pub fn load(&mut self, saved: &[NeuronStates]) -> u64 {
+    /// Takes the states of those neurons that are its own.
+    pub fn load(&mut self, saved: &[NeuronStates]) {
         let values = saved.iter().flat_map(|it| it.neurons.clone().zip(it.columns[0].values.as_chunks().0));
-        let load = |(neuron, bytes): (_, &_)| {
-            self.states.get_mut(&neuron).map(|it| *it = u64::from_le_bytes(*bytes))
-        };
-        values.filter_map(load).count() as u64
+        for (neuron, bytes) in values {
+            self.states.entry(neuron).and_modify(|state| *state = u64::from_le_bytes(*bytes));
+        }
+    }
+
+    /// Takes over `others`, and forgets all that it has heard, as an engine does then.
+    pub fn join(&mut self, others: Self) {
+        self.states.extend(others.states);
+        self.heard.clear();
     }
 
     pub fn hear(&mut self, spikes: &[Spike]) {

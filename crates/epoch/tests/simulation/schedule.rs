@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::executor::block_on;
-use ranvier_epoch::{Ending, Error, Event, Experiment, Interrupt, Settings, Timeouts, WindowLength};
+use ranvier_epoch::{Ending, Epoch, Error, Event, Experiment, Interrupt, Settings, Timeouts, WindowLength};
 use ranvier_model::Step;
 use ranvier_plan::{ExchangeMode, Options, Pattern, Placement};
 use ranvier_store::{EpochRecord, History};
@@ -84,18 +84,25 @@ pub const CHANGE_OUTCOMES: [&str; 5] = [
 ];
 
 /// What the schedules that follow the clock must reach.
-pub const LOG_FEATURES: [&str; 5] = [
+pub const LOG_FEATURES: [&str; 10] = [
     "a share in several parts",
     "a handover",
     "a handover to fewer machines",
     "a fault before the handed-over window was committed",
     "a fault after that, before the new plan committed",
+    "a recovery with copies of the lost spikes",
+    "a recovery under a new leader",
+    "a fault during a recovery",
+    "a save that outlived its epoch",
+    "a handover that followed a recovery",
 ];
 
 fn log_features(history: &History) -> Vec<&'static str> {
     let mut shares = history.commits().iter().flat_map(|commit| &commit.spikes.shares);
     let handovers = history.epochs().iter().filter_map(|epoch| Some((epoch, epoch.handover?)));
     let next_start = |epoch: &EpochRecord| history.epochs().get(epoch.number as usize).map(|next| next.start);
+    let recovery = |epoch: &EpochRecord| Epoch::of(epoch).unwrap().metadata.recovery;
+    let recoveries = Vec::from_iter(history.epochs().iter().filter_map(|it| Some((it, recovery(it)?))));
     let reached = [
         shares.any(|parts| parts.len() > 1),
         handovers.clone().next().is_some(),
@@ -104,6 +111,15 @@ fn log_features(history: &History) -> Vec<&'static str> {
             .clone()
             .any(|(epoch, handover)| next_start(epoch).is_some_and(|start| start < handover.step)),
         handovers.clone().any(|(epoch, handover)| next_start(epoch) == Some(handover.step)),
+        recoveries.iter().any(|(_, recovery)| !recovery.copies.is_empty()),
+        recoveries.iter().any(|(epoch, recovery)| recovery.follows + 1 < epoch.number),
+        recoveries
+            .iter()
+            .any(|(epoch, it)| it.reached > epoch.start && next_start(epoch) == Some(epoch.start)),
+        history.commits().iter().any(|commit| commit.oldest_epoch.is_some()),
+        handovers
+            .clone()
+            .any(|(next, _)| recoveries.iter().any(|(epoch, _)| epoch.number + 1 == next.number)),
     ];
     LOG_FEATURES
         .into_iter()
@@ -206,6 +222,10 @@ pub fn play_story<T>(
     }
     simulate_with(if drifts { loose_experiment } else { experiment }, seed, physics, bug, async |world| {
         world.trace(format!("{physics:?}\n{settings:?}"));
+        world.chunk_steps.set([1, 4, 16][seed as usize % 3]);
+        if seed.is_multiple_of(7) {
+            world.kept_spike_bytes.set(600);
+        }
         let mut earlier_run = None;
         if drifts {
             world.spawn(vary_speeds(world.clone(), rng.fork(), 10 * settings.timeouts.store));

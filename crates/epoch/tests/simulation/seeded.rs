@@ -203,6 +203,11 @@ fn handing_neurons_over_without_their_spikes_in_flight_is_caught() {
 }
 
 #[test]
+fn joining_neurons_without_the_spikes_on_their_way_is_caught() {
+    assert_caught_by_clock(Bug::ForgetAtJoin, &[Promise::WholeInput]);
+}
+
+#[test]
 fn names_without_the_identity_of_their_run_are_caught() {
     let breaches = |seed| play(seed, Some(Bug::SharedNames)).breaches;
     assert!(

@@ -39,6 +39,8 @@ pub enum Bug {
     EndElsewhere,
     /// A rank hands its neurons over without their spikes in flight.
     ForgetTail,
+    /// Neurons that have caught up do not hear again what is on its way when they join the others.
+    ForgetAtJoin,
     /// The ranks of a launch that changes the model go on with the old one.
     KeepOldModel,
     /// All runs in a place give their objects the same names.
@@ -83,6 +85,10 @@ pub struct World {
     pub dead_end: Cell<Option<Step>>,
     /// How much more each neuron saves than its hash.
     pub ballast_bytes: Cell<usize>,
+    /// How much a rank may keep of its spikes.
+    pub kept_spike_bytes: Cell<usize>,
+    /// After how many steps it sends its keeper a copy.
+    pub chunk_steps: Cell<Step>,
     /// What a machine that is launched now remembers of earlier secrets.
     pub doubtful_joins: Cell<u32>,
     pub script: ScriptInbox,
@@ -165,6 +171,8 @@ impl World {
             planning_time: Cell::default(),
             dead_end: Cell::default(),
             ballast_bytes: Cell::default(),
+            chunk_steps: Cell::new(8),
+            kept_spike_bytes: Cell::new(1 << 20),
             doubtful_joins: Cell::default(),
             script: ScriptInbox::default(),
             began,

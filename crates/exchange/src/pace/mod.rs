@@ -145,7 +145,7 @@ impl Pace {
         self.neighbours.iter().any(|it| it.rank == rank)
     }
 
-    fn shortest_lead(&self) -> Step {
+    pub(crate) fn shortest_lead(&self) -> Step {
         self.others.map_or(Step::MAX, |others| others.lead).min(self.lead.steps())
     }
 

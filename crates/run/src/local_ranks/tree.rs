@@ -207,7 +207,7 @@ impl RankGroup for ProcessTree {
                 return self.branches[1..].iter().for_each(|branch| branch.child.command(others.clone()));
             }
             Command::Start | Command::Schedule(_) => {}
-            Command::Halt => self.enter(None),
+            Command::Pause | Command::Halt => self.enter(None),
             Command::Committed(_) => self.restarts = 0,
         }
         self.branches.iter().for_each(|branch| branch.child.command(command.clone()));

@@ -1,11 +1,13 @@
-//! A rank's neurons in one epoch, with their windows. It knows nothing of links, and outlives them in a handover.
+//! A rank's neurons in one epoch, with their windows. It knows nothing of links, and outlives them in a handover or a recovery.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ranvier_engine::Engine;
+use ranvier_engine::{Config, Engine, Tally};
 use ranvier_epoch::{Assignment, PhaseTimes, RankEvent, WindowTracker};
-use ranvier_model::{Spike, Step};
-use ranvier_plan::Rank;
+use ranvier_exchange::KeptSpikes;
+use ranvier_model::{NeuronId, Spike, Step};
+use ranvier_plan::{Rank, has_neuron, neurons_without};
 use ranvier_store::RankOutput;
 
 use super::context::RankContext;
@@ -15,10 +17,24 @@ use super::stopwatch::Stopwatch;
 use crate::control::{Message, Phase, RankTrace, Setup};
 use crate::resources::{piece_bytes, streamed_bytes};
 
+/// A keeper's copy may lack so many of a lost rank's last steps, and the heirs have to take those in step with each other.
+const CHUNK_STEPS: Step = 128;
+
 pub struct Computation {
     pub epoch: u64,
     pub rank: Rank,
+    /// The step after which the epoch began.
+    pub start: Step,
     pub engine: Box<dyn Engine>,
+    /// Those of the engine.
+    pub neurons: Vec<Range<NeuronId>>,
+    /// The rank's other neurons, which it has kept from earlier epochs. They wait at a later step.
+    pub waiting: Option<Box<Computation>>,
+    /// For an engine with all of the rank's neurons.
+    pub config: Config,
+    /// What the engines had done that have been joined to this one.
+    pub joined_tally: Tally,
+    pub kept: KeptSpikes,
     pub recorder: Recorder,
     pub windows: WindowTracker,
     pub stopwatch: Stopwatch,
@@ -36,29 +52,43 @@ pub struct Computation {
 
 impl Computation {
     /// For an `engine` that has its neurons' state at the assignment's start. The rank `began` to get there earlier.
+    /// The engine lacks the neurons that are `waiting`.
     pub fn new(
         context: &RankContext,
         assignment: &Assignment,
-        mut engine: Box<dyn Engine>,
-        in_flight: Vec<Spike>,
+        (mut engine, config): (Box<dyn Engine>, Config),
+        mut waiting: Option<Self>,
+        mut in_flight: Vec<Spike>,
         windows: WindowTracker,
         began: Instant,
     ) -> Self {
         let Setup { network, resources, is_traced, .. } = &context.setup;
         let (plan, rank) = (&assignment.plan, assignment.ranks.start);
+        let kept_neurons = waiting.as_ref().map(Self::all_neurons).unwrap_or_default();
+        let neurons = neurons_without(&plan.owned(network, rank), &kept_neurons);
+        // The machine may not have known yet that the rank has those.
+        in_flight.retain(|spike| !has_neuron(&kept_neurons, spike.neuron));
+        let tally = engine.tally() + waiting.as_ref().map(Self::tally).unwrap_or_default();
+        let kept = waiting.as_mut().map(|waiting| std::mem::take(&mut waiting.kept));
         Self {
             epoch: assignment.epoch,
             rank,
+            start: assignment.start,
             recorder: Recorder::start(
                 network,
                 &mut *engine,
-                plan.owned(network, rank),
+                neurons.clone(),
                 in_flight,
                 piece_bytes(&resources.machine),
             ),
             outbox_bytes: resources.outbox_bytes(network, plan, rank),
-            stopwatch: Stopwatch::start(began, engine.tally(), resources.own_cores, *is_traced),
+            stopwatch: Stopwatch::start(began, tally, resources.own_cores, *is_traced),
             engine,
+            neurons,
+            waiting: waiting.map(Box::new),
+            config,
+            joined_tally: Tally::default(),
+            kept: kept.unwrap_or_else(|| KeptSpikes::new(network.memory_steps(), CHUNK_STEPS)),
             windows,
             steps_so_far: 0,
             spikes_for_reply: Vec::new(),
@@ -87,11 +117,32 @@ impl Computation {
         }
     }
 
+    /// Hands over the spikes and samples so far, and if it `is_last` of this computation's output, what they have cost.
+    pub fn flush(&mut self, context: &RankContext, is_last: bool) {
+        if self.windows.start() < self.engine.step() && !self.is_saving() {
+            let output = self.recorder.take_events(&mut *self.engine);
+            let phase_times = is_last.then(|| self.stopwatch.phase_times(self.tally(), 0, &[]));
+            self.hand_over(context, output, phase_times);
+        }
+    }
+
+    /// Whether it has begun to end the window, and has more of that to hand over.
+    pub fn is_saving(&self) -> bool {
+        self.saving_since.is_some()
+    }
+
+    /// The time since its last lap was another computation's.
+    pub fn skip_time(&mut self) {
+        let skipped = self.stopwatch.skip();
+        self.saving_since.iter_mut().for_each(|since| *since += skipped);
+    }
+
     /// Hands over as much of the window's end as the outbox has room for, and says whether there was any room.
     /// `links` gives the frames sent so far and the round trips to peers.
     pub fn end_window(&mut self, context: &RankContext, links: impl FnOnce() -> LinkCounts) -> bool {
         let began = *self.saving_since.get_or_insert(self.stopwatch.now());
         let (step, mut most_bytes) = (self.engine.step(), self.outbox_bytes);
+        self.windows.begin_saving(step);
         if self.windows.is_last_step(step) {
             // Nothing is left to compute, so a whole copy would gain nothing.
             most_bytes = streamed_bytes(most_bytes);
@@ -101,7 +152,9 @@ impl Computation {
         }
         let room = most_bytes.saturating_sub(context.outbox.held_bytes());
         // The engine's threads share the copying, which is not worth waking them for a few neurons.
-        if room < most_bytes / 2 {
+        // But the outbox may be full of the waiting neurons' state, and all ranks wait for those that catch up.
+        let all_fit = || self.waiting.is_some() && self.engine.state_bytes(&self.neurons) <= room;
+        if room < most_bytes / 2 && !all_fit() {
             return false;
         }
         let (output, is_whole) = self.recorder.end_window(&mut *self.engine, room);
@@ -109,7 +162,7 @@ impl Computation {
         self.lap(Phase::Commit);
         let phase_times = links.map(|LinkCounts { messages, round_trips }| PhaseTimes {
             checkpoint_s: (self.stopwatch.now() - began).as_secs_f64(),
-            ..self.stopwatch.phase_times(self.engine.tally(), messages, &round_trips)
+            ..self.stopwatch.phase_times(self.tally(), messages, &round_trips)
         });
         self.hand_over(context, output, phase_times);
         if is_whole {

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Mutex, mpsc};
 
-use ranvier_engine::NeuronFault;
+use ranvier_engine::{BuildError, NeuronFault};
 use ranvier_epoch::{Command, DeadEnd, WindowTracker};
-use ranvier_model::Step;
+use ranvier_model::{ErrorKind, ModelError, Step};
 use ranvier_plan::Rank;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -54,8 +54,21 @@ pub enum Interruption {
     DeadEnd(DeadEnd),
     /// A file has failed the rank, but may serve one that is started afresh.
     FileFailed(String),
+    /// It was to keep its work of earlier epochs, and cannot.
+    CannotKeep(&'static str),
     Failed(String),
     Dismissed,
+}
+
+impl Interruption {
+    pub fn of_build(rank: Rank, error: &BuildError) -> Self {
+        let reason = format!("rank {rank} cannot be built: {error}");
+        match error {
+            // The store may be away with its lists. If so, the next epoch begins only when it is back.
+            BuildError::Model(ModelError { kind: ErrorKind::File, .. }) => Self::FileFailed(reason),
+            _ => Self::Failed(reason),
+        }
+    }
 }
 
 impl From<NeuronFault> for Interruption {

@@ -8,11 +8,13 @@ use std::{iter, mem, thread};
 
 use ranvier_engine::{BuildError, Config, Engine};
 use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
-use ranvier_exchange::{Exchange, Transport, pace_neighbours};
-use ranvier_model::{ErrorKind, ModelError, Network, NeuronId, NeuronStates, Seeds, Spike, Step};
-use ranvier_plan::Routes;
+use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Transport, pace_neighbours};
+use ranvier_model::{Network, NeuronId, NeuronStates, Seeds, Spike, Step};
+use ranvier_plan::neurons_without;
 use ranvier_store::{BufferReuse, SavedState};
+use serde::de::DeserializeOwned;
 
+use super::catching_up::{config_for_part, count};
 use super::computation::Computation;
 use super::context::{Interruption, RankContext};
 use super::fabric::{Fabric, Links};
@@ -51,8 +53,8 @@ pub fn serve(context: &mut RankContext, fabric: &mut impl Fabric) -> Option<()> 
                 Beginning { context, assignment: &assignment, commands, windows, in_flight: Vec::new() }
                     .take_part(&mut computation, fabric)?
             }
-            halt => {
-                computation.take_if(|_| halt.is_some());
+            other => {
+                computation.take_if(|_| matches!(other, Some(Command::Halt)));
                 context.watch.receive(&context.commands)?
             }
         };
@@ -72,8 +74,9 @@ struct Beginning<'a> {
 
 /// How a rank comes by an engine with all its neurons' state, once it has its links.
 enum EngineSource {
-    /// The engine was built before the links were made, since none of its state comes from a peer.
-    Built(Box<dyn Engine>),
+    /// The engine was built before the links were made, since none of its state comes from a peer. Only copies of its
+    /// neurons' spikes may, beside those that the rank has itself.
+    Built(Box<dyn Engine>, NeuronTransfer, Vec<Chunk>),
     /// The engine is built while the neurons travel.
     Handover(Box<Build>, NeuronTransfer),
 }
@@ -95,16 +98,23 @@ impl Beginning<'_> {
         context.watch.set_building(true);
         let steps_so_far = computation.as_ref().map_or(0, |earlier| earlier.steps_so_far);
         let routes = assignment.plan.routes(network, rank);
-        let (source, began) = match self.source(computation.take(), edited, &routes, fabric) {
+        // A script that has kept its ranks for so many steps is taken to keep them for as many again.
+        let later_steps = if context.setup.launch > 0 { steps_so_far } else { 0 };
+        let steps_left = (assignment.until - assignment.start).saturating_add(later_steps);
+        let config = Config {
+            far_sources: routes.far_sources(),
+            ..context.setup.resources.engine_config(network, &assignment.plan, rank, steps_left)
+        };
+        let (source, began) = match self.source(computation, edited, config.clone(), fabric) {
             Ok(source) => source,
             Err(interruption) => return self.sit_out::<F>(interruption),
         };
         let neighbours = pace_neighbours(&assignment.working, rank);
         let mut peers = BTreeSet::from_iter(routes.peers());
         peers.extend(&neighbours);
-        if let EngineSource::Handover(_, handover) = &source {
-            peers.extend(handover.peers());
-        }
+        let (EngineSource::Built(_, transfer, _) | EngineSource::Handover(_, transfer)) = &source;
+        let (keeper, wards) = (assignment.keeper(rank), assignment.wards(rank));
+        peers.extend(transfer.peers().chain(keeper).chain(wards.iter().copied()));
         let mut links = match fabric.connect(&context.setup, assignment, &routes, &Vec::from_iter(peers)) {
             Ok(links) => links,
             Err(reason) => return self.sit_out::<F>(Interruption::Failed(reason)),
@@ -112,12 +122,23 @@ impl Beginning<'_> {
         let forwards_inline = routes.forwards() && matches!(links, Links::Inline(_));
         let working = assignment.working.iter().map(ExactSizeIterator::len).sum();
         let mut exchange = Exchange::new(network, routes, assignment.start)
-            .keeping_pace(&neighbours, lead_bytes(&context.setup.resources.machine, working));
+            .keeping_pace(&neighbours, lead_bytes(&context.setup.resources.machine, working))
+            .keeping_copies(keeper, &wards);
         let interruption = match self.loaded_engine(source, links.transport(), &mut exchange) {
-            Ok(engine) => {
+            Ok((engine, copies)) => {
                 let (in_flight, windows) = (mem::take(&mut self.in_flight), self.windows.clone());
-                let computation = computation
-                    .insert(Computation::new(context, assignment, engine, in_flight, windows, began));
+                let waiting = computation.take();
+                let computation = computation.insert(Computation::new(
+                    context,
+                    assignment,
+                    (engine, config),
+                    waiting,
+                    in_flight,
+                    windows,
+                    began,
+                ));
+                computation.begin_exchange(context, assignment, &mut exchange, &copies);
+                drop(copies);
                 computation.steps_so_far = steps_so_far;
                 context.rank_progress.start(assignment);
                 step(context, computation, exchange, &mut links, forwards_inline)
@@ -147,26 +168,20 @@ impl Beginning<'_> {
         Ok(None)
     }
 
-    /// Also gives the moment from which the rank has not been computing.
+    /// Also gives the moment from which the rank has not been computing. It leaves the `earlier` computation in its place only
+    /// if that is to wait for the new one.
     fn source(
         &mut self,
-        mut earlier: Option<Computation>,
+        earlier: &mut Option<Computation>,
         edited: Option<Network>,
-        routes: &Routes,
+        config: Config,
         fabric: &impl Fabric,
     ) -> Result<(EngineSource, Instant), Interruption> {
-        let (context, assignment @ &Assignment { epoch, ref plan, start, until, .. }) =
+        let (context, assignment @ &Assignment { epoch, ref plan, start, .. }) =
             (self.context, self.assignment);
-        let (Setup { network, seeds, resources, .. }, rank) = (&context.setup, assignment.ranks.start);
+        let (Setup { network, seeds, .. }, rank) = (&context.setup, assignment.ranks.start);
         let mut began = Instant::now();
         let owned = plan.owned(network, rank);
-        // A script that has kept its ranks for so many steps is taken to keep them for as many again.
-        let steps_so_far =
-            earlier.as_ref().filter(|_| context.setup.launch > 0).map_or(0, |it| it.steps_so_far);
-        let config = Config {
-            far_sources: routes.far_sources(),
-            ..resources.engine_config(network, plan, rank, (until - start).saturating_add(steps_so_far))
-        };
         let mut build = Build {
             network: context.setup.network_of(assignment, edited),
             seeds: *seeds,
@@ -177,12 +192,24 @@ impl Beginning<'_> {
             keeps_state: false,
         };
         if !matches!(assignment.origin, Origin::Handover { .. }) {
-            build.earlier = earlier.map(|earlier| earlier.engine);
+            if let Some(waiting) = earlier.as_mut().filter(|earlier| assignment.keeps_work_of(earlier.epoch))
+            {
+                self.keep(waiting, &mut build)?;
+            } else {
+                build.earlier = earlier.take().map(|earlier| earlier.engine);
+            }
+            let nothing = KeptSpikes::default();
+            let kept = earlier.as_ref().map_or(&nothing, |waiting| &waiting.kept);
+            let (transfer, copies) = NeuronTransfer::of_copies(network, assignment, kept);
             let built = fabric
                 .build(|| build.run(), || context.messages.is_closed())
                 .ok_or(Interruption::Dismissed)?;
-            return Ok((EngineSource::Built(built.map_err(|error| self.failure(error))?), began));
+            return Ok((
+                EngineSource::Built(built.map_err(|error| self.failure(error))?, transfer, copies),
+                began,
+            ));
         }
+        let mut earlier = earlier.take();
         let mut handover = NeuronTransfer::new(assignment.moves(network, rank));
         match earlier.as_mut().filter(|earlier| (earlier.epoch + 1, earlier.engine.step()) == (epoch, start))
         {
@@ -200,39 +227,67 @@ impl Beginning<'_> {
         Ok((EngineSource::Handover(Box::new(build), handover), began))
     }
 
+    /// Has the neurons of an earlier computation wait, so that only the others are left to `build`.
+    fn keep(&mut self, waiting: &mut Computation, build: &mut Build) -> Result<(), Interruption> {
+        if !waiting.kept.reaches_back_to(build.step) {
+            return Err(Interruption::CannotKeep(
+                "has had no memory for all its spikes since the last commit",
+            ));
+        }
+        let (step, all) = (waiting.engine.step(), count(&build.owned));
+        waiting.flush(self.context, true);
+        self.windows.keep_work(&waiting.windows, step);
+        build.owned = neurons_without(&build.owned, &waiting.all_neurons());
+        build.config = config_for_part(&build.config, &build.owned, all, step - build.step);
+        Ok(())
+    }
+
+    /// Also gives the copies that there are of its neurons' coming spikes.
     fn loaded_engine(
         &mut self,
         source: EngineSource,
         transport: &mut dyn Transport,
         exchange: &mut Exchange,
-    ) -> Result<Box<dyn Engine>, Interruption> {
-        let (context, assignment) = (self.context, self.assignment);
-        let (mut engine, arrived) = match source {
-            EngineSource::Built(engine) => (engine, Vec::new()),
+    ) -> Result<(Box<dyn Engine>, Vec<Chunk>), Interruption> {
+        let (engine, copies) = match source {
+            EngineSource::Built(mut engine, transfer, mut copies) => {
+                if matches!(self.assignment.origin, Origin::Store) {
+                    self.load_from_store(&mut *engine)?;
+                }
+                if transfer.peers().next().is_some() {
+                    let ((), arrived) =
+                        self.migrate::<_, Vec<Chunk>>(transfer, transport, exchange, || ())?;
+                    copies.extend(arrived.into_iter().flatten());
+                }
+                (engine, copies)
+            }
             EngineSource::Handover(build, handover) => {
-                let (built, arrived) = handover.migrate(
-                    transport,
-                    exchange,
-                    &context.rank_progress,
-                    || build.run(),
-                    |is_built, sender| {
-                        if is_built {
-                            context.watch.check_in();
-                            context.rank_progress.await_neurons(assignment, sender, Instant::now());
-                        }
-                        self.obey_all()
-                    },
-                )?;
-                (built.map_err(|error| self.failure(error))?, arrived)
+                let (built, arrived) = self.migrate(handover, transport, exchange, || build.run())?;
+                let mut engine = built.map_err(|error| self.failure(error))?;
+                self.load(&mut *engine, arrived)?;
+                (engine, Vec::new())
             }
         };
-        self.load(&mut *engine, arrived)?;
-        if matches!(assignment.origin, Origin::Store) {
-            self.load_from_store(&mut *engine)?;
-        }
         self.obey_all()?;
         engine.check_loaded().map_err(|error| self.failure(error.into()))?;
-        Ok(engine)
+        Ok((engine, copies))
+    }
+
+    fn migrate<T: Send, M: DeserializeOwned>(
+        &mut self,
+        transfer: NeuronTransfer,
+        transport: &mut dyn Transport,
+        exchange: &mut Exchange,
+        build: impl FnOnce() -> T + Send,
+    ) -> Result<(T, Vec<M>), Interruption> {
+        let (context, assignment) = (self.context, self.assignment);
+        transfer.migrate(transport, exchange, &context.rank_progress, build, |is_built, sender| {
+            if is_built {
+                context.watch.check_in();
+                context.rank_progress.await_neurons(assignment, sender, Instant::now());
+            }
+            self.obey_all()
+        })
     }
 
     /// The engine loads its blocks side by side, and is quickest with whole ones. So the state is gathered first, in the room
@@ -282,12 +337,7 @@ impl Beginning<'_> {
     }
 
     fn failure(&self, error: BuildError) -> Interruption {
-        let reason = format!("rank {} cannot be built: {error}", self.assignment.ranks.start);
-        match error {
-            // The store may be away with its lists. If so, the next epoch begins only when it is back.
-            BuildError::Model(ModelError { kind: ErrorKind::File, .. }) => Interruption::FileFailed(reason),
-            _ => Interruption::Failed(reason),
-        }
+        Interruption::of_build(self.assignment.ranks.start, &error)
     }
 
     fn sit_out<F: Fabric>(&self, interruption: Interruption) -> Option<Command> {
@@ -303,6 +353,9 @@ impl Beginning<'_> {
                 // A machine has only a few tries, which must not all fall into the same moment.
                 thread::sleep((context.setup.timeout / 2).min(LONGEST_PAUSE_BETWEEN_BUILDS));
                 RankEvent::BuildFailed { epoch, reason }
+            }
+            Interruption::CannotKeep(why) => {
+                RankEvent::CannotKeep { epoch, reason: format!("rank {} {why}", self.assignment.ranks.start) }
             }
             Interruption::Failed(reason) => RankEvent::Fatal { reason },
         };
@@ -347,6 +400,7 @@ fn step(
     let (exchange, rank) = (&Mutex::new(exchange), computation.rank);
     let mut rank_loop = |progress: &mut dyn LinkDriver| {
         let Err(interruption) = Stepper::new(context, computation, exchange, progress, forwards_inline).run();
+        computation.kept.take_copies(&mut lock(exchange));
         interruption
     };
     match links {

@@ -1,13 +1,16 @@
-//! A rank's part in a planned change: the neurons that get another owner go straight to it.
+//! A rank's part in a planned change: the neurons that get another owner go straight to it. In a recovery, the copies
+//! of lost neurons' spikes take the same way to their heirs.
 
 use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ranvier_epoch::Moves;
-use ranvier_exchange::{Exchange, Migration, Transport};
+use ranvier_epoch::{Assignment, Moves};
+use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Migration, Transport};
+use ranvier_model::Network;
 use ranvier_plan::Rank;
-use ranvier_store::SavedState;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::computation::{Computation, LinkCounts};
 use super::context::{Interruption, RankContext};
@@ -18,7 +21,7 @@ const POLL: Duration = Duration::from_millis(1);
 
 pub struct NeuronTransfer {
     moves: Moves,
-    /// For each new owner, the frames with the [`SavedState`] of the neurons that go to it.
+    /// For each new owner, the frames with the state of the neurons that go to it, or with their spikes.
     frames: Vec<(Rank, Bytes)>,
 }
 
@@ -27,13 +30,30 @@ impl NeuronTransfer {
         Self { moves, frames: Vec::new() }
     }
 
+    /// For the copies in a recovery, from those that the rank has `kept`. Also gives those that it inherits itself.
+    pub fn of_copies(network: &Network, assignment: &Assignment, kept: &KeptSpikes) -> (Self, Vec<Chunk>) {
+        let (rank, mut own) = (assignment.ranks.start, Vec::new());
+        let mut transfer =
+            Self::new(Moves { senders: assignment.copy_senders(rank).collect(), ..Moves::default() });
+        let neurons = Vec::from_iter(assignment.heirs(rank).map(|heir| assignment.plan.owned(network, heir)));
+        for (heir, copies) in assignment.heirs(rank).zip(kept.copies_for(&neurons, assignment.start)) {
+            if heir == rank { own = copies } else { transfer.pack(heir, &copies) }
+        }
+        (transfer, own)
+    }
+
+    fn pack(&mut self, receiver: Rank, message: &impl Serialize) {
+        let message = postcard::to_stdvec(message).expect("it is plain data");
+        self.frames.extend(Migration::frames(message.into()).map(|frame| (receiver, frame)));
+    }
+
     pub fn had_neurons(&self) -> bool {
         self.moves.had_neurons
     }
 
     /// The ranks with which it exchanges neurons.
     pub fn peers(&self) -> impl Iterator<Item = Rank> {
-        self.moves.outgoing.iter().map(|&(receiver, _)| receiver).chain(self.moves.senders.iter().copied())
+        self.frames.iter().map(|&(receiver, _)| receiver).chain(self.moves.senders.iter().copied())
     }
 
     /// Ends the `earlier` epoch's last window, if that is still to do, and packs the neurons that leave.
@@ -46,10 +66,8 @@ impl NeuronTransfer {
                 thread::sleep(POLL);
             }
         }
-        for (receiver, neurons) in &self.moves.outgoing {
-            let state = earlier.recorder.state_of(&mut *earlier.engine, neurons);
-            let message = postcard::to_stdvec(&state).expect("state is plain data");
-            self.frames.extend(Migration::frames(message.into()).map(|frame| (*receiver, frame)));
+        for (receiver, neurons) in std::mem::take(&mut self.moves.outgoing) {
+            self.pack(receiver, &earlier.recorder.state_of(&mut *earlier.engine, &neurons));
         }
         Ok(())
     }
@@ -58,14 +76,14 @@ impl NeuronTransfer {
     /// peers that are quicker go into the `exchange`.
     ///
     /// `meanwhile` is called now and then, with whether the build is done and whose neurons are awaited.
-    pub fn migrate<T: Send>(
+    pub fn migrate<T: Send, M: DeserializeOwned>(
         self,
         transport: &mut dyn Transport,
         exchange: &mut Exchange,
         progress: &RankProgress,
         build: impl FnOnce() -> T + Send,
         mut meanwhile: impl FnMut(bool, Option<Rank>) -> Result<(), Interruption>,
-    ) -> Result<(T, Vec<SavedState>), Interruption> {
+    ) -> Result<(T, Vec<M>), Interruption> {
         let Self { moves, frames } = self;
         transport.send_all(&frames).map_err(|error| Interruption::LinkBroken(error.peer))?;
         drop(frames);

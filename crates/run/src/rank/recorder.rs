@@ -53,10 +53,15 @@ impl Recorder {
         &self.in_flight
     }
 
-    /// Takes the steps through `until`, or fewer if their samples would overfill a piece, and gives their spikes.
-    pub fn advance(&mut self, engine: &mut dyn Engine, until: Step) -> Result<&[Spike], NeuronFault> {
+    /// The last step whose samples fit into the next piece, or the one after `step` if that is later.
+    pub fn limit(&self, step: Step) -> Step {
         let steps_a_piece = (self.piece_bytes as f64 / self.sample_bytes_a_step).ceil() as Step;
-        let until = until.min(self.sampled_through.saturating_add(steps_a_piece).max(engine.step() + 1));
+        self.sampled_through.saturating_add(steps_a_piece).max(step + 1)
+    }
+
+    /// Takes the steps through `until` or its [`limit`](Self::limit), and gives their spikes.
+    pub fn advance(&mut self, engine: &mut dyn Engine, until: Step) -> Result<&[Spike], NeuronFault> {
+        let until = until.min(self.limit(engine.step()));
         let before = self.spikes.len();
         engine.advance(until, &mut self.spikes)?;
         Ok(&self.spikes[before..])

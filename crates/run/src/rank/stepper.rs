@@ -5,7 +5,6 @@ use std::mem;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use ranvier_engine::Engine;
 use ranvier_epoch::InstructionQueue;
 use ranvier_exchange::Exchange;
 use ranvier_model::{Payload, Spike, Step};
@@ -57,8 +56,6 @@ impl<'a> Stepper<'a> {
         forwards_inline: bool,
     ) -> Self {
         let start = computation.engine.step();
-        lock(exchange).attach(&computation.engine.payloads_in_flight());
-        lock(exchange).publish(start, computation.recorder.in_flight());
         Self {
             context,
             computation,
@@ -83,18 +80,25 @@ impl<'a> Stepper<'a> {
             self.context.watch.check_in();
             self.context.obey(&mut self.computation.windows, self.computation.engine.step())?;
             self.receive(Duration::ZERO, Phase::Exchange)?;
+            self.catch_up()?;
             let lacking = self.follow_instructions()?;
-            self.computation.report_position(self.context);
+            // The leader must not take the rank to be ready for a handover.
+            if !self.computation.has_caught_up() {
+                self.computation.report_position(self.context);
+            }
             let (step, stop) = (self.step(), self.computation.stop(self.context));
-            if self.computation.windows.ends_at(step) {
+            let limit = self.limit.min(stop).min(self.computation.kept.limit());
+            if self.computation.windows.is_at_odds(step) {
+                return Err(Interruption::CannotKeep("has ended its windows elsewhere than the others"));
+            } else if self.computation.windows.ends_at(step) {
                 if !self.end_window() {
                     self.wait(true)?;
                 }
                 self.free_since = self.computation.stopwatch.now();
-            } else if step < self.horizon.min(self.limit).min(stop) {
-                self.advance(self.limit.min(stop))?;
+            } else if step < self.horizon.min(limit) {
+                self.advance(limit)?;
             } else if !self.prepare() {
-                let is_held_back = step >= self.limit.min(stop);
+                let is_held_back = step >= limit;
                 self.wait(step >= stop && !lacking)?;
                 if is_held_back {
                     self.free_since = self.computation.stopwatch.now();
@@ -107,6 +111,25 @@ impl<'a> Stepper<'a> {
         self.computation.engine.step()
     }
 
+    /// Looks after the kept spikes, and after any neurons that wait for the engine.
+    fn catch_up(&mut self) -> Result<(), Interruption> {
+        let Computation { kept, windows, .. } = &mut *self.computation;
+        kept.forget_before(windows.committed());
+        if kept.is_replaying() && kept.publish_ahead(&mut lock(self.exchange)) {
+            self.progress.transmit()?;
+        }
+        while self.computation.prepare_join(self.context) {
+            self.computation.join(self.context)?;
+            let Computation { engine, kept, neurons, stopwatch, .. } = &mut *self.computation;
+            let again = kept.join(&mut lock(self.exchange), neurons);
+            engine.receive_payloads(&again.payloads);
+            engine.receive(&again.spikes);
+            (self.stride, self.free_since) = (2, stopwatch.now());
+            self.feed_engine();
+        }
+        Ok(())
+    }
+
     /// Says whether an instruction waits for the spikes of other ranks.
     fn follow_instructions(&mut self) -> Result<bool, Interruption> {
         let mut is_lacking = false;
@@ -114,8 +137,8 @@ impl<'a> Stepper<'a> {
         computation.follow_instructions(context, |computation| {
             let mut exchange = lock(exchange);
             let is_new = exchange.flush(computation.engine.step());
-            is_lacking = exchange.lacking().is_some();
-            feed(&mut *computation.engine, &mut exchange, &mut self.received, &mut self.payloads);
+            is_lacking = exchange.lacking().is_some() || computation.waiting.is_some();
+            feed(computation, &mut exchange, &mut self.received, &mut self.payloads);
             drop(exchange);
             if is_new {
                 progress.transmit()?;
@@ -131,10 +154,24 @@ impl<'a> Stepper<'a> {
         let limit = self.horizon.min(exchange.next_send()).min(exchange.pace().next_report()).min(stop);
         drop(exchange);
         // After a fault nothing is sent and nothing is handed over, so neither a peer nor the store gets past it.
-        let Computation { engine, recorder, stopwatch, stepped_at, windows, spikes_for_reply, .. } =
-            &mut *self.computation;
-        let fired = recorder.advance(&mut **engine, limit.min(step.saturating_add(self.stride)));
-        let (fired, until) = (fired?, engine.step());
+        let Computation {
+            engine,
+            recorder,
+            stopwatch,
+            stepped_at,
+            windows,
+            spikes_for_reply,
+            kept,
+            rank,
+            ..
+        } = &mut *self.computation;
+        let until = limit.min(step.saturating_add(self.stride)).min(recorder.limit(step));
+        let of_waiting = kept.of_waiting(until);
+        if !of_waiting.spikes.is_empty() {
+            engine.receive_payloads(&of_waiting.payloads);
+            engine.receive(&of_waiting.spikes);
+        }
+        let fired = recorder.advance(&mut **engine, until)?;
         let load = stopwatch.lap(Phase::Advance, until).div_duration_f64(self.stride_time);
         *stepped_at = stopwatch.now();
 
@@ -143,15 +180,18 @@ impl<'a> Stepper<'a> {
             load.max((size_of_val(fired) + size_of_val(&self.payloads[..])) as f64 / self.piece_bytes as f64);
         let mut exchange = lock(self.exchange);
         exchange.spend(*stepped_at - mem::replace(&mut self.free_since, *stepped_at));
-        exchange.attach(&self.payloads);
-        exchange.publish(until, fired);
+        kept.publish(&mut exchange, until, fired, &self.payloads).map_err(|divergence| {
+            Interruption::Failed(format!(
+                "on rank {rank}, {divergence}: check the machines' memory, or report this bug"
+            ))
+        })?;
         self.limit = exchange.pace().limit();
         drop(exchange);
         self.payloads.clear();
         self.progress.transmit()?;
         if windows.instructions.as_ref().is_some_and(InstructionQueue::wants_spikes) {
-            spikes_for_reply
-                .extend(fired.iter().filter(|spike| is_recorded(&self.context.setup.network, spike)));
+            let all = of_waiting.spikes.iter().filter(|spike| spike.step > step).chain(fired);
+            spikes_for_reply.extend(all.filter(|spike| is_recorded(&self.context.setup.network, spike)));
         }
 
         self.context.rank_progress.reach(until);
@@ -168,10 +208,13 @@ impl<'a> Stepper<'a> {
 
     /// Hands over more of the window's end. Returns `false` if the outbox had no room.
     fn end_window(&mut self) -> bool {
-        self.computation.end_window(self.context, || LinkCounts {
-            round_trips: self.progress.take_round_trips(),
-            messages: lock(self.exchange).messages_sent(),
-        })
+        // The last piece tells the machine that the rank has finished the window, so it comes after the waiting neurons'.
+        let is_early = self.computation.waits_for_saving();
+        !is_early
+            && self.computation.end_window(self.context, || LinkCounts {
+                round_trips: self.progress.take_round_trips(),
+                messages: lock(self.exchange).messages_sent(),
+            })
     }
 
     /// While spikes are on their way, lets the engine work on what the older ones bring to the coming steps.
@@ -218,26 +261,28 @@ impl<'a> Stepper<'a> {
     fn feed_engine(&mut self) {
         let mut exchange = lock(self.exchange);
         (self.horizon, self.limit) = (exchange.horizon(), exchange.pace().limit());
-        feed(&mut *self.computation.engine, &mut exchange, &mut self.received, &mut self.payloads);
+        feed(self.computation, &mut exchange, &mut self.received, &mut self.payloads);
     }
 }
 
-/// Moves what the `exchange` has received to the `engine`, by way of two empty buffers.
+/// Moves what the `exchange` has received to the engine, by way of two empty buffers.
 fn feed(
-    engine: &mut dyn Engine,
+    Computation { engine, kept, waiting, .. }: &mut Computation,
     exchange: &mut Exchange,
     spikes: &mut Vec<Spike>,
     payloads: &mut Vec<Payload>,
 ) {
     exchange.take_received(spikes);
     exchange.take_payloads(payloads);
+    kept.note_received(spikes, payloads);
     if !payloads.is_empty() {
         engine.receive_payloads(payloads);
         payloads.clear();
     }
     engine.receive(spikes);
     spikes.clear();
-    for (population, step) in exchange.received_through() {
+    // To an engine that catches up, the waiting neurons are others too, and the exchange does not speak for those.
+    for (population, step) in exchange.received_through().filter(|_| waiting.is_none()) {
         engine.received_through(population, step);
     }
 }

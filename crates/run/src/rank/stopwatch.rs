@@ -102,6 +102,14 @@ impl Stopwatch {
         took
     }
 
+    /// Books the time since the last lap nowhere, and gives it.
+    pub fn skip(&mut self) -> Duration {
+        let skipped = self.last_lap.elapsed();
+        self.last_lap += skipped;
+        self.trace.iter_mut().for_each(|(_, since_1970)| *since_1970 += skipped);
+        skipped
+    }
+
     /// The spans since the last call, if the rank is traced.
     pub fn take_spans(&mut self) -> Option<Vec<PhaseSpan>> {
         self.trace.as_mut().map(|(spans, _)| mem::take(spans))

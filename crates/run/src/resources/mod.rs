@@ -3,6 +3,7 @@
 mod buffers;
 mod description;
 mod handover;
+mod kept_spikes;
 mod lead;
 mod memory;
 mod steps;
@@ -20,6 +21,7 @@ pub use self::buffers::{
 };
 use self::description::DescriptionMemory;
 pub use self::handover::HandoverEstimate;
+pub use self::kept_spikes::kept_spike_bytes;
 pub use self::lead::lead_bytes;
 use self::lead::waiting_bytes;
 pub use self::memory::RankMemory;

@@ -1,0 +1,134 @@
+//! Machines that keep their work when another is lost, and compute only its neurons again.
+
+use std::fs::{self, File};
+use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use ranvier_epoch::Epoch;
+use ranvier_model::arbitrary;
+
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
+use crate::moving::epochs;
+
+/// Machines of one run, each with the file that has its messages.
+struct Cluster<'a> {
+    lab: &'a Lab,
+    options: String,
+    machines: Vec<Job>,
+    started: usize,
+}
+
+impl<'a> Cluster<'a> {
+    fn start(lab: &'a Lab, machines: usize, options: &str) -> Self {
+        let options = format!(
+            "--machines {machines} --address 127.0.0.1 --placement interleaved --no-replan --threads 1 --timeout 60 {options}"
+        );
+        let mut cluster = Self { lab, options, machines: Vec::new(), started: 0 };
+        (0..machines).for_each(|_| cluster.add(""));
+        lab.await_commit("store");
+        cluster
+    }
+
+    fn add(&mut self, options: &str) {
+        let line = format!("run model --out store --duration {FOR_EVER_MS} {} {options}", self.options);
+        let messages = File::create(self.lab.path(&format!("messages-{}", self.started))).unwrap();
+        self.machines.push(Job::of(self.lab.command(&line).stdout(Stdio::null()).stderr(messages)));
+        self.started += 1;
+    }
+
+    fn last_epoch(&self) -> Epoch {
+        Epoch::of(epochs(self.lab).iter().rfind(|epoch| !epoch.members.is_empty()).unwrap()).unwrap()
+    }
+
+    /// Kills the leader or another machine, and gives the epoch in which the others go on.
+    fn lose(&mut self, is_leader: bool) -> Epoch {
+        let before = self.last_epoch();
+        let leads = |job: &Job| job.pid().as_raw().cast_unsigned() == before.metadata.leader.pid;
+        drop(self.machines.remove(self.machines.iter().position(|job| leads(job) == is_leader).unwrap()));
+        eventually("another epoch", || self.last_epoch().number > before.number);
+        let after = self.last_epoch();
+        assert!(after.metadata.recovery.is_some(), "all went back after {}", after.metadata.reason);
+        after
+    }
+
+    /// Ends the run once a commit has shown that all have caught up, and compares it with an undisturbed one.
+    fn finish(self) {
+        let (lab, reached) = (self.lab, self.last_epoch().metadata.recovery.unwrap().reached);
+        let dt_ms = lab.status("store")["dt_ms"].as_f64().unwrap();
+        eventually("a commit", || lab.committed_ms("store") > f64::from(reached) * dt_ms);
+        (0..2).for_each(|_| lab.await_commit("store"));
+        drop(self.machines);
+        for machine in 0..self.started {
+            let messages = fs::read_to_string(lab.path(&format!("messages-{machine}"))).unwrap();
+            assert!(!["goes back", "afresh", "error"].iter().any(|it| messages.contains(it)), "{messages}");
+        }
+        lab.finish_and_compare("store", "");
+    }
+}
+
+/// Whatever a command says of the store, it says of the reference too.
+fn assert_same(lab: &Lab, command: &str) {
+    let [disturbed, reference] =
+        ["store", "reference"].map(|store| lab.command(&command.replace("STORE", store)).output().unwrap());
+    assert!(
+        disturbed.status == reference.status && disturbed.stdout == reference.stdout,
+        "`{command}` differs"
+    );
+}
+
+fn assert_same_samples_and_weights(lab: &Lab) {
+    for command in ["voltages STORE", "samples STORE w", "weights STORE --digest", "weights STORE --traces"] {
+        assert_same(lab, command);
+    }
+}
+
+#[test]
+fn survivors_keep_their_work_through_two_losses_of_which_one_is_the_leader() {
+    for (lab, options) in [
+        (Lab::new(), "--ranks 2 --exchange group"),
+        (crate::equations::lab(), "--window 20"),
+        (crate::plasticity::lab(), ""),
+        (crate::short_term::lab(), "--ranks 2"),
+    ] {
+        let mut cluster = Cluster::start(&lab, 4, options);
+        thread::sleep(Duration::from_millis(fastrand::u64(..1000)));
+        let first_is_leader = fastrand::bool();
+        cluster.lose(first_is_leader);
+        cluster.lose(!first_is_leader);
+        cluster.finish();
+        assert_same_samples_and_weights(&lab);
+    }
+}
+
+#[test]
+fn a_spare_takes_part_in_a_recovery() {
+    let lab = crate::plasticity::lab();
+    let mut cluster = Cluster::start(&lab, 3, "");
+    cluster.add("--spare");
+    eventually("the spare", || lab.status("store")["machines"].as_array().is_some_and(|all| all.len() == 4));
+    (0..2).for_each(|_| lab.await_commit("store"));
+    assert_eq!(cluster.lose(false).workers().count(), 3);
+    cluster.finish();
+    assert_same_samples_and_weights(&lab);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 8, ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_model_outlives_the_loss_of_machines(
+        model in prop_oneof![arbitrary::model(), arbitrary::plastic_model()],
+        ranks in 1..3,
+        exchange in "direct|group",
+        leaders in any::<[bool; 2]>(),
+    ) {
+        let lab = Lab::with_model(&model.to_json());
+        // Ranks get several of these windows ahead of the commits, and are lost while the model's input is still changing.
+        let mut cluster = Cluster::start(&lab, 4, &format!("--ranks {ranks} --exchange {exchange} --window 1"));
+        leaders.into_iter().for_each(|is_leader| drop(cluster.lose(is_leader)));
+        cluster.finish();
+        assert_same_samples_and_weights(&lab);
+    }
+}

@@ -1,0 +1,140 @@
+//! What a loss costs when commits are far apart. All times are simulated.
+
+use std::rc::Rc;
+
+use ranvier_epoch::{Event, Settings, WindowLength};
+use ranvier_model::Step;
+use tokio::time::sleep;
+
+use crate::machines::{Fate, Machine};
+use crate::recovery::{CLUSTER, SECOND, running, settings};
+use crate::world::{Physics, World, scenario_with};
+
+const UNTIL: Step = 4000;
+const LONG: Physics = Physics { until: UNTIL, ..CLUSTER };
+
+fn with_windows_of(seconds: u32, machines: usize) -> Settings {
+    let window = WindowLength { steps: None, time: Some(seconds * SECOND) };
+    Settings { until: UNTIL, window, ..settings(machines) }
+}
+
+/// The steps of neurons that were taken for nothing.
+fn wasted(world: &World) -> u64 {
+    world.auditor.neuron_steps.get() - u64::from(UNTIL * world.experiment.network.neuron_count())
+}
+
+/// The uncommitted steps of a machine's neurons, at most.
+async fn at_stake(world: &World, machine: &Machine) -> u64 {
+    let epoch = world.epochs().await.pop().unwrap();
+    let (_, ranks) = epoch.workers_with_ranks().find(|(it, _)| it.process == machine.process).unwrap();
+    let owned =
+        ranks.flat_map(|rank| epoch.metadata.plan.as_ref().unwrap().owned(&world.experiment.network, rank));
+    owned.flatten().count() as u64 * u64::from(machine.reached.get().1 - world.committed())
+}
+
+async fn lose(world: &World, machine: &Machine) -> u64 {
+    let steps = at_stake(world, machine).await;
+    machine.end(Fate::Vanished);
+    steps
+}
+
+async fn await_epochs(world: &World, count: usize) {
+    while world.epochs().await.len() < count {
+        sleep(LONG.tick).await;
+    }
+}
+
+#[test]
+fn only_the_lost_neurons_take_any_step_twice() {
+    for (seed, victim, has_spare) in
+        (1..=4).flat_map(|seed| [(seed, 0, seed % 2 == 0), (seed, 2, seed % 2 == 1)])
+    {
+        scenario_with(seed, LONG, async |world| {
+            let settings = with_windows_of(30, 4);
+            let machines = running(world, &settings).await;
+            if has_spare {
+                world.launch(&Settings { spare: true, ..settings });
+            }
+            sleep(20 * SECOND).await;
+            let lost = lose(world, &machines[victim]).await;
+            world.settle().await;
+            assert!(lost > 0 && wasted(world) == lost, "{} for {lost}", wasted(world));
+        });
+    }
+}
+
+#[test]
+fn nor_does_any_other_when_a_second_machine_is_lost_at_any_moment_of_the_recovery() {
+    for (victim, delay) in [0, 2, 3].into_iter().flat_map(|victim| (0..12).map(move |delay| (victim, delay)))
+    {
+        scenario_with(delay.into(), LONG, async |world| {
+            let machines = running(world, &with_windows_of(30, 4)).await;
+            sleep(20 * SECOND).await;
+            let mut lost = lose(world, &machines[1]).await;
+            await_epochs(world, 2).await;
+            sleep(delay * SECOND / 2).await;
+            let reached = machines[victim].reached.get();
+            machines[victim].reached.set((reached.0, world.auditor.furthest.get()));
+            machines[victim].end(Fate::Vanished);
+            lost += at_stake(world, &machines[victim]).await;
+            world.settle().await;
+            assert!(wasted(world) <= lost, "{} for {lost}", wasted(world));
+        });
+    }
+}
+
+/// Each machine is lost in turn, and another comes in its place. Gives how often the run has committed meanwhile.
+async fn commits_under_losses(world: &Rc<World>, settings: &Settings, losses: usize) -> usize {
+    running(world, settings).await;
+    for lost in 0..losses {
+        sleep(15 * SECOND).await;
+        world.machine(lost).end(Fate::Vanished);
+        world.launch(settings);
+    }
+    world.history().await.commits().len() - 1
+}
+
+#[test]
+fn commits_keep_coming_when_losses_are_closer_together_than_windows() {
+    scenario_with(1, Physics { until: 100_000, ..LONG }, async |world| {
+        let settings = Settings { until: 100_000, ..with_windows_of(30, 8) };
+        let commits = commits_under_losses(world, &settings, 16).await;
+        assert!(commits >= 4, "{commits}");
+    });
+}
+
+#[test]
+fn a_share_that_is_saved_stays_so_through_two_losses() {
+    scenario_with(1, Physics { until: 100_000, ..LONG }, async |world| {
+        let settings = Settings { until: 100_000, ..with_windows_of(1, 4) };
+        let machines = running(world, &settings).await;
+        for late in &machines[1..] {
+            world.medium.disk().weather.stuck_uploads.insert(late.process.id);
+        }
+        sleep(5 * SECOND).await;
+        let committed = world.committed();
+        machines[1].end(Fate::Vanished);
+        await_epochs(world, 2).await;
+        machines[2].end(Fate::Vanished);
+        await_epochs(world, 3).await;
+        world.medium.disk().weather.stuck_uploads.clear();
+        world.pass(committed).await;
+        let (history, first) = (world.history().await, world.epochs().await[0].number);
+        let commit = history.commits().iter().find(|commit| commit.start == committed).unwrap();
+        assert_eq!((commit.oldest_epoch, commit.epoch), (Some(first), first + 2));
+    });
+}
+
+#[test]
+fn machines_without_room_for_their_spikes_go_back_to_the_last_commit_and_say_so() {
+    scenario_with(1, LONG, async |world| {
+        world.kept_spike_bytes.set(1000);
+        let machines = running(world, &with_windows_of(30, 4)).await;
+        sleep(20 * SECOND).await;
+        let lost = lose(world, &machines[1]).await;
+        world.settle().await;
+        let says_so = |event: &Event| matches!(event, Event::Warning(text) if text.contains("goes back"));
+        assert!(wasted(world) > lost && machines[0].events.borrow().iter().any(says_so));
+        assert_eq!(world.committed(), UNTIL);
+    });
+}

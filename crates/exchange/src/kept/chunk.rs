@@ -1,0 +1,150 @@
+//! Spikes as they are kept: compressed, a stretch of steps at a time.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ranvier_model::{NeuronId, Payload, Spike, Step};
+use ranvier_plan::{has_neuron, neurons_among};
+use serde::{Deserialize, Serialize};
+
+/// Some spikes with their payloads.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Fired {
+    /// The spikes.
+    pub spikes: Vec<Spike>,
+    /// What they carry, in no order.
+    pub payloads: Vec<Payload>,
+}
+
+impl Fired {
+    /// Adds those of some `spikes` and their `payloads` that it `wants`.
+    pub(super) fn add(&mut self, spikes: &[Spike], payloads: &[Payload], wants: impl Fn(&Spike) -> bool) {
+        self.spikes.extend(spikes.iter().filter(|spike| wants(spike)));
+        self.payloads.extend(payloads.iter().filter(|payload| wants(&payload.spike)));
+    }
+
+    /// Removes and gives those that it `picks`.
+    pub(super) fn extract(&mut self, picks: impl Fn(&Spike) -> bool) -> Self {
+        Self {
+            spikes: self.spikes.extract_if(.., |spike| picks(spike)).collect(),
+            payloads: self.payloads.extract_if(.., |payload| picks(&payload.spike)).collect(),
+        }
+    }
+}
+
+/// All that some neurons fired in the steps `(after, through]`. If those are none, it has the spikes that were then in flight.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub(super) neurons: Arc<[Range<NeuronId>]>,
+    pub(super) after: Step,
+    pub(super) through: Step,
+    /// For each step with spikes its number, their count and the gaps between their neurons. Then the payloads.
+    encoded: Bytes,
+}
+
+impl Chunk {
+    pub(super) fn new(
+        neurons: Arc<[Range<NeuronId>]>,
+        (after, through): (Step, Step),
+        fired: &Fired,
+    ) -> Self {
+        let mut numbers = Vec::with_capacity(fired.spikes.len());
+        for spikes in fired.spikes.chunk_by(|a, b| a.step == b.step) {
+            numbers.extend([spikes[0].step, spikes.len() as u32, spikes[0].neuron]);
+            numbers.extend(spikes.windows(2).map(|pair| pair[1].neuron.wrapping_sub(pair[0].neuron)));
+        }
+        let encoded = postcard::to_stdvec(&(numbers, &fired.payloads)).expect("spikes are plain data");
+        Self { neurons, after, through, encoded: encoded.into_boxed_slice().into() }
+    }
+
+    fn fired(&self) -> Fired {
+        let (numbers, payloads): (Vec<u32>, _) =
+            postcard::from_bytes(&self.encoded).expect("a rank of this run has encoded it");
+        let (mut spikes, mut numbers) = (Vec::with_capacity(numbers.len()), numbers.into_iter());
+        while let Some((step, count)) = numbers.next().zip(numbers.next()) {
+            spikes.extend(numbers.by_ref().take(count as usize).scan(0, |neuron: &mut NeuronId, gap| {
+                *neuron = neuron.wrapping_add(gap);
+                Some(Spike { step, neuron: *neuron })
+            }));
+        }
+        Fired { spikes, payloads }
+    }
+
+    /// The memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.neurons) + self.encoded.len()
+    }
+
+    /// For each of some sets of neurons, what it has of them in the steps `(after, through]`, if it has any of those.
+    pub(super) fn parts<'a>(
+        &'a self,
+        sets: impl Iterator<Item = &'a [Range<NeuronId>]>,
+        (after, through): (Step, Step),
+    ) -> impl Iterator<Item = Option<Self>> {
+        let (after, through) = (after.max(self.after), through.min(self.through));
+        let all = std::cell::LazyCell::new(|| self.fired());
+        sets.map(move |set| {
+            let neurons =
+                Some(neurons_among(&self.neurons, set)).filter(|it| after < through && !it.is_empty())?;
+            let mut part = Fired::default();
+            part.add(&all.spikes, &all.payloads, |spike| {
+                has_neuron(&neurons, spike.neuron) && after < spike.step && spike.step <= through
+            });
+            Some(Self::new(neurons.into(), (after, through), &part))
+        })
+    }
+
+    /// The same for one set.
+    pub(super) fn part(&self, neurons: &[Range<NeuronId>], steps: (Step, Step)) -> Option<Self> {
+        self.parts([neurons].into_iter(), steps).next().flatten()
+    }
+}
+
+pub(super) fn count(neurons: &[Range<NeuronId>]) -> i64 {
+    neurons.iter().map(|range| range.len() as i64).sum()
+}
+
+/// The step through which some `chunks`, of which no two overlap, have all steps after `start` of so many `neurons`.
+pub(super) fn whole_through(chunks: &[Chunk], neurons: i64, start: Step) -> Step {
+    let mut changes = BTreeMap::from([(start, 0)]);
+    for chunk in chunks {
+        *changes.entry(chunk.after.max(start)).or_default() += count(&chunk.neurons);
+        *changes.entry(chunk.through.max(start)).or_default() -= count(&chunk.neurons);
+    }
+    let mut covered = 0;
+    let first_gap = changes.into_iter().find(|(_, change)| {
+        covered += change;
+        covered < neurons
+    });
+    first_gap.map_or(start, |(step, _)| step)
+}
+
+/// Reads chunks in the order of time, and decodes only those that it has reached.
+#[derive(Clone, Default)]
+pub(super) struct Playback {
+    /// The latest first.
+    unread: Vec<Chunk>,
+    decoded: Fired,
+}
+
+impl Playback {
+    pub fn new(mut unread: Vec<Chunk>) -> Self {
+        unread.sort_by_key(|chunk| Reverse(chunk.after));
+        Self { unread, decoded: Fired::default() }
+    }
+
+    /// What it has not given yet of the spikes through `step`, in order.
+    pub fn take_through(&mut self, step: Step) -> Fired {
+        while let Some(chunk) = self.unread.pop_if(|chunk| chunk.after <= step) {
+            let Fired { spikes, payloads } = chunk.fired();
+            self.decoded.add(&spikes, &payloads, |_| true);
+        }
+        let mut taken = self.decoded.extract(|spike| spike.step <= step);
+        // This kind of sort merges the runs that are in order already.
+        taken.spikes.sort();
+        taken
+    }
+}

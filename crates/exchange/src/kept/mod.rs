@@ -1,0 +1,290 @@
+//! The spikes that a rank keeps since the last commit, so that a loss costs only the lost neurons' work.
+//!
+//! After a loss the exchange begins again at the last commit, as after any failure. But a rank that has survived does
+//! not compute its neurons again. They *wait* at the step that they have reached, and it publishes their kept spikes.
+//! The neurons that it inherits *catch up* in an engine of their own, and then join the others:
+//!
+//! ```text
+//!               last commit                      known      here they join
+//!  waiting          |------------ kept -----------------------|
+//!  inherited        |------ the keeper's copy -----|
+//!  the rank         | publishes ahead of its steps | in step  | as usual ...
+//! ```
+//!
+//! Each rank has a *keeper* on another machine, which gets a copy of its spikes and passes that on to the heirs. As far
+//! as a rank knows the spikes of all its neurons, nobody has to wait for its steps. Without a copy the heirs only take
+//! longer, so no rank needs to know what any other has.
+
+mod chunk;
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ranvier_model::{NeuronId, Payload, Spike, Step};
+use ranvier_plan::{has_neuron, neurons_among};
+
+pub use self::chunk::{Chunk, Fired};
+use self::chunk::{Playback, count, whole_through};
+use crate::Exchange;
+
+/// A chunk ends early if it has so many spikes.
+const CHUNK_SPIKES: usize = 1 << 15;
+
+/// Neurons have fired other spikes than the first time that these steps were taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the steps {} to {} were computed twice, and gave different spikes", after + 1, through)]
+pub struct Divergence {
+    after: Step,
+    through: Step,
+}
+
+/// Stands between a rank's engine and its [`Exchange`], and outlives both. It does no I/O.
+///
+/// [`begin`](Self::begin) each epoch. Then, over and over:
+/// 1. [`publish_ahead`](Self::publish_ahead), and [note](Self::note_received) all that the engine receives;
+/// 2. give the engine the [spikes of the waiting neurons](Self::of_waiting), and advance it, at most to the
+///    [`limit`](Self::limit);
+/// 3. [`publish`](Self::publish) what it fired, and [`join`](Self::join) any neurons that wait at that step.
+#[derive(Default)]
+pub struct KeptSpikes {
+    /// For its own chunks and the copies together. Nothing is kept if this is 0.
+    most_bytes: usize,
+    bytes: usize,
+    memory_steps: Step,
+    chunk_steps: Step,
+    /// No two of them overlap.
+    own: Vec<Chunk>,
+    /// They have all that an epoch needs which starts at this step or later.
+    whole_from: Step,
+    /// Of the ranks whose keeper it is.
+    copies: Vec<Chunk>,
+    /// The neurons of the engine that takes steps, and its last step.
+    neurons: Arc<[Range<NeuronId>]>,
+    step: Step,
+    /// What they have fired after the step `open_after`, and no chunk has yet.
+    open: Fired,
+    open_after: Step,
+    /// The steps at which other neurons wait, the earliest last.
+    waiting: Vec<Step>,
+    /// The chunks have the spikes of all of the rank's neurons through this step.
+    known: Step,
+    published: Step,
+    to_publish: Playback,
+    to_feed: Playback,
+    /// Of the steps that are being taken: the known spikes of the engine's neurons.
+    expected: Vec<Spike>,
+    /// What the engine has received, as far as it can still be on its way where the next neurons wait.
+    received: Fired,
+}
+
+impl KeptSpikes {
+    /// For a network whose spikes are on their way for `memory_steps` at most. The keeper gets a copy after each
+    /// `chunk_steps`.
+    pub fn new(memory_steps: Step, chunk_steps: Step) -> Self {
+        Self { memory_steps, chunk_steps, ..Self::default() }
+    }
+
+    /// Whether it has all that the rank has fired since a commit, with the spikes that were then in flight.
+    pub fn reaches_back_to(&self, committed: Step) -> bool {
+        self.most_bytes > 0 && self.whole_from <= committed
+    }
+
+    /// What its copies have of the neurons of each of some `heirs`, since the `committed` step.
+    pub fn copies_for(&self, heirs: &[Vec<Range<NeuronId>>], committed: Step) -> Vec<Vec<Chunk>> {
+        let mut all = vec![Vec::new(); heirs.len()];
+        for copy in &self.copies {
+            let parts = copy.parts(heirs.iter().map(Vec::as_slice), (committed, Step::MAX));
+            all.iter_mut().zip(parts).for_each(|(chunks, part)| chunks.extend(part));
+        }
+        all
+    }
+
+    /// Begins the epoch of a new `exchange`, and publishes all of the rank's spikes that are in flight at its start.
+    ///
+    /// The engine has these `neurons`, which have fired the spikes `in_flight`, and of which keepers have sent `copies`.
+    /// The rank's other neurons are `waiting` at some steps, the earliest last. From now on it keeps `most_bytes`.
+    pub fn begin(
+        &mut self,
+        exchange: &mut Exchange,
+        (neurons, in_flight): (&[Range<NeuronId>], &Fired),
+        copies: &[Chunk],
+        waiting: &[(Step, &[Range<NeuronId>])],
+        most_bytes: usize,
+    ) {
+        self.seal();
+        let start = exchange.start();
+        self.own.extend(copies.iter().filter_map(|copy| copy.part(neurons, (start, Step::MAX))));
+        let all = count(neurons) + waiting.iter().map(|(_, neurons)| count(neurons)).sum::<i64>();
+        let known = whole_through(&self.own, all, start);
+        // Beyond that step, whatever is computed is also kept, so no chunk may have it already.
+        let trimmed = |chunk: Chunk| {
+            let owner =
+                waiting.iter().find(|(_, neurons)| !neurons_among(&chunk.neurons, neurons).is_empty());
+            let end = owner.map_or(known, |&(step, _)| step.max(known));
+            if chunk.through <= end { Some(chunk) } else { chunk.part(&chunk.neurons, (0, end)) }
+        };
+        let mut own = Vec::from_iter(mem::take(&mut self.own).into_iter().filter_map(trimmed));
+        own.push(Chunk::new(neurons.into(), (start, start), in_flight));
+        let playback = Playback::new(own.clone());
+        *self = Self {
+            most_bytes,
+            whole_from: start,
+            neurons: neurons.into(),
+            step: start,
+            open_after: known,
+            waiting: waiting.iter().map(|&(step, _)| step).collect(),
+            known,
+            published: start,
+            to_publish: playback.clone(),
+            to_feed: playback,
+            ..Self::new(self.memory_steps, self.chunk_steps)
+        };
+        let in_flight = self.to_publish.take_through(start).extract(|it| start - it.step < self.memory_steps);
+        exchange.attach(&in_flight.payloads);
+        exchange.publish(start, &in_flight.spikes);
+        own.into_iter().for_each(|chunk| self.keep(chunk, exchange));
+    }
+
+    /// Publishes known spikes up to a lead ahead of the engine. Says whether there were any steps to publish.
+    pub fn publish_ahead(&mut self, exchange: &mut Exchange) -> bool {
+        let pace = exchange.pace();
+        let through = self.known.min(self.step.saturating_add(pace.shortest_lead())).min(pace.limit());
+        if through <= self.published {
+            return false;
+        }
+        let known = self.to_publish.take_through(through);
+        exchange.attach(&known.payloads);
+        exchange.publish(through, &known.spikes);
+        self.published = through;
+        true
+    }
+
+    /// Whether the engine's next steps are ones whose spikes are known.
+    pub fn is_replaying(&self) -> bool {
+        self.step < self.known
+    }
+
+    /// The step that the engine may not pass for now.
+    pub fn limit(&self) -> Step {
+        let next_join = self.waiting.last().copied().unwrap_or(Step::MAX);
+        if self.is_replaying() { next_join.min(self.published) } else { next_join }
+    }
+
+    /// Takes note of what the engine is given of other ranks' spikes.
+    pub fn note_received(&mut self, spikes: &[Spike], payloads: &[Payload]) {
+        if let Some(join) = self.waiting.last() {
+            let arrived = join.saturating_sub(self.memory_steps);
+            self.received.add(spikes, payloads, |spike| spike.step > arrived);
+        }
+    }
+
+    /// What the engine has yet to receive from the waiting neurons, before it takes just the steps through `until`.
+    pub fn of_waiting(&mut self, until: Step) -> Fired {
+        if self.waiting.is_empty() && !self.is_replaying() {
+            return Fired::default();
+        }
+        let mut fired = self.to_feed.take_through(until);
+        self.expected = fired.extract(|spike| has_neuron(&self.neurons, spike.neuron)).spikes;
+        self.expected.retain(|spike| spike.step > self.step);
+        self.note_received(&fired.spikes, &fired.payloads);
+        fired
+    }
+
+    /// Keeps and publishes what the engine has `fired` in the steps through `until`, or checks it if it was known.
+    pub fn publish(
+        &mut self,
+        exchange: &mut Exchange,
+        until: Step,
+        fired: &[Spike],
+        payloads: &[Payload],
+    ) -> Result<(), Divergence> {
+        let after = mem::replace(&mut self.step, until);
+        if until <= self.known {
+            return if fired == self.expected { Ok(()) } else { Err(Divergence { after, through: until }) };
+        }
+        exchange.attach(payloads);
+        if self.waiting.is_empty() {
+            exchange.publish(until, fired);
+        } else {
+            let kept = self.to_publish.take_through(until);
+            exchange.attach(&kept.payloads);
+            exchange.publish(until, &[&kept.spikes, fired].concat());
+        }
+        self.published = until;
+        if self.most_bytes > 0 {
+            self.open.add(fired, payloads, |_| true);
+            if until - self.open_after >= self.chunk_steps || self.open.spikes.len() >= CHUNK_SPIKES {
+                self.close_chunk().into_iter().for_each(|chunk| self.keep(chunk, exchange));
+                self.take_copies(exchange);
+            }
+        }
+        Ok(())
+    }
+
+    /// The neurons that waited at the engine's step have joined it, so that it now has these `neurons`. Gives all that
+    /// it has to receive again, apart from its own spikes.
+    pub fn join(&mut self, exchange: &mut Exchange, neurons: &[Range<NeuronId>]) -> Fired {
+        assert_eq!(self.waiting.pop(), Some(self.step), "neurons join where they wait");
+        self.close_chunk().into_iter().for_each(|chunk| self.keep(chunk, exchange));
+        self.neurons = neurons.into();
+        let again = mem::take(&mut self.received).extract(|spike| !has_neuron(neurons, spike.neuron));
+        self.note_received(&again.spikes, &again.payloads);
+        again
+    }
+
+    /// Takes in the copies that have arrived. Call it before the `exchange` is dropped.
+    pub fn take_copies(&mut self, exchange: &mut Exchange) {
+        for copy in exchange.take_copies() {
+            if self.bytes + copy.bytes() <= self.most_bytes {
+                self.bytes += copy.bytes();
+                self.copies.push(copy);
+            }
+        }
+    }
+
+    /// Drops what no epoch needs that starts at the `committed` step or later.
+    pub fn forget_before(&mut self, committed: Step) {
+        if committed > self.whole_from {
+            self.whole_from = committed;
+            for chunks in [&mut self.own, &mut self.copies] {
+                chunks.retain(|chunk| chunk.through.saturating_add(self.memory_steps) > committed);
+            }
+            self.bytes = self.own.iter().chain(&self.copies).map(Chunk::bytes).sum();
+        }
+    }
+
+    /// The memory of all that it keeps.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn seal(&mut self) {
+        let last = self.close_chunk();
+        self.own.extend(last);
+    }
+
+    fn close_chunk(&mut self) -> Option<Chunk> {
+        (self.open_after < self.step).then(|| {
+            let steps = (mem::replace(&mut self.open_after, self.step), self.step);
+            Chunk::new(Arc::clone(&self.neurons), steps, &mem::take(&mut self.open))
+        })
+    }
+
+    /// If there is no room, the copies go first, since they only save time. Then the older half of the steps goes, and
+    /// the rank can keep its work again once those are committed.
+    fn keep(&mut self, chunk: Chunk, exchange: &mut Exchange) {
+        exchange.send_copy(&chunk);
+        self.bytes += chunk.bytes();
+        self.own.push(chunk);
+        while self.bytes > self.most_bytes
+            && let Some(copy) = self.copies.pop()
+        {
+            self.bytes -= copy.bytes();
+        }
+        while self.bytes > self.most_bytes {
+            let last = self.own.iter().map(|chunk| chunk.through).fold(self.whole_from, Step::max);
+            self.forget_before(self.whole_from.midpoint(last.saturating_add(self.memory_steps)) + 1);
+        }
+    }
+}
