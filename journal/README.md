@@ -128,6 +128,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Matrices, and neurons in any order, end in Python](arrays-and-order.md)
 - [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)
 - [A report is a few numbers and a script that draws them](one-page-report.md)
+- [A replay is a rank whose peers are the store](replaying-neurons.md)
 - [The rate limit looks back over short windows](rate-limit.md)
 
 **A lab's many runs**

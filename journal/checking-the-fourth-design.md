@@ -44,7 +44,7 @@ Both looked like faults of the product.
 
 ## Fault tests whose limit, timing or workload changed
 
-A reading of the diff against 7a0b10e0 found four. None should be taken for as strict as before.
+A reading of the diff against 7a0b10e0 found four. They were made strict again later, as the second table says.
 
 | test | change | why |
 |---|---|---|
@@ -52,3 +52,10 @@ A reading of the diff against 7a0b10e0 found four. None should be taken for as s
 | `forks.rs`, a fork beside a copy that was given up | The parent stops at step 20, not 600 | A fork now names its step. A parent that goes on has a test of its own, but without the dead copy |
 | `replacement.rs` | A late deletion need no longer take the next run's first record | Runs no longer share that key |
 | the campaign's `course.py`, a fork of a live run | It may take 150 s to begin, not 60 | It now forks at any step, which may be computed again. A state that was kept should get 60 s again |
+
+| test | now |
+|---|---|
+| `lopsided.rs` | The first order is back: stop, then the dead end. The phase was a wrong guess, since none of eight met it. What had moved was who leads, and only a follower's rank steps after the stop. Each of eight seeds with that leader must meet it |
+| `forks.rs` | The parent goes on to 600 again, beside the case with 20. If the wait outlasts its state, both machines must turn to computing that, within the same limit |
+| `replacement.rs` | Some schedule must have a late deletion of the removed run land after the next run has begun |
+| `course.py` | 60 s from the latest commit, and 150 s only from an earlier time, which is a new case |

@@ -236,6 +236,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [A dead machine's last heartbeat counted as a sign of life](a-dead-machines-heartbeat-counted-as-life.md)
+- [A loop was refused for a spike that it had fired](a-fired-spike-passed-for-a-missed-one.md)
+- [A script took 8 s to end after a `reset`](a-temporary-store-went-before-its-machines.md)
 - [One bit that flipped on the way to or from S3 ended a run](a-bit-flipped-on-the-way-to-s3.md)
 - [One connection that lost its packets halted the run](a-connection-that-loses-its-packets.md)
 - [A directory that was away ended a run, and one that was deleted hung a launch](a-directory-that-was-away-ended-a-run.md)

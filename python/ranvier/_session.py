@@ -85,7 +85,10 @@ class Session:
         machines.begin(options, self._temporary)
         self._has_model = True
         # The processes must not be kept alive by what ends them.
-        self._ending = self._ending or weakref.finalize(self, machines.end)
+        # At exit the newest finalizer runs first, and they must end before a temporary store is removed.
+        if self._ending:
+            self._ending.detach()
+        self._ending = weakref.finalize(self, machines.end)
         return None
 
     def edit(self, edit: _native.Edit) -> None:

@@ -19,7 +19,7 @@ import numpy as np
 from ranvier import _command
 from ranvier._counting import rates_of, statistics_of
 from ranvier._lists import point_to_store
-from ranvier._opened import OpenedRun
+from ranvier._replaying import ReplayableRun
 from ranvier._sampling import neurons_of, samples_of
 from ranvier._saving import save_copy
 from ranvier._temporary import TemporaryStore
@@ -36,7 +36,7 @@ from ranvier.weights import WeightHistograms, WeightTraces
 POLL_S = 0.05
 
 
-class Run(OpenedRun):
+class Run(ReplayableRun):
     """The results in a store. Each call sees all that is committed by then.
 
     One that a launch returned ends with that launch, even if the store goes further, and `at` gives any other
@@ -341,9 +341,14 @@ class Run(OpenedRun):
 
     # `repair` is off because it writes and simulates, for a time that was not measured. Turn it on to save a
     # run in which this has found damage (journal/commit-log.md).
-    def verify(self, *, repair: bool = False) -> None:
-        """Raise `DamagedStoreError` unless every committed part is sound, or was recomputed."""
-        self._call("verify", [self.store, *_command.flags({"repair": repair})], DamagedStoreError)
+    def verify(self, *, repair: bool = False, sample: int | None = None) -> None:
+        """Raise `DamagedStoreError` unless every committed part is sound, or was recomputed.
+
+        With a `sample`, so many neurons are chosen at random and computed again, and must fire the same.
+        """
+        self._call(
+            "verify", [self.store, *_command.flags({"repair": repair, "sample": sample})], DamagedStoreError
+        )
 
     def export(
         self,

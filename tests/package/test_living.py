@@ -1,6 +1,8 @@
 """A simulation that a script takes forward in short steps, and reads and changes in between."""
 
 import gc
+import subprocess
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -264,3 +266,17 @@ def test_silencing_in_the_gallery_weakens_the_response(capsys: pytest.CaptureFix
     control, silenced = (int(it) for it in capsys.readouterr().out.split(": ")[1].split() if it.isdigit())
     assert control > silenced > 0
     assert plt.gca().has_data()
+
+
+def test_when_python_ends_the_run_is_finished_before_its_temporary_store_goes() -> None:
+    script = """
+import os, ranvier as rv
+from ranvier._session import _Machines
+model = rv.Model()
+model.add_population("cell", 1)
+simulation = rv.Simulation(model, progress=False)
+simulation.advance(1), simulation.reset(), simulation.advance(1)
+finish, store = _Machines.finish_run, simulation.results.store
+_Machines.finish_run = lambda machines: print(os.path.exists(store)) or finish(machines)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "True\n"

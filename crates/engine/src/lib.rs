@@ -38,6 +38,7 @@ pub use ordered::{
 };
 pub use ranvier_simd::Instructions;
 pub use ranvier_wiring::{KNOWN_WIRINGS, Method, synapse_digest, synapses, synapses_by, wire_as_in};
+pub use short_term::SourceFactors;
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
 pub const NUMERICS_VERSION: u32 = 7;

@@ -109,6 +109,7 @@ impl From<ranvier_run::Error> for PythonError {
             ranvier_run::Error::Model(error) => error.into(),
             ranvier_run::Error::Store(error) => error.into(),
             ranvier_run::Error::Refused(message) => Self(raise::UsageError::new_err(message)),
+            ranvier_run::Error::OtherSpikes(_) => Self(raise::DamagedStoreError::new_err(error.to_string())),
             ranvier_run::Error::Io(error) => Self(error.into()),
             other => Self(raise::ModelError::new_err(other.to_string())),
         }

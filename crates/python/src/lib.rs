@@ -11,6 +11,7 @@ mod log;
 mod model;
 mod ranges;
 mod records;
+mod replay;
 mod request;
 mod space;
 mod statistics;
@@ -43,6 +44,8 @@ mod native {
         check, check_launch, held_unit, ignored_keys, load, neuron_models, neuron_values, overridden,
         projections, recordables, scaled, suggest, synapse_models, synapses, text,
     };
+    #[pymodule_export]
+    use crate::replay::Replay;
     #[pymodule_export]
     use crate::request::{parse_name, retire, start_ms};
     #[pymodule_export]

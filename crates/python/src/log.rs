@@ -325,7 +325,7 @@ impl Log {
 
 impl Log {
     /// The connections to S3 belong to the runtime of one call, so that store is opened anew.
-    fn store(&self) -> Result<Store> {
+    pub fn store(&self) -> Result<Store> {
         Ok(self.directory.clone().map_or_else(|| Store::open(&self.location), Ok)?.of_run(self.identity))
     }
 
@@ -349,7 +349,7 @@ impl Log {
     }
 
     /// Answers a question about the whole run. The first one reads all of the log.
-    fn ask_history<T: Send>(&self, py: Python, question: impl FnOnce(&History) -> T + Send) -> Result<T> {
+    pub fn ask_history<T: Send>(&self, py: Python, question: impl FnOnce(&History) -> T + Send) -> Result<T> {
         let summary = self.summary(py);
         wait(py, async || {
             let mut kept = self.history.lock().await;

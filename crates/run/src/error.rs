@@ -24,6 +24,11 @@ pub enum Error {
     /// The store cannot be used.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// Neurons that were computed again have not fired their committed spikes.
+    #[error(
+        "computed again, {0}; one of the machines that computed it has made an error, so run the model anew and compare the digests"
+    )]
+    OtherSpikes(String),
     /// The run was given up.
     #[error(transparent)]
     Run(ranvier_epoch::Error),

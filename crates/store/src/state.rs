@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{NeuronId, NeuronStates, Spike, Step};
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +140,18 @@ impl StateReader {
                 return Ok(all);
             }
         }
+    }
+
+    /// The neurons' spikes in flight, in order. Their states are not fetched.
+    pub async fn only_in_flight(&self, store: &Store) -> Result<Vec<Spike>> {
+        let filter = &SectionFilter::new(&[SectionKind::Spikes], self.filter.neurons());
+        let reads = self.unread.iter().map(|(key, part)| async move {
+            let found = self.decode(store.read_part(key, part, filter).await?);
+            found.map(|found| found.in_flight).ok_or_else(|| malformed(key))
+        });
+        let mut spikes = stream::iter(Vec::from_iter(reads)).buffered(CALLS_IN_FLIGHT).try_concat().await?;
+        spikes.sort_unstable();
+        Ok(spikes)
     }
 
     async fn read_next(

@@ -2,6 +2,7 @@
 
 mod join;
 mod many;
+mod replay;
 mod request;
 mod values;
 mod weights;
@@ -23,6 +24,7 @@ pub use self::join::JoinArgs;
 pub use self::many::{
     DesignArgs, DiffArgs, FilterArgs, ListArgs, NoteArgs, PruneArgs, SweepArgs, SweepPlacementArgs,
 };
+pub use self::replay::ReplayArgs;
 use self::values::{bytes, not_negative, ports, positive, request, seconds};
 pub use self::weights::WeightsArgs;
 
@@ -50,6 +52,8 @@ pub enum CliCommand {
     Voltages(ReadArgs),
     /// Print the committed traces of any recorded variable, in the same way
     Samples(SamplesArgs),
+    /// Compute some neurons again from the committed spikes, and print any variable or their weights
+    Replay(ReplayArgs),
     /// Print each population's rate, CV, Fano factor, correlation and spectral peak
     Statistics(StatisticsArgs),
     /// Print a model's synapses as CSV, or their digest
@@ -438,6 +442,11 @@ pub struct VerifyArgs {
     // (journal/commit-log.md).
     #[arg(long)]
     pub repair: bool,
+    /// Also compute so many neurons again, chosen at random, and compare their spikes
+    // Finds a machine that computed wrongly, which no checksum shows. It is off because it reads every spike again and
+    // draws the rows of each chosen neuron. Turn it on before publishing a run (journal/replaying-neurons.md).
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub sample: Option<u32>,
     /// The identity that the run has to have. Only a script gives this
     #[arg(long, hide = true)]
     pub run_id: Option<ExpectedRun>,

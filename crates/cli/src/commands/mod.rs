@@ -10,6 +10,7 @@ mod plan;
 mod positions;
 mod query;
 mod remove;
+mod replay;
 mod restore;
 mod run;
 mod schema;
@@ -43,6 +44,7 @@ pub use self::verify::verify;
 pub use self::weights::weights;
 use crate::args::{LayoutArgs, ModelArgs};
 use crate::output::note;
+pub use replay::replay;
 pub use restore::restore;
 
 impl ModelArgs {

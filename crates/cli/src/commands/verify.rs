@@ -4,8 +4,9 @@ use std::io::{self, IsTerminal};
 
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use ranvier_run::{Results, repair};
-use ranvier_store::{Damage, Store, Verification};
+use ranvier_model::Step;
+use ranvier_run::{PartialReplay, ReplayRequest, ReplaySubject, Results, repair};
+use ranvier_store::{Damage, History, Store, Verification};
 use serde::Serialize;
 
 use crate::args::VerifyArgs;
@@ -20,6 +21,14 @@ struct Findings<'a> {
     window_ends_ms: Vec<f64>,
     damaged: &'a [Damage],
     repaired: &'a [Damage],
+    replayed: Option<ReplayedSample>,
+}
+
+/// How many neurons were computed again, and how many committed spikes they fired again.
+#[derive(Serialize)]
+struct ReplayedSample {
+    neurons: usize,
+    spikes: usize,
 }
 
 pub async fn verify(args: VerifyArgs) -> Result<Exit> {
@@ -43,15 +52,29 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
 
     let Verification { history, damage, .. } = &verification;
     let (results, windows) = (Results::of(history), history.commits().len());
+    let replayed = match args.sample.filter(|_| damage.is_empty()) {
+        Some(count) => Some(replay_sample(&store.of_run(history.run()), history, count).await?),
+        None => None,
+    };
     let printed = if args.json {
         let grid = history.header().time_grid();
         let window_ends_ms = history.commits().iter().map(|commit| grid.ms(commit.end())).collect();
-        print_json(&Findings { results, windows, window_ends_ms, damaged: damage, repaired: &repaired })
+        print_json(&Findings {
+            results,
+            windows,
+            window_ends_ms,
+            damaged: damage,
+            repaired: &repaired,
+            replayed,
+        })
     } else {
         let mut rows = results_table(&results);
         rows.extend(repaired.iter().map(|part| ("repaired", part.key.clone())));
         rows.extend(damage.iter().map(|part| ("damaged", part.to_string())));
         rows.extend(damage.is_empty().then(|| ("verified", format!("all {windows} windows are sound"))));
+        rows.extend(replayed.map(|ReplayedSample { neurons, spikes }| {
+            ("replayed", format!("{neurons} neurons fired their {spikes} spikes again"))
+        }));
         print_table(rows)
     };
     let keys: Vec<_> = damage.iter().map(|part| part.key.as_str()).collect();
@@ -72,9 +95,33 @@ async fn recompute(store: &Store, verification: &Verification) -> Result<()> {
     if last > 0 && !io::stderr().is_terminal() {
         note(format_args!("simulating again, up to step {last}"));
     }
-    let style = ProgressStyle::with_template("simulating again {wide_bar} {percent}%, {eta} left")?;
-    let bar = ProgressBar::new(last.into()).with_style(style);
+    let bar = simulating_again(last)?;
     let outcome = repair(store, verification, |end| bar.set_position(end.into())).await;
     bar.finish_and_clear();
     Ok(outcome?)
+}
+
+async fn replay_sample(store: &Store, history: &History, count: u32) -> Result<ReplayedSample> {
+    let all = PartialReplay::checkable_neurons(store, history).await?;
+    ensure!(
+        !all.is_empty(),
+        "no recorded neuron has all of its input recorded, so none can be checked; leave out --sample"
+    );
+    let mut found = ReplayedSample { neurons: all.len().min(count as usize), spikes: 0 };
+    let neurons = fastrand::choose_multiple(all, found.neurons).into_iter().map(|it| it..it + 1).collect();
+    let request =
+        ReplayRequest { neurons, subject: ReplaySubject::Nothing, steps: 0..Step::MAX, interval_ms: None };
+    let (mut replay, bar) =
+        (PartialReplay::open(store, history, request).await?, simulating_again(history.committed())?);
+    while let Some(replayed) = replay.next().await? {
+        found.spikes += replayed.spikes;
+        bar.set_position(replayed.step.into());
+    }
+    Ok(found)
+}
+
+/// A bar for the steps through the `last`.
+pub(super) fn simulating_again(last: Step) -> Result<ProgressBar> {
+    let style = ProgressStyle::with_template("simulating again {wide_bar} {percent}%, {eta} left")?;
+    Ok(ProgressBar::new(last.into()).with_style(style))
 }

@@ -17,6 +17,7 @@ use crate::StateError;
 const STEPS_IN_FLIGHT: &str = "in_flight.step";
 const FACTORS_IN_FLIGHT: &str = "in_flight.factors";
 
+/// Works out the payloads of some neurons of one population from their spikes.
 pub struct SourceFactors {
     ids: Range<NeuronId>,
     /// For each slot of the payloads, its formula and the resources of each neuron.
@@ -76,6 +77,7 @@ impl SourceFactors {
         self.in_flight.iter().copied()
     }
 
+    /// About how large [`save`](Self::save) would find the state of the `wanted` neurons.
     pub fn state_bytes(&self, wanted: &Range<NeuronId>) -> usize {
         let neurons = self.ids.start.max(wanted.start)..self.ids.end.min(wanted.end);
         let payloads = self.in_flight().filter(|it| neurons.contains(&it.spike.neuron)).count();

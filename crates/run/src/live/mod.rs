@@ -12,4 +12,5 @@ mod steered;
 pub use self::controller::{ControlError, Controller, ControllerOptions};
 pub use self::kept::KeptMachine;
 pub use self::machines::Script;
+pub(crate) use self::past::SpikeCursor;
 pub use self::server::{LinePrinter, Served, Server};

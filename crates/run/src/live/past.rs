@@ -1,9 +1,10 @@
 //! What a store already has of a script that is run again.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
-use ranvier_model::{Answer, Digest, Model, Query, Spike, Step};
+use ranvier_model::{Answer, Digest, Model, NeuronId, Query, Spike, Step};
 use ranvier_request::Experiment;
 use ranvier_store::{EditSummary, ExpectedRun, History, Input, LogSummary, Reader, Store};
 
@@ -34,9 +35,19 @@ pub struct SpikeCursor {
 impl SpikeCursor {
     /// For the spikes after `step`.
     pub fn new(store: &Store, log: &LogSummary, step: Step) -> Self {
+        Self::of_neurons(store, log, step, None)
+    }
+
+    /// The same for some `neurons`, or else for all.
+    pub fn of_neurons(
+        store: &Store,
+        log: &LogSummary,
+        step: Step,
+        neurons: Option<Vec<Range<NeuronId>>>,
+    ) -> Self {
         let reader = store.read(
             log.clone(),
-            &ranvier_store::Query { steps: step + 1..=log.committed(), ..Default::default() },
+            &ranvier_store::Query { steps: step + 1..=log.committed(), neurons, follow: false },
         );
         Self { reader, step, ahead: VecDeque::new(), read_through: step }
     }

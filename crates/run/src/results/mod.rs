@@ -11,7 +11,7 @@ mod wiring;
 pub use ranvier_request::{ModelSource, other_numerics, other_wiring};
 pub use removal::{SilentMachines, refuse_if_in_use, remove_runs};
 pub use repair::repair;
-pub use replay::Replay;
+pub use replay::{PartialReplay, Replay, ReplayRequest, ReplaySubject, Replayed};
 pub use retired::{RetiredReport, restore, retired_runs, run_to_restore, tidy};
 pub use status::{MachineStatus, StatusReport, is_finished, is_over};
 pub(crate) use summary::mib;

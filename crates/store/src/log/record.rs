@@ -156,6 +156,15 @@ impl PopulationInfo {
         self.recorded && self.recorded_part.is_none()
     }
 
+    /// Whether the spikes of this one of its neurons are kept.
+    pub fn records(&self, neuron: NeuronId) -> bool {
+        self.recorded
+            && self
+                .recorded_part
+                .as_ref()
+                .is_none_or(|part| part.position(neuron - self.neurons.start).is_some())
+    }
+
     /// The neurons whose spikes are kept, if any are.
     pub fn recorded_view(&self) -> View {
         self.recorded_part.clone().unwrap_or_else(|| View::slice(0..self.neurons.len() as u32, 1))

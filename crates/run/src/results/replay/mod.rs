@@ -1,17 +1,23 @@
 //! Computing a run again in this process. Its results are a function of its header, its changes and its inputs.
 
+mod focus;
+mod known;
+mod partial;
+
 use std::collections::VecDeque;
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ranvier_engine::{BuildError, Config, Engine};
+use ranvier_engine::{BuildError, Config, Engine, footprint};
 use ranvier_model::{Answer, Editor, Network, NeuronId, Query, Seeds, Step};
 use ranvier_request::{ModelSource, other_numerics};
 use ranvier_store::{
     Downloads, History, Input, ModelChange, Piece, RankOutput, SavedState, StateReader, Store,
 };
 
+use self::focus::Focus;
+pub use self::partial::{PartialReplay, ReplayRequest, ReplaySubject, Replayed};
 use crate::Error;
 use crate::rank::Recorder;
 use crate::resources::{LayoutRequest, Resources, part_bytes, piece_bytes};
@@ -23,6 +29,8 @@ const STRIDE: Step = 100;
 pub struct Replay {
     store: Store,
     history: History,
+    /// Set if it computes only some of the neurons.
+    focus: Option<Focus>,
     stage: Stage,
     engine: Box<dyn Engine>,
     recorder: Recorder,
@@ -50,13 +58,17 @@ struct Stage {
 impl Replay {
     /// Builds the network, and loads the state that a fork began with.
     pub async fn open(store: &Store, history: &History) -> Result<Self, Error> {
+        Self::focused(store, history, None).await
+    }
+
+    async fn focused(store: &Store, history: &History, focus: Option<Focus>) -> Result<Self, Error> {
         let (header, start) = (history.header(), history.header().start());
         if let Some(difference) = other_numerics(header) {
             return Err(Error::Refused(format!(
                 "{difference}; only the release that made it can compute it again"
             )));
         }
-        let stage = Stage::at(store, history, start, None).await?;
+        let stage = Stage::at(store, history, start, None, focus.as_ref()).await?;
         let Stage { network, seeds, neurons, config, resources, .. } = &stage;
         let (mut engine, mut in_flight) =
             (ranvier_engine::build(network.clone(), *seeds, neurons, config, start)?, Vec::new());
@@ -71,7 +83,17 @@ impl Replay {
         let recorder =
             Recorder::start(network, &mut *engine, neurons.clone(), in_flight, stage.piece_bytes());
         let (store, history, edits) = (store.clone(), history.clone(), VecDeque::new());
-        Ok(Self { store, history, stage, engine, recorder, is_lent: false, edits, edits_through: start })
+        Ok(Self {
+            store,
+            history,
+            focus,
+            stage,
+            engine,
+            recorder,
+            is_lent: false,
+            edits,
+            edits_through: start,
+        })
     }
 
     /// The last step taken.
@@ -132,7 +154,8 @@ impl Replay {
         let step = self.step();
         let is_changed = change_at(&self.history, step).is_some() && self.stage.changed_at != Some(step);
         if is_changed {
-            self.stage = Stage::at(&self.store, &self.history, step, Some(&self.stage)).await?;
+            self.stage =
+                Stage::at(&self.store, &self.history, step, Some(&self.stage), self.focus.as_ref()).await?;
         }
         if std::mem::take(&mut self.is_lent) || is_changed {
             self.restart(self.stage.editor.network().clone())?;
@@ -151,13 +174,16 @@ impl Replay {
 
     /// Has another network take over the state, as it does through the store.
     fn restart(&mut self, network: Network) -> Result<(), BuildError> {
-        let (Self { engine, recorder, stage, .. }, network) = (&mut *self, Arc::new(network));
+        let Self { engine, recorder, stage, focus, .. } = self;
+        let (neurons, network) = match focus {
+            Some(focus) => (focus.computed.clone(), Arc::new(focus.applied_to(network))),
+            None => (network.populations.iter().map(|it| it.neurons.clone()).collect(), Arc::new(network)),
+        };
         let step = engine.step();
         recorder.take_events(&mut **engine);
         // At time 0 the state is the network's own, and another may have other neurons.
         let state =
             if step > 0 { recorder.state_of(&mut **engine, &stage.neurons) } else { SavedState::default() };
-        let neurons = Vec::from_iter(network.populations.iter().map(|population| population.neurons.clone()));
         engine.restart(network.clone(), stage.seeds, &neurons, &stage.config, step, false)?;
         engine.load(&state.states)?;
         engine.check_loaded()?;
@@ -189,6 +215,25 @@ fn change_at(history: &History, step: Step) -> Option<&ModelChange> {
     changes.binary_search_by_key(&step, |change| change.step).ok().map(|place| &changes[place])
 }
 
+/// How to build only these `neurons`. The whole network need not fit into this machine.
+fn config_for_some(
+    network: &Network,
+    neurons: &[Range<NeuronId>],
+    resources: &Resources,
+    steps_left: Step,
+) -> Result<Config, Error> {
+    let (threads, memory_bytes) = (resources.machine.threads as usize, resources.machine.memory_bytes);
+    let config = Config { threads, memory_bytes: memory_bytes / 2, steps_left, ..Config::default() };
+    match footprint(network, neurons, &config).drawn_bytes {
+        needed if needed <= memory_bytes => Ok(config),
+        needed => Err(Error::Refused(format!(
+            "these neurons need {} MiB, and this machine has {} MiB; replay fewer at a time",
+            needed >> 20,
+            memory_bytes >> 20
+        ))),
+    }
+}
+
 impl Stage {
     /// For the steps after `start`. The engine of an `earlier` stage holds some of the memory that this one may use.
     async fn at(
@@ -196,6 +241,7 @@ impl Stage {
         history: &History,
         start: Step,
         earlier: Option<&Self>,
+        focus: Option<&Focus>,
     ) -> Result<Self, Error> {
         let (header, change) = (history.header(), change_at(history, start));
         let source = ModelSource::of_run(store, header, change)?;
@@ -204,15 +250,25 @@ impl Stage {
         let memory_bytes = earlier.map(|earlier| earlier.resources.machine.memory_bytes);
         let (layout, end) = (LayoutRequest { memory_bytes, ..LayoutRequest::default() }, history.committed());
         let resources = Resources::new(&network, &layout, Step::MAX, end)?;
-        let plan = resources.first_plan(&network, &layout, None);
-        resources.check_fit(&network, &plan).map_err(Error::Refused)?;
+        let editor = Editor::new(source.model, network.clone());
+        let (neurons, config, network) = match focus {
+            Some(focus) => {
+                let config = config_for_some(&network, &focus.computed, &resources, end - start)?;
+                (focus.computed.clone(), config, focus.applied_to(network))
+            }
+            None => {
+                let plan = resources.first_plan(&network, &layout, None);
+                resources.check_fit(&network, &plan).map_err(Error::Refused)?;
+                (plan.owned(&network, 0), resources.engine_config(&network, &plan, 0, end - start), network)
+            }
+        };
         Ok(Self {
             changed_at: change.map(|change| change.step),
             seeds: header.seeds(),
-            neurons: plan.owned(&network, 0),
-            config: resources.engine_config(&network, &plan, 0, end - start),
+            neurons,
+            config,
             resources,
-            editor: Editor::new(source.model, network.clone()),
+            editor,
             network: Arc::new(network),
             _downloads,
         })

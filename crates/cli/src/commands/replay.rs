@@ -1,0 +1,51 @@
+//! `ranvier replay`
+
+use anyhow::{Result, ensure};
+use ranvier_run::{PartialReplay, ReplayRequest, ReplaySubject};
+use ranvier_store::Store;
+
+use super::query::neurons;
+use super::verify::simulating_again;
+use crate::args::ReplayArgs;
+use crate::exit::Exit;
+use crate::output::Csv;
+
+pub async fn replay(args: ReplayArgs) -> Result<Exit> {
+    let store = Store::open(&args.selection.store)?.expecting(args.selection.run_id);
+    let history = store.existing_history().await?;
+    let query = args.selection.query(history.header(), false)?;
+    let (subject, columns) = if args.variable == "weights" {
+        let sources = args.source.iter().map(|name| neurons(name, history.header(), false));
+        let sources = Some(sources.collect::<Result<Vec<_>>>()?.concat()).filter(|all| !all.is_empty());
+        (ReplaySubject::Weights { sources, projection: args.projection }, "step,source,target,weight".into())
+    } else {
+        ensure!(
+            args.source.is_empty() && args.projection.is_none(),
+            "--source and --projection choose synapses; leave them out, or replay `weights`"
+        );
+        (ReplaySubject::Variable(args.variable.clone()), format!("step,neuron,{}", args.variable))
+    };
+    let steps = query.steps.start() - 1..history.committed().min(*query.steps.end());
+    // Rows that are printed show the progress by themselves.
+    let bar = simulating_again(steps.start)?;
+    let request = ReplayRequest {
+        neurons: query.neurons.unwrap_or_default(),
+        subject,
+        steps,
+        interval_ms: args.interval,
+    };
+    let mut replay = PartialReplay::open(&store.of_run(history.run()), &history, request).await?;
+    let mut csv = Csv::new(&columns)?;
+    while let Some(replayed) = replay.next().await? {
+        if bar.length() > Some(replayed.step.into()) {
+            bar.set_position(replayed.step.into());
+        } else if !bar.is_finished() {
+            bar.finish_and_clear();
+        }
+        replayed.samples.iter().try_for_each(|it| csv.row([it.step, it.neuron], &[it.value]))?;
+        let mut synapses = replayed.weights.iter().flatten();
+        synapses.try_for_each(|it| csv.row([replayed.step, it.source, it.target], &[it.weight]))?;
+    }
+    csv.flush()?;
+    Ok(Exit::Done)
+}
