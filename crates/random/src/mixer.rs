@@ -33,6 +33,14 @@ pub trait Lanes:
     fn folded(self, shift: u32) -> Self {
         self ^ (self >> shift)
     }
+
+    /// Maps words one to one, in a way that the key chooses. It is no generator: the word has to be random already.
+    #[inline(always)]
+    fn scramble(self, Key([first, second]): Key) -> Self {
+        let middle =
+            (self ^ self.each(first)).folded(16).times(self.each(FACTORS[1])).plus(self.each(second));
+        middle.folded(15).times(self.each(FACTORS[2])).folded(15)
+    }
 }
 
 impl Lanes for u32 {
@@ -89,9 +97,9 @@ impl Key {
     #[inline(always)]
     pub fn mixed<W: Lanes>(self, [row, place]: [W; 2]) -> [W; 2] {
         let salt = (row ^ row.each(self.0[0])).times(row.each(FACTORS[0])).folded(16);
-        let walk = place.plus(row.each(self.0[1])).times(salt | row.each(1));
+        let walk = place.plus(row.each(self.0[1])).folded(16).times(salt | row.each(1));
         let middle = walk.folded(16).times(row.each(FACTORS[1])).plus(salt).folded(15);
         let first = middle.times(row.each(FACTORS[2])).folded(15);
-        [first, first.plus(walk).times(row.each(FACTORS[3])).folded(16)]
+        [first, first.plus(walk).folded(16).times(row.each(FACTORS[3])).folded(16)]
     }
 }

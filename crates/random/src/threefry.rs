@@ -48,13 +48,7 @@ pub trait Word: Copy {
     fn offset(self, by: u32) -> Self;
     /// One round, which rotates by `turn` bits.
     fn mix(self, other: Self, turn: u32) -> (Self, Self);
-    /// Maps words one to one, in a way that the `key` chooses. It takes a fifth of the time of [`Key::words`], but is no
-    /// generator: the word has to be random already.
-    fn scramble(self, key: Key) -> Self;
 }
-
-/// Those of the best hash of two multiplications that is listed with Wellons's hash prospector.
-const SCRAMBLING_FACTORS: [u32; 2] = [0x21f0_aaad, 0x735a_2d97];
 
 impl Word for u32 {
     #[inline(always)]
@@ -65,14 +59,6 @@ impl Word for u32 {
     #[inline(always)]
     fn mix(self, other: Self, turn: u32) -> (Self, Self) {
         (self.wrapping_add(other), other.rotate_left(turn) ^ self.wrapping_add(other))
-    }
-
-    #[inline(always)]
-    fn scramble(self, Key([first, second]): Key) -> Self {
-        let x = self ^ first;
-        let x = (x ^ x >> 16).wrapping_mul(SCRAMBLING_FACTORS[0]).wrapping_add(second);
-        let x = (x ^ x >> 15).wrapping_mul(SCRAMBLING_FACTORS[1]);
-        x ^ x >> 15
     }
 }
 
@@ -86,16 +72,6 @@ impl<S: Simd> Word for Wide<u32x16<S>> {
     fn mix(self, other: Self, turn: u32) -> (Self, Self) {
         let sum = wide!(|i| self[i] + other[i]);
         (sum, wide!(|i| ((other[i] << turn) | (other[i] >> (32 - turn))) ^ sum[i]))
-    }
-
-    #[inline(always)]
-    fn scramble(self, Key([first, second]): Key) -> Self {
-        wide!(|i| {
-            let x = self[i] ^ first;
-            let x = (x ^ (x >> 16)) * SCRAMBLING_FACTORS[0] + second;
-            let x = (x ^ (x >> 15)) * SCRAMBLING_FACTORS[1];
-            x ^ (x >> 15)
-        })
     }
 }
 
@@ -202,6 +178,7 @@ pub fn below(word: u32, bound: u32) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Lanes;
 
     #[test]
     fn matches_the_published_vectors() {

@@ -308,16 +308,6 @@ pub fn multiply_wide<S: Simd>(words: u32x16<S>, factors: u32x16<S>) -> (u32x16<S
     ((high + (low >> 16)) >> 16, (high << 16) + low)
 }
 
-/// The places in some vectors whose numbers are at most `limit`, in order.
-#[inline(always)]
-pub fn lanes_at_most<S: Simd>(vectors: Wide<u32x16<S>>, limit: u32) -> impl Iterator<Item = usize> {
-    set_bits(
-        wide!(|i| vectors[i].simd_le(limit).to_bitmask() << (i * LANES))
-            .into_iter()
-            .fold(0, |all, bits| all | bits),
-    )
-}
-
 /// The places of the bits that are set, in order.
 #[inline(always)]
 pub fn set_bits(mut left: u64) -> impl Iterator<Item = usize> {

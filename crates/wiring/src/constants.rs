@@ -15,6 +15,9 @@ pub const MOST_SYNAPSES: f64 = (1 << 29) as f64;
 /// Narrow tiles waste little at the edge of an owner's range, but each row has a cost of its own. A tile is wide enough
 /// for a source to have this many synapses in it...
 pub const LEAST_MEAN_ROW: f64 = 32.0;
+/// ...or this many, if that takes no more targets than this...
+pub const WANTED_MEAN_ROW: f64 = 256.0;
+pub const CHEAP_WIDTH: f64 = 256.0;
 /// ...and, if the delays are cut into bands, this many in the average band.
 pub const WANTED_MEAN_BAND: f64 = 4.0;
 

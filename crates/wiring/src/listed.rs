@@ -28,7 +28,7 @@ pub fn listed_synapses(
     let mut synapses = list.read(network, projection, targets)?;
     let is_drawn = |value: Value, has_column: bool| !has_column && !matches!(value, Value::Constant(_));
     let weights = is_drawn(projection.weight, list.has_weights).then(|| inverse_cdf_of(projection, scale));
-    let is_by_share = has_long_tail(&projection.weight) && !projection.has_short_tails;
+    let is_by_share = has_long_tail(&projection.weight) && !crate::old::has_short_tails(projection);
     let delays = is_drawn(projection.delay_ms, list.has_delays)
         .then(|| DelaySampler::new(projection.delay_ms, network.dt_ms, network.delay_steps(projection)));
     if weights.is_none() && delays.is_none() {

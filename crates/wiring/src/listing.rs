@@ -180,9 +180,7 @@ impl<'a> Listing<'a> {
             for sources in tiles[0].tiling().source_chunks(own_sources.clone(), width) {
                 for tile in tiles {
                     match method {
-                        Method::Kernels(_) => {
-                            tile.list(sources.clone(), &tile.targets, &mut scratch, &mut synapses)
-                        }
+                        Method::Kernels(_) => tile.list(sources.clone(), &mut scratch, &mut synapses),
                         Method::Definition => {
                             synapses.extend(sources.clone().flat_map(|it| tile.defined_synapses(it)))
                         }

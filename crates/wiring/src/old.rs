@@ -1,12 +1,15 @@
 //! The synapses that earlier numerics drew, for reading their runs.
 //!
-//! Numerics 5 differs only in wide lognormal weights, whose outermost shares had their middles as weights, as all others have.
+//! Numerics 6 drew its tiles with Threefry and Feistel networks, and cut dense projections into narrower ones. All that
+//! differs is here, in scalar code, and no kernel ever sees such a tile. Its spatial rules and lists are those of today.
+//!
+//! Numerics 5 differs from that only in wide lognormal weights, whose outermost shares had their middles as weights, as all others have.
 //! The numerics before it had another generator, and no synapses that learn.
 
 use std::ops::RangeInclusive;
 
 use ranvier_model::{Network, Projection};
-use ranvier_random::InverseCdf;
+use ranvier_random::{FeistelPermutation, InverseCdf, Key};
 
 use crate::scale::FixedPointScale;
 use crate::tails::weight_inverse_cdf;
@@ -16,12 +19,28 @@ pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=7;
 
 /// Makes the listings of a network give the synapses that it had in a run of these `numerics`. No engine may run it then.
 pub fn wire_as_in(numerics: u32, network: &mut Network) {
-    network.projections.iter_mut().for_each(|projection| projection.has_short_tails = numerics <= 5);
+    let old = Some(numerics).filter(|numerics| numerics < KNOWN_WIRINGS.end());
+    network.projections.iter_mut().for_each(|projection| projection.old_numerics = old);
+}
+
+pub(crate) fn has_short_tails(projection: &Projection) -> bool {
+    projection.old_numerics == Some(5)
+}
+
+/// The two words of a counter, in a tile that may be old.
+#[inline(always)]
+pub(crate) fn words(is_old: bool, key: Key, counter: [u32; 2]) -> [u32; 2] {
+    if is_old { key.words(counter) } else { key.mixed(counter) }
+}
+
+/// The target that comes at a `place`, if each of so many `targets` comes so many `times` in the order that `key` picks.
+pub(crate) fn shuffled_target(targets: u32, times: u32, key: [u32; 2], place: u32) -> u32 {
+    FeistelPermutation::new(targets * times).at(key, place) / times
 }
 
 /// As [`weight_inverse_cdf`], for a projection that may be wired as in an old run.
 pub(crate) fn inverse_cdf_of(projection: &Projection, scale: FixedPointScale) -> InverseCdf {
-    match projection.has_short_tails {
+    match has_short_tails(projection) {
         true => InverseCdf::new(&projection.weight, scale.quantum()),
         false => weight_inverse_cdf(&projection.weight, scale),
     }

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use ranvier_simd::hints;
 
+use crate::batch::{BATCH, RowBatch};
+
 /// If this share of the sources have synapses, each gets an entry. That is far quicker to look up than a bitmap.
 const WORTH_AN_ENTRY_EACH: f64 = 0.25;
 
@@ -141,6 +143,14 @@ impl RowIndex {
             IndexedSources::Sorted(sources) => sources.binary_search(&source).ok(),
         };
         row.and_then(|row| self.starts.get(row..row + 2)).map_or(0..0, |ends| ends[0]..ends[1])
+    }
+
+    /// Sets the first number and the length of each of `rows`, if 2 to the power `group_bits` sources share an entry.
+    pub(crate) fn find_each(&self, group_bits: u32, rows: &mut RowBatch) {
+        for at in 0..rows.len.min(BATCH) {
+            let numbers = self.of(rows.sources[at] >> group_bits);
+            (rows.firsts[at], rows.lengths[at]) = (numbers.start, numbers.end - numbers.start);
+        }
     }
 
     /// Each source that has synapses with their numbers, in order.

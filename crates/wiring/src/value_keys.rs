@@ -4,7 +4,7 @@
 //! is first scrambled under the stream's key. So another stream gives another value, and changes nothing else.
 
 use ranvier_model::Projection;
-use ranvier_random::{Key, Purpose, Word};
+use ranvier_random::{Key, Lanes, Purpose};
 
 /// `None` for a value that is drawn with the pairs, or not at all.
 #[derive(Clone, Copy)]
@@ -22,19 +22,19 @@ impl ValueKeys {
 
     /// The random bits of a weight: its `usual` ones, or with a key those that follow from the synapse's whole `word`.
     #[inline(always)]
-    pub fn weight_bits<W: Word>(&self, word: W, usual: W) -> W {
+    pub fn weight_bits<W: Lanes>(&self, word: W, usual: W) -> W {
         if let Some(key) = self.weight { word.scramble(key) } else { usual }
     }
 
     /// The same for a delay.
     #[inline(always)]
-    pub fn delay_word<W: Word>(&self, word: W, usual: W) -> W {
+    pub fn delay_word<W: Lanes>(&self, word: W, usual: W) -> W {
         if let Some(key) = self.delay { word.scramble(key) } else { usual }
     }
 
     /// Both, for a synapse that has a whole word for each.
     #[inline(always)]
-    pub fn words<W: Word>(&self, [weight, delay]: [W; 2]) -> [W; 2] {
+    pub fn words<W: Lanes>(&self, [weight, delay]: [W; 2]) -> [W; 2] {
         [self.weight_bits(weight, weight), self.delay_word(delay, delay)]
     }
 }

@@ -3,16 +3,17 @@
 
 use expect_test::expect_file;
 use ranvier_model::{Digest, Model};
-use ranvier_wiring::{Tiling, synapse_digest, synapses};
+use ranvier_wiring::{KNOWN_WIRINGS, Tiling, synapse_digest, synapses, wire_as_in};
 use serde_json::{Value as Json, json};
 
 /// The projection from so many sources to so many targets: how it is cut, and the synapses onto the first few.
-fn pinned(sizes: [u32; 2], rule: Json, delay: &Json, listed_targets: u32) -> String {
+fn pinned(numerics: u32, sizes: [u32; 2], rule: Json, delay: &Json, listed_targets: u32) -> String {
     let populations =
         [0, 1].map(|at| json!({"name": at.to_string(), "size": sizes[at], "model": "iaf_psc_exp"}));
     let projection = json!({"source": "0", "target": "1", "rule": rule, "weight": 1, "delay": delay});
     let model = Model::from_tree(json!({"populations": populations, "projections": [projection]}));
-    let network = model.unwrap().check().unwrap();
+    let mut network = model.unwrap().check().unwrap();
+    wire_as_in(numerics, &mut network);
     let tiling = Tiling::of(&network, &network.projections[0]).unwrap();
     let mut digest = Digest::default();
     synapses(&network, 1, sizes[0]..sizes[0] + listed_targets, |it| digest = digest + synapse_digest(&it))
@@ -25,6 +26,17 @@ fn pinned(sizes: [u32; 2], rule: Json, delay: &Json, listed_targets: u32) -> Str
 
 #[test]
 fn a_seed_gives_the_synapses_of_this_version() {
+    expect_file!["pinned.txt"].assert_eq(&all_pinned(*KNOWN_WIRINGS.end()));
+}
+
+/// The release of those numerics wrote this file, so it is never updated.
+#[test]
+fn a_seed_still_gives_the_synapses_of_numerics_6() {
+    assert_eq!(all_pinned(6), include_str!("pinned_in_numerics_6.txt"));
+}
+
+fn all_pinned(numerics: u32) -> String {
+    let pinned = |sizes, rule, delay: &Json, targets| pinned(numerics, sizes, rule, delay, targets);
     let total = |total: u64| json!({"fixed_total_number": total});
     let indegree = |indegree: u32| json!({"fixed_indegree": indegree});
     let (one, wide) = (json!(1), json!({"uniform": {"min": 1, "max": 40}}));
@@ -44,7 +56,7 @@ fn a_seed_gives_the_synapses_of_this_version() {
         pinned([4_000_000_000, 100], indegree(1), &one, 0),
         pinned([1_000_000, 100], indegree(1 << 25), &one, 0),
     ];
-    expect_file!["pinned.txt"].assert_eq(&cases.concat());
+    cases.concat()
 }
 
 #[test]

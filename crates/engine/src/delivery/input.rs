@@ -38,6 +38,10 @@ impl BlockTiles {
         Self { tiles, targets: targets.positions(block), places: TargetPlaces::new(targets, block) }
     }
 
+    fn prefetch(&self, sources: &[u32]) {
+        self.tiles.iter().for_each(|tile| tile.prefetch(sources));
+    }
+
     /// Hands a batch of the tiles' synapses to `consume`, with their targets as places in the block.
     #[inline]
     pub fn pass_on(&self, batch: &mut SynapseBatch, consume: &mut (impl FnMut(&mut SynapseBatch) + ?Sized)) {
@@ -127,8 +131,10 @@ impl DirectInput {
             rows.bands[..rows.len].iter_mut().for_each(|spike_step| *spike_step = newest - *spike_step);
             match &self.rows {
                 Rows::Procedural(block) => {
+                    block.prefetch(&rows.sources[..rows.len]);
+                    let has_weights = !matches!(*self.weights, Weights::Constant(_));
                     for tile in &*block.tiles {
-                        tile.generate_entries(&block.targets, scratch, &mut |batch| {
+                        tile.generate_entries(&block.targets, has_weights, scratch, &mut |batch| {
                             block.pass_on(batch, &mut add)
                         });
                     }
@@ -181,7 +187,9 @@ impl Rows {
     ) {
         match self {
             Self::Procedural(block) => {
-                let request = Request { block: &block.targets, is_rest, whole_groups: false };
+                let request =
+                    Request { block: &block.targets, is_rest, whole_groups: false, has_weights: true };
+                block.prefetch(&scratch.rows.sources[..scratch.rows.len]);
                 for tile in &*block.tiles {
                     if is_rest {
                         scratch.rows.bands[..scratch.rows.len].fill(tile.bands().singles);

@@ -60,7 +60,7 @@ pub(super) fn projections(
                 allow_multapses: allow_multapses || !rule.has_fixed_count(),
                 rule,
                 weight,
-                has_short_tails: false,
+                old_numerics: None,
                 delay_extremes_ms: delay_ms.extremes(),
                 delay_ms,
                 receptor: receptor(

@@ -149,8 +149,8 @@ pub struct Projection {
     pub allow_multapses: bool,
     /// In the unit of the target's model. For a list's column: uniform between its extremes.
     pub weight: Value,
-    /// Whether wide lognormal weights end where they did in numerics 5. It is set only to read the synapses of such a run.
-    pub has_short_tails: bool,
+    /// The earlier numerics version whose synapses it has. It is set only to read the synapses of such a run.
+    pub old_numerics: Option<u32>,
     /// Rounds to between 1 and [`MAX_DELAY_STEPS`] steps. For a list's column: uniform between its extremes.
     pub delay_ms: Value,
     /// The [`Value::extremes`] of that, which take a while to work out and are needed for every rank of a plan.

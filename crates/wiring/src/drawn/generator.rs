@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x16, u32x16};
-use ranvier_random::{Draws, Word};
+use ranvier_random::{Draws, Lanes};
 use ranvier_simd::{self as simd, LANES, WIDE, Wide, dispatch, wide};
 
 use super::pairs::PairBatch;
-use super::targets::TargetSampler;
+use super::rule::TargetRule;
+use super::targets::OrderScratch;
 use super::tile::Tile;
-use crate::batch::{BATCH, BatchColumn, RowBatch, RowCursor, SynapseBatch, TileSynapse};
+use crate::batch::{BATCH, RowBatch, RowCursor, SynapseBatch, TileSynapse};
 use crate::constants::BAND_SHIFT;
 use crate::entry::TARGET_MASK;
 
@@ -26,6 +27,7 @@ pub struct TileScratch {
     /// The synapses that were made last.
     pub batch: SynapseBatch,
     delays: Draws,
+    order: OrderScratch,
 }
 
 /// Which synapses of some rows are wanted.
@@ -37,6 +39,8 @@ pub struct Request<'a> {
     pub is_rest: bool,
     /// Whether a row stands for all sources of its group, and not only for its own.
     pub whole_groups: bool,
+    /// If not, an entry may have only its target.
+    pub has_weights: bool,
 }
 
 impl Tile {
@@ -47,7 +51,7 @@ impl Tile {
         scratch: &mut TileScratch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
-        let (TileScratch { rows, batch, delays, .. }, mut cursor) = (scratch, RowCursor::default());
+        let (TileScratch { rows, batch, delays, order, .. }, mut cursor) = (scratch, RowCursor::default());
         self.lengths.find(self.level, rows);
         let are_short = rows.typical_length() < SHORT_ROW;
         while cursor.row < rows.len {
@@ -56,7 +60,7 @@ impl Tile {
                     true => batch.expand::<_, 1>(simd, rows, &mut cursor),
                     false => batch.expand::<_, 2>(simd, rows, &mut cursor),
                 }
-                self.draw_batch(simd, request, batch, delays, &mut rows.spare[0]);
+                self.draw_batch(simd, request, batch, delays, order);
             });
             if batch.len > 0 {
                 consume(batch);
@@ -68,18 +72,23 @@ impl Tile {
     pub fn generate_entries(
         &self,
         block: &Range<u32>,
+        has_weights: bool,
         scratch: &mut TileScratch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
         match self.has_quick_way() {
             true => self.generate_pairs::<false>(block, scratch, consume),
-            false => self.generate(Request { block, is_rest: false, whole_groups: false }, scratch, consume),
+            false => self.generate(
+                Request { block, is_rest: false, whole_groups: false, has_weights },
+                scratch,
+                consume,
+            ),
         }
     }
 
     /// Whether one random word gives both the target and the weight, as [`Self::generate_pairs`] needs.
     fn has_quick_way(&self) -> bool {
-        matches!(self.sampler, TargetSampler::Uniform)
+        self.tiling().rule.targets == TargetRule::Uniform
     }
 
     /// The quick way through rows with single delays and uniform targets. It gives each synapse's entry, and if
@@ -122,21 +131,19 @@ impl Tile {
         consume(batch);
     }
 
-    /// Appends the synapses of `sources` onto `block`, in no order. The range must not cut a group.
-    pub fn list(
-        &self,
-        sources: Range<u32>,
-        block: &Range<u32>,
-        scratch: &mut TileScratch,
-        synapses: &mut Vec<TileSynapse>,
-    ) {
+    /// Appends the synapses of `sources`, in no order. The range must not cut a group.
+    pub fn list(&self, sources: Range<u32>, scratch: &mut TileScratch, synapses: &mut Vec<TileSynapse>) {
+        if self.tiling().is_old {
+            return synapses.extend(sources.flat_map(|source| self.defined_synapses(source)));
+        }
+        let block = &self.targets;
         self.generate_all(sources.clone(), block, scratch, &mut |batch| {
             synapses.extend((0..batch.len.min(BATCH)).map(|at| batch.synapse(at)));
         });
         synapses.extend(self.replacements_of(sources, block));
     }
 
-    /// Hands the same to `consume`, with their delays as their steps, and without the replacements.
+    /// Hands those onto `block` to `consume`, with their delays as their steps, and without the replacements.
     pub fn generate_all(
         &self,
         sources: Range<u32>,
@@ -146,7 +153,7 @@ impl Tile {
     ) {
         let (sources, all) = (self.lengths.sources_among(sources), self.bands());
         for (bands, is_rest) in [(0..all.singles, false), (all.singles..all.shares.len() as u32, true)] {
-            let request = Request { block, is_rest, whole_groups: true };
+            let request = Request { block, is_rest, whole_groups: true, has_weights: true };
             scratch.rows.len = 0;
             for band in bands {
                 let delay = if is_rest { 0 } else { all.delays.start() + band };
@@ -208,7 +215,7 @@ impl Tile {
         request: Request,
         batch: &mut SynapseBatch,
         delays: &mut Draws,
-        spare: &mut BatchColumn,
+        order: &mut OrderScratch,
     ) {
         if self.lengths.group_bits() > 0 {
             self.assign_members(simd, request.whole_groups, batch);
@@ -225,38 +232,36 @@ impl Tile {
                 },
             );
         }
-        self.sampler.find(batch, spare);
+        self.find_targets(simd, batch, order);
         let is_sifted = self.is_sifted(request.block);
         let mut rejected = [0; BATCH / LANES];
-        let second_is_delay = request.is_rest && self.value_keys.delay.is_none();
-        for at in (0..batch.len).step_by(WIDE) {
-            let sources = simd::load_wide(simd, &batch.sources[..], at);
-            let numbers = simd::load_wide(simd, &batch.numbers[..], at);
-            let counters = if second_is_delay { numbers } else { wide!(|i| numbers[i] | 1) };
-            let [mut words, second] = self.key.words([sources, counters]);
-            if second_is_delay {
-                wide!(|i| delays.set(at + i * LANES, second[i]));
-            } else {
-                words = wide!(|i| numbers[i].simd_eq(counters[i]).select(second[i], words[i]));
-                if let Some(key) = self.value_keys.delay {
-                    let delay_words = words.scramble(key);
-                    wide!(|i| delays.set(at + i * LANES, delay_words[i]));
+        let (key, keys, is_uniform) = (self.key, self.value_keys, self.has_quick_way());
+        let second_is_delay = request.is_rest && keys.delay.is_none();
+        let needs_words = is_uniform || request.has_weights || request.is_rest;
+        let shift = self.targets.start.wrapping_sub(request.block.start);
+        for at in (0..batch.len.min(BATCH)).step_by(LANES) {
+            let sources = simd::load(simd, &batch.sources[..], at);
+            let (mut targets, mut weight_bits) =
+                (simd::load(simd, &batch.entries[..], at), u32x16::splat(simd, 0));
+            if needs_words {
+                let numbers = simd::load(simd, &batch.numbers[..], at);
+                let counters = numbers | u32::from(!second_is_delay);
+                let [mut words, second] = key.mixed([sources, counters]);
+                if second_is_delay {
+                    delays.set(at, second);
+                } else {
+                    words = numbers.simd_eq(counters).select(second, words);
+                    if let Some(key) = keys.delay {
+                        delays.set(at, words.scramble(key));
+                    }
                 }
+                (targets, weight_bits) = if is_uniform { self.split_words(words) } else { (targets, words) };
+                weight_bits = keys.weight_bits(words, weight_bits);
             }
-            let (targets, weight_bits) = match self.sampler {
-                TargetSampler::Uniform => self.split_words(words),
-                _ => (simd::load_wide(simd, &batch.entries[..], at), words),
-            };
-            let weight_bits = self.value_keys.weight_bits(words, weight_bits);
             if is_sifted {
-                wide!(|i| rejected[at / LANES + i] =
-                    (!self.wanted(request.block, sources[i], targets[i])).to_bitmask());
+                rejected[at / LANES] = (!self.wanted(request.block, sources, targets)).to_bitmask();
             }
-            simd::store_wide(
-                wide!(|i| self.entry(request.block, targets[i], weight_bits[i])),
-                &mut batch.entries[..],
-                at,
-            );
+            simd::store((weight_bits & !TARGET_MASK) | (targets + shift), &mut batch.entries[..], at);
         }
         if let Some(sampler) = self.shared.rest_delays.as_ref().filter(|_| request.is_rest) {
             sampler.add_each(simd, delays, batch.len, &mut batch.steps[..]);
@@ -281,13 +286,12 @@ impl Tile {
         batch: &mut SynapseBatch,
     ) {
         let (simd, counters, mut len) = (sources[0].simd, wide!(|i| lasts[i] | 1), batch.len);
-        let [first, second] = self.key.words([sources, counters]);
-        let ((first_targets, first_bits), (second_targets, second_bits)) =
-            (self.split_words(first), self.split_words(second));
-        let (first_bits, second_bits) = (
-            self.value_keys.weight_bits(first, first_bits),
-            self.value_keys.weight_bits(second, second_bits),
-        );
+        let words = wide!(|i| self.key.mixed([sources[i], counters[i]]));
+        let [(first_targets, first_bits), (second_targets, second_bits)] =
+            simd::unrolled!(for nth in [0, 1] {
+                let halves = wide!(|i| self.split_words(words[i][nth]));
+                (wide!(|i| halves[i].0), wide!(|i| self.value_keys.weight_bits(words[i][nth], halves[i].1)))
+            });
         let firsts = wide!(|i| self.entry(block, first_targets[i], first_bits[i]));
         let seconds = wide!(|i| self.entry(block, second_targets[i], second_bits[i]));
         let mut has_second = wide!(|i| lasts[i].simd_eq(counters[i]));
@@ -320,17 +324,11 @@ impl Tile {
     fn assign_members<S: Simd>(&self, simd: S, whole_groups: bool, batch: &mut SynapseBatch) {
         let (key, group, sources) =
             (self.member_key(), 1 << self.lengths.group_bits(), self.tiling().sources);
-        for at in (0..batch.len).step_by(WIDE) {
-            let [words, _] = key.words([
-                simd::load_wide(simd, &batch.numbers[..], at),
-                [u32x16::splat(simd, 0); simd::VECTORS],
-            ]);
-            let rows = simd::load_wide(simd, &batch.sources[..], at);
-            let owners = wide!(|i| {
-                let first = rows[i] & !(group - 1);
-                first + simd::multiply_wide(words[i], (u32x16::splat(simd, sources) - first).min(group)).0
-            });
-            simd::store_wide(owners, &mut batch.entries[..], at);
+        for at in (0..batch.len).step_by(LANES) {
+            let [words, _] = key.mixed([simd::load(simd, &batch.numbers[..], at), u32x16::splat(simd, 0)]);
+            let first = simd::load(simd, &batch.sources[..], at) & !(group - 1);
+            let members = simd::multiply_wide(words, (u32x16::splat(simd, sources) - first).min(group)).0;
+            simd::store(first + members, &mut batch.entries[..], at);
         }
         if whole_groups {
             batch.sources = batch.entries;
@@ -347,13 +345,12 @@ impl Tile {
 
     /// The high and the low half of each word times the tile's width.
     #[inline(always)]
-    fn split_words<S: Simd>(&self, words: Wide<u32x16<S>>) -> (Wide<u32x16<S>>, Wide<u32x16<S>>) {
+    fn split_words<S: Simd>(&self, words: u32x16<S>) -> (u32x16<S>, u32x16<S>) {
         let width = self.width();
         if width.is_power_of_two() && width > 1 {
-            return (wide!(|i| words[i] >> (32 - width.ilog2())), wide!(|i| words[i] << width.ilog2()));
+            return (words >> (32 - width.ilog2()), words << width.ilog2());
         }
-        let halves = wide!(|i| simd::multiply_wide(words[i], u32x16::splat(words[i].simd, width)));
-        (wide!(|i| halves[i].0), wide!(|i| halves[i].1))
+        simd::multiply_wide(words, u32x16::splat(words.simd, width))
     }
 
     /// Whether some of the tile's synapses are not wanted on `block`.

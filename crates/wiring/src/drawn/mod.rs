@@ -30,7 +30,7 @@ use self::autapses::OwnSources;
 pub use self::generator::{Request, TileScratch};
 pub use self::lengths::RowLengths;
 pub use self::rule::{RuleDescriptor, TargetRule};
-use self::targets::TargetSampler;
+use self::targets::TargetOrder;
 pub use self::tile::Tile;
 use self::tile::TileCommon;
 pub use self::tiling::Tiling;
@@ -73,10 +73,10 @@ pub fn tiles(
             key: key.child(Purpose::Synapses, 0),
             value_keys,
             lengths,
-            sampler: TargetSampler::new(
+            order: TargetOrder::new(
                 shared.tiling.rule.targets,
                 key.child(Purpose::Permutation, 0),
-                &targets,
+                targets.len() as u32,
             ),
             own_sources: OwnSources::new(&shared.tiling.overlap, &targets),
             targets,

@@ -51,7 +51,7 @@ impl Tile {
     fn scan(&self, sources: Range<u32>, scratch: &mut TileScratch, mut show: impl FnMut(&TileSynapse, u32)) {
         let mut synapses = Vec::new();
         for sources in self.tiling().source_chunks(sources, self.targets.len()) {
-            self.list(sources, &self.targets, scratch, &mut synapses);
+            self.list(sources, scratch, &mut synapses);
             synapses.sort_unstable();
             synapses.drain(..).for_each(|synapse| show(&synapse, synapse.entry & TARGET_MASK));
         }
@@ -80,7 +80,7 @@ impl Tile {
                 (Redraw::Source, _) => Some((any_but(source_word, sources, source), target)),
                 // A row of distinct targets goes on to the next in its order.
                 (Redraw::Target, _) => {
-                    let next = self.sampler.target(source, self.lengths.numbers(source, 0).end);
+                    let next = self.defined_target(source, self.lengths.numbers(source, 0).end);
                     Some((source, next.unwrap_or_else(|| any_but(target_word, self.width(), target))))
                 }
                 (Redraw::Both, OwnSources::From(first)) => {

@@ -1,110 +1,127 @@
 //! How a synapse finds its target in the tile, where that is not left to its own random word.
 
-use std::ops::Range;
-
-use ranvier_random::{FeistelPermutation, Key};
-use ranvier_simd::LANES;
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i32x16, u32x16};
+use ranvier_random::{Key, Shuffle};
+use ranvier_simd::{self as simd, LANES};
 
 use super::rule::TargetRule;
-use crate::batch::{BATCH, BatchColumn, SynapseBatch};
+use super::tile::Tile;
+use crate::batch::{BatchColumn, SynapseBatch, column};
 
-/// See [`TargetRule`] for what each does.
-pub enum TargetSampler {
-    Uniform,
-    Distinct { order: FeistelPermutation, key: Key },
-    Slots { order: FeistelPermutation, key: [u32; 2], per_target: Divisor },
-    InOrder,
-    Diagonal { first: u32 },
+/// The order in which a row takes distinct targets, or in which a tile's synapses take its targets' slots.
+#[derive(Clone, Copy)]
+pub struct TargetOrder {
+    pub shuffle: Shuffle,
+    /// It picks each row's order.
+    pub key: Key,
+    /// It picks that of the whole tile.
+    pub tile_key: [u32; 2],
 }
 
-impl TargetSampler {
-    pub fn new(rule: TargetRule, key: Key, targets: &Range<u32>) -> Self {
-        let width = targets.len() as u32;
-        match rule {
-            TargetRule::Uniform => Self::Uniform,
-            TargetRule::Distinct => Self::Distinct { order: FeistelPermutation::new(width), key },
-            TargetRule::Slots(slots) => Self::Slots {
-                order: FeistelPermutation::new(width * slots),
-                key: key.words([0, 0]),
-                per_target: Divisor::new(slots),
-            },
-            TargetRule::InOrder => Self::InOrder,
-            TargetRule::Diagonal => Self::Diagonal { first: targets.start },
-        }
-    }
+/// A thread's working space.
+pub struct OrderScratch([BatchColumn; 6]);
 
-    /// The target of one synapse, unless its random word decides.
-    pub fn target(&self, source: u32, number: u32) -> Option<u32> {
-        match *self {
-            Self::Uniform => None,
-            Self::Distinct { order, key } => Some(order.at(key.words([source, 0]), number)),
-            Self::Slots { order, key, per_target } => Some(order.at(key, number) / per_target.divisor),
-            Self::InOrder => Some(number),
-            Self::Diagonal { first } => Some(source - first),
-        }
+impl Default for OrderScratch {
+    fn default() -> Self {
+        Self([column(); _])
     }
+}
 
-    /// Writes [`Self::target`] of each synapse in place of its entry. The loops are plain enough to vectorise.
+impl TargetOrder {
+    pub fn new(rule: TargetRule, key: Key, width: u32) -> Self {
+        let slots = if let TargetRule::Slots(slots) = rule { slots } else { 1 };
+        Self { shuffle: Shuffle::new(width, slots), key, tile_key: key.words([0, 0]) }
+    }
+}
+
+impl Tile {
+    /// Writes [`Self::defined_target`] of each synapse in place of its entry.
     #[inline(always)]
-    pub fn find(&self, batch: &mut SynapseBatch, spare: &mut BatchColumn) {
-        let (len, rounded) = (batch.len, batch.len.next_multiple_of(LANES).min(BATCH));
-        let (sources, numbers) = (&batch.sources[..rounded], &batch.numbers[..rounded]);
-        let targets = &mut batch.entries[..rounded];
-        match *self {
-            Self::Uniform => {}
-            Self::Distinct { order, key } => {
-                let mut keys = [[0; BATCH]; 2];
-                for (at, &source) in sources.iter().enumerate() {
-                    [keys[0][at], keys[1][at]] = key.words([source, 0]);
+    pub(super) fn find_targets<S: Simd>(
+        &self,
+        simd: S,
+        batch: &mut SynapseBatch,
+        scratch: &mut OrderScratch,
+    ) {
+        let (TargetOrder { shuffle, key, tile_key }, width) = (self.order, self.width());
+        let (SynapseBatch { sources, numbers, entries, len, .. }, [firsts, seconds, a, b, c, d]) =
+            (batch, &mut scratch.0);
+        let (vectors, spare) = ((0..*len).step_by(LANES), [&mut a[..], &mut b[..], &mut c[..], &mut d[..]]);
+        let (numbers, targets) = (&numbers[..], &mut entries[..]);
+        match self.tiling().rule.targets {
+            TargetRule::Uniform => {}
+            TargetRule::Distinct => {
+                for at in vectors {
+                    let [first, second] =
+                        key.mixed([simd::load(simd, &sources[..], at), u32x16::splat(simd, 0)]);
+                    simd::store(first, &mut firsts[..], at);
+                    simd::store(second, &mut seconds[..], at);
                 }
-                targets.copy_from_slice(numbers);
-                order.at_each(
+                shuffle.at_each(
+                    simd,
+                    (numbers, *len),
                     targets,
-                    len,
-                    &mut spare[..rounded],
+                    spare,
                     #[inline(always)]
-                    |at| [keys[0][at], keys[1][at]],
+                    |at| [simd::load(simd, &firsts[..], at), simd::load(simd, &seconds[..], at)],
                 );
             }
-            Self::Slots { order, key, per_target } => {
-                targets.copy_from_slice(numbers);
-                order.at_each(
+            TargetRule::Slots(_) => {
+                let key = [u32x16::splat(simd, tile_key[0]), u32x16::splat(simd, tile_key[1])];
+                shuffle.at_each(
+                    simd,
+                    (numbers, *len),
                     targets,
-                    len,
-                    &mut spare[..rounded],
+                    spare,
                     #[inline(always)]
                     |_| key,
                 );
-                for slot in targets {
-                    *slot = per_target.divide(*slot);
+                for at in vectors {
+                    simd::store(remainder(simd::load(simd, targets, at), width), targets, at);
                 }
             }
-            Self::InOrder => targets.copy_from_slice(numbers),
-            Self::Diagonal { first } => {
-                for (target, source) in targets.iter_mut().zip(sources) {
-                    *target = source.wrapping_sub(first);
+            TargetRule::InOrder => targets[..*len].copy_from_slice(&numbers[..*len]),
+            TargetRule::Diagonal => {
+                for at in vectors {
+                    simd::store(simd::load(simd, &sources[..], at) - self.targets.start, targets, at);
                 }
             }
         }
     }
 }
 
-/// Division of numbers below 2³¹ by one multiplication (Granlund and Montgomery 1994).
-#[derive(Clone, Copy)]
-pub struct Divisor {
-    divisor: u32,
-    factor: u32,
-    shift: u32,
+/// `numbers % divisor`, for numbers below 2³¹.
+#[inline(always)]
+fn remainder<S: Simd>(mut numbers: u32x16<S>, divisor: u32) -> u32x16<S> {
+    if divisor.is_power_of_two() {
+        return numbers & (divisor - 1);
+    }
+    // This is low enough that no quotient comes out too high. One below 2²⁰ comes out too low by at most 1.
+    let reciprocal = (1.0 - 4.0 * f32::EPSILON) / divisor as f32;
+    loop {
+        let quotients: i32x16<S> = (numbers.cast_signed().to_float::<f32x16<S>>() * reciprocal).to_int();
+        numbers -= quotients.cast_unsigned() * divisor;
+        numbers = numbers.min(numbers - divisor);
+        if numbers.cast_signed().simd_lt(divisor as i32).all_true() {
+            return numbers;
+        }
+    }
 }
 
-impl Divisor {
-    fn new(divisor: u32) -> Self {
-        let shift = 31 + divisor.next_power_of_two().ilog2();
-        Self { divisor, factor: (1u64 << shift).div_ceil(divisor.into()) as u32, shift }
-    }
+#[cfg(test)]
+mod tests {
+    use ranvier_simd::{Instructions, dispatch};
 
-    #[inline(always)]
-    fn divide(self, number: u32) -> u32 {
-        ((u64::from(number) * u64::from(self.factor)) >> self.shift) as u32
+    use super::*;
+
+    #[test]
+    fn remainders_are_exact_for_all_sizes_of_quotients() {
+        dispatch!(Instructions::Best.level(), simd => for divisor in [1, 3, 7, 64, 100, 4097, 8191] {
+            for first in (0..1 << 30).step_by(9973).chain([(1 << 31) - 16]) {
+                let numbers = simd::lane_numbers(simd) + first;
+                assert_eq!(remainder(numbers, divisor).to_array(), numbers.to_array().map(|it| it % divisor));
+            }
+        });
     }
 }

@@ -9,7 +9,7 @@ use ranvier_random::{Key, Purpose};
 
 use super::autapses::OwnSources;
 use super::lengths::RowLengths;
-use super::targets::TargetSampler;
+use super::targets::TargetOrder;
 use super::tiling::Tiling;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::TileSynapse;
@@ -26,7 +26,7 @@ pub struct Tile {
     pub(super) key: Key,
     pub(super) value_keys: ValueKeys,
     pub(super) lengths: RowLengths,
-    pub(super) sampler: TargetSampler,
+    pub(super) order: TargetOrder,
     pub(super) own_sources: OwnSources,
     /// Whether a synapse of a neuron onto itself is rejected.
     pub(super) rejects_autapses: bool,
@@ -54,6 +54,12 @@ impl Tile {
     /// The projection's bands of delays.
     pub fn bands(&self) -> &Bands {
         &self.shared.tiling.bands
+    }
+
+    /// Asks for the memory that the rows of some `sources` will need.
+    #[inline]
+    pub fn prefetch(&self, sources: &[u32]) {
+        self.lengths.prefetch(sources);
     }
 
     pub(super) fn width(&self) -> u32 {

@@ -10,8 +10,8 @@ use ranvier_model::{Network, Overlap, Projection};
 use super::rule::{LengthRule, RuleDescriptor};
 use crate::bands::Bands;
 use crate::constants::{
-    LARGEST_GROUP, LEAST_MEAN_ROW, MOST_MEAN_BAND, MOST_NEURONS, MOST_SYNAPSES, NARROWEST_TILE, SMALL_INDEX,
-    WANTED_MEAN_BAND,
+    CHEAP_WIDTH, LARGEST_GROUP, LEAST_MEAN_ROW, MOST_MEAN_BAND, MOST_NEURONS, MOST_SYNAPSES, NARROWEST_TILE,
+    SMALL_INDEX, WANTED_MEAN_BAND, WANTED_MEAN_ROW,
 };
 
 /// It is the same for all pairs of populations that one rule joins.
@@ -31,6 +31,8 @@ pub struct Tiling {
     pub width: u32,
     /// The bands of delays.
     pub bands: Bands,
+    /// Whether it is wired as earlier numerics did, and so can only be listed.
+    pub(super) is_old: bool,
 }
 
 impl Tiling {
@@ -43,9 +45,14 @@ impl Tiling {
         let widest = f64::from(MOST_NEURONS) * f64::from(targets) / f64::from(ends.targets.spread);
         let mean_indegree = network.synapses_of_rule(projection) / f64::from(targets);
         let density = mean_indegree / f64::from(sources);
+        let is_old = projection.old_numerics.is_some();
+        let narrowest = if is_old {
+            NARROWEST_TILE
+        } else {
+            (WANTED_MEAN_ROW / density).clamp(NARROWEST_TILE, CHEAP_WIDTH)
+        };
         let width_for = |mean_row: f64| {
-            let width =
-                (mean_row / density).min(widest).max(NARROWEST_TILE).min(MOST_SYNAPSES / mean_indegree);
+            let width = (mean_row / density).min(widest).max(narrowest).min(MOST_SYNAPSES / mean_indegree);
             (width as u32).min(MOST_NEURONS).next_power_of_two()
         };
         let whole = || (width_for(LEAST_MEAN_ROW), Bands::whole(network, projection));
@@ -60,7 +67,7 @@ impl Tiling {
         // Bands cut the rows by delay, so the pairs would follow the distribution of the delays.
         let may_split = rule.splits_by_delay() && !projection.value_streams.contains_key("delay");
         let (width, bands) = may_split.then(banded).flatten().unwrap_or_else(whole);
-        Some(Self { rule, sources, targets, overlap: ends.overlap, mean_indegree, width, bands })
+        Some(Self { rule, sources, targets, overlap: ends.overlap, mean_indegree, width, bands, is_old })
     }
 
     /// Whether drawing one tile takes nearly as long as drawing all, since each source deals its synapses out to them.

@@ -3,7 +3,7 @@
 use fearless_simd::Level;
 use fearless_simd::prelude::*;
 use ranvier_model::{ByDistance, Distribution, Network, Projection, Step, Value};
-use ranvier_random::{Draws, InverseCdf, Key, Purpose, Word};
+use ranvier_random::{Draws, InverseCdf, Key, Purpose};
 use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
 use ranvier_space::{Formula, Offsets};
 
@@ -73,7 +73,7 @@ impl SynapseValues {
 
     /// The two random words of a synapse's `counter`: one for its weight, and one for its delay.
     #[inline(always)]
-    pub fn words<W: Word>(&self, counter: [W; 2]) -> [W; 2] {
+    pub fn words(&self, counter: [u32; 2]) -> [u32; 2] {
         self.own_keys.words(self.key.words(counter))
     }
 
@@ -85,10 +85,13 @@ impl SynapseValues {
         dispatch!(level, simd => {
             for at in (0..len).step_by(WIDE) {
                 let [a, b] = &columns.counters;
-                let [weights, delays] = self.words([simd::load_wide(simd, &a[..], at), simd::load_wide(simd, &b[..], at)]);
-                simd::store_wide(wide!(|i| weights[i] & !TARGET_MASK), &mut batch.entries[..], at);
-                wide!(|i| weight_draws.set(at + i * LANES, weights[i]));
-                wide!(|i| delay_draws.set(at + i * LANES, delays[i]));
+                let [firsts, seconds] = self.key.words([simd::load_wide(simd, &a[..], at), simd::load_wide(simd, &b[..], at)]);
+                wide!(|i| {
+                    let [weights, delays] = self.own_keys.words([firsts[i], seconds[i]]);
+                    simd::store(weights & !TARGET_MASK, &mut batch.entries[..], at + i * LANES);
+                    weight_draws.set(at + i * LANES, weights);
+                    delay_draws.set(at + i * LANES, delays);
+                });
             }
             match &self.delay {
                 Delay::Constant(steps) => batch.steps[..len].fill(*steps),

@@ -11,10 +11,12 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, u32x16};
 use ranvier_random::{Alias, Key, Pmf, Purpose};
-use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
+use ranvier_simd::{self as simd, LANES, dispatch};
 
 use crate::batch::{BATCH, RowBatch, column};
 use crate::constants::{BAND_SHIFT, TILE_SHORTFALL};
+use crate::drawn::Tiling;
+use crate::old;
 
 /// Far more than rounding can change a probability by.
 const ROUNDING: f64 = 1e-9;
@@ -25,20 +27,22 @@ pub struct LengthTables {
     shares: Vec<f64>,
     /// The mean of a tile's total, before it is topped up.
     mean_total: f64,
+    is_old: bool,
 }
 
 impl LengthTables {
     /// For tiles with about `expected` synapses, of which each band has its share.
-    pub fn poisson(expected: f64, sources: u32, shares: &[f64]) -> Self {
+    pub fn poisson(expected: f64, tiling: &Tiling) -> Self {
+        let (&Tiling { sources, is_old, .. }, shares) = (tiling, &tiling.bands.shares);
         let mean_total = (expected - TILE_SHORTFALL * expected.sqrt()).max(0.0);
         let pmfs: Vec<_> =
             shares.iter().map(|share| Pmf::poisson(mean_total * share / f64::from(sources))).collect();
-        Self { alias: Alias::new(&pmfs), shares: shares.to_vec(), mean_total }
+        Self { alias: Alias::new(&pmfs), shares: shares.to_vec(), mean_total, is_old }
     }
 
-    pub fn binomial(targets: u32, p: f64, sources: u32) -> Self {
+    pub fn binomial(targets: u32, p: f64, &Tiling { sources, is_old, .. }: &Tiling) -> Self {
         let mean_total = p * f64::from(targets) * f64::from(sources);
-        Self { alias: Alias::new(&[Pmf::binomial(targets.into(), p)]), shares: vec![1.0], mean_total }
+        Self { alias: Alias::new(&[Pmf::binomial(targets.into(), p)]), shares: vec![1.0], mean_total, is_old }
     }
 }
 
@@ -91,27 +95,25 @@ impl HashedLengths {
 
     /// The length of one row.
     pub fn of(&self, source: u32, band: u32) -> u32 {
-        let [word, mark] = self.key.words([source, band]);
+        let [word, mark] = old::words(self.tables.is_old, self.key, [source, band]);
         self.tables.alias.count(band, word) + self.count_arrivals([source, band, mark])
     }
 
     /// [`Self::of`] for each of `rows`.
     #[inline(always)]
     pub fn find<S: Simd>(&self, simd: S, rows: &mut RowBatch) {
-        let (len, alias) = (rows.len.next_multiple_of(WIDE), &self.tables.alias);
+        let (len, alias) = (rows.len.next_multiple_of(LANES).min(BATCH), &self.tables.alias);
         // The rows that may be topped up.
-        let ([early_places, early_marks], mut early) = (&mut rows.spare, 0);
-        for at in (0..len).step_by(WIDE) {
-            let bands = simd::load_wide(simd, &rows.bands[..], at);
-            let [words, marks] = self.key.words([simd::load_wide(simd, &rows.sources[..], at), bands]);
-            simd::store_wide(words, &mut rows.lengths[..], at);
-            simd::store_wide(bands, &mut rows.firsts[..], at);
-            wide!(|i| {
-                let places = simd::lane_numbers(simd) + (at + i * LANES) as u32;
-                let is_early = marks[i].simd_le(self.last_mark) & places.simd_lt(rows.len as u32);
-                simd::store_kept(places, is_early, &mut early_places[..], early);
-                early += simd::store_kept(marks[i], is_early, &mut early_marks[..], early);
-            });
+        let ([early_places, all_marks], mut early) = (&mut rows.spare, 0);
+        for at in (0..len).step_by(LANES) {
+            let bands = simd::load(simd, &rows.bands[..], at);
+            let [words, marks] = self.key.mixed([simd::load(simd, &rows.sources[..], at), bands]);
+            simd::store(words, &mut rows.lengths[..], at);
+            simd::store(bands, &mut rows.firsts[..], at);
+            let places = simd::lane_numbers(simd) + at as u32;
+            let is_early = marks.simd_le(self.last_mark) & places.simd_lt(rows.len as u32);
+            simd::store(marks, &mut all_marks[..], at);
+            early += simd::store_kept(places, is_early, &mut early_places[..], early);
         }
         match self.tables.shares.len() {
             1 => alias.draw(simd, 0, &mut rows.lengths[..len]),
@@ -120,9 +122,9 @@ impl HashedLengths {
         for at in (0..len).step_by(LANES) {
             simd::store(simd::load(simd, &rows.bands[..], at) << BAND_SHIFT, &mut rows.firsts[..], at);
         }
-        for (&at, &mark) in early_places[..early].iter().zip(&**early_marks) {
+        for &at in &early_places[..early] {
             let at = at as usize;
-            rows.lengths[at] += self.top_up([rows.sources[at], rows.bands[at], mark]);
+            rows.lengths[at] += self.top_up([rows.sources[at], rows.bands[at], all_marks[at]]);
         }
     }
 
@@ -152,7 +154,7 @@ impl HashedLengths {
     #[inline(always)]
     fn later_word(&self, source: u32, band: u32, index: u32) -> u32 {
         // The counter of a row's first two words has no bit set beyond those of a band.
-        self.key.words([source, 1 << 31 | band << BAND_SHIFT | index])[0]
+        old::words(self.tables.is_old, self.key, [source, 1 << 31 | band << BAND_SHIFT | index])[0]
     }
 
     /// The moments, through `until`, at which the top-up adds to the row with this source, band and mark.
@@ -171,16 +173,28 @@ impl HashedLengths {
     /// of each row that may have an arrival by `until`.
     fn scan_rows(&self, level: Level, sources: u32, until: f64) -> (u64, Vec<[u32; 3]>) {
         let (mut total, mut early_rows, mut lengths) = (0, Vec::new(), column());
+        if self.tables.is_old {
+            for (band, last_mark) in
+                (0..).zip(self.tables.shares.iter().map(|share| last_mark(share * until)))
+            {
+                for source in 0..sources {
+                    let [word, mark] = old::words(true, self.key, [source, band]);
+                    total += u64::from(self.tables.alias.count(band, word));
+                    early_rows.extend((mark <= last_mark).then_some([source, band, mark]));
+                }
+            }
+            return (total, early_rows);
+        }
         dispatch!(level, simd => for (band, share) in (0..).zip(&self.tables.shares) {
-            let (last_mark, bands) = (last_mark(share * until), [u32x16::splat(simd, band); simd::VECTORS]);
+            let (last_mark, bands) = (last_mark(share * until), u32x16::splat(simd, band));
             for first in (0..sources).step_by(BATCH) {
                 let len = BATCH.min((sources - first) as usize);
-                for at in (0..len).step_by(WIDE) {
+                for at in (0..len).step_by(LANES) {
                     let first = first + at as u32;
-                    let [words, marks] = self.key.words([wide!(|i| simd::lane_numbers(simd) + (i * LANES) as u32 + first), bands]);
-                    simd::store_wide(words, &mut lengths[..], at);
-                    for lane in simd::lanes_at_most(marks, last_mark).take_while(|lane| at + lane < len) {
-                        early_rows.push([first + lane as u32, band, marks[lane / LANES][lane % LANES]]);
+                    let [words, marks] = self.key.mixed([simd::lane_numbers(simd) + first, bands]);
+                    simd::store(words, &mut lengths[..], at);
+                    for lane in simd::set_bits(marks.simd_le(last_mark).to_bitmask()).take_while(|lane| at + lane < len) {
+                        early_rows.push([first + lane as u32, band, marks[lane]]);
                     }
                 }
                 self.tables.alias.draw(simd, band, &mut lengths[..len.next_multiple_of(LANES)]);

@@ -75,13 +75,12 @@ impl RowLengths {
         match tiling.rule.lengths {
             LengthRule::Total(total) => Vec::from_iter(totals(total, true).map(|(tile, total)| {
                 let expected = tiling.mean_synapses(tile);
-                let tables =
-                    tables_for(expected, &|| LengthTables::poisson(expected, sources, &tiling.bands.shares));
+                let tables = tables_for(expected, &|| LengthTables::poisson(expected, tiling));
                 (Self::Hashed(HashedLengths::with_total(level, key_of(tile), tables, sources, total)), total)
             })),
             LengthRule::Binomial(p) => Vec::from_iter(tiles.clone().map(|tile| {
                 let tables =
-                    tables_for(width(tile).into(), &|| LengthTables::binomial(width(tile), p, sources));
+                    tables_for(width(tile).into(), &|| LengthTables::binomial(width(tile), p, tiling));
                 let (lengths, total) = HashedLengths::independent(level, key_of(tile), tables, sources);
                 (Self::Hashed(lengths), total)
             })),
@@ -131,16 +130,27 @@ impl RowLengths {
 
     /// Sets the first number and the length of each of `rows`.
     pub fn find(&self, level: Level, rows: &mut RowBatch) {
-        if let Self::Hashed(lengths) = self {
-            return dispatch!(level, simd => lengths.find(simd, rows));
+        let len = rows.len;
+        match self {
+            Self::Hashed(lengths) => dispatch!(level, simd => lengths.find(simd, rows)),
+            Self::Indexed(index) => {
+                index.find_each(0, rows);
+                rows.firsts[..len].fill(0);
+            }
+            Self::Grouped { index, group_bits } => index.find_each(*group_bits, rows),
+            Self::Even(..) => {
+                for at in 0..len {
+                    (rows.firsts[at], rows.lengths[at]) = (0, self.numbers(rows.sources[at], 0).end);
+                }
+            }
         }
-        // Nearly every lookup in an index misses the cache. Asked for beforehand, they wait for memory together.
+    }
+
+    /// Asks for the memory that [`Self::find`] will read for some `sources`. Nearly every lookup in an index misses the cache.
+    #[inline]
+    pub fn prefetch(&self, sources: &[u32]) {
         if let Self::Indexed(index) | Self::Grouped { index, .. } = self {
-            rows.sources[..rows.len].iter().for_each(|source| index.prefetch(source >> self.group_bits()));
-        }
-        for at in 0..rows.len {
-            let numbers = self.numbers(rows.sources[at], 0);
-            (rows.firsts[at], rows.lengths[at]) = (numbers.start, numbers.end - numbers.start);
+            sources.iter().for_each(|source| index.prefetch(source >> self.group_bits()));
         }
     }
 
