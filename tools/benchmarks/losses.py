@@ -3,7 +3,8 @@
     python -m tools.benchmarks.losses MODEL --duration 5000 --machines 4 --kill-at 20
     python -m tools.benchmarks.losses MODEL --duration 20000 --machines 16 --kill-every 30 --back-after 3
 
-It makes an undisturbed run and one with losses, and compares their times, spikes and weights. Other options go to `ranvier run`.
+It makes an undisturbed run and one with losses, and compares their times, spikes and weights.
+Other options go to `ranvier run`.
 """
 
 import argparse
@@ -13,10 +14,12 @@ import os
 import random
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 ROOT = Path(__file__).parents[2]
 RANVIER = os.environ.get("RANVIER", str(ROOT / "target/release/ranvier"))
@@ -24,6 +27,8 @@ RANVIER = os.environ.get("RANVIER", str(ROOT / "target/release/ranvier"))
 
 @dataclass
 class Result:
+    """The time to the last commit, and the digests of the spikes and the weights."""
+
     took_s: float
     digests: tuple[str, str]
 
@@ -47,16 +52,37 @@ def history(store: Path, began_s: float) -> Iterator[tuple[float, str]]:
             yield details["unix_ms"] / 1000 - began_s, text
 
 
+def follow(messages: IO[bytes], began_s: float, progress: list[tuple[float, float]]) -> None:
+    """Notes when a machine has reached which time of the model."""
+    for line in messages:
+        message = json.loads(line) if line.startswith(b"{") else {"event": "failed", "text": line.decode()}
+        if message["event"] == "progress":
+            progress.append((time.time() - began_s, message["simulated_ms"]))
+        elif message["event"] == "failed" or "goes back" in message["text"]:
+            print(message["text"])
+
+
+def standstill(progress: list[tuple[float, float]], killed_s: float) -> str:
+    """Word of the last steps before a kill may come half a second after it."""
+    reached_ms = max((time_ms for at_s, time_ms in progress if at_s < killed_s + 0.5), default=0)
+    passed_s = min((at_s for at_s, time_ms in progress if time_ms > reached_ms), default=None)
+    after = "" if passed_s is None else f", and the run is beyond that {passed_s - killed_s:.1f} s later"
+    return f"at {reached_ms} ms{after}"
+
+
 def run(args: argparse.Namespace, options: list[str], kills_s: Iterator[float]) -> Result:
     with tempfile.TemporaryDirectory() as folder:
         store, rng = Path(folder, "store"), random.Random(args.victims)
         command = [RANVIER, "run", args.model, "--out", str(store), "--duration", args.duration, *options]
-        command += ["--machines", str(args.machines), "--address", "127.0.0.1", "--progress", "none"]
+        command += ["--machines", str(args.machines), "--address", "127.0.0.1", "--progress", "json"]
+        began_s, progress = time.time(), list[tuple[float, float]]()
 
         def launch(*more: str) -> subprocess.Popen[bytes]:
-            return subprocess.Popen([*command, *more], stdout=subprocess.DEVNULL)
+            machine = subprocess.Popen([*command, *more], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+            threading.Thread(target=follow, args=(machine.stderr, began_s, progress), daemon=True).start()
+            return machine
 
-        began_s, events, returns_s = time.time(), [], list[float]()
+        killed, returns_s = [], list[float]()
         machines = [launch() for _ in range(args.machines)]
         spares = [launch("--spare") for _ in range(args.spares)]
         next_kill_s = next(kills_s, None)
@@ -69,7 +95,7 @@ def run(args: argparse.Namespace, options: list[str], kills_s: Iterator[float]) 
                     victim = machines.pop(rng.randrange(len(machines)))
                     victim.kill()
                     victim.wait()
-                    events.append((now_s, f"pid {victim.pid} is killed"))
+                    killed.append((now_s, victim.pid))
                     returns_s.append(now_s + args.back_after)
                     next_kill_s = next(kills_s, None)
                 if returns_s and now_s >= returns_s[0]:
@@ -81,6 +107,7 @@ def run(args: argparse.Namespace, options: list[str], kills_s: Iterator[float]) 
                 machine.kill()
                 machine.wait()
         logged = list(history(store, began_s))
+        events = [(at_s, f"pid {pid} is killed {standstill(progress, at_s)}") for at_s, pid in killed]
         for at_s, text in sorted(events + logged):
             print(f"{at_s:7.1f} s  {text}")
         status = json.loads(output("verify", str(store), "--json"))
@@ -108,10 +135,8 @@ def main() -> None:
     rough = run(args, options, kills_s)
     if calm.digests != rough.digests:
         raise SystemExit(f"THE DIGESTS DIFFER: {calm.digests} and {rough.digests}")
-    print(
-        f"{calm.took_s:.1f} s became {rough.took_s:.1f} s, which is {calm.took_s / rough.took_s:.0%} of the speed, "
-        "with the same spikes and weights"
-    )
+    speed = calm.took_s / rough.took_s
+    print(f"{calm.took_s:.1f} s became {rough.took_s:.1f} s, or {speed:.0%} of the speed, with equal digests")
 
 
 if __name__ == "__main__":

@@ -37,6 +37,7 @@ const FIRST_GATHERING: Duration = Duration::from_secs(60);
 
 /// What the leader does next.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "a decision is acted on at once, and never stored")]
 pub(crate) enum Decision<'a> {
     /// Every working member has saved the next window. Each part comes after the first of its ranks.
     Commit(Vec<(Rank, Saved)>),
