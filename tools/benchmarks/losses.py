@@ -54,8 +54,7 @@ def history(store: Path, began_s: float) -> Iterator[tuple[float, str]]:
 
 def follow(messages: IO[bytes], began_s: float, progress: list[tuple[float, float]]) -> None:
     """Notes when a machine has reached which time of the model."""
-    for line in messages:
-        message = json.loads(line) if line.startswith(b"{") else {"event": "failed", "text": line.decode()}
+    for message in (json.loads(line) for line in messages if line.startswith(b"{")):
         if message["event"] == "progress":
             progress.append((time.time() - began_s, message["simulated_ms"]))
         elif message["event"] == "failed" or "goes back" in message["text"]:
