@@ -125,7 +125,7 @@ impl CpuEngine {
         stored_ns
     }
 
-    /// Evens out the threads' shares by the blocks' times. Says whether the layout now has other blocks.
+    /// Takes the blocks' times, and splits those that keep the threads' shares uneven. Says whether it has split any.
     fn balance(&mut self) -> bool {
         let busy = self.take_work();
         let Self { layout, measured, .. } = self;
@@ -146,7 +146,13 @@ impl CpuEngine {
         {
             block.step_ns = now_ns.min(*earlier_ns);
         }
-        self.reshare();
+        if self.measured.threads() == working {
+            // The threads even out their shares by stealing. The layout's shares only tell which blocks are too large.
+            self.layout.rebalance(working);
+            self.scheduler.reshare(working);
+        } else {
+            self.reshare();
+        }
 
         let Self { network, layout, measured, .. } = self;
         let may_split = earlier_ns.is_some() && !measured.is_waiting;

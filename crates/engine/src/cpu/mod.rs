@@ -23,6 +23,7 @@ use std::time::{Duration, Instant};
 use ranvier_model::{
     Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, Spike, Step,
 };
+use ranvier_simd::hints::Prefetcher;
 
 use self::adapt::Measurements;
 use self::block::{Block, Work};
@@ -360,7 +361,11 @@ fn collect(
         return Err(first);
     }
     let (mut places, nth) = (vec![0; steps.len()], |spike: &Spike| (spike.step - steps.start - 1) as usize);
-    blocks.iter().flat_map(|block| &block.neurons.spikes).for_each(|spike| places[nth(spike)] += 1);
+    for spikes in blocks.iter().map(|block| &block.neurons.spikes) {
+        // They are in another core's cache, and all threads wait. Asked for together, they come together.
+        Prefetcher::new(spikes, &[0u8; 0]).fetch(usize::MAX);
+        spikes.iter().for_each(|spike| places[nth(spike)] += 1);
+    }
     let mut end = fired.len();
     for place in &mut places {
         end += std::mem::replace(place, end);

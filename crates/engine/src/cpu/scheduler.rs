@@ -8,7 +8,8 @@
 //! 2. prepare the coming steps of its own blocks, from the older spikes;
 //! 3. steal a block that its owner has not got round to, or prepare steps of a large block of another thread.
 //!
-//! So a thread that is slow, asleep or without a core is never waited for. A general thread pool would take
+//! So a thread that is slow, asleep or without a core is never waited for. A thief keeps the block, which is in its
+//! cache by then, so the shares follow hot spots and slow cores within a few steps. A general thread pool would take
 //! longer to hand out a task than a small network takes over a step.
 
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
@@ -26,6 +27,8 @@ use crate::sync::{AtomicBool, AtomicU32, AtomicUsize, Instant};
 
 /// How long a small block must have been ready before it is stolen. Its owner is most likely about to come.
 const STEAL_AFTER: Duration = Duration::from_micros(10);
+/// A thief chooses the block that is furthest behind among so many that are ready, since the most wait for that.
+const MOST_COMPARED: usize = 16;
 /// How long an idle thread spins before it offers its core to others: longer than most waits within a step.
 const YIELD_AFTER: Duration = Duration::from_micros(50);
 /// While it waits for the engine's other threads it goes on for this long, and only then sleeps.
@@ -68,9 +71,8 @@ pub struct Scheduler {
 #[derive(Default)]
 pub struct Worker {
     number: usize,
-    /// The numbers of its blocks, and then of the others, in the order in which it would steal them.
+    /// The numbers of its blocks, ascending. Some may have been stolen since it last looked.
     own: Vec<usize>,
-    others: Vec<usize>,
     /// The place in `own` at which it last found a step to prepare.
     preparing: usize,
     generation: u32,
@@ -161,12 +163,8 @@ impl Scheduler {
     fn turn<'a>(&'a self, shared: &'a Shared, worker: &'a mut Worker) -> Turn<'a> {
         let (generation, Shared { blocks, histories, .. }) = (self.generation.load(Acquire), shared);
         if std::mem::replace(&mut worker.generation, generation) != generation {
-            (worker.own, worker.others) =
-                (0..blocks.len()).partition(|&at| blocks[at].owner.load(Relaxed) == worker.number);
-            // Owners go through their blocks upward, so a thief goes downward, and each from another place.
-            let before_own = worker.others.partition_point(|at| Some(at) < worker.own.first());
-            worker.others.rotate_left(before_own);
-            worker.others.reverse();
+            worker.own =
+                (0..blocks.len()).filter(|&at| blocks[at].owner.load(Relaxed) == worker.number).collect();
             worker.scratch.state_exceeds_cache = shared.state_exceeds_cache;
         }
         Turn { scheduler: self, blocks, histories, worker }
@@ -181,7 +179,7 @@ struct Turn<'a> {
     worker: &'a mut Worker,
 }
 
-impl Turn<'_> {
+impl<'a> Turn<'a> {
     /// Works until it `is_over`. Returns `false` if it gave up sooner, after a long time without work.
     fn work(&mut self, is_over: impl Fn() -> bool) -> bool {
         while !is_over() {
@@ -206,7 +204,30 @@ impl Turn<'_> {
     }
 
     fn advance_own(&mut self) -> bool {
-        (0..self.worker.own.len()).fold(false, |any, nth| any | self.advance(self.worker.own[nth]))
+        let (mut nth, mut has_worked) = (0, false);
+        while let Some(&at) = self.worker.own.get(nth) {
+            if self.is_own(at) {
+                has_worked |= self.advance(at);
+                nth += 1;
+            } else {
+                self.worker.own.remove(nth);
+            }
+        }
+        has_worked
+    }
+
+    fn is_own(&self, at: usize) -> bool {
+        self.blocks[at].owner.load(Relaxed) == self.worker.number
+    }
+
+    /// The blocks of other threads. Owners go through theirs upward, so a thief goes downward, and each from another place.
+    fn others(&self) -> impl Iterator<Item = usize> + use<'a> {
+        let (blocks, number) = (self.blocks, self.worker.number);
+        let start = self.worker.own.first().copied().unwrap_or(0);
+        (start..blocks.len())
+            .chain(0..start)
+            .rev()
+            .filter(move |&at| blocks[at].owner.load(Relaxed) != number)
     }
 
     fn advance(&mut self, at: usize) -> bool {
@@ -221,12 +242,18 @@ impl Turn<'_> {
         true
     }
 
-    /// Advances one of the others' blocks. A small one is left to its owner unless it is `overdue`.
+    /// Advances one of the others' blocks, and keeps it. A small one is left to its owner unless it is `overdue`.
     fn steal(&mut self, overdue: Option<usize>) -> bool {
         let is_wanted = |&at: &usize| self.blocks[at].is_large() && self.is_ready(at);
-        overdue
-            .or_else(|| self.worker.others.iter().copied().find(is_wanted))
-            .is_some_and(|at| self.advance(at))
+        let Some(at) = overdue.or_else(|| self.others().find(is_wanted)) else { return false };
+        let has_worked = self.advance(at);
+        if has_worked {
+            self.blocks[at].owner.store(self.worker.number, Relaxed);
+            if let Err(place) = self.worker.own.binary_search(&at) {
+                self.worker.own.insert(place, at);
+            }
+        }
+        has_worked
     }
 
     /// The caller is the thread that will send the spikes. Once its own blocks are done it only helps to finish
@@ -238,14 +265,15 @@ impl Turn<'_> {
     /// Prepares a step of one of its own blocks or else, if it `helps_others`, of another thread's large one.
     /// Between two calls it looks at all its blocks, so if those are many it prepares several.
     fn prepare(&mut self, helps_others: bool) -> bool {
-        let (Worker { own, others, preparing, scratch, .. }, blocks) = (&mut *self.worker, self.blocks);
+        let mut others = self.others();
+        let (Worker { own, preparing, scratch, .. }, blocks) = (&mut *self.worker, self.blocks);
         let has_time = !self.scheduler.is_called.load(Relaxed);
         let mut prepare =
             |at: usize, is_owner| blocks[at].prepare(self.histories, is_owner, has_time, scratch);
         let places = (*preparing..*preparing + own.len()).map(|place| place % own.len());
         let prepared = places.filter(|&place| prepare(own[place], true)).take(own.len().div_ceil(16)).last();
         prepared.inspect(|&place| *preparing = place).is_some()
-            || helps_others && others.iter().any(|&at| blocks[at].is_large() && prepare(at, false))
+            || helps_others && others.any(|at| blocks[at].is_large() && prepare(at, false))
     }
 
     /// Spins until it has work of its own again, or has done some for another thread. Returns `false` if it gives up.
@@ -265,12 +293,8 @@ impl Turn<'_> {
             if self.steal(overdue) || self.may_prepare() && self.prepare(true) {
                 return true;
             }
-            seen_ready = self
-                .worker
-                .others
-                .iter()
-                .find(|&&at| self.is_ready(at))
-                .map(|&at| (at, self.blocks[at].step()));
+            let ready = self.others().filter(|&at| self.is_ready(at)).map(|at| (at, self.blocks[at].step()));
+            seen_ready = ready.take(MOST_COMPARED).min_by_key(|&(_, step)| step);
             if began.elapsed() > YIELD_AFTER {
                 std::thread::yield_now();
             }

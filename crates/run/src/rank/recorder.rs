@@ -104,7 +104,8 @@ impl Recorder {
         self.in_flight.drain(..self.in_flight.partition_point(has_arrived));
         self.in_flight.extend_from_slice(&self.spikes[self.spikes.partition_point(has_arrived)..]);
         self.sampled_through = step;
-        let room = Vec::with_capacity(self.spikes.len());
+        // All threads wait while this is filled. Small fresh pages would take as long to get as the spikes take to sort.
+        let room = ranvier_simd::hints::with_huge_pages(2 * self.spikes.len());
         let spikes = mem::replace(&mut self.spikes, room);
         RankOutput { step, spikes, samples: engine.take_samples(), ..RankOutput::default() }
     }
