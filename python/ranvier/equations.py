@@ -90,6 +90,7 @@ class SynapseModel:
         post_event: A condition such as `V_m_post > theta`. `on_post` is then run whenever it holds.
         post_delays: By how much later still it sees variables of the target, as in `V_m_post = 5*ms`.
         weights: The `min` and the `max` that `w` is kept within, as numbers or expressions of parameters.
+        lazy: Whether `on_post` waits for the source's next spike, as in NEST, even if `w` is read or set.
         initial: The statements that set the variables at time 0. Others begin at 0.
         requires: Conditions that the parameters must meet, one on each line.
     """
@@ -104,6 +105,8 @@ class SynapseModel:
     post_event: str | None = None
     post_delays: str | None = None
     weights: Mapping[str, float | str] | None = None
+    # crates/equations/src/synapse/mod.rs says what it gains, why it is off, and when to turn it on.
+    lazy: bool | None = None
     initial: str | None = None
     requires: str | None = None
 

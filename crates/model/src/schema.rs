@@ -36,6 +36,7 @@ pub(crate) const SYNAPSE_MODEL: Keys = &[
     "on_modulator",
     "post_event",
     "post_delays",
+    "lazy",
     "weights",
     "initial",
     "requires",

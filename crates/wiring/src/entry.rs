@@ -90,9 +90,10 @@ pub fn weight_counts(projection: &Projection, scale: FixedPointScale) -> impl Fn
     }
 }
 
-/// Gives the weights of many entries, in vectors if they are drawn. It may lengthen the entries to whole vectors.
+/// Gives the weights of many entries, in vectors if they are drawn and there is a `level`.
+/// It may lengthen the entries to whole vectors.
 pub(crate) fn weights_of_entries(
-    level: Level,
+    level: Option<Level>,
     projection: &Projection,
     scale: FixedPointScale,
 ) -> impl FnMut(&mut Vec<u32>, &mut Vec<f64>) + use<> {
@@ -101,9 +102,9 @@ pub(crate) fn weights_of_entries(
     let mut draws = Draws::default();
     move |entries, weights| {
         weights.clear();
-        if !is_drawn {
+        let Some(level) = level.filter(|_| is_drawn) else {
             return weights.extend(entries.iter().map(|&entry| count_of(entry) as f64 * scale.quantum()));
-        }
+        };
         entries.resize(entries.len().next_multiple_of(LANES), 0);
         // No count has more bits than a float can hold, so the sum is exact.
         let (origin, quantum) = (inverse_cdf.origin as f64, scale.quantum());

@@ -153,7 +153,6 @@ impl<'a> Listing<'a> {
     /// [`MOST_NEURONS`] targets, each chunk has all synapses of its sources, and later chunks have later sources.
     pub(crate) fn emit_chunks(&self, together: usize, emit: &mut Chunks) -> Result<(), ModelError> {
         match Wiring::of(self.network, &self.network.projections[self.index]) {
-            Wiring::Drawn(_) if !self.tiles.is_empty() => self.of_tiles(&self.tiles, emit),
             Wiring::Drawn(tiling) => self.drawn(tiling, together, emit),
             Wiring::Listed(list) => self.listed(list, emit)?,
             Wiring::Spatial(_) => self.spatial(emit),
@@ -162,92 +161,90 @@ impl<'a> Listing<'a> {
     }
 
     fn drawn(&self, tiling: Tiling, together: usize, emit: &mut Chunks) {
-        let Self { network, seed, index, source, ref targets, scale, method, level, .. } = *self;
-        let projection = &network.projections[index];
+        let (network, projection) = (self.network, &self.network.projections[self.index]);
         let [first_source, first] =
             [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
-        let (ends, count_of) = (network.ends(projection), weight_counts(projection, scale));
-        let wanted = ends.targets.positions(&(targets.start - first..targets.end - first));
-        let own_sources =
-            source.map_or(ends.sources.own(), |source| ends.sources.positions(&(source..source + 1)));
-        if wanted.is_empty() || own_sources.is_empty() {
+        let (ends, mut weights_of) = (
+            network.ends(projection),
+            weights_of_entries(
+                matches!(self.method, Method::Kernels(_)).then_some(self.level),
+                projection,
+                self.scale,
+            ),
+        );
+        let wanted = ends.targets.positions(&(self.targets.start - first..self.targets.end - first));
+        let own =
+            self.source.map_or(ends.sources.own(), |source| ends.sources.positions(&(source..source + 1)));
+        if wanted.is_empty() || own.is_empty() {
             return;
         }
-        let (mut scratch, mut synapses, mut chunk) = (TileScratch::default(), Vec::new(), Vec::new());
-        for tiles in tiles(level, network, seed, index, tiling, &wanted, &crate::in_turn).chunks(together) {
-            // A chunk may have neighbours of the sources too.
-            let width = tiles.iter().map(|tile| tile.targets.len()).sum();
-            for sources in tiles[0].tiling().source_chunks(own_sources.clone(), width) {
-                for tile in tiles {
-                    match method {
-                        Method::Kernels(_) => tile.list(sources.clone(), &mut scratch, &mut synapses),
-                        Method::Definition => {
-                            synapses.extend(sources.clone().flat_map(|it| tile.defined_synapses(it)))
-                        }
-                    }
-                    for synapse in synapses.drain(..) {
-                        let target = tile.targets.start + (synapse.entry & TARGET_MASK);
-                        if wanted.contains(&target) && ends.sources.own().contains(&synapse.source) {
-                            chunk.push(Synapse {
-                                source: first_source + ends.sources.index(synapse.source),
-                                target: first + ends.targets.index(target),
-                                weight: count_of(synapse.entry) as f64 * scale.quantum(),
-                                delay_steps: synapse.delay,
-                            });
-                        }
-                    }
+        let draw = || tiles(self.level, network, self.seed, self.index, tiling, &wanted, &crate::in_turn);
+        let all = if self.tiles.is_empty() {
+            draw().into_iter().map(Arc::new).collect()
+        } else {
+            self.tiles.clone()
+        };
+        let (mut scratch, mut weights, mut chunk) = (TileScratch::default(), Vec::new(), Vec::new());
+        let mut columns = [const { Vec::<u32>::new() }; 3];
+        for tiles in all.chunks(together) {
+            let wanted =
+                wanted.start.max(tiles[0].targets.start)..wanted.end.min(tiles[tiles.len() - 1].targets.end);
+            let targets = Vec::from_iter(wanted.clone().map(|position| first + ends.targets.index(position)));
+            for some in tiles[0].tiling().source_chunks(own.clone(), wanted.len()) {
+                tiles.iter().for_each(|tile| self.of_tile(tile, &some, &wanted, &mut scratch, &mut columns));
+                let [sources, delays, entries] = &mut columns;
+                weights_of(entries, &mut weights);
+                // A chunk may have neighbours of the sources too.
+                let ids = Vec::from_iter(some.clone().map(|it| {
+                    if own.contains(&it) { first_source + ends.sources.index(it) } else { NeuronId::MAX }
+                }));
+                let synapses = sources.iter().zip(&*delays).zip(&*entries).zip(&weights);
+                chunk.extend(synapses.map(|(((&source, &delay_steps), &entry), &weight)| Synapse {
+                    source: ids[(source - some.start) as usize],
+                    target: targets[(entry & TARGET_MASK) as usize],
+                    weight,
+                    delay_steps,
+                }));
+                if ids.contains(&NeuronId::MAX) {
+                    chunk.retain(|synapse| synapse.source != NeuronId::MAX);
                 }
                 emit(&mut chunk);
                 chunk.clear();
+                columns.iter_mut().for_each(Vec::clear);
             }
         }
     }
 
-    /// Those in some `tiles`. The kernels leave out other targets, since a block may have only a small part of a tile.
-    fn of_tiles(&self, tiles: &[Arc<Tile>], emit: &mut Chunks) {
-        let (network, projection) = (self.network, &self.network.projections[self.index]);
-        let [first_source, first] =
-            [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
-        let (ends, mut weights_of) =
-            (network.ends(projection), weights_of_entries(self.level, projection, self.scale));
-        let (wanted, own) = (
-            ends.targets.positions(&(self.targets.start - first..self.targets.end - first)),
-            ends.sources.own(),
-        );
-        let targets = Vec::from_iter(wanted.clone().map(|position| first + ends.targets.index(position)));
-        let (mut scratch, mut weights, mut chunk) = (TileScratch::default(), Vec::new(), Vec::new());
-        let [mut sources, mut delays, mut entries] = [const { Vec::<u32>::new() }; 3];
-        for some in tiles[0].tiling().source_chunks(own.clone(), wanted.len()) {
-            for tile in tiles {
-                tile.generate_all(some.clone(), &wanted, &mut scratch, &mut |batch| {
-                    sources.extend_from_slice(&batch.sources[..batch.len]);
-                    delays.extend_from_slice(&batch.steps[..batch.len]);
-                    entries.extend_from_slice(&batch.entries[..batch.len]);
-                });
-                for synapse in tile.replacements_of(some.clone(), &wanted) {
-                    sources.push(synapse.source);
-                    delays.push(synapse.delay);
-                    entries.push(synapse.entry);
-                }
-            }
-            weights_of(&mut entries, &mut weights);
-            // A chunk may have neighbours of the sources too.
-            let ids = Vec::from_iter(some.clone().map(|it| {
-                if own.contains(&it) { first_source + ends.sources.index(it) } else { NeuronId::MAX }
-            }));
-            let columns = sources.iter().zip(&delays).zip(&entries).zip(&weights);
-            chunk.extend(columns.map(|(((&source, &delay_steps), &entry), &weight)| Synapse {
-                source: ids[(source - some.start) as usize],
-                target: targets[(entry & TARGET_MASK) as usize],
-                weight,
-                delay_steps,
-            }));
-            if ids.contains(&NeuronId::MAX) {
-                chunk.retain(|synapse| synapse.source != NeuronId::MAX);
-            }
-            emit(&mut chunk);
-            chunk.clear();
-            [&mut sources, &mut delays, &mut entries].into_iter().for_each(Vec::clear);
+    /// Appends the synapses of a `tile` from `some` sources onto the `wanted` targets, which are counted from the first of those.
+    fn of_tile(
+        &self,
+        tile: &Tile,
+        some: &Range<u32>,
+        wanted: &Range<u32>,
+        scratch: &mut TileScratch,
+        [sources, delays, entries]: &mut [Vec<u32>; 3],
+    ) {
+        let one_by_one: Vec<_> = if matches!(self.method, Method::Definition) || tile.tiling().is_old {
+            let within = |synapse: TileSynapse| {
+                let target = tile.targets.start + (synapse.entry & TARGET_MASK);
+                wanted.contains(&target).then(|| TileSynapse {
+                    entry: synapse.entry & !TARGET_MASK | (target - wanted.start),
+                    ..synapse
+                })
+            };
+            some.clone().flat_map(|source| tile.defined_synapses(source)).filter_map(within).collect()
+        } else {
+            tile.generate_all(some.clone(), wanted, scratch, &mut |batch| {
+                sources.extend_from_slice(&batch.sources[..batch.len]);
+                delays.extend_from_slice(&batch.steps[..batch.len]);
+                entries.extend_from_slice(&batch.entries[..batch.len]);
+            });
+            tile.replacements_of(some.clone(), wanted).collect()
+        };
+        for synapse in one_by_one {
+            sources.push(synapse.source);
+            delays.push(synapse.delay);
+            entries.push(synapse.entry);
         }
     }
 

@@ -37,6 +37,10 @@ pub struct InputSpec {
     pub typical_weight: f64,
     /// Whether its synapses have a state of their own. They are then always stored, and not by this module.
     pub is_ordered: bool,
+    /// If they follow equations, the work of one of their events as a multiple of that of a built-in rule. Else it is 1.
+    pub work_an_event: f64,
+    /// If it is a modulator, the synapses of each target that one of its spikes reaches.
+    pub modulated_each: f64,
     /// Whether its weights differ from spike to spike.
     pub is_scaled: bool,
 }
@@ -54,6 +58,9 @@ impl InputSpec {
         let projection = &network.projections[index];
         let (ends, target) = (network.ends(projection), &network.populations[projection.target]);
         let [sources, targets] = [&ends.sources, &ends.targets].map(|end| end.view.size());
+        let same_number =
+            network.projections[..index].iter().rev().take_while(|it| it.number == projection.number);
+        let modulated = same_number.filter(|it| projection.is_modulator() && it.target == projection.target);
         Self {
             projection: index,
             kind: match Wiring::of(network, projection) {
@@ -73,6 +80,9 @@ impl InputSpec {
             needed_after: network.lookahead_steps(projection),
             reach: network.delay_steps(projection).end() + target.input_lag_steps(),
             is_ordered: projection.has_state(),
+            work_an_event: projection.synapse_equations().map_or(1.0, |it| it.compiled.relative_cost()),
+            modulated_each: modulated.map(|it| network.expected_synapses(it)).sum::<f64>()
+                / f64::from(targets),
             // Synapses that fail are told apart by the rest of their entries.
             has_one_weight: matches!(projection.weight, Value::Constant(_))
                 && projection.p_transmit().is_none(),

@@ -35,7 +35,7 @@ const NEAR_SYNAPSE_NS: f64 = 15.0;
 const STORE_NS: f64 = 18.0;
 /// Changing a plastic weight and passing it on, and making such a synapse.
 const PLASTIC_NS: f64 = 12.0;
-const PLASTIC_BUILD_NS: f64 = 100.0;
+const PLASTIC_BUILD_NS: f64 = 50.0;
 
 pub fn neuron_ns(population: &Population) -> f64 {
     let (drives, currents) = population.dynamics.stimulus();
@@ -84,7 +84,10 @@ fn tiles_ns(tiling: &Tiling, spikes: f64, targets: &Range<u32>) -> f64 {
 pub fn stored_ns(spec: &InputSpec, spikes: f64, targets: usize) -> f64 {
     let mean_row = spec.mean_row(targets);
     if spec.is_ordered {
-        return spikes * (3.0 * MISS_NS * mean_row.clamp(0.2, 1.0) + PLASTIC_NS * mean_row);
+        // The spikes of a modulator in one step share a pass over the synapses.
+        let modulated = -libm::expm1(-spikes) * spec.modulated_each * targets as f64;
+        let row_ns = 3.0 * MISS_NS * mean_row.clamp(0.2, 1.0) + PLASTIC_NS * mean_row;
+        return spikes * row_ns * spec.work_an_event + modulated * PLASTIC_NS;
     }
     let buffered = match Format::new(spec, mean_row).delays {
         DelayFormat::Shared => 0.0,

@@ -110,8 +110,11 @@ impl OrderedScratch {
 pub fn grouped(network: &Network, projections: impl Iterator<Item = usize>) -> Vec<Vec<usize>> {
     let needs = |index: usize| {
         let projection = &network.projections[index];
-        let compiled = projection.synapse_equations().map(|it| &it.compiled);
-        projection.stdp().map(|_| compiled.map(|it| (&it.target_variables, &it.post_event)))
+        let equations = projection.synapse_equations();
+        projection.stdp().map(|_| {
+            equations
+                .map(|it| (&it.compiled.target_variables, &it.compiled.post_event, it.definition.is_lazy))
+        })
     };
     let mut groups = Vec::<Vec<usize>>::new();
     for index in projections.filter(|&it| !network.projections[it].is_modulator()) {

@@ -46,7 +46,7 @@ pub fn archive_bytes<'a>(
         let events_a_spike =
             if compiled.post_event.is_some() { EVENT_MS_A_SPIKE / network.dt_ms } else { 1.0 };
         let events =
-            (spikes_a_step * events_a_spike).min(1.0) * f64::from(SWEEPS_A_CATCH_UP) * SWEEP_INTERVAL_MS
+            (spikes_a_step * events_a_spike).min(1.0) * f64::from(2 * SWEEPS_A_CATCH_UP) * SWEEP_INTERVAL_MS
                 / network.dt_ms;
         events * (StdpInput::FURTHER_SPIKE_BYTES + 12.0 * compiled.target_variables.len() as f64)
             + recent_bytes(network, projection)

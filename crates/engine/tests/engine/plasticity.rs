@@ -99,6 +99,43 @@ proptest! {
     }
 }
 
+/// Sources that fire about once in 3 s, through synapses that follow equations, onto neurons that fire far more often.
+fn rarely_reached() -> Arc<Network> {
+    let projection = |keys| {
+        with(
+            json!({"source": "in", "target": "out", "rule": {"fixed_indegree": 15}, "weight": 1, "delay": {"uniform": {"min": 2, "max": 8}}}),
+            keys,
+        )
+    };
+    network(json!({"dt": 1,
+        "populations": [
+            {"name": "in", "size": 40, "model": "poisson_source", "params": {"rate": 0.3}},
+            {"name": "out", "size": 40, "model": "aeif_psc_delta_clopath", "params": {"I_e": {"uniform": {"min": 900, "max": 3000}}}}],
+        "projections": [
+            projection(json!({"synapse_model": "stdp_nn_symm_synapse", "axonal_delay": 1})),
+            projection(json!({"synapse_model": "clopath_synapse"})),
+            projection(json!({"synapse_model": "stdp_dopamine_synapse", "modulator": "in", "params": {"Wmax": 2}}))]}))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(8))]
+    #[test]
+    fn catching_up_changes_no_bit_for_any_split_and_any_restart(
+        seed: u64,
+        legs in vec((any::<Index>(), split()), 1..4),
+    ) {
+        let network = rarely_reached();
+        run_in_legs(&network, seed, &legs, 7000).assert_same(&run_alone(&network, seed, 7000), "shared");
+    }
+}
+
+#[test]
+fn the_targets_of_equations_forget() {
+    let network = rarely_reached();
+    let bytes = |steps| run_alone(&network, 1, steps).states.iter().map(NeuronStates::bytes).sum::<usize>();
+    assert!(bytes(41_000) < bytes(5000) * 3 / 2);
+}
+
 #[test]
 fn the_spikes_that_are_held_back_for_rare_sources_are_foretold() {
     for (indegree, steps) in [(10, 40_000), (200, 5000), (200, 40_000)] {

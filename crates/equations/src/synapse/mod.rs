@@ -48,6 +48,10 @@ pub struct SynapseDefinition {
     pub requires: String,
     /// The least and the greatest weight.
     pub bounds: [String; 2],
+    /// Whether a synapse takes its target's events only at its other events, and not before its weight is read or set.
+    // Gives the weights that NEST reports, and its results after weights or parameters are set. It is off because a
+    // weight that is read then lacks the latest events. Turn it on to copy a model of NEST (journal/synapse-equations.md).
+    pub is_lazy: bool,
 }
 
 /// A synapse model for one projection, with the parameters that all its synapses share built in.
@@ -82,6 +86,18 @@ pub struct CompiledSynapse {
     pub post_event: Option<Routine>,
     /// `None` unless `w` has a derivative.
     pub drifting: Option<DriftingWeight>,
+}
+
+impl CompiledSynapse {
+    /// About how many times as long a spike of the source takes as under a built-in rule, if the target fires as often.
+    pub fn relative_cost(&self) -> f64 {
+        /// A condition on a target tends to hold for some ms around each of its spikes.
+        const EVENTS_A_SPIKE: f64 = 25.0;
+        let cost =
+            |routine: &Routine| 0.08 * routine.slots.len() as f64 + routine.only_program().cost() / 150.0;
+        let events = if self.post_event.is_some() { EVENTS_A_SPIKE } else { 1.0 };
+        0.8 + cost(&self.on_pre) + events * self.on_post.as_ref().map_or(0.0, cost)
+    }
 }
 
 /// A variable of the target that a synapse reads.
@@ -162,6 +178,10 @@ impl SynapseDefinition {
             return origin
                 .refuse("a synapse needs the variable w for its weight", "declare it, as in \"w : nS\"");
         };
+        if self.is_lazy && variables[weight].derivative.is_some() {
+            return TextLocation::field("lazy", "")
+                .refuse("a weight with a derivative is always read as it is now", "remove this");
+        }
         let bounds = self.bounds(&mut scope)?;
         let mut model =
             Lowering { scope, variables, weight, bounds, is_learning, first_item, dt_ms: usage.dt_ms };

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use super::delay::{check_delays, delay, on_grid};
-use super::receptor::receptor;
+use super::receptor::{possible_weights, receptor};
 use super::rule_name::{degree, rule_and_argument};
 use super::spatial_rule::{self, Drawing};
-use super::synapse::{possible_weights, synapse_model};
+use super::synapse::synapse_model;
 use super::synapse_equations::check_receptor;
 use super::value::{LARGEST, value};
 use super::{Assembly, short_term, stream};

@@ -3,11 +3,10 @@
 use ranvier_equations::Dimension;
 
 use super::short_term::is_nmda;
-use super::synapse::possible_weights;
 use super::value::value_of_neurons;
 use crate::error::{ModelError, Result};
 use crate::node::Node;
-use crate::{Dynamics, EquationModel, Network, NeuronValue, PscShape, Receptor};
+use crate::{Dynamics, EquationModel, Network, NeuronValue, PscShape, Receptor, SynapseModel, Value};
 
 /// `table` is the projection or the drive, which may name a `receptor`.
 pub(super) fn receptor(table: Node, target: &Dynamics, weight: &NeuronValue) -> Result<Receptor> {
@@ -36,6 +35,17 @@ pub(super) fn weight_dimension(target: &Dynamics, nth: usize) -> Option<Dimensio
         Dynamics::Iaf(iaf) if matches!(iaf.shape, PscShape::Delta { .. }) => Some(Dimension::VOLTAGE),
         _ => Some(Dimension::CURRENT),
     }
+}
+
+/// All weights that the synapses of a `model` can come to have, if they begin with this `initial` one.
+pub(crate) fn possible_weights(model: &SynapseModel, initial: Value) -> NeuronValue {
+    NeuronValue::Common(match model {
+        SynapseModel::Stdp(stdp) => Value::uniform(stdp.passed_bounds().0, stdp.passed_bounds().1),
+        SynapseModel::Tsodyks(_) => {
+            Value::uniform(initial.extremes().0.min(0.0), initial.extremes().1.max(0.0))
+        }
+        SynapseModel::Static | SynapseModel::Bernoulli { .. } | SynapseModel::Modulator => initial,
+    })
 }
 
 fn chosen_receptor(table: Node, target: &Dynamics, weight: &NeuronValue) -> Result<Receptor> {

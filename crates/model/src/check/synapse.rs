@@ -11,8 +11,8 @@ use super::{short_term, time};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, Network, NeuronValue, Stdp, StdpRule, Step, SynapseModel, TraceRule, Value, View, WeightBins,
-    WeightRecord, library, schema,
+    Dynamics, Network, Stdp, StdpRule, Step, SynapseModel, TraceRule, Value, View, WeightBins, WeightRecord,
+    library, schema,
 };
 
 /// Under a rule without a bound, a weight has run away once it is this many times the heaviest initial one.
@@ -66,17 +66,6 @@ pub(super) fn synapse_model(
         return node.refuse(format!("the weights of a {name} never change"), fix);
     }
     Ok(short_term::synapse_model(projection, name)?.unwrap_or(SynapseModel::Static))
-}
-
-/// All weights that the synapses of a `model` can come to have, if they begin with this `initial` one.
-pub(crate) fn possible_weights(model: &SynapseModel, initial: Value) -> NeuronValue {
-    NeuronValue::Common(match model {
-        SynapseModel::Stdp(stdp) => Value::uniform(stdp.passed_bounds().0, stdp.passed_bounds().1),
-        SynapseModel::Tsodyks(_) => {
-            Value::uniform(initial.extremes().0.min(0.0), initial.extremes().1.max(0.0))
-        }
-        SynapseModel::Static | SynapseModel::Bernoulli { .. } | SynapseModel::Modulator => initial,
-    })
 }
 
 fn check_parameter_names(projection: Node, model: &str, valid: &[&str]) -> Result<()> {

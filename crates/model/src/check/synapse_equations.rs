@@ -85,6 +85,7 @@ impl<'a> SynapseNode<'a> {
             post_delays: text("post_delays")?,
             initial: text("initial")?,
             requires: text("requires")?,
+            is_lazy: node.optional("lazy", Node::flag)?.unwrap_or(false),
             bounds: [bound("min")?, bound("max")?],
         };
         let as_neuron = texts.as_neuron();

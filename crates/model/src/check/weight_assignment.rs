@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use super::Assembly;
+use super::receptor::possible_weights;
 use super::receptor::receptor;
-use super::synapse::possible_weights;
 use super::value::{LARGEST, by_neuron};
 use crate::error::Result;
 use crate::node::Node;

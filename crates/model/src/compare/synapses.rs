@@ -86,8 +86,10 @@ impl FactList {
             post_delays,
             initial,
             bounds,
+            is_lazy,
             requires: _,
         } = &model.definition;
+        self.circuit("synapse_model.lazy", is_lazy);
         for (aspect, key, text) in [
             (Aspect::Circuit, "equations", equations),
             (Aspect::Circuit, "on_pre", on_pre),

@@ -32,7 +32,7 @@ pub struct Tiling {
     /// The bands of delays.
     pub bands: Bands,
     /// Whether it is wired as earlier numerics did, and so can only be listed.
-    pub(super) is_old: bool,
+    pub(crate) is_old: bool,
 }
 
 impl Tiling {

@@ -8,26 +8,20 @@ use ranvier_simd::{self as simd, LANES, dispatch};
 
 use super::archive::Archives;
 use super::decay::Decay;
-use super::equations::{EquationBatch, TargetVariables};
 use super::pairing::{Pairings, Search};
 use super::presynaptic::PresynapticSpike;
-use super::projection::PlasticProjection;
 use super::rows::{BATCH, Column, Rows, Slots, column};
-use super::traces::TraceBatch;
+use super::synapses::PlasticSynapses;
+use super::target_variables::TargetVariables;
 use crate::FaultKind;
 use crate::delivery::Weights;
 
-/// A thread's working space.
+/// The part of a thread's working space that all rules use.
 #[derive(Default)]
-pub struct StdpScratch {
+pub struct RowScratch {
     pub spikes: Vec<PresynapticSpike>,
     pub rows: Rows,
     pub batch: Batch,
-    /// What each kind of rule adds to a batch.
-    pub traces: TraceBatch,
-    pub equations: EquationBatch,
-    /// The places of the targets that have an event in a step.
-    pub places: Vec<usize>,
 }
 
 pub struct Batch {
@@ -75,7 +69,7 @@ pub struct Targets<'a> {
     pub coming: Step,
 }
 
-impl PlasticProjection {
+impl PlasticSynapses {
     /// Gives the slots of a `batch` their places, delays and keys, and takes each delay from what its synapse has seen.
     pub(super) fn read_words(&self, batch: &mut Batch) {
         let ((words, has_one_delay), room) =

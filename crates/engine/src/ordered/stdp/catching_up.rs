@@ -5,9 +5,9 @@ use std::ops::Range;
 use ranvier_model::Step;
 
 use super::StdpInput;
-use super::batch::{StdpScratch, Targets};
+use super::batch::Targets;
 use super::equations::Event;
-use super::projection::{PlasticProjection, Rule};
+use super::projection::{PlasticProjection, Rule, StdpScratch};
 
 /// They catch up at one sweep in so many, so that their targets can forget.
 pub const SWEEPS_A_CATCH_UP: Step = 4;
@@ -23,10 +23,21 @@ impl PlasticProjection {
         targets: &Targets,
         scratch: &mut StdpScratch,
     ) {
-        let Rule::Equations(rule) = self.rule.clone() else { return };
-        scratch.rows.cover(runs.unwrap_or(std::slice::from_ref(&(0..self.weights.len()))));
-        let at = (now + self.axonal_steps).saturating_sub(self.lookahead);
-        self.take_event(&rule, (event, at), targets, scratch, &mut |_, _| ());
+        let Rule::Equations(rule) = &self.rule else { return };
+        scratch.common.rows.cover(runs.unwrap_or(std::slice::from_ref(&(0..self.synapses.weights.len()))));
+        let at = (now + self.synapses.axonal_steps).saturating_sub(self.synapses.lookahead);
+        self.synapses.take_event(
+            rule,
+            (event, at),
+            targets,
+            (&mut scratch.common, &mut scratch.equations),
+            &mut |_, _| (),
+        );
+    }
+
+    /// Whether its synapses catch up before their weights are read or set.
+    pub(super) fn is_up_to_date_when_read(&self) -> bool {
+        self.rule.equations().is_some_and(|rule| !rule.is_lazy)
     }
 
     /// Gives it the weights that are assigned after the step `now`.
@@ -34,30 +45,48 @@ impl PlasticProjection {
         if self.assignments.next(now) != now {
             return;
         }
-        self.visit(Event::Idle, now, None, targets, scratch);
+        if self.is_up_to_date_when_read() {
+            self.visit(Event::Idle, now, None, targets, scratch);
+        }
         let drifting = self.rule.equations().filter(|rule| rule.drifts()).map(|rule| rule.weight);
-        let weights = drifting.map_or(&mut self.weights, |number| &mut self.values[number]);
-        if let Err((neuron, counts)) = self.assignments.apply(now, &self.table, weights) {
-            let kind = crate::FaultKind::MiscountedWeights { projection: self.number, counts };
-            self.fault.get_or_insert((now + 1, neuron, kind));
+        let weights = drifting.map_or(&mut self.synapses.weights, |number| &mut self.synapses.values[number]);
+        if let Err((neuron, counts)) = self.assignments.apply(now, &self.synapses.table, weights) {
+            let kind = crate::FaultKind::MiscountedWeights { projection: self.synapses.number, counts };
+            self.synapses.fault.get_or_insert((now + 1, neuron, kind));
         }
     }
 }
 
 impl StdpInput {
-    /// Has all synapses catch up, and their targets forget the events that all have seen.
+    /// Makes the weights ready to be read.
     pub(super) fn catch_up(&mut self) {
-        let Some(now) = self.behind.take() else { return };
+        self.behind.take().into_iter().for_each(|now| self.catch_up_with(now));
+    }
+
+    /// Keeps the archives short. Call at each sweep, which is after this `step`.
+    pub(super) fn catch_up_to_forget(&mut self, step: Step) {
+        let interval = SWEEPS_A_CATCH_UP * self.sweep_steps;
+        match self.projections[0].is_up_to_date_when_read() {
+            _ if !step.is_multiple_of(interval) => {}
+            true => self.catch_up(),
+            // Only a lazy synapse whose source has been silent for so long takes any event early.
+            false => self.catch_up_with(step - interval),
+        }
+    }
+
+    /// Has all synapses catch up with the step `now`, and their targets forget the events that all have seen.
+    fn catch_up_with(&mut self, now: Step) {
         let Self { projections, targets, .. } = self;
         let scratch = &mut Box::default();
         for projection in projections.iter_mut() {
             if let Some((number, spare)) = projection.as_if_learning.take() {
                 projection.visit(Event::ReadAsIfLearning, now, None, &targets.before(now + 1), scratch);
-                projection.as_if_learning = Some((number, std::mem::replace(&mut projection.weights, spare)));
+                projection.as_if_learning =
+                    Some((number, std::mem::replace(&mut projection.synapses.weights, spare)));
             }
             projection.visit(Event::Read, now, None, &targets.before(now + 1), scratch);
         }
-        let reach = projections.iter().map(|it| it.lookahead + it.longest_delay).max().unwrap_or(0);
+        let reach = projections.iter().map(|it| it.synapses.reach()).max().unwrap_or(0);
         for place in 0..targets.archives.all.len() {
             let seen = targets.archives.last_through(place, now.saturating_sub(reach));
             if seen > 0 {

@@ -48,7 +48,7 @@ impl StdpInput {
                 .fold(*sweep_steps, Step::min),
         );
         // A presynaptic spike that is still to come may be earlier than the spikes after this step.
-        let reach = projections.iter().map(|it| it.lookahead + it.longest_delay + 1).max().unwrap_or(0);
+        let reach = projections.iter().map(|it| it.synapses.reach() + 1).max().unwrap_or(0);
         let recent = lately.saturating_sub(reach);
         // For each spike that may be dropped, where the longest run of awaited spikes ends that begins with it.
         let run_ends = archives.all.iter().enumerate().map(|(place, spikes)| {
@@ -63,9 +63,11 @@ impl StdpInput {
         }
         // Many others await all spikes from their last until those. Of these, only the earliest matters.
         let mut all_awaited_after = vec![Step::MAX; run_ends.len()];
-        for projection in projections.iter().filter(|projection| !projection.weights.is_empty()) {
-            let (table, rule) =
-                (&projection.table, projection.rule.traces().expect("an input has one kind of rule"));
+        for projection in projections.iter().filter(|projection| !projection.synapses.weights.is_empty()) {
+            let (table, rule) = (
+                &projection.synapses.table,
+                projection.rule.traces().expect("an input has one kind of rule"),
+            );
             traces.of(projection.index).visit_rows(table, |last, synapses| {
                 let faded = last.step.saturating_add(rule.pairing_steps(&rule.with_initial_traces(*last)));
                 for synapse in synapses.take_while(|_| last.step < lately.min(faded)) {

@@ -22,10 +22,13 @@ mod equations;
 mod forgetting;
 mod pairing;
 mod presynaptic;
+mod program;
 mod projection;
 mod recording;
 mod rows;
 mod saving;
+mod synapses;
+mod target_variables;
 mod traces;
 
 use std::ops::Range;
@@ -38,17 +41,18 @@ use ranvier_wiring::Listing;
 
 pub use self::archive::SWEEP_INTERVAL_MS;
 use self::archive::{Archives, sweep_steps};
-pub use self::batch::StdpScratch;
 use self::batch::Targets;
 pub use self::catching_up::SWEEPS_A_CATCH_UP;
 use self::decay::{TraceDecay, TracedSpike};
 use self::equations::Event;
-pub use self::equations::{ReadVariable, TargetVariables, drawn_items, saved_values};
+pub use self::equations::{drawn_items, saved_values};
 pub use self::forgetting::awaited_ms;
 use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 pub use self::presynaptic::{SourceTraces, Synapses};
-use self::projection::{MOST_STEPS_AHEAD, PlasticProjection};
+pub use self::projection::StdpScratch;
+use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
 pub use self::saving::{SPIKE_BYTES, saved_synapses, weights_column};
+pub use self::target_variables::{ReadVariable, TargetVariables};
 use super::columns::ColumnNames;
 use super::pending::{self, PendingEvents};
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
@@ -106,11 +110,14 @@ impl StdpInput {
             if pending.iter().all(|it| it.receptor != receptor) {
                 let own = || projections.iter().filter(|it| it.receptor == receptor);
                 let steps = own()
-                    .map(|it| it.longest_delay + it.input_lag - it.lookahead + MOST_STEPS_AHEAD)
+                    .map(|it| {
+                        it.synapses.longest_delay + it.synapses.input_lag - it.synapses.lookahead
+                            + MOST_STEPS_AHEAD
+                    })
                     .max()
                     .unwrap_or(0);
                 let (synapses, quantum) =
-                    (own().map(|it| it.weights.len()).sum(), listings[0].scale.quantum());
+                    (own().map(|it| it.synapses.weights.len()).sum(), listings[0].scale.quantum());
                 let name = if let Receptor::Index(nth) = receptor {
                     format!("{prefix}{nth}.")
                 } else {
@@ -119,7 +126,7 @@ impl StdpInput {
                 pending.push(PendingEvents::new(&name, receptor, quantum, synapses, steps));
             }
         }
-        let neurons = projections[0].table.neurons.clone();
+        let neurons = projections[0].synapses.table.neurons.clone();
         let has_slow_traces =
             projections.iter().any(|it| it.rule.traces().is_some_and(|rule| rule.has_slow_traces));
         // Synapses that follow equations read no traces, so theirs are gone at once.
@@ -143,10 +150,6 @@ impl StdpInput {
             behind: None,
         })
     }
-
-    fn follows_equations(&self) -> bool {
-        self.projections[0].rule.equations().is_some()
-    }
 }
 
 impl OrderedInput for StdpInput {
@@ -158,10 +161,11 @@ impl OrderedInput for StdpInput {
         let (targets, scratch) = (self.targets.before(step), scratch.stdp());
         // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
         let is_due = |it: &&PlasticProjection| {
-            it.steps_done == 0 && !it.weights.is_empty() && it.rule.traces().is_some()
+            it.steps_done == 0 && !it.synapses.weights.is_empty() && it.rule.traces().is_some()
         };
         for projection in self.projections.iter().filter(is_due) {
-            let through = projection.last_to_learn(step, sources).saturating_sub(projection.lookahead);
+            let through =
+                projection.last_to_learn(step, sources).saturating_sub(projection.synapses.lookahead);
             sources.traces.of(projection.index).try_follow(sources.history(projection.source), through);
         }
         for projection in &mut self.projections {
@@ -170,7 +174,7 @@ impl OrderedInput for StdpInput {
                 continue;
             }
             projection.make_assignments(step - 1, &targets, scratch);
-            if projection.weights.is_empty() {
+            if projection.synapses.weights.is_empty() {
                 continue;
             }
             if let Some(spikes @ 1..) =
@@ -181,13 +185,14 @@ impl OrderedInput for StdpInput {
             let last = projection.last_to_learn(step, sources);
             projection.steps_done = last - step;
             projection.find_spikes(sources, [step, last], scratch);
-            if !scratch.spikes.is_empty() {
+            if !scratch.common.spikes.is_empty() {
                 let pending = self
                     .pending
                     .iter_mut()
                     .find(|it| it.receptor == projection.receptor)
                     .expect("each receptor has a queue");
-                let has_one_delay = projection.longest_delay == projection.table.least_delay;
+                let has_one_delay =
+                    projection.synapses.longest_delay == projection.synapses.table.least_delay;
                 projection.transmit(&targets, scratch, &mut |lines, later| match has_one_delay {
                     true => pending.push_sorted(lines, later),
                     false => pending.push(lines, later),
@@ -199,10 +204,12 @@ impl OrderedInput for StdpInput {
 
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
         for projection in
-            self.projections.iter_mut().filter(|it| it.steps_done == 0 && !it.weights.is_empty())
+            self.projections.iter_mut().filter(|it| it.steps_done == 0 && !it.synapses.weights.is_empty())
         {
             // With a latency, the spikes that it will take next are not known yet, and none of their events is due so soon.
-            if projection.lookahead == projection.table.least_delay + projection.input_lag {
+            if projection.synapses.lookahead
+                == projection.synapses.table.least_delay + projection.synapses.input_lag
+            {
                 let receptor = projection.receptor;
                 projection.preview(
                     sources,
@@ -222,7 +229,7 @@ impl OrderedInput for StdpInput {
     fn clear(&mut self, network: &Network) {
         for projection in &mut self.projections {
             projection.assignments.all.clone_from(&network.projections[projection.index].assignments);
-            (projection.steps_done, projection.fault) = (0, None);
+            (projection.steps_done, projection.synapses.fault) = (0, None);
         }
         self.pending.iter_mut().for_each(PendingEvents::clear);
         self.behind = None;
@@ -235,8 +242,9 @@ impl OrderedInput for StdpInput {
 
     fn list(&mut self, index: usize, sources: &View, targets: &View, now: Step) -> Vec<Synapse> {
         self.catch_up();
-        let list =
-            |it: &PlasticProjection| it.assignments.list(now, &it.table, &it.weights, sources, targets);
+        let list = |it: &PlasticProjection| {
+            it.assignments.list(now, &it.synapses.table, &it.synapses.weights, sources, targets)
+        };
         self.projections.iter().find(|it| it.index == index).map(list).unwrap_or_default()
     }
 
@@ -248,7 +256,7 @@ impl OrderedInput for StdpInput {
         for &place in &scratch.places {
             archives.push(place, decay.next(archives.all[place].last().expect("there is a sentinel"), step));
         }
-        self.behind = self.follows_equations().then_some(step);
+        self.behind = self.projections[0].is_up_to_date_when_read().then_some(step);
         for projection in &mut self.projections {
             for nth in 0..projection.probes.len() {
                 if self.behind.is_some() && projection.probes[nth].next(step) == step {
@@ -256,37 +264,42 @@ impl OrderedInput for StdpInput {
                     projection.visit(Event::Read, step, Some(&runs), &self.targets.before(step + 1), scratch);
                 }
                 if step > 0 {
-                    projection.probes[nth].sample(step, &projection.table, &projection.weights);
+                    projection.probes[nth].sample(
+                        step,
+                        &projection.synapses.table,
+                        &projection.synapses.weights,
+                    );
                 }
             }
         }
     }
 
     fn forget(&mut self, step: Step, traces: &SourceTraces) {
-        if !self.follows_equations() {
-            self.sweep(step, traces);
-        } else if (step / self.sweep_steps).is_multiple_of(SWEEPS_A_CATCH_UP) {
-            self.catch_up();
+        match self.projections[0].rule {
+            Rule::Traces(_) => self.sweep(step, traces),
+            Rule::Equations(_) => self.catch_up_to_forget(step),
         }
     }
 
     fn traced_synapses(&self, neurons: &Range<NeuronId>) -> Vec<Synapses<'_>> {
-        let projections =
-            self.projections.iter().filter(|it| !it.weights.is_empty() && it.rule.traces().is_some());
-        projections.map(|it| (it.index, &it.table, it.table.places_of(neurons))).collect()
+        let projections = self
+            .projections
+            .iter()
+            .filter(|it| !it.synapses.weights.is_empty() && it.rule.traces().is_some());
+        projections.map(|it| (it.index, &it.synapses.table, it.synapses.table.places_of(neurons))).collect()
     }
 
     fn free_saved(&mut self) {
-        self.projections.iter_mut().for_each(|projection| projection.table.free_saved());
+        self.projections.iter_mut().for_each(|projection| projection.synapses.table.free_saved());
     }
 
     fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn> {
         self.catch_up();
-        self.columns(self.projections[0].table.places_of(neurons))
+        self.columns(self.projections[0].synapses.table.places_of(neurons))
     }
 
     fn state_bytes(&self, neurons: &Range<NeuronId>) -> usize {
-        self.column_bytes(self.projections[0].table.places_of(neurons))
+        self.column_bytes(self.projections[0].synapses.table.places_of(neurons))
     }
 
     fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
@@ -294,7 +307,7 @@ impl OrderedInput for StdpInput {
     }
 
     fn synapses(&self) -> u64 {
-        self.projections.iter().map(|projection| projection.weights.len() as u64).sum()
+        self.projections.iter().map(|projection| projection.synapses.weights.len() as u64).sum()
     }
 
     fn take_samples(&mut self, samples: &mut [Vec<Sample>]) {
@@ -304,6 +317,9 @@ impl OrderedInput for StdpInput {
     }
 
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
-        self.projections.iter().filter_map(|projection| projection.fault.clone()).min_by_key(|fault| fault.0)
+        self.projections
+            .iter()
+            .filter_map(|projection| projection.synapses.fault.clone())
+            .min_by_key(|fault| fault.0)
     }
 }

@@ -11,7 +11,8 @@ use ranvier_wiring::{Listing, SynapseTable};
 use super::StdpInput;
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
-use super::projection::{PlasticProjection, initial_synapses};
+use super::projection::PlasticProjection;
+use super::synapses::initial_synapses;
 use crate::ordered::columns::{ColumnNames, list_column, missing, read_lists};
 use crate::{BuildError, StateError};
 
@@ -38,7 +39,7 @@ impl StdpInput {
     pub(super) fn column_bytes(&self, places: Range<usize>) -> usize {
         let (targets, share) = (places.len() as f64, places.len() as f64 / self.neurons.len() as f64);
         let weights = self.projections.iter().map(|it| {
-            Self::saved_bytes(it.table.count_onto(&places) as f64, targets)
+            Self::saved_bytes(it.synapses.table.count_onto(&places) as f64, targets)
                 * (1 + it.saved_names().len()) as f64
         });
         let archived: usize =
@@ -59,9 +60,9 @@ impl StdpInput {
             list_column(&names[2], ElementType::F64, archives(), |it| it.slow.to_le_bytes()),
         ];
         for projection in &mut self.projections {
-            columns.push(projection.table.save(
+            columns.push(projection.synapses.table.save(
                 &weights_column(projection.index),
-                &projection.weights,
+                &projection.synapses.weights,
                 places.clone(),
             ));
             for (number, name) in projection.saved_names() {
@@ -69,8 +70,8 @@ impl StdpInput {
                     .as_if_learning
                     .as_ref()
                     .filter(|it| it.0 == number)
-                    .map_or(&projection.values[number], |it| &it.1);
-                columns.push(projection.table.save(&name, values, places.clone()));
+                    .map_or(&projection.synapses.values[number], |it| &it.1);
+                columns.push(projection.synapses.table.save(&name, values, places.clone()));
             }
         }
         columns.extend(self.targets.variables.save(&self.prefix, places.clone()));
@@ -82,15 +83,22 @@ impl StdpInput {
     pub(super) fn load_columns(&mut self, states: &NeuronStates) -> Result<(), StateError> {
         let first = (states.neurons.start - self.neurons.start) as usize;
         for projection in &mut self.projections {
-            load_weights(ColumnNames(projection.index), &projection.table, &mut projection.weights, states)?;
+            load_weights(
+                ColumnNames(projection.index),
+                &projection.synapses.table,
+                &mut projection.synapses.weights,
+                states,
+            )?;
             for (number, name) in projection.saved_names() {
                 let load = |name: &str, values: &mut [f64]| {
-                    projection.table.load(name, values, states).ok_or_else(|| missing(states, name))
+                    projection.synapses.table.load(name, values, states).ok_or_else(|| missing(states, name))
                 };
                 match projection.as_if_learning.as_mut().filter(|it| it.0 == number) {
-                    Some((_, values)) => load(&name, values)
-                        .and(load(&weights_column(projection.index), &mut projection.values[number]))?,
-                    None => load(&name, &mut projection.values[number])?,
+                    Some((_, values)) => load(&name, values).and(load(
+                        &weights_column(projection.index),
+                        &mut projection.synapses.values[number],
+                    ))?,
+                    None => load(&name, &mut projection.synapses.values[number])?,
                 }
             }
         }

@@ -11,12 +11,12 @@ use ranvier_plasticity::{Kernels, Traces, gather};
 use ranvier_simd::{self as simd, LANES, dispatch};
 
 use super::archive::SHIFT;
-use super::batch::{Batch, PassOn, StdpScratch, Targets};
+use super::batch::{Batch, PassOn, RowScratch, Targets};
 use super::decay::{Decay, TraceDecay, TracedSpike};
 use super::pairing::{Pairings, SPARE_KEY, Search, gather_by_place, place_and_slot};
 use super::presynaptic::{PresynapticSpike, time_constants_ms};
-use super::projection::PlasticProjection;
 use super::rows::{BATCH, Column, RowPart, Upcoming, column};
+use super::synapses::PlasticSynapses;
 use crate::FaultKind;
 
 /// The next batch's memory is asked for during about so many passes over this one.
@@ -98,16 +98,15 @@ impl TraceRule {
     }
 }
 
-impl PlasticProjection {
-    /// Takes the spikes in the `scratch` through their rows, in order.
+impl PlasticSynapses {
+    /// Takes some `spikes` through their `rows`, in order.
     pub(super) fn take_spikes(
         &mut self,
         rule: &TraceRule,
         targets: &Targets,
-        scratch: &mut StdpScratch,
+        (RowScratch { spikes, rows, batch }, own): (&mut RowScratch, &mut TraceBatch),
         pass_on: &mut PassOn,
     ) {
-        let StdpScratch { spikes, rows, batch, traces: own, .. } = scratch;
         Upcoming::new(rows.lines_of(0), &self.table, &self.weights, 1).fetch_rest();
         for (parts, next_lines) in rows.batches() {
             self.read(rule, batch, own, parts, spikes);

@@ -8,13 +8,13 @@ use ranvier_plasticity::SLOTS;
 use ranvier_simd::dispatch;
 
 use super::EquationRule;
-use super::program::BoundProgram;
 use crate::FaultKind;
 use crate::ordered::stdp::archive::SHIFT;
-use crate::ordered::stdp::batch::{Batch, PassOn, StdpScratch, Targets};
+use crate::ordered::stdp::batch::{Batch, PassOn, RowScratch, Targets};
 use crate::ordered::stdp::pairing::{Pairings, place_and_slot};
-use crate::ordered::stdp::projection::PlasticProjection;
+use crate::ordered::stdp::program::BoundProgram;
 use crate::ordered::stdp::rows::{Column, RowPart, Upcoming, column};
+use crate::ordered::stdp::synapses::PlasticSynapses;
 
 /// What happens to synapses once they have caught up.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,14 +49,14 @@ impl Default for EquationBatch {
     }
 }
 
-impl PlasticProjection {
-    /// Takes the synapses of the rows in the `scratch` through an `event`. Unless that is their source's spike, it is in the step `at`.
+impl PlasticSynapses {
+    /// Takes the synapses of some `rows` through an `event`. Unless that is their source's spike, it is in the step `at`.
     pub(in crate::ordered::stdp) fn take_event(
         &mut self,
         rule: &EquationRule,
         (event, at): (Event, Step),
         targets: &Targets,
-        scratch: &mut StdpScratch,
+        (RowScratch { spikes, rows, batch }, own): (&mut RowScratch, &mut EquationBatch),
         pass_on: &mut PassOn,
     ) {
         let drifting = |nth: usize| rule.drifting.as_ref().map(|programs| &programs[nth]);
@@ -72,7 +72,6 @@ impl PlasticProjection {
         if program.or(on_post).is_none() {
             return;
         }
-        let StdpScratch { spikes, rows, batch, equations: own, .. } = scratch;
         own.columns.resize(own.columns.len().max(self.values.len()), column());
         program.iter().chain(&on_post).for_each(|program| program.make_room(&mut own.registers));
         self.upcoming(rule, rows.lines_of(0), 1).iter_mut().for_each(Upcoming::fetch_rest);

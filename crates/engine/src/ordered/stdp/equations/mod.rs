@@ -7,17 +7,15 @@
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
 mod events;
-mod program;
-mod target_variables;
 
 use ranvier_equations::{CompiledSynapse, Slot};
 use ranvier_model::{End, NeuronId, Step, SynapseEquations};
 use ranvier_simd::hints;
-use ranvier_wiring::{Listing, SynapseTable};
+use ranvier_wiring::Listing;
 
 pub use self::events::{EquationBatch, Event};
-use self::program::BoundProgram;
-pub use self::target_variables::{ReadVariable, TargetVariables};
+use super::program::BoundProgram;
+use super::synapses::PlasticSynapses;
 use crate::ordered::RecentSpikes;
 use crate::ordered::drawn::draw_parameter;
 
@@ -28,7 +26,7 @@ pub struct EquationRule {
     /// The names under which the variables and the clock are saved.
     pub names: Vec<String>,
     pub weight: usize,
-    pub is_learning: bool,
+    pub is_lazy: bool,
     initialize: BoundProgram,
     on_pre: BoundProgram,
     on_post: Option<BoundProgram>,
@@ -59,14 +57,9 @@ pub fn saved_values(compiled: &CompiledSynapse) -> usize {
 }
 
 impl EquationRule {
-    /// The rule, and a column for each value of the synapses of a `table`. That of `w` is empty unless it drifts, since the
-    /// projection's `weights` serve for it.
-    pub fn new(
-        listing: &Listing,
-        equations: &SynapseEquations,
-        table: &SynapseTable,
-        weights: &[f64],
-    ) -> (Self, Vec<Vec<f64>>) {
+    /// It gives the `synapses` a column for each of their values. That of `w` is empty unless it drifts, since their weights serve for it.
+    pub fn new(listing: &Listing, equations: &SynapseEquations, synapses: &mut PlasticSynapses) -> Self {
+        let PlasticSynapses { table, weights, values, .. } = synapses;
         let (network, compiled) = (listing.network, &equations.compiled);
         let (projection, drawn) =
             (&network.projections[listing.index], Vec::from_iter(drawn_items(equations)));
@@ -97,7 +90,7 @@ impl EquationRule {
                 .chain(["clock".into()])
                 .collect(),
             weight: compiled.weight,
-            is_learning: projection.stdp().is_some_and(|it| it.is_learning),
+            is_lazy: equations.definition.is_lazy,
             initialize: bind(&compiled.initialize),
             on_pre: bind(&compiled.on_pre),
             on_post: compiled.on_post.as_ref().map(bind),
@@ -109,7 +102,7 @@ impl EquationRule {
             let mut column = hints::with_huge_pages(if rule.is_weights(number) { 0 } else { weights.len() });
             match number {
                 _ if rule.is_weights(number) => {}
-                _ if number == rule.weight => column.extend(weights),
+                _ if number == rule.weight => column.extend_from_slice(weights),
                 _ => column.resize(weights.len(), 0.0),
             }
             column
@@ -118,8 +111,8 @@ impl EquationRule {
             let (name, value) = &equations.params[item];
             draw_parameter(listing, table, item as u32, name, value)
         });
-        let columns = own.chain(drawn).collect();
-        (rule, columns)
+        *values = own.chain(drawn).collect();
+        rule
     }
 
     /// Whether `w` changes between events.
