@@ -64,6 +64,27 @@ proptest! {
 }
 
 #[test]
+fn plastic_synapses_are_not_built_again_however_many_neurons_come() {
+    let model = json!({
+        "populations": [{"name": "E", "size": 2048, "model": "iaf_psc_exp"}],
+        "projections": [{"source": "E", "target": "E", "rule": {"fixed_indegree": 50}, "weight": 1.0, "delay": 1.0,
+            "synapse_model": "stdp_synapse"}],
+    });
+    let network = Arc::new(Model::from_json(&model.to_string()).unwrap().check().unwrap());
+    let config = Config { threads: 2, ..Config::default() };
+    let addresses = |engine: &CpuEngine| {
+        let address =
+            |block: &Block| (block.ids.clone(), std::ptr::from_ref(&*block.state().ordered[0]).addr());
+        Vec::from_iter(engine.scheduler.read().blocks.iter().map(address))
+    };
+    let mut engine = CpuEngine::build(Arc::clone(&network), 7, &[100..300, 900..1000], &config, 0).unwrap();
+    engine.advance(5, &mut Vec::new()).unwrap();
+    let before = addresses(&engine);
+    engine.restart(network, 7.into(), &[0..1000, 1000..2048], &config, 5, true).unwrap();
+    assert!(before.iter().all(|block| addresses(&engine).contains(block)));
+}
+
+#[test]
 fn a_hot_spot_is_spread_over_the_threads_and_even_shares_are_left_alone() {
     let populations = Vec::from_iter(
         (0..16).map(|nth| json!({"name": format!("P{nth}"), "size": 4096, "model": "iaf_psc_exp"})),

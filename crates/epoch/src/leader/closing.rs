@@ -71,7 +71,7 @@ pub(super) fn has_left_idle(view: &LeaderView, member: &Member) -> bool {
 }
 
 /// A handover whose new epoch has failed, as when the machine that was to join has left. The window that ends there can
-/// still be committed if all who computed it are well.
+/// still be committed if all who computed it are well, or have saved it.
 #[derive(Debug)]
 pub(super) struct FailedHandover {
     pub reason: String,
@@ -87,8 +87,17 @@ impl FailedHandover {
             view.liveness(member.process.id) == Liveness::Alive
                 && view.heartbeat(member.process.id).is_some_and(is_unharmed)
         };
+        let has_saved = |member: &Member| {
+            view.heartbeat(member.process.id).is_some_and(|it| {
+                it.saved
+                    .iter()
+                    .any(|saved| (saved.share.start, saved.share.end) == (view.committed, epoch.start))
+            })
+        };
         view.committed < epoch.start
-            && view.saving_epoch.is_some_and(|earlier| earlier.workers().all(is_well))
+            && view
+                .saving_epoch
+                .is_some_and(|earlier| earlier.workers().all(|it| is_well(it) || has_saved(it)))
             && view.detector.store_time() - self.since < view.settings.grace
     }
 }

@@ -1,24 +1,21 @@
 //! A machine's ranks: the real exchange over real plans, with stand-in neurons, on a network that can be cut.
 
-use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use ranvier_epoch::{
-    Assignment, Command, DeadEnd, Listeners, OPEN_END, Origin, PhaseTimes, Position, RankEvent, RankPiece,
-    Reply, WindowTracker,
+    Assignment, Command, DeadEnd, Listeners, OPEN_END, Origin, PhaseTimes, Position, RankEvent,
 };
-use ranvier_exchange::{Chunk, Exchange, Fired, KeptSpikes, Migration, pace_neighbours};
-use ranvier_model::{NeuronId, Spike, Step};
-use ranvier_plan::{Rank, neurons_without};
+use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Migration, pace_neighbours};
+use ranvier_model::Step;
+use ranvier_plan::Rank;
 use ranvier_store::{RankOutput, SavedState};
 use tokio::time::Instant;
 
 use crate::machines::{Fate, Machine};
-use crate::neurons::{Neurons, edited, word};
-use crate::steering::Word;
+use crate::neurons::{Neurons, word};
+use crate::rank::SimulatedRank;
 use crate::world::{Bug, World};
 
 pub struct Frame {
@@ -60,185 +57,6 @@ pub struct RunningRanks {
     position: Option<Position>,
     is_stalled: bool,
     is_paused: bool,
-}
-
-struct SimulatedRank {
-    epoch: u64,
-    rank: Rank,
-    /// Without those that wait.
-    owned: Vec<Range<NeuronId>>,
-    neurons: Neurons,
-    /// The rank as it was in an earlier epoch whose work it keeps.
-    waiting: Option<Box<SimulatedRank>>,
-    kept: KeptSpikes,
-    /// Of the spikes of the neurons that it inherits.
-    copies: Vec<Chunk>,
-    exchange: Exchange,
-    migration: Migration,
-    /// The frames with the neurons that it hands over, until they are sent.
-    leaving: Vec<(Rank, Bytes)>,
-    has_begun: bool,
-    /// Whether a controller has yet to say what the model is.
-    awaits_model: bool,
-    /// Those of the present instruction.
-    spikes_for_reply: Vec<Spike>,
-    windows: WindowTracker,
-    position: Option<Position>,
-    receivers: BTreeSet<Rank>,
-    /// The in-flight spikes that it began with, and all that it fired since.
-    fired: Vec<Spike>,
-    /// The spikes through this step have been handed over.
-    streamed_through: Step,
-    cut_since: Option<Instant>,
-    is_broken: bool,
-    idle_ticks: u32,
-}
-
-impl SimulatedRank {
-    fn load(&mut self, state: &SavedState) {
-        let SavedState { states, in_flight, .. } = state.slice(&self.owned);
-        self.fired.extend(in_flight);
-        self.neurons.load(&states);
-    }
-
-    /// Its earlier selves that wait, from the earliest step to the latest.
-    fn all_waiting(&self) -> impl Iterator<Item = &Self> {
-        std::iter::successors(self.waiting.as_deref(), |it| it.waiting.as_deref())
-    }
-
-    fn has_caught_up(&self) -> bool {
-        self.waiting.as_ref().is_some_and(|waiting| waiting.neurons.step == self.neurons.step)
-    }
-
-    fn hand_over(
-        &self,
-        world: &World,
-        machine: &Machine,
-        output: &RankOutput,
-        phase_times: Option<PhaseTimes>,
-    ) {
-        let (start, piece) = (self.windows.start(), output.encode(&world.experiment.network));
-        machine.hand_over(RankPiece { epoch: self.epoch, rank: self.rank, start, piece, phase_times });
-    }
-
-    fn flush(&mut self, world: &World, machine: &Machine, phase_times: Option<PhaseTimes>) {
-        if self.windows.start() < self.neurons.step {
-            let output = self.take_spikes();
-            self.hand_over(world, machine, &output, phase_times);
-        }
-    }
-
-    fn recover(
-        &mut self,
-        world: &World,
-        machine: &Machine,
-        assignment: &Assignment,
-        waiting: Option<Box<Self>>,
-    ) {
-        let (network, &Assignment { epoch, start, ref plan, .. }) =
-            (self.neurons.network.clone(), assignment);
-        self.waiting = waiting;
-        if let Some(waiting) = &mut self.waiting {
-            if !waiting.kept.reaches_back_to(start) {
-                self.is_broken = true;
-                return machine.report(RankEvent::CannotKeep { epoch, reason: "spikes were dropped".into() });
-            }
-            waiting.flush(world, machine, Some(PhaseTimes::default()));
-            self.windows.keep_work(&waiting.windows, waiting.neurons.step);
-        }
-        self.owned =
-            self.all_waiting().fold(self.owned.clone(), |rest, it| neurons_without(&rest, &it.owned));
-        self.neurons = Neurons::new(&network, &self.owned, start);
-        let heirs = Vec::from_iter(assignment.heirs(self.rank).map(|heir| plan.owned(&network, heir)));
-        let copies =
-            self.waiting.as_ref().map_or(&self.kept, |waiting| &waiting.kept).copies_for(&heirs, start);
-        for (heir, copies) in assignment.heirs(self.rank).zip(copies) {
-            if heir == self.rank {
-                self.copies = copies;
-            } else {
-                let frames = Migration::frames(postcard::to_stdvec(&copies).unwrap().into());
-                self.leaving.extend(frames.map(|frame| (heir, frame)));
-            }
-        }
-    }
-
-    fn begin_exchange(&mut self, most_bytes: usize) {
-        self.neurons.hear(&self.fired);
-        let mut kept =
-            std::mem::take(self.waiting.as_mut().map_or(&mut self.kept, |waiting| &mut waiting.kept));
-        let waiting = std::iter::successors(self.waiting.as_deref(), |it| it.waiting.as_deref());
-        let mut waiting = Vec::from_iter(waiting.map(|it| (it.neurons.step, &it.owned[..])));
-        waiting.reverse();
-        let in_flight = Fired { spikes: self.fired.clone(), payloads: Vec::new() };
-        kept.begin(&mut self.exchange, (&self.owned, &in_flight), &self.copies, &waiting, most_bytes);
-        self.kept = kept;
-    }
-
-    fn join_the_waiting(&mut self, world: &World, machine: &Machine) {
-        let place = (self.neurons.step, self.windows.start());
-        while let Some(waiting) = self.waiting.take_if(|it| (it.neurons.step, it.windows.start()) == place) {
-            self.flush(world, machine, None);
-            self.owned.extend(waiting.owned);
-            self.owned.sort_by_key(|range| range.start);
-            self.fired.extend(waiting.fired);
-            self.fired.sort();
-            self.neurons.join(waiting.neurons);
-            self.neurons.hear(&self.fired);
-            let again = self.kept.join(&mut self.exchange, &self.owned);
-            if world.bug != Some(Bug::ForgetAtJoin) {
-                self.neurons.hear(&again.spikes);
-            }
-            self.waiting = waiting.waiting;
-        }
-    }
-
-    fn state_of(&self, world: &World, neurons: &[Range<NeuronId>]) -> SavedState {
-        let (step, memory_steps) = (self.neurons.step, world.experiment.network.memory_steps());
-        let in_flight = self.fired.iter().filter(|spike| spike.step + memory_steps > step).copied().collect();
-        SavedState { step, states: self.neurons.saved(&self.owned, world.ballast_bytes.get()), in_flight }
-            .slice(neurons)
-    }
-
-    fn take_spikes(&mut self) -> RankOutput {
-        let after = std::mem::replace(&mut self.streamed_through, self.neurons.step);
-        let spikes = self.fired.iter().filter(|spike| spike.step > after).copied().collect();
-        let inputs = self.windows.instructions.as_mut().map(|queue| queue.take_inputs(self.neurons.step));
-        RankOutput {
-            step: self.neurons.step,
-            spikes,
-            inputs: inputs.unwrap_or_default(),
-            ..RankOutput::default()
-        }
-    }
-
-    fn hear_others(&mut self) {
-        let mut heard = Vec::new();
-        self.exchange.take_received(&mut heard);
-        self.kept.note_received(&heard, &[]);
-        self.neurons.hear(&heard);
-    }
-
-    fn follow_instructions(&mut self, world: &World, epoch: u64) {
-        let (step, Some(queue)) = (self.neurons.step, &mut self.windows.instructions) else { return };
-        loop {
-            self.neurons.bias = queue.begin_next().iter().flatten().fold(self.neurons.bias, edited);
-            let Some(due) = queue.due(step) else { return };
-            if !due.queries.is_empty() {
-                self.exchange.flush(step);
-                let lacks_spikes =
-                    self.exchange.lacking().is_some() && world.bug != Some(Bug::AnswerOnPartialInput);
-                if lacks_spikes || self.waiting.is_some() {
-                    return;
-                }
-            }
-            let answers =
-                due.queries.iter().map(|_| self.neurons.read().to_le_bytes().to_vec().into()).collect();
-            let spikes = std::mem::take(&mut self.spikes_for_reply);
-            if let Some(number) = queue.finish() {
-                world.script.tell(Word::Reply(Reply { epoch, number, spikes, answers }));
-            }
-        }
-    }
 }
 
 impl RunningRanks {

@@ -17,6 +17,7 @@ mod medium;
 mod neurons;
 mod pace;
 mod presence;
+mod rank;
 mod rate_limit;
 mod recovery;
 mod replacement;

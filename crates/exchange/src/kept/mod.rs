@@ -16,6 +16,8 @@
 //! longer, so no rank needs to know what any other has.
 
 mod chunk;
+#[cfg(test)]
+mod tests;
 
 use std::mem;
 use std::ops::Range;
@@ -112,7 +114,8 @@ impl KeptSpikes {
         waiting: &[(Step, &[Range<NeuronId>])],
         most_bytes: usize,
     ) {
-        self.seal();
+        let last = self.close_chunk();
+        self.own.extend(last);
         let start = exchange.start();
         self.own.extend(copies.iter().filter_map(|copy| copy.part(neurons, (start, Step::MAX))));
         let all = count(neurons) + waiting.iter().map(|(_, neurons)| count(neurons)).sum::<i64>();
@@ -252,16 +255,6 @@ impl KeptSpikes {
             }
             self.bytes = self.own.iter().chain(&self.copies).map(Chunk::bytes).sum();
         }
-    }
-
-    /// The memory of all that it keeps.
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    fn seal(&mut self) {
-        let last = self.close_chunk();
-        self.own.extend(last);
     }
 
     fn close_chunk(&mut self) -> Option<Chunk> {
