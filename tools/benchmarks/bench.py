@@ -45,7 +45,7 @@ def make_model(name: str, duration_ms: float, folder: Path) -> Path:
 
 def find_model(name: str) -> Path:
     """A file, or else the example of that name."""
-    for path in [Path(name), *sorted((ROOT / "examples").glob(f"{name}.*"))]:
+    for path in [Path(name), *sorted((ROOT / "examples").glob(f"{Path(name).name}.*"))]:
         if path.is_file():
             return path
     sys.exit(f"{name} is neither a model file nor the name of an example")

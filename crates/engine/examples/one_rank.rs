@@ -1,6 +1,6 @@
-//! Times one rank of a large run by itself, on one thread. All other neurons fire at random, at their expected rates.
+//! Times one rank of a large run by itself. All other neurons fire at random, at their expected rates.
 //!
-//! `cargo run --release --example one_rank -- MODEL FIRST_NEURON NEURONS STEPS auto|stored|drawn [best|avx2|portable]`
+//! `cargo run --release --example one_rank -- MODEL FIRST_NEURON NEURONS STEPS THREADS auto|stored|drawn [best|avx2|portable]`
 
 mod others;
 
@@ -15,14 +15,14 @@ use self::others::others_spikes;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
-    let [model, first, neurons, steps, synapses, rest @ ..] = &args[..] else {
+    let [model, first, neurons, steps, threads, synapses, rest @ ..] = &args[..] else {
         return Err("see the top of one_rank.rs".into());
     };
     let network = Arc::new(Model::load(model.as_ref())?.check()?);
     let (first, neurons, steps): (NeuronId, u32, Step) = (first.parse()?, neurons.parse()?, steps.parse()?);
     let owned = first..first + neurons;
     let config = Config {
-        threads: 1,
+        threads: threads.parse()?,
         synapses: synapses.parse()?,
         rates_hz: ranvier_model::stationary_rates_hz(&network),
         steps_left: steps,
@@ -46,11 +46,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (first_half, second_half) = heard.split_at(heard.len() / 2);
     let ((midway, before), (end, after)) = (run(first_half), run(second_half));
     let run_s = (end - midway).as_secs_f64();
+    let ns_an_event =
+        |s: f64| s * 1e9 * config.threads as f64 / (after.synaptic_events - before.synaptic_events) as f64;
     println!(
-        "{} synapses stored, build {build_s:.3} s, {} spikes; in the second half {:.2} ns an event, {:.3} s a biological second",
+        "{} synapses stored, build {build_s:.3} s, {} spikes; in the second half {:.2} ns an event, {:.2} of them in delivery, {:.3} s a biological second",
         after.stored_synapses,
         fired.len(),
-        run_s * 1e9 / (after.synaptic_events - before.synaptic_events) as f64,
+        ns_an_event(run_s),
+        ns_an_event((after.deliver - before.deliver).as_secs_f64()),
         run_s / (second_half.len() as f64 * network.dt_ms / 1000.0),
     );
     Ok(())

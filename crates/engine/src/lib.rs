@@ -26,7 +26,7 @@ mod sums;
 mod sync;
 
 pub use config::{BuildError, Config, StateError, SynapseMode};
-pub use cpu::CpuEngine;
+pub use cpu::{CpuEngine, time_queued};
 pub use engine::{Engine, Tally, build};
 pub use fault::{FaultKind, NeuronFault};
 pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};

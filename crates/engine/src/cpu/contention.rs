@@ -2,10 +2,12 @@
 //!
 //! Threads that meet at every step are held up whenever one of them loses its core. So it is far quicker to work with
 //! only as many threads as there are cores to be had.
+//!
+//! Time that a virtual machine's host takes from a core does not count, since fewer threads would lose as much of theirs.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
 
@@ -19,12 +21,21 @@ const UNDISTURBED: f64 = 0.95;
 const LONGEST_BACKOFF: u32 = 32;
 
 /// A thread's two clocks at the beginning of a stretch in which it does not sleep.
-pub struct CoreClock(Instant, Duration);
+pub struct CoreClock {
+    queued: Duration,
+    ran: Duration,
+}
 
 impl CoreClock {
     pub fn start() -> Self {
-        Self(Instant::now(), cpu_time())
+        Self { queued: time_queued(), ran: cpu_time() }
     }
+}
+
+/// How long the calling thread has been ready to run, but without a core. Zero where the kernel does not count it.
+pub fn time_queued() -> Duration {
+    let schedstat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(schedstat.split(' ').nth(1).and_then(|ns| ns.parse().ok()).unwrap_or(0))
 }
 
 fn cpu_time() -> Duration {
@@ -40,9 +51,11 @@ pub struct ContentionMeter {
 
 impl ContentionMeter {
     /// Adds the stretch of the calling thread that ends now.
-    pub fn add(&self, CoreClock(began, ran_before): CoreClock) {
-        self.running_ns.fetch_add(cpu_time().saturating_sub(ran_before).as_nanos() as u64, Relaxed);
-        self.awake_ns.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+    pub fn add(&self, before: CoreClock) {
+        let (ran, queued) =
+            (cpu_time().saturating_sub(before.ran), time_queued().saturating_sub(before.queued));
+        self.running_ns.fetch_add(ran.as_nanos() as u64, Relaxed);
+        self.awake_ns.fetch_add((ran + queued).as_nanos() as u64, Relaxed);
     }
 
     /// The share of their time awake in which so many `threads` have run, once that says enough. Then it begins anew.

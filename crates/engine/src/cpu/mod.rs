@@ -29,6 +29,7 @@ use self::adapt::Measurements;
 use self::block::{Block, Work};
 use self::builder::{Builder, Keep, in_parallel};
 use self::contention::CoreClock;
+pub use self::contention::time_queued;
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, SourcePopulations};
 use crate::layout::EngineLayout;

@@ -76,12 +76,6 @@ pub fn peak_rss_bytes() -> u64 {
         << 10
 }
 
-/// How long the calling thread has been ready to run, but without a core. Zero where the kernel does not count it.
-pub fn time_queued() -> Duration {
-    let task = Process::myself().and_then(|process| process.task_from_tid(gettid().as_raw()));
-    task.and_then(|task| task.schedstat()).map_or(Duration::ZERO, |it| Duration::from_nanos(it.run_delay))
-}
-
 /// A rank that sends directly to a thousand others needs more than the usual soft limit.
 pub fn raise_open_file_limit() {
     getrlimit(Resource::RLIMIT_NOFILE)

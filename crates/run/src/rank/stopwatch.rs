@@ -58,7 +58,7 @@ impl Stopwatch {
             laps: Laps::default(),
             trace: is_traced.then(|| (Vec::new(), since_1970.unwrap_or_default())),
             core: match own_cores {
-                true => Core::Own { queued: host::time_queued() },
+                true => Core::Own { queued: ranvier_engine::time_queued() },
                 false => Core::Shared { running: host::thread_cpu_time() },
             },
             tally,
@@ -125,7 +125,7 @@ impl Stopwatch {
         let Laps { compute, exchange, wait, commit, wait_by_peer } = mem::take(&mut self.laps);
         let since = |before: &mut Duration, now: Duration| now.saturating_sub(mem::replace(before, now));
         let (running_share, queued) = match &mut self.core {
-            Core::Own { queued } => (1.0, since(queued, host::time_queued())),
+            Core::Own { queued } => (1.0, since(queued, ranvier_engine::time_queued())),
             Core::Shared { running } => (
                 since(running, host::thread_cpu_time()).div_duration_f64(compute + exchange).min(1.0),
                 Duration::ZERO,
