@@ -152,7 +152,9 @@ impl Inputs {
             };
             for rows in drawn.clone().into_iter().chain(stored.clone().map(Rows::Stored)) {
                 let (bands, sources) = (spec.bands(matches!(rows, Rows::Stored(_))), sources.clone());
-                if bands.singles > 0 {
+                let events = spec.spikes(context.spikes_each, *targets) * spec.mean_row(*targets);
+                let is_batched = spec.is_batched(events);
+                if bands.singles > 0 && !is_batched {
                     let (sources, rows, weights) = (sources.clone(), rows.clone(), Arc::clone(weights));
                     direct.push(DirectInput {
                         history,
@@ -165,23 +167,24 @@ impl Inputs {
                         receptor,
                     });
                 }
-                if bands.rest().is_some() {
-                    let (lookahead, lag) = (lookahead + bands.singles, population.input_lag_steps());
+                if bands.rest().is_some() || is_batched {
+                    let lag = population.input_lag_steps();
+                    let (lookahead, single_delay, share) = match is_batched {
+                        true => (lookahead, *bands.delays.start(), 1.0),
+                        false => (lookahead + bands.singles, 0, bands.rest_share()),
+                    };
                     let queue = QueueParts::among(&mut queues, weights, receptor);
                     queue.inputs.push(BufferedInput {
                         history,
                         sources,
                         lookahead,
                         reach,
-                        lag,
+                        lag: lag + single_delay,
                         rows,
                         scaling: scaling.clone(),
                     });
                     queue.reach = queue.reach.max(bands.delays.end() + lag + STEPS_AHEAD);
-                    queue.events += spec.spikes(context.spikes_each, *targets)
-                        * spec.mean_row(*targets)
-                        * bands.rest_share()
-                        * spec.entries_an_event() as f64;
+                    queue.events += events * share * spec.entries_an_event() as f64;
                 }
             }
         }
