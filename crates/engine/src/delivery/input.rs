@@ -64,7 +64,7 @@ pub struct DirectInput {
     pub receptor: Receptor,
 }
 
-/// Rows whose events wait in a delay buffer, since each synapse has a delay of its own or since they bring few events.
+/// Rows in which each synapse has a delay of its own. Their events wait in a delay buffer.
 pub struct BufferedInput {
     /// The number of its sources' history.
     pub history: usize,
@@ -72,7 +72,7 @@ pub struct BufferedInput {
     /// The fewest and the most steps from a spike to the sums that it is added to.
     pub lookahead: Step,
     pub reach: Step,
-    /// The steps between the arrival of an event and the step whose sums take it, and a single delay if all have that.
+    /// The steps between the arrival of an event and the step whose sums take it.
     pub lag: Step,
     pub rows: Rows,
     pub scaling: Option<Arc<Scaling>>,
@@ -177,25 +177,23 @@ impl BufferedInput {
 
 impl Rows {
     /// Hands the events of `scratch.rows` to `consume`, each with the step of its row plus its delay. Drawn rows are
-    /// either all of the band that `is_last`, or have their own bands. The delay of a band of a single delay is not added.
+    /// either all of the band that `is_rest`, or have their single bands, whose delays are then not added.
     pub fn events(
         &self,
-        is_last: bool,
+        is_rest: bool,
         scratch: &mut wiring::TileScratch,
         spatial: &mut Option<Box<SpatialScratch>>,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
         match self {
             Self::Procedural(block) => {
-                let bands = block.tiles[0].bands();
-                if is_last {
-                    scratch.rows.bands[..scratch.rows.len].fill(bands.shares.len() as u32 - 1);
-                }
-                let is_rest = is_last && bands.rest().is_some();
                 let request =
                     Request { block: &block.targets, is_rest, whole_groups: false, has_weights: true };
                 block.prefetch(&scratch.rows.sources[..scratch.rows.len]);
                 for tile in &*block.tiles {
+                    if is_rest {
+                        scratch.rows.bands[..scratch.rows.len].fill(tile.bands().singles);
+                    }
                     tile.generate(request, scratch, &mut |batch| block.pass_on(batch, consume));
                 }
             }

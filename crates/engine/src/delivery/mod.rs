@@ -152,9 +152,7 @@ impl Inputs {
             };
             for rows in drawn.clone().into_iter().chain(stored.clone().map(Rows::Stored)) {
                 let (bands, sources) = (spec.bands(matches!(rows, Rows::Stored(_))), sources.clone());
-                let events = spec.spikes(context.spikes_each, *targets) * spec.mean_row(*targets);
-                let is_batched = spec.is_batched(events);
-                if bands.singles > 0 && !is_batched {
+                if bands.singles > 0 {
                     let (sources, rows, weights) = (sources.clone(), rows.clone(), Arc::clone(weights));
                     direct.push(DirectInput {
                         history,
@@ -167,24 +165,23 @@ impl Inputs {
                         receptor,
                     });
                 }
-                if bands.rest().is_some() || is_batched {
-                    let lag = population.input_lag_steps();
-                    let (lookahead, single_delay, share) = match is_batched {
-                        true => (lookahead, *bands.delays.start(), 1.0),
-                        false => (lookahead + bands.singles, 0, bands.rest_share()),
-                    };
+                if bands.rest().is_some() {
+                    let (lookahead, lag) = (lookahead + bands.singles, population.input_lag_steps());
                     let queue = QueueParts::among(&mut queues, weights, receptor);
                     queue.inputs.push(BufferedInput {
                         history,
                         sources,
                         lookahead,
                         reach,
-                        lag: lag + single_delay,
+                        lag,
                         rows,
                         scaling: scaling.clone(),
                     });
                     queue.reach = queue.reach.max(bands.delays.end() + lag + STEPS_AHEAD);
-                    queue.events += events * share * spec.entries_an_event() as f64;
+                    queue.events += spec.spikes(context.spikes_each, *targets)
+                        * spec.mean_row(*targets)
+                        * bands.rest_share()
+                        * spec.entries_an_event() as f64;
                 }
             }
         }

@@ -8,10 +8,6 @@ use ranvier_wiring::{Bands, Tiling, Wiring};
 use super::near::Neighbourhood;
 use super::scaling::Scaling;
 
-/// A shorter delay makes no batch, and the buffer of a longer one would take much memory.
-const BATCHED_STEPS: Range<Step> = 4..256;
-const MOST_BATCHED_EVENTS: f64 = 64.0;
-
 /// One projection onto a population, with the numbers that its costs and formats follow from.
 #[derive(Clone)]
 pub struct InputSpec {
@@ -106,16 +102,6 @@ impl InputSpec {
     /// How many entries of a delay buffer one of its events takes.
     pub fn entries_an_event(&self) -> usize {
         if self.is_scaled { 2 } else { 1 }
-    }
-
-    /// Whether its so many `events` a step go through a delay buffer although all have one delay. It then takes the spikes of
-    /// many steps at once, which pays if each step has too few to fill a batch.
-    pub fn is_batched(&self, events: f64) -> bool {
-        let is_plain = !self.is_scaled && !matches!(self.kind, InputKind::Patches(_));
-        is_plain
-            && self.whole.singles == 1
-            && BATCHED_STEPS.contains(&self.lookahead)
-            && events < MOST_BATCHED_EVENTS
     }
 
     /// How its rows are cut, if they are stored or if they are not.
