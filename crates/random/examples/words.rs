@@ -50,8 +50,15 @@ fn main() -> io::Result<()> {
         }
         // Very long rows, or the drives of a million neurons in step after step.
         Some("long") => write(36, 1, tiles, |n| [bits(n, 19, 17), bits(n, 0, 19)]),
+        // Irregular steps through the targets of a spatial rule, in each of a few cells.
+        Some("cells") => write(30, 1, tiles, |n| {
+            [
+                bits(n, 10, 20),
+                bits(n, 10, 20) / 512 * 512 + 50 * bits(n, 0, 10) + bits(n.wrapping_mul(n), 7, 5),
+            ]
+        }),
         // The same counter in four neighbouring tiles of four neighbouring seeds.
         Some("keys") => write(27, 16, seeds, |n| [bits(n, 9, 18), bits(n, 4, 5)]),
-        _ => Err(io::Error::other("choose rows, across, bands, long or keys")),
+        _ => Err(io::Error::other("choose rows, across, bands, long, cells or keys")),
     }
 }

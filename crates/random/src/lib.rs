@@ -19,5 +19,5 @@ pub use mixer::Lanes;
 pub use permutation::FeistelPermutation;
 pub use shuffle::Shuffle;
 pub use splitter::MultinomialSplitter;
-pub use threefry::{Key, Purpose, Stream, Word, Words, below};
+pub use threefry::{Key, Purpose, Stream, Word, below};
 pub use value::{Distribution, Family, Value};

@@ -3,7 +3,7 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
-use ranvier_simd::{self as simd, Aligned, LANES, WIDE, Wide, wide};
+use ranvier_simd::{self as simd, LANES, WIDE, Wide, wide};
 
 /// Names one independent sequence of random words.
 #[derive(Clone, Copy, Debug)]
@@ -133,25 +133,6 @@ impl Key {
     /// This key's uniform numbers, one after another.
     pub fn stream(self) -> Stream {
         Stream { key: self, drawn: 0 }
-    }
-}
-
-/// Room for a random word for each neuron of a strip, and [`Key::FILL`] to spare.
-pub struct Words<const ROOM: usize>(Aligned<[u32; ROOM]>);
-
-impl<const ROOM: usize> Default for Words<ROOM> {
-    fn default() -> Self {
-        Self(Aligned([0; ROOM]))
-    }
-}
-
-impl<const ROOM: usize> Words<ROOM> {
-    /// A word for each of `count` neurons from `first` on at one `time`, and more to fill the last vector.
-    #[inline(always)]
-    pub fn draw<S: Simd>(&mut self, simd: S, key: Key, first: u32, count: usize, time: u32) -> &mut [u32] {
-        let (skipped, len) = (first as usize % 2, count.next_multiple_of(LANES));
-        key.fill(simd, first & !1, time, &mut self.0[..(skipped + len).next_multiple_of(Key::FILL)]);
-        &mut self.0[skipped..][..len]
     }
 }
 

@@ -39,6 +39,10 @@ pub const LARGEST_GROUP: u32 = 1 << 12;
 /// Those sources get their synapses in strips of this many, whose counts stay in cache.
 pub const STRIP: u32 = 1 << 15;
 
+/// Under a fixed out-degree, a source's synapses pick their tiles one by one if that takes at most this many draws for each
+/// halving of the tiles. Else they are split between the halves by binomial draws.
+pub const MOST_DEALT_SINGLY: u32 = 256;
+
 /// How far the first lengths of a tile's rows fall short of its total, in standard deviations. With less, more tiles
 /// overshoot and have to be drawn again. With more, more rows take the slow path of a top-up.
 pub const TILE_SHORTFALL: f64 = 2.5;

@@ -1,15 +1,18 @@
 //! The synapses that earlier numerics drew, for reading their runs.
 //!
-//! Numerics 6 drew its tiles with Threefry and Feistel networks, and cut dense projections into narrower ones. All that
-//! differs is here, in scalar code, and no kernel ever sees such a tile. Its spatial rules and lists are those of today.
+//! Numerics 6 drew its synapses with Threefry, permuted a tile's targets with Feistel networks, and cut dense projections into
+//! narrower tiles. All that differs is here, in scalar code.
 //!
 //! Numerics 5 differs from that only in wide lognormal weights, whose outermost shares had their middles as weights, as all others have.
 //! The numerics before it had another generator, and no synapses that learn.
 
 use std::ops::RangeInclusive;
 
+use fearless_simd::prelude::*;
+use fearless_simd::u32x16;
 use ranvier_model::{Network, Projection};
 use ranvier_random::{FeistelPermutation, InverseCdf, Key};
+use ranvier_simd::LANES;
 
 use crate::scale::FixedPointScale;
 use crate::tails::weight_inverse_cdf;
@@ -27,10 +30,29 @@ pub(crate) fn has_short_tails(projection: &Projection) -> bool {
     projection.old_numerics == Some(5)
 }
 
-/// The two words of a counter, in a tile that may be old.
+/// The two words of a counter, in a projection that may be old.
 #[inline(always)]
 pub(crate) fn words(is_old: bool, key: Key, counter: [u32; 2]) -> [u32; 2] {
     if is_old { key.words(counter) } else { key.mixed(counter) }
+}
+
+/// The same for a vector of counters. The thresholds of a spatial rule have no scalar definition, so its kernels call this.
+#[inline(always)]
+pub(crate) fn words_of_each<S: Simd>(
+    is_old: bool,
+    key: Key,
+    [rows, places]: [u32x16<S>; 2],
+) -> [u32x16<S>; 2] {
+    #[cold]
+    #[inline(never)]
+    fn one_by_one(key: Key, rows: [u32; LANES], places: [u32; LANES]) -> [[u32; LANES]; 2] {
+        [0, 1].map(|nth| std::array::from_fn(|lane| key.words([rows[lane], places[lane]])[nth]))
+    }
+    if is_old {
+        let [first, second] = one_by_one(key, rows.to_array(), places.to_array());
+        return [u32x16::load_array(rows.simd, first), u32x16::load_array(rows.simd, second)];
+    }
+    key.mixed([rows, places])
 }
 
 /// The target that comes at a `place`, if each of so many `targets` comes so many `times` in the order that `key` picks.

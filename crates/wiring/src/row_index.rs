@@ -4,10 +4,12 @@ use std::ops::Range;
 
 use ranvier_simd::hints;
 
-use crate::batch::{BATCH, RowBatch};
+use crate::batch::RowBatch;
 
 /// If this share of the sources have synapses, each gets an entry. That is far quicker to look up than a bitmap.
 const WORTH_AN_ENTRY_EACH: f64 = 0.25;
+/// With this share each gets a bit, which in turn is far quicker than a search.
+const WORTH_A_BIT_EACH: f64 = 1.0 / 64.0;
 
 /// A row is known by a number that is called its source here. It may also stand for a group of sources.
 pub struct RowIndex {
@@ -47,7 +49,7 @@ impl RowIndex {
             rows if rows > f64::from(sources) * WORTH_AN_ENTRY_EACH => {
                 (IndexedSources::All, sources as usize)
             }
-            rows if rows > f64::from(sources) / 16.0 => (
+            rows if rows > f64::from(sources) * WORTH_A_BIT_EACH => (
                 IndexedSources::Bitmap(Vec::with_capacity(sources.div_ceil(32) as usize)),
                 (rows * 1.02) as usize,
             ),
@@ -62,7 +64,8 @@ impl RowIndex {
     pub fn expected_bytes(sources: u32, synapses: f64) -> f64 {
         match (Self::occupied(sources, synapses), f64::from(sources)) {
             (rows, sources) if rows > sources * WORTH_AN_ENTRY_EACH => 4.0 * sources,
-            (rows, sources) => 4.0 * rows + (4.0 * rows).min(sources / 4.0),
+            (rows, sources) if rows > sources * WORTH_A_BIT_EACH => 4.0 * rows + sources / 4.0,
+            (rows, _) => 8.0 * rows,
         }
     }
 
@@ -147,10 +150,32 @@ impl RowIndex {
 
     /// Sets the first number and the length of each of `rows`, if 2 to the power `group_bits` sources share an entry.
     pub(crate) fn find_each(&self, group_bits: u32, rows: &mut RowBatch) {
-        for at in 0..rows.len.min(BATCH) {
-            let numbers = self.of(rows.sources[at] >> group_bits);
-            (rows.firsts[at], rows.lengths[at]) = (numbers.start, numbers.end - numbers.start);
+        let RowBatch { sources, firsts, lengths, len, .. } = rows;
+        let columns = sources[..*len]
+            .iter()
+            .map(|source| source >> group_bits)
+            .zip(firsts.iter_mut().zip(&mut **lengths));
+        match &self.sources {
+            IndexedSources::All => {
+                columns.for_each(|(source, (first, length))| (*first, *length) = self.row(source as usize))
+            }
+            // A branch on the bitmap would often be mispredicted.
+            IndexedSources::Bitmap(words) => columns.for_each(|(source, (first, length))| {
+                let (rows, has_row) =
+                    words.get(source as usize / 32).map_or((0, false), |word| word.rank(source));
+                let row = self.row(rows.wrapping_sub(1) * usize::from(has_row));
+                (*first, *length) = (row.0, row.1 * u32::from(has_row));
+            }),
+            IndexedSources::Sorted(present) => columns.for_each(|(source, (first, length))| {
+                (*first, *length) = present.binary_search(&source).map_or((0, 0), |row| self.row(row))
+            }),
         }
+    }
+
+    /// The first number and the length of the `nth` indexed row.
+    #[inline(always)]
+    fn row(&self, nth: usize) -> (u32, u32) {
+        self.starts.get(nth..nth + 2).map_or((0, 0), |ends| (ends[0], ends[1] - ends[0]))
     }
 
     /// Each source that has synapses with their numbers, in order.

@@ -303,8 +303,10 @@ impl Builder {
         layout: &EngineLayout,
         block: &BlockLayout,
     ) -> Result<Vec<BlockProjection>, BuildError> {
-        let wire = |spec| self.synapses.wire(network, spec, &block.neurons, self.scales[&block.population]);
-        layout.inputs(block).iter().map(wire).collect()
+        let wire = |(spec, &is_stored)| {
+            self.synapses.wire(network, spec, &block.neurons, self.scales[&block.population], is_stored)
+        };
+        layout.inputs(block).iter().zip(&block.is_stored).map(wire).collect()
     }
 
     /// Makes the synapses of the `blocks` those of the `network` after `step`, and marks the blocks in which any change.

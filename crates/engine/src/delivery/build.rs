@@ -180,6 +180,7 @@ impl SynapseBuilder {
         spec: &InputSpec,
         block: &Range<NeuronId>,
         scale: FixedPointScale,
+        will_be_stored: bool,
     ) -> Result<BlockProjection, BuildError> {
         let (common, targets) = (&self.commons[&spec.projection], spec.targets_in(block));
         let projection = &network.projections[spec.projection];
@@ -212,7 +213,8 @@ impl SynapseBuilder {
             wired.drawn = Some(Rows::Procedural(block));
         } else if let Some(spatial) = &common.spatial {
             let patch = Arc::new(spatial.patch(block.start - first..block.end - first));
-            wired.synapses = patch.count(&mut SpatialScratch::default());
+            let is_counted_later = will_be_stored && patch.is_counted_by_drawing();
+            wired.synapses = if is_counted_later { 0 } else { patch.count(&mut SpatialScratch::default()) };
             wired.drawn = Some(Rows::Spatial(Arc::clone(&patch)));
             let first_neuron = network.populations[spec.source].neurons.start;
             wired.near = Some(NearSources { patch, stored: None, first_neuron, far: FarSources::default() });
@@ -239,6 +241,9 @@ impl SynapseBuilder {
             (Some(_), Some(near)) => self.store_patch(&wired.common.spec, near, wired.targets),
             _ => return,
         };
+        if wired.near.as_ref().is_some_and(|near| near.patch.is_counted_by_drawing()) {
+            wired.synapses = rows.synapses;
+        }
         wired.stored = Some(Arc::new(rows));
     }
 

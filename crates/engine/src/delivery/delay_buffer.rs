@@ -211,18 +211,25 @@ fn push_while_room<T: Pod>(
     let (Some(mask), width) = (ends.len().checked_sub(1), size_of::<T>() / size_of::<u32>()) else {
         return 0;
     };
-    for (done, (&event, &step)) in events.iter().zip(steps).enumerate() {
+    let mut is_refused = |(&event, &step): (&T, &Step)| {
         let end = &mut ends[step as usize & mask];
         let at = *end;
         if at & chunk_mask == 0 {
-            return done;
+            return true;
         }
         *end += width;
         // Large buffers are far from the cache. Asked for half a line early, a bucket's next line comes in time.
         hints::prefetch(store, (at + LANES / 2) / width);
         store[at / width] = event;
+        false
+    };
+    let (eights, rest) = events.as_chunks::<8>();
+    for (nth, (events, steps)) in eights.iter().zip(steps.as_chunks::<8>().0).enumerate() {
+        if let Some(at) = events.iter().zip(steps).position(&mut is_refused) {
+            return 8 * nth + at;
+        }
     }
-    events.len()
+    8 * eights.len() + rest.iter().zip(&steps[8 * eights.len()..]).position(is_refused).unwrap_or(rest.len())
 }
 
 #[cfg(test)]

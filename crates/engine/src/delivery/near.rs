@@ -74,12 +74,11 @@ impl NearSources {
     /// As [`SourcePositions::translate`](super::SourcePositions::translate). It also gives far spikes their own steps back.
     #[inline(never)]
     pub fn translate(&self, neurons: &mut [u32], steps: &mut [Step]) -> usize {
+        let near = keep(neurons, steps, |source| (self.patch.may_be_reached_by(source), source));
         let mut kept = 0;
-        for at in 0..neurons.len() {
+        for at in 0..near {
             let source = neurons[at];
-            if self.patch.may_be_reached_by(source)
-                && let Some(row) = self.row(source)
-            {
+            if let Some(row) = self.row(source) {
                 (neurons[kept], steps[kept]) = (row, steps[at] - self.far.slack(self.first_neuron + source));
                 kept += 1;
             }
@@ -92,4 +91,16 @@ impl NearSources {
         let (sources, first) = ranges.get(ranges.partition_point(|(sources, _)| sources.end <= source))?;
         Some(first + source.checked_sub(sources.start)?)
     }
+}
+
+/// `find` says whether a neuron is kept, and what it becomes. There is no branch, since that could not be foreseen.
+#[inline(never)]
+pub(super) fn keep(neurons: &mut [u32], steps: &mut [u32], find: impl Fn(u32) -> (bool, u32)) -> usize {
+    let mut kept = 0;
+    for at in 0..neurons.len() {
+        let (is_kept, position) = find(neurons[at]);
+        (neurons[kept], steps[kept]) = (position, steps[at]);
+        kept += usize::from(is_kept);
+    }
+    kept
 }

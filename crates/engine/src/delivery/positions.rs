@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ranvier_model::End;
 use ranvier_wiring::{RowIndex, TARGET_MASK};
 
-use super::near::NearSources;
+use super::near::{NearSources, keep};
 
 /// Finds the position of a neuron that has fired, if it is one of the projection's sources.
 #[derive(Clone)]
@@ -68,18 +68,6 @@ impl SourcePositions {
             }),
         }
     }
-}
-
-/// `find` says whether a neuron is kept, and what it becomes. There is no branch, since that could not be foreseen.
-#[inline(never)]
-fn keep(neurons: &mut [u32], steps: &mut [u32], find: impl Fn(u32) -> (bool, u32)) -> usize {
-    let mut kept = 0;
-    for at in 0..neurons.len() {
-        let (is_kept, position) = find(neurons[at]);
-        (neurons[kept], steps[kept]) = (position, steps[at]);
-        kept += usize::from(is_kept);
-    }
-    kept
 }
 
 /// Finds the place in a block of a target that is counted from the first target in that block.

@@ -63,7 +63,7 @@ impl SynapseBuilder {
         let common = &self.commons[&wired.common.spec.projection];
         let (projection, mut has_changed) = (&network.projections[common.spec.projection], false);
         if !Arc::ptr_eq(&wired.common.rows, &common.rows) {
-            (*wired, has_changed) = (self.wire(network, &common.spec, block, scale)?, true);
+            (*wired, has_changed) = (self.wire(network, &common.spec, block, scale, false)?, true);
         } else if !Arc::ptr_eq(&wired.common, common) {
             (wired.common, has_changed) = (Arc::clone(common), true);
             if !matches!(*wired.weights, Weights::Listed(_)) {

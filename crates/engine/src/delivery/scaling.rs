@@ -10,7 +10,7 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::{Network, NeuronId, Projection, Seeds, Spike, Step};
 use ranvier_random::{Key, Purpose};
-use ranvier_simd::{self as simd, WIDE, dispatch};
+use ranvier_simd::{self as simd, LANES, dispatch};
 use ranvier_wiring::{BATCH, RowBatch, SynapseBatch, TARGET_MASK};
 
 use super::history::SpikeHistory;
@@ -188,7 +188,7 @@ impl Failures {
         [firsts, seconds]: &'a mut [Vec<u32>; 2],
     ) -> &'a [u32] {
         let synapses = lines.iter().zip(&*batch.entries).zip(&*batch.steps);
-        firsts.resize(BATCH.next_multiple_of(WIDE), 0);
+        firsts.resize(BATCH, 0);
         seconds.resize(firsts.len(), 0);
         for (((&line, &entry), &place), (first, second)) in synapses.zip(firsts.iter_mut().zip(&mut *seconds))
         {
@@ -197,9 +197,9 @@ impl Failures {
             let [a, b] = rows[(place >> DELAY_BITS) as usize].words;
             (*first, *second) = (a ^ which, b ^ (self.first_target + Weights::of_line(line).0));
         }
-        dispatch!(level, simd => for at in (0..lines.len()).step_by(WIDE) {
-            let [words, _] = self.key.words([simd::load_wide(simd, firsts, at), simd::load_wide(simd, seconds, at)]);
-            simd::store_wide(words, firsts, at);
+        dispatch!(level, simd => for at in (0..lines.len()).step_by(LANES) {
+            let [words, _] = self.key.mixed([simd::load(simd, firsts, at), simd::load(simd, seconds, at)]);
+            simd::store(words, firsts, at);
         });
         firsts
     }

@@ -80,8 +80,10 @@ impl EngineLayout {
         let engines = f64::from(network.neuron_count()) / owned_neurons as f64;
         self.storing_factor = self.storing_factor.max(engines.sqrt().clamp(1.0, 4.0));
         self.cut(pieces);
-        if config.synapses == SynapseMode::Stored {
-            self.store_all();
+        match config.synapses {
+            SynapseMode::Stored => self.store_all(),
+            SynapseMode::Auto => self.store_patches(network),
+            SynapseMode::Drawn => {}
         }
     }
 

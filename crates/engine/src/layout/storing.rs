@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Network, Step};
+use ranvier_model::{Degree, Network, Step};
 
 use super::{BlockLayout, EngineLayout, cost, memory};
-use crate::delivery::InputSpec;
+use crate::delivery::{InputKind, InputSpec};
 
 /// The rest of the memory is left for bursts and for windows on their way to the store.
 const SHARE_OF_MEMORY: f64 = 0.7;
@@ -19,6 +19,23 @@ impl EngineLayout {
     /// An engine that `is_waiting` for others keeps the rows that are drawn in the step in which they arrive, for it
     /// can work on those meanwhile. A stored row has all delays together, and has to wait for its spike.
     pub fn store_best(&mut self, network: &Network, steps: Step, most_ns: f64, is_waiting: bool) -> f64 {
+        self.store_best_of(network, steps, most_ns, |spec| !(is_waiting && spec.bands(false).singles > 1))
+    }
+
+    /// A spatial rule without a fixed degree has to be drawn once in any case, to count its synapses. So it is stored then,
+    /// if it repays that at the estimated rates.
+    pub(super) fn store_patches(&mut self, network: &Network) {
+        let is_counted = |spec: &InputSpec| matches!(&spec.kind, InputKind::Patches(near) if matches!(near.degree, Degree::Free));
+        self.store_best_of(network, self.config.steps_left, f64::INFINITY, is_counted);
+    }
+
+    fn store_best_of(
+        &mut self,
+        network: &Network,
+        steps: Step,
+        most_ns: f64,
+        is_wanted: impl Fn(&InputSpec) -> bool,
+    ) -> f64 {
         let mut candidates = Vec::new();
         for (at, block) in self.blocks.iter().enumerate() {
             let (others, mut block_saved_ns) = (candidates.len(), 0.0);
@@ -26,7 +43,7 @@ impl EngineLayout {
                 self.inputs(block).iter().enumerate().filter(|(input, _)| !block.is_stored[*input])
             {
                 let targets = spec.targets_in(&block.neurons);
-                if !can_store(spec, targets.len()) {
+                if !is_wanted(spec) || !can_store(spec, targets.len()) {
                     continue;
                 }
                 let spikes = spec.spikes(&self.spikes_each, targets.len());
@@ -36,7 +53,7 @@ impl EngineLayout {
                 let gain_ns = cost::drawn_ns(spec, spikes, &targets) - stored_ns;
                 let storing_ns = self.storing_factor * cost::storing_ns(spec, &targets);
                 let saved_ns = gain_ns * f64::from(steps) - storing_ns;
-                if saved_ns > 0.0 && !(is_waiting && spec.bands(false).singles > 1) {
+                if saved_ns > 0.0 {
                     let bytes = memory::stored_bytes(network, spec, targets.len());
                     candidates.push((saved_ns / bytes, bytes, storing_ns, at, input));
                     block_saved_ns += saved_ns;

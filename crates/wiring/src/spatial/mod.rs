@@ -171,7 +171,12 @@ impl Patch {
         ((2 + thresholds) * targets) as f64
     }
 
-    /// Its part in the network's count of synapses. Without a fixed degree, they all have to be drawn for that.
+    /// Whether it has no fixed degree, so that [`Self::count`] has to draw all of its synapses.
+    pub fn is_counted_by_drawing(&self) -> bool {
+        matches!(self.wiring.sampler.rule.degree, Degree::Free)
+    }
+
+    /// Its part in the network's count of synapses.
     pub fn count(&self, scratch: &mut SpatialScratch) -> u64 {
         let SpatialWiring { sampler, is_first, .. } = &*self.wiring;
         let targets = sampler.target_view.positions(&self.cells.targets);
@@ -186,7 +191,7 @@ impl Patch {
                 let mut count = 0;
                 for sources in self.sources() {
                     self.take_spikes(sources.map(|source| (source, 0)), scratch);
-                    let mut add = |candidates: &mut Candidates| count += candidates.kept().count() as u64;
+                    let mut add = |candidates: &mut Candidates| count += u64::from(candidates.count_kept());
                     sampler.sample(
                         &self.cells,
                         &scratch.sources,

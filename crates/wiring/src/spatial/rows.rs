@@ -6,11 +6,12 @@ use std::f32::consts::{FRAC_1_SQRT_2, LN_2};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, mask32x16, u32x16};
 use ranvier_random::Purpose;
-use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
+use ranvier_simd::{self as simd, LANES, WIDE, dispatch};
 
 use super::cells::Leaves;
 use super::sampler::{CandidateProcess, Sampler};
 use crate::batch::{BATCH, BatchColumn, column};
+use crate::old;
 
 /// A row goes on a little past the highest candidate that can be kept, whatever the rounding.
 pub const OVERSHOOT: f32 = 1.0 + 1e-5;
@@ -119,13 +120,32 @@ impl Sampler {
     /// Gives each row its next candidate, and removes those that have none. Says whether any are left.
     #[inline(never)]
     pub fn advance(&self, rows: &mut Columns) -> bool {
-        let (key, len, mut kept) = (self.key, rows.len, 0);
-        let Columns { slots, counters: [a, b], firsts, ends, limits, states, heights, words, .. } = rows;
-        dispatch!(self.level, simd => for first in (0..len).step_by(WIDE) {
-            let [gap_words, other_words] = key.words([simd::load_wide(simd, &a[..], first), simd::load_wide(simd, &b[..], first)]);
-            let waits = wide!(|i| exponential(gap_words[i]));
-            wide!(|i| {
-                let at = first + i * LANES;
+        let (key, len) = (self.key, rows.len.min(BATCH));
+        let Columns {
+            slots,
+            counters: [a, b],
+            firsts,
+            ends,
+            limits,
+            states,
+            heights,
+            words,
+            targets: waits,
+            ..
+        } = rows;
+        rows.len = dispatch!(self.level, simd => {
+            // One loop would be a long chain, in which each operation waits for the last.
+            for at in (0..len).step_by(LANES) {
+                let counters = [simd::load(simd, &a[..], at), simd::load(simd, &b[..], at)];
+                let [wait_word, word] = old::words_of_each(self.is_old, key, counters);
+                simd::store(wait_word, &mut waits[..], at);
+                simd::store(word, &mut words[..], at);
+            }
+            for at in (0..len).step_by(LANES) {
+                simd::store(exponential(simd::load(simd, &waits[..], at)).bitcast(), &mut waits[..], at);
+            }
+            let mut kept = 0;
+            for at in (0..len).step_by(LANES) {
                 macro_rules! load {
                     ($column:ident) => { simd::load(simd, &$column[..], at) };
                 }
@@ -137,7 +157,7 @@ impl Sampler {
                     }};
                 }
                 let (counter, end, limit, state) = (load!(b), load!(ends), load!(limits), load!(states));
-                let (wait, word) = (waits[i], other_words[i]);
+                let (wait, word) = (load!(waits).bitcast::<f32x16<_>>(), load!(words));
                 if let CandidateProcess::Bernoulli = self.process {
                     let gap = (wait * state.bitcast::<f32x16<_>>()).min(f32::from(u16::MAX)).to_int::<i32x16<_>>().cast_unsigned();
                     let height = uniform(word) * limit.bitcast::<f32x16<_>>();
@@ -154,10 +174,10 @@ impl Sampler {
                         slots = load!(slots), a = load!(a), b = counter + 1, firsts = load!(firsts), ends = end,
                         limits = limit, states = state + 1, heights = height.bitcast(), words = word);
                 }
-            });
+            }
+            kept
         });
-        rows.len = kept;
-        kept > 0
+        rows.len > 0
     }
 
     /// Works out the target of each candidate. One that has none gets a number that no target has.

@@ -19,6 +19,8 @@ pub struct Sampler {
     pub cell_size: u32,
     pub process: CandidateProcess,
     pub key: Key,
+    /// Whether it is wired as earlier numerics did.
+    pub is_old: bool,
     /// For each bin of the profile, the bits of its envelope...
     pub bounds: Vec<u32>,
     /// ...and of `-1 / ln(1 - envelope)`, which turns an exponential number into a geometric one.
@@ -83,6 +85,7 @@ impl Sampler {
             bars_autapses: projection.source == projection.target && !projection.allow_autapses,
             cell_size,
             process,
+            is_old: projection.old_numerics.is_some(),
             key: of_populations(projection.key(seed), projection),
             bounds: envelope.iter().map(|bound| bound.to_bits()).collect(),
             gap_scales: envelope

@@ -55,6 +55,10 @@ impl Candidates {
         simd::load(simd, &self.is_kept[..], at).simd_gt(0)
     }
 
+    pub fn count_kept(&self) -> u32 {
+        self.is_kept[..self.columns.len].iter().sum()
+    }
+
     /// The places of those that are synapses.
     pub fn kept(&self) -> impl Iterator<Item = usize> {
         self.is_kept[..self.columns.len]
@@ -134,22 +138,21 @@ impl Sampler {
         // A cell may reach beyond the targets that are wanted, whose positions then need not be worked out.
         let (first, last, position_of) = (cells.targets.start, cells.targets.end - 1, self.targets.lookup());
         let (is_kept, metric) = (&mut is_kept[..len], &self.rule.profile.metric);
-        let is_flipped = matches!(self.rule.degree, Degree::In(_));
-        offsets.measure(
-            self.level,
-            metric,
-            len,
-            #[inline(always)]
-            move |at| {
-                let (source, target) =
-                    (points[slots[at] as usize], position_of(targets[at].max(first).min(last)));
-                if is_flipped { [target, source] } else { [source, target] }
-            },
-        );
+        let held = &mut columns.limits[..len];
+        dispatch!(self.level, _simd => for (held, &target) in held.iter_mut().zip(targets) {
+            *held = target.max(first).min(last);
+        });
+        let (source, held) = (move |at: usize| points[slots[at] as usize], &*held);
+        match self.rule.degree {
+            Degree::In(_) => {
+                offsets.measure(self.level, metric, len, move |at| [position_of(held[at]), source(at)])
+            }
+            _ => offsets.measure(self.level, metric, len, move |at| [source(at), position_of(held[at])]),
+        }
         self.rule.profile.probabilities(self.level, offsets, probabilities);
 
         let (probabilities, words) = (&probabilities[..len], &columns.words[..len]);
-        let place = |at: usize| (targets[at].max(first).min(last) - first) as usize;
+        let place = |at: usize| (held[at] - first) as usize;
         let arrives = |at: usize| arrival(heights[at], probabilities[at], words[at]);
         dispatch!(self.level, _simd => {
             is_kept.fill(1);

@@ -4,7 +4,7 @@ use fearless_simd::Level;
 use fearless_simd::prelude::*;
 use ranvier_model::{ByDistance, Distribution, Network, Projection, Step, Value};
 use ranvier_random::{Draws, InverseCdf, Key, Purpose};
-use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
+use ranvier_simd::{self as simd, LANES, dispatch};
 use ranvier_space::{Formula, Offsets};
 
 use super::sampler::Sampler;
@@ -12,6 +12,7 @@ use super::thinning::Candidates;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::SynapseBatch;
 use crate::entry::{ComputedWeights, TARGET_MASK};
+use crate::old;
 use crate::value_keys::ValueKeys;
 
 /// How the synapses of a spatial projection get their weights and delays.
@@ -19,6 +20,7 @@ pub struct SynapseValues {
     level: Level,
     key: Key,
     own_keys: ValueKeys,
+    is_old: bool,
     /// With what brings its results between -1 and 1. Without it, the weight is in the entry's random bits.
     pub weight: Option<(Computed, f64)>,
     pub delay: Delay,
@@ -68,13 +70,20 @@ impl SynapseValues {
         let weight =
             weight.map(|(formula, weights)| (Computed::new(formula, &projection.weight), weights.to_unit()));
         let own_keys = ValueKeys::of(projection, seed);
-        Self { level: sampler.level, key: sampler.key.child(Purpose::Synapses, 0), own_keys, weight, delay }
+        Self {
+            level: sampler.level,
+            key: sampler.key.child(Purpose::Synapses, 0),
+            own_keys,
+            is_old: sampler.is_old,
+            weight,
+            delay,
+        }
     }
 
     /// The two random words of a synapse's `counter`: one for its weight, and one for its delay.
     #[inline(always)]
     pub fn words(&self, counter: [u32; 2]) -> [u32; 2] {
-        self.own_keys.words(self.key.words(counter))
+        self.own_keys.words(old::words(self.is_old, self.key, counter))
     }
 
     /// Fills a `batch` with the delay of each candidate as its step, and its weight.
@@ -83,15 +92,15 @@ impl SynapseValues {
         let (len, Candidates { columns, offsets, .. }) = (candidates.columns.len, candidates);
         batch.len = len;
         dispatch!(level, simd => {
-            for at in (0..len).step_by(WIDE) {
+            for at in (0..len).step_by(LANES) {
                 let [a, b] = &columns.counters;
-                let [firsts, seconds] = self.key.words([simd::load_wide(simd, &a[..], at), simd::load_wide(simd, &b[..], at)]);
-                wide!(|i| {
-                    let [weights, delays] = self.own_keys.words([firsts[i], seconds[i]]);
-                    simd::store(weights & !TARGET_MASK, &mut batch.entries[..], at + i * LANES);
-                    weight_draws.set(at + i * LANES, weights);
-                    delay_draws.set(at + i * LANES, delays);
-                });
+                let counters = [simd::load(simd, &a[..], at), simd::load(simd, &b[..], at)];
+                let [weights, delays] = self.own_keys.words(old::words_of_each(self.is_old, self.key, counters));
+                simd::store(weights & !TARGET_MASK, &mut batch.entries[..], at);
+                if self.weight.is_some() {
+                    weight_draws.set(at, weights);
+                }
+                delay_draws.set(at, delays);
             }
             match &self.delay {
                 Delay::Constant(steps) => batch.steps[..len].fill(*steps),

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use fearless_simd::Level;
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, u32x16};
 use ranvier_random::{Alias, Key, MultinomialSplitter, Pmf, Purpose, below};
-use ranvier_simd::dispatch;
+use ranvier_simd::{self as simd, LANES, dispatch};
 
-use crate::constants::{STRIP, STRIP_SHORTFALL};
+use crate::constants::{MOST_DEALT_SINGLY, STRIP, STRIP_SHORTFALL};
 use crate::drawn::{Executor, Task, Tiling};
 use crate::row_index::RowIndex;
 
@@ -72,6 +73,7 @@ pub fn hypergeometric(key: Key, tiling: &Tiling, targets: Range<u32>, total: u64
 /// This goes through the sources once however many tiles are wanted, so ask for them all together. It hands the work
 /// to the `executor` in parts.
 pub fn per_source(
+    level: Level,
     key: Key,
     tiling: &Tiling,
     tiles: Range<u32>,
@@ -81,6 +83,9 @@ pub fn per_source(
 ) -> Vec<RowIndex> {
     // For each tile, those of some sources that have synapses there, and how many.
     let rows_of = |sources: Range<u32>| {
+        if allow_multapses && !tiling.is_old && outdegree <= MOST_DEALT_SINGLY * tiling.all().end.ilog2() {
+            return deal_singly(level, key.child(Purpose::Counts, 0), tiling, &tiles, outdegree, sources);
+        }
         let mut rows = vec![Vec::new(); tiles.len()];
         for source in sources {
             let itself = tiling.overlap.as_target(source);
@@ -119,4 +124,44 @@ pub fn per_source(
         executor(append.collect());
     }
     indices
+}
+
+/// For each of `tiles`, those of some `sources` that have synapses there, and how many. Each synapse goes to the tile of any target.
+fn deal_singly(
+    level: Level,
+    key: Key,
+    tiling: &Tiling,
+    tiles: &Range<u32>,
+    outdegree: u32,
+    sources: Range<u32>,
+) -> Vec<Vec<(u32, u32)>> {
+    let (degree, width_bits, elsewhere) = (outdegree as usize, tiling.width.ilog2(), tiles.len() as u32);
+    let (mut rows, mut counts) = (vec![Vec::new(); tiles.len()], vec![0; tiles.len() + 1]);
+    let mut picks = vec![0; degree.next_multiple_of(LANES)];
+    dispatch!(level, simd => for source in sources {
+        let itself = tiling.overlap.as_target(source);
+        let (targets, itself) = (tiling.targets - u32::from(itself.is_some()), itself.unwrap_or(u32::MAX));
+        for (nth, picks) in picks.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
+            let [words, _] = key.mixed([u32x16::splat(simd, source), simd::lane_numbers(simd) + (nth * LANES) as u32]);
+            for (pick, word) in picks.iter_mut().zip(words.to_array()) {
+                let target = below(word, targets);
+                *pick = ((target + u32::from(target >= itself)) >> width_bits).wrapping_sub(tiles.start).min(elsewhere);
+            }
+        }
+        // The first pick of each tile moves to the front.
+        let mut different = 0;
+        for at in 0..degree {
+            let tile = picks[at];
+            picks[different] = tile;
+            different += usize::from(counts[tile as usize] == 0);
+            counts[tile as usize] += 1;
+        }
+        for &tile in &picks[..different] {
+            let count = std::mem::take(&mut counts[tile as usize]);
+            if let Some(rows) = rows.get_mut(tile as usize) {
+                rows.push((source, count));
+            }
+        }
+    });
+    rows
 }

@@ -87,12 +87,18 @@ impl RowLengths {
             LengthRule::DistinctTotal(total) => Vec::from_iter(totals(total, false).map(|(tile, total)| {
                 indexed(indexed::hypergeometric(key_of(tile), tiling, tiling.targets_of(tile), total))
             })),
-            LengthRule::PerSource(outdegree) => {
-                indexed::per_source(key, tiling, tiles, projection.allow_multapses, outdegree, executor)
-                    .into_iter()
-                    .map(indexed)
-                    .collect()
-            }
+            LengthRule::PerSource(outdegree) => indexed::per_source(
+                level,
+                key,
+                tiling,
+                tiles,
+                projection.allow_multapses,
+                outdegree,
+                executor,
+            )
+            .into_iter()
+            .map(indexed)
+            .collect(),
             LengthRule::PerTarget(indegree) => Vec::from_iter(tiles.map(|tile| {
                 let total = u64::from(indegree) * u64::from(width(tile));
                 let index = indexed::multinomial(level, key_of(tile), tiling, total);
