@@ -108,7 +108,8 @@ impl DirectInput {
                     .zip(scaled.spike_steps())
                     .for_each(|(band, step)| *band = newest - step);
                 self.rows.events(false, scratch, spatial, &mut |batch| {
-                    scaling.scale(level, batch, 0, scaled, |room, _| {
+                    scaling.scale(level, batch, 0, scaled, |lines, _| {
+                        let room = bytemuck::cast_slice(lines);
                         let entries = Entries { room, len: room.len(), next: &[] };
                         self.weights.add(level, entries, self.receptor, sums, weight_scratch)
                     })

@@ -52,8 +52,9 @@ pub struct ScalingScratch {
     seen: BTreeMap<Spike, u32>,
     weights: WeightScratch,
     counters: [Vec<u32>; 2],
-    /// Those of the last events, with the step of each.
-    entries: Vec<u32>,
+    /// For each of the last events: the factor of its spike, its line and its step.
+    factors: Vec<f64>,
+    scaled: Vec<i64>,
     steps: Vec<Step>,
 }
 
@@ -125,17 +126,17 @@ impl Scaling {
         rows.len > 0
     }
 
-    /// Scales a `batch` of the synapses of those rows, and gives the entries of the events that get through, at most
-    /// a batch at a time. With each comes the step of its spike plus its delay, which has to be at least `earliest`.
+    /// Scales a `batch` of the synapses of those rows, and gives the lines of the events that get through, at most
+    /// a batch of entries at a time. With each comes the step of its spike plus its delay, which has to be at least `earliest`.
     pub fn scale(
         &self,
         level: Level,
         batch: &SynapseBatch,
         earliest: Step,
         scratch: &mut ScalingScratch,
-        mut consume: impl FnMut(&[u32], &[Step]),
+        mut consume: impl FnMut(&[i64], &[Step]),
     ) {
-        let ScalingScratch { rows, weights, counters, entries, steps, .. } = scratch;
+        let ScalingScratch { rows, weights, counters, factors, scaled, steps, .. } = scratch;
         let lines = self.weights.lines(
             level,
             Entries { room: &batch.entries[..], len: batch.len, next: &[] },
@@ -143,22 +144,42 @@ impl Scaling {
         );
         let draws =
             self.failures.as_ref().map(|it| (it.draw(level, batch, lines, rows, counters), it.threshold));
-        entries.resize(2 * BATCH, 0);
-        steps.resize(2 * BATCH, 0);
-        let (entry_pairs, step_pairs, mut kept) = (entries.as_chunks_mut().0, steps.as_chunks_mut().0, 0);
-        for (at, (&line, &place)) in lines.iter().zip(&*batch.steps).enumerate() {
-            let (row, (target, count)) = (&rows[(place >> DELAY_BITS) as usize], Weights::of_line(line));
-            let step = row.spike_step + place % (1 << DELAY_BITS);
-            entry_pairs[kept] = Weights::explicit_pair(target, (count as f64 * row.factor) as i64);
-            step_pairs[kept] = [step; 2];
-            let gets_through = draws.is_none_or(|(words, threshold)| u64::from(words[at]) < threshold);
-            kept += usize::from(gets_through & (step >= earliest));
+        factors.resize(BATCH, 0.0);
+        scaled.resize(BATCH, 0);
+        steps.resize(BATCH, 0);
+        let (mut kept, mut soonest) = (batch.len, Step::MAX);
+        for ((factor, step), &place) in factors.iter_mut().zip(&mut *steps).zip(&batch.steps[..kept]) {
+            let row = &rows[(place >> DELAY_BITS) as usize];
+            (*factor, *step) = (row.factor, row.spike_step + place % (1 << DELAY_BITS));
+            soonest = soonest.min(*step);
         }
-        entries[..2 * kept]
-            .chunks(BATCH)
-            .zip(steps.chunks(BATCH))
-            .for_each(|(entries, steps)| consume(entries, steps));
+        dispatch!(level, _simd => for ((scaled, &line), &factor) in scaled.iter_mut().zip(lines).zip(&*factors) {
+            let (target, count) = Weights::of_line(line);
+            *scaled = Weights::line(target, rounded_product(count, factor));
+        });
+        if draws.is_some() || soonest < earliest {
+            kept = 0;
+            for at in 0..batch.len {
+                let gets_through = draws.is_none_or(|(words, threshold)| u64::from(words[at]) < threshold);
+                let is_kept = gets_through & (steps[at] >= earliest);
+                (scaled[kept], steps[kept]) = (scaled[at], steps[at]);
+                kept += usize::from(is_kept);
+            }
+        }
+        scaled[..kept]
+            .chunks(BATCH / 2)
+            .zip(steps.chunks(BATCH / 2))
+            .for_each(|(lines, steps)| consume(lines, steps));
     }
+}
+
+/// For a count and a product below 2⁵¹. Unlike casts, it works in the vectors of any CPU.
+#[inline(always)]
+fn rounded_product(count: i64, factor: f64) -> i64 {
+    /// Adding this rounds a number, and leaves it in the low bits of the sum.
+    const ROUNDER: f64 = (3u64 << 51) as f64;
+    let count = f64::from_bits(ROUNDER.to_bits().wrapping_add_signed(count)) - ROUNDER;
+    (count * factor + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
 }
 
 impl ScalingScratch {

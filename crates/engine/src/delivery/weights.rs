@@ -91,48 +91,28 @@ impl Weights {
         (line as u32 & TARGET_MASK, line >> MOST_NEURONS.ilog2())
     }
 
-    /// The entries of one event for [`Self::Explicit`].
-    #[inline]
-    pub fn explicit_pair(target: u32, count: i64) -> [u32; 2] {
-        bytemuck::cast(Self::line(target, count))
-    }
-
     /// The target and the count of each of a `batch` of entries, as a line.
     pub fn lines<'a>(&self, level: Level, batch: Entries, scratch: &'a mut WeightScratch) -> &'a [i64] {
         let entries = &batch.room[..batch.len];
         let line = |entry: u32, count| Self::line(entry & TARGET_MASK, count);
-        match self {
-            Self::Constant(count) => {
-                scratch.counts.iter_mut().zip(entries).for_each(|(out, &entry)| *out = line(entry, *count))
-            }
-            Self::Drawn(inverse_cdf) => {
-                draw_counts(level, inverse_cdf, batch, scratch);
-                scratch.counts.iter_mut().zip(entries).for_each(|(out, &entry)| *out = line(entry, *out));
-            }
-            _ => {
-                for (out, (target, count)) in
-                    scratch.counts.iter_mut().zip(entries.iter().map(|&it| self.decode(it)))
-                {
-                    *out = Self::line(target, count);
-                }
-            }
+        if let Self::Drawn(inverse_cdf) = self {
+            draw_counts(level, inverse_cdf, batch, scratch);
         }
-        &scratch.counts[..batch.len]
-    }
-
-    /// An entry's target and count.
-    pub fn decode(&self, entry: u32) -> (u32, i64) {
+        let events = scratch.counts.iter_mut().zip(entries);
         match self {
-            Self::Constant(count) => (entry & TARGET_MASK, *count),
-            Self::Drawn(inverse_cdf) => {
-                (entry & TARGET_MASK, inverse_cdf.draw_whole((entry & !TARGET_MASK) | (MOST_NEURONS / 2)))
+            Self::Constant(count) => dispatch!(level, _simd => for (out, &entry) in events {
+                *out = line(entry, *count);
+            }),
+            Self::Drawn(_) => dispatch!(level, _simd => for (out, &entry) in events {
+                *out = line(entry, *out);
+            }),
+            Self::Computed(unit) => {
+                events.for_each(|(out, &entry)| *out = line(entry, ComputedWeights::count(entry, *unit)))
             }
-            Self::Computed(counts_a_unit) => {
-                (entry & TARGET_MASK, ComputedWeights::count(entry, *counts_a_unit))
-            }
-            Self::Listed(lines) => Self::of_line(lines[entry as usize]),
+            Self::Listed(lines) => events.for_each(|(out, &entry)| *out = lines[entry as usize]),
             Self::Explicit => unreachable!("such entries come in pairs"),
         }
+        &scratch.counts[..batch.len]
     }
 
     /// Adds the count of each line to its target's sum.
@@ -179,21 +159,13 @@ impl Weights {
                     &mut scratch.prefetcher,
                 );
             }
-            (Self::Drawn(inverse_cdf), Receptor::BySign) => {
-                draw_counts(level, inverse_cdf, batch, scratch);
-                for (entry, &count) in entries.iter().zip(&*scratch.counts) {
-                    sums.of(receptor.index(count < 0))[(entry & TARGET_MASK) as usize] += count;
-                }
-            }
             (Self::Explicit, _) => Self::add_lines(
                 entries.as_chunks::<2>().0.iter().map(|&pair| bytemuck::cast(pair)),
                 receptor,
                 sums,
             ),
-            (Self::Computed(_) | Self::Listed(_), _) => {
-                for (target, count) in entries.iter().map(|&entry| self.decode(entry)) {
-                    sums.of(receptor.index(count < 0))[target as usize] += count;
-                }
+            (Self::Drawn(_) | Self::Computed(_) | Self::Listed(_), _) => {
+                Self::add_lines(self.lines(level, batch, scratch).iter().copied(), receptor, sums)
             }
         }
     }
