@@ -40,11 +40,7 @@ def test_an_old_run_is_read_also_once_it_is_retired_and_is_restored(store_format
 
 
 def test_wide_lognormal_weights_end_where_they_did_in_their_run() -> None:
-    model = old_run(2).model
-    theirs, ours = (it.synapses("silent", seed=7) for it in (model, rv.Model.from_dict(model.to_dict())))
-    assert np.array_equal(theirs.source, ours.source)
-    assert 0 < np.count_nonzero(theirs.weight != ours.weight) < 100
-    assert theirs.weight.max() < ours.weight.max()
+    assert old_run(2).model.synapses("silent", seed=7).weight.max() == 171831.671875
 
 
 @pytest.mark.parametrize("store_format", [2, 3])

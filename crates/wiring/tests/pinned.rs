@@ -2,7 +2,7 @@
 //! projections. If this fails on purpose, raise `NUMERICS_VERSION` and run it with `UPDATE_EXPECT=1`.
 
 use expect_test::expect_file;
-use ranvier_model::{Digest, Model};
+use ranvier_model::{Digest, Model, Synapse};
 use ranvier_wiring::{KNOWN_WIRINGS, Tiling, synapse_digest, synapses, wire_as_in};
 use serde_json::{Value as Json, json};
 
@@ -33,6 +33,29 @@ fn a_seed_gives_the_synapses_of_this_version() {
 #[test]
 fn a_seed_still_gives_the_synapses_of_numerics_6() {
     assert_eq!(all_pinned(6), include_str!("pinned_in_numerics_6.txt"));
+}
+
+fn of_every_rule(numerics: u32) -> Vec<Synapse> {
+    let (mut network, mut all) =
+        (Model::load("tests/every_rule.toml".as_ref()).unwrap().check().unwrap(), Vec::new());
+    wire_as_in(numerics, &mut network);
+    synapses(&network, 1, 0..network.neuron_count(), |synapse| all.push(synapse)).unwrap();
+    all
+}
+
+/// The digest is what `ranvier synapses --digest` of that release printed.
+#[test]
+fn every_rule_still_gives_the_synapses_of_numerics_6() {
+    let digest = of_every_rule(6).iter().fold(Digest::default(), |sum, it| sum + synapse_digest(it));
+    assert_eq!(digest.to_string(), "f62efc02edc060df674789035c8ff75e");
+}
+
+#[test]
+fn numerics_5_differs_from_6_only_in_the_heaviest_lognormal_weights() {
+    let differing =
+        Vec::from_iter(of_every_rule(5).into_iter().zip(of_every_rule(6)).filter(|(a, b)| a != b));
+    assert!((1..100).contains(&differing.len()));
+    assert!(differing.iter().all(|(a, b)| (a.source, a.target) == (b.source, b.target) && a.weight > 1e4));
 }
 
 fn all_pinned(numerics: u32) -> String {

@@ -21,16 +21,17 @@ pub const INPUT_NS: f64 = 150.0;
 const ADD_NS: f64 = 1.2;
 /// Putting an event, or half a run of stored ones, in a delay buffer.
 const BUFFER_NS: f64 = 2.0;
-/// Drawing one random word for a synapse, or reading a stored one.
-const WORD_NS: f64 = 0.55;
+/// Drawing one random word for a synapse, and reading a stored one.
+const WORD_NS: f64 = 0.35;
+const READ_NS: f64 = 0.35;
 /// Finding a procedural row's length, and finding a target through a random permutation.
-const ROW_NS: f64 = 3.0;
-const PERMUTATION_NS: f64 = 2.5;
+const ROW_NS: f64 = 2.0;
+const PERMUTATION_NS: f64 = 0.9;
 /// The wait for memory when a source that has just fired is looked up, in an index and then among its synapses.
 pub const MISS_NS: f64 = 30.0;
 /// Finding the cells that a source can reach, and drawing a synapse in them with its rejected candidates.
 const NEAR_SOURCE_NS: f64 = 80.0;
-const NEAR_SYNAPSE_NS: f64 = 15.0;
+const NEAR_SYNAPSE_NS: f64 = 25.0;
 /// Sorting a synapse into fresh memory.
 const STORE_NS: f64 = 18.0;
 /// Changing a plastic weight and passing it on, and making such a synapse.
@@ -94,7 +95,7 @@ pub fn stored_ns(spec: &InputSpec, spikes: f64, targets: usize) -> f64 {
         DelayFormat::Each => mean_row,
         DelayFormat::Runs => 2.0 * Format::mean_runs(spec, mean_row),
     };
-    spikes * (MISS_NS * mean_row.clamp(0.5, 1.0) + (WORD_NS + ADD_NS) * mean_row + BUFFER_NS * buffered)
+    spikes * (MISS_NS * mean_row.clamp(0.5, 1.0) + (READ_NS + ADD_NS) * mean_row + BUFFER_NS * buffered)
 }
 
 /// Storing the synapses onto these `targets`, once.
