@@ -13,7 +13,7 @@ from ranvier._tree import Tree
 SOURCES = ("poisson_source", "gamma_source", "refractory_source", "spike_source")
 
 # A longer list has an item for each neuron. A shorter one may have one for each receptor.
-MOST_RECEPTORS = 64
+MOST_RECEPTORS = 127
 
 
 def stand_in(entry: Tree, *, with_positions: bool) -> Tree:

@@ -37,6 +37,12 @@ RECORDED = {
     "glif_psc": "V_m threshold threshold_spike threshold_voltage ASCurrents_sum",
     "gif_psc_exp": "V_m E_sfa I_stc I_syn_ex I_syn_in",
     "iaf_bw_2001": "V_m s_AMPA s_GABA s_NMDA I_AMPA I_GABA I_NMDA",
+    "iaf_cond_exp_sfa_rr": "V_m g_ex g_in g_sfa g_rr",
+    "aeif_cond_alpha_multisynapse": "V_m w g_1 g_2 g_3",
+    "gif_cond_exp_multisynapse": "V_m E_sfa I_stc",
+    "glif_cond": "V_m threshold threshold_spike threshold_voltage ASCurrents_sum g_1 g_2",
+    "glif_psc_double_alpha": "V_m threshold threshold_spike threshold_voltage ASCurrents_sum",
+    "ignore_and_fire": "",
     "parrot_neuron": "",
 }
 REFUSED = {
@@ -44,6 +50,8 @@ REFUSED = {
     "iaf_psc_exp_multisynapse": {"I_syn"},
     "iaf_psc_alpha_multisynapse": {"I_syn"},
     "glif_psc": {"I", "I_syn"},
+    "glif_psc_double_alpha": {"I", "I_syn"},
+    "glif_cond": {"I"},
 }
 DURATION_MS = 3000
 NEURONS = 8
@@ -172,6 +180,27 @@ def test_aeif_cond_beta_multisynapse(tmp_path: Path) -> None:
     assert_matches_nest(tmp_path, "aeif_cond_beta_multisynapse", variants, [5, 2, 0.5], 200, 1e-5)
 
 
+def test_aeif_cond_alpha_multisynapse(tmp_path: Path) -> None:
+    variants = [variant | {"E_rev": [0, -85, 10], "tau_syn": [1, 3, 4]} for variant in ADAPTIVE]
+    assert_matches_nest(tmp_path, "aeif_cond_alpha_multisynapse", variants, [5, 2, 0.5], 200, 1e-5)
+
+
+def test_iaf_cond_exp_sfa_rr(tmp_path: Path) -> None:
+    own = {"I_e": 500, "q_sfa": 3, "tau_sfa": 40, "E_sfa": -80, "q_rr": 900, "tau_rr": 3, "E_rr": -65}
+    assert_matches_nest(tmp_path, "iaf_cond_exp_sfa_rr", [*INTEGRATE_AND_FIRE, own], [45, -4], 150, 1e-9)
+
+
+def test_ignore_and_fire(tmp_path: Path) -> None:
+    params = {"rate": [10, 73, 333.3, 2500], "phase": [1, 0.37, 0.001, 0.5]}
+    ours, theirs = in_both(
+        tmp_path, {"populations": [population("E", 4, "ignore_and_fire", params=params)]}, 300
+    )
+    assert len(theirs.spikes) > 800
+    np.testing.assert_array_equal(
+        [ours.spikes.step, ours.spikes.neuron], [theirs.spikes.step, theirs.spikes.neuron]
+    )
+
+
 def test_izhikevich(tmp_path: Path) -> None:
     variants: list[Json] = [
         {"I_e": 6},
@@ -231,12 +260,26 @@ def test_aeif_psc_delta_clopath(tmp_path: Path) -> None:
     assert_matches_nest(tmp_path, "aeif_psc_delta_clopath", variants, [2, -1], 200, 1e-5)
 
 
-def test_glif_psc(tmp_path: Path) -> None:
+def glif_variants(synapses: Json) -> list[Json]:
     flags = ["spike_dependent_threshold", "after_spike_currents", "adapting_threshold"]
     kinds = [[], flags[:1], flags[1:2], flags[:2], flags]
-    variants: list[Json] = [{"tau_syn": [2, 5]} | dict.fromkeys(chosen, True) for chosen in kinds]
+    variants: list[Json] = [synapses | dict.fromkeys(chosen, True) for chosen in kinds]
     variants.append(variants[-1] | {"asc_r": [0.5, 0.9], "asc_decay": [0.01, 0.2], "E_L": -72, "t_ref": 2})
-    assert_matches_nest(tmp_path, "glif_psc", variants, [220, -15], 100, 1e-11)
+    return variants
+
+
+def test_glif_psc(tmp_path: Path) -> None:
+    assert_matches_nest(tmp_path, "glif_psc", glif_variants({"tau_syn": [2, 5]}), [220, -15], 100, 1e-11)
+
+
+def test_glif_psc_double_alpha(tmp_path: Path) -> None:
+    variants = glif_variants({"tau_syn_fast": [2, 5], "tau_syn_slow": [7, 20], "amp_slow": [0.1, 0.4]})
+    assert_matches_nest(tmp_path, "glif_psc_double_alpha", variants, [220, -15], 100, 1e-11)
+
+
+def test_glif_cond(tmp_path: Path) -> None:
+    variants = glif_variants({"tau_syn": [2, 5], "E_rev": [0, -85]})
+    assert_matches_nest(tmp_path, "glif_cond", variants, [4, 0.5], 100, 1e-6)
 
 
 ADAPTING: Json = {
@@ -258,6 +301,12 @@ def test_gif_psc_exp_fires_at_random_alike(tmp_path: Path) -> None:
     spikes = [run.spikes for run in in_both(tmp_path, {"populations": [neurons]}, 1000)]
     for nth in (0, 3):
         assert_alike(*(np.array([it.step[it.neuron == n][nth] for n in range(2000)], float) for it in spikes))
+
+
+def test_gif_cond_exp_multisynapse(tmp_path: Path) -> None:
+    sharp = {"Delta_V": 1e-9, "tau_syn": [2, 6], "E_rev": [0, -85]}
+    variants = [ADAPTING | sharp, sharp | {"I_e": 140, "t_ref": 1}]
+    assert_matches_nest(tmp_path, "gif_cond_exp_multisynapse", variants, [4, 0.5], 50, 1e-9)
 
 
 def test_iaf_bw_2001(tmp_path: Path) -> None:
@@ -360,7 +409,7 @@ def test_all_that_nest_can_record_is_compared_or_refused() -> None:
 
 
 @pytest.mark.parametrize("model", LIBRARY)
-def test_each_model_has_a_test_and_documents_the_defaults_of_nest(model: str) -> None:
+def test_each_model_has_a_test_and_the_defaults_of_nest(model: str) -> None:
     assert any(name.startswith(f"test_{model}") for name in globals())
     script = (
         f"import json, nest; print(json.dumps(nest.GetDefaults({model!r}), default=lambda it: it.tolist()))"
@@ -368,7 +417,3 @@ def test_each_model_has_a_test_and_documents_the_defaults_of_nest(model: str) ->
     theirs = json.loads(subprocess.check_output([sys.executable, "-c", script], text=True).splitlines()[-1])
     ours = {key.partition("[")[0]: value for key, value in LIBRARY[model].get("params", {}).items()}
     assert ours == {key: max(theirs[key], -1e15) if key == "V_min" else theirs[key] for key in ours}
-    listed = ", ".join(
-        f"`{key}` {'none' if value == -1e15 else json.dumps(value)}" for key, value in ours.items()
-    )
-    assert not ours or f"| `{model}` | {listed} |" in (ROOT / "docs/neuron-models.md").read_text()

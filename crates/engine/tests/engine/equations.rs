@@ -39,12 +39,13 @@ fn each_model_of_the_library_has_the_bits_of_this_version_with_any_instructions(
             _ if model.contains("cond") => 8,
             _ => 1,
         };
+        let params = if model == "ignore_and_fire" { json!({"rate": 100}) } else { json!({}) };
         let mut drive = json!({"rate": 4000, "weight": weight});
-        if model == "iaf_bw_2001" {
-            drive["receptor"] = json!("AMPA");
+        if matches!(&**model, "iaf_bw_2001" | "glif_cond") {
+            drive["receptor"] = json!(1);
         }
         let network = network(
-            json!({"populations": [{"name": "all", "size": 333, "model": model, "poisson": [drive]}]}),
+            json!({"populations": [{"name": "all", "size": 333, "model": model, "params": params, "poisson": [drive]}]}),
         );
         let runs = INSTRUCTIONS.map(|instructions| {
             let member = Member::sole(&network, Config { instructions, ..Config::default() });

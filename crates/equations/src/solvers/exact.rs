@@ -7,7 +7,7 @@ use crate::error::Result;
 use crate::graph::{Graph, Id, Substitution, Varies};
 use crate::machine::{Arithmetic, LaneArithmetic, Slot};
 
-const MOST_EQUATIONS: usize = 64;
+const MOST_EQUATIONS: usize = 128;
 /// If statements change the coefficients, each step has to work out a matrix exponential, whose cost grows as the cube.
 const MOST_WITH_CHANGING_COEFFICIENTS: usize = 8;
 

@@ -14,7 +14,7 @@ use crate::units::{self, Quantity};
 
 /// Names that a model cannot give another meaning. It may do that with `e`, `pi`, `inf`, `i`, `N` and the units.
 const RESERVED: [&str; 8] = ["t", "dt", "xi", "weight", "I_stim", "not_refractory", "True", "False"];
-const MOST_ITEMS: usize = 64;
+const MOST_ITEMS: usize = 127;
 const MOST_VARIABLES: usize = 256;
 /// Expressions are lowered by recursion, through the subexpressions that they use. This bounds the stack.
 const MOST_DEPTH: usize = 400;
