@@ -13,6 +13,7 @@ from tools.faults.record import Entry
 from tools.simulators.commands import RANVIER
 
 from .lab import Lab, first_step
+from .networks import Network
 from .processes import now
 
 PYTHON_READER = """
@@ -27,7 +28,8 @@ numpy.savetxt(sys.stdout, rows, "%d", ",")
 class Clients:
     """They ask from when they are made until they are closed."""
 
-    def __init__(self, lab: Lab, outputs: list[str], seed: int) -> None:
+    def __init__(self, lab: Lab, network: Network, seed: int) -> None:
+        outputs, self._unrecorded = network.outputs, network.unrecorded
         self._lab, self._outputs, self._random = lab, ["spikes", *outputs], random.Random(seed)
         self.learns, self._is_over = "weights --traces" in outputs, False
         self.answers: list[Entry] = []
@@ -134,7 +136,7 @@ class Clients:
     def ranged(self) -> None:
         output, (facts, start, end) = self._random.choice(self._outputs + ["spikes"] * 3), self._span()
         command = self._command(output, "--from", start, "--to", end)
-        if output == "spikes" and self._random.random() < 0.4:
+        if output == "spikes" and not self._unrecorded and self._random.random() < 0.4:
             population = self._random.choice(self._lab.log[0]["populations"])
             command += ["--population", population["name"]]
             facts["neurons"] = population["neurons"]["start"], population["neurons"]["end"]

@@ -5,14 +5,14 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from signal import SIGKILL
 
-from . import link_faults, machine_faults, stops, store_faults
+from . import link_faults, machine_faults, recovery_faults, stops, store_faults
 from .lab import first_step
 from .processes import now, wait_for
 from .scenario import FOR_EVER_MS, Scenario, Stage
 
 FAULTS: dict[str, Callable[[Scenario], None]] = {
     name: function
-    for module in (machine_faults, link_faults, store_faults, stops)
+    for module in (machine_faults, recovery_faults, link_faults, store_faults, stops)
     for name, function in vars(module).items()
     if getattr(function, "__module__", None) == module.__name__
 }

@@ -7,21 +7,25 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGINT, SIGKILL, SIGTERM, SIGUSR1
 
+import numpy as np
+
+import ranvier
 from tools.faults.record import Entry
 from tools.simulators.commands import RANVIER, output_of
 
 from .lab import first_step, record_key
 from .launch import Launch
 from .oracle import Oracle, run_calmly
-from .scenario import Scenario
+from .scenario import Scenario, Settings
 
 CODE_AFTER: dict[int, int] = {SIGTERM: 75, SIGUSR1: 75, SIGINT: 130, SIGKILL: -SIGKILL}
 HARMLESS = ("store_stalled", "store_full", "udp_blocked", "gateway_paused")
+ALL_SPIKES = ("--set", "populations.*.record.spikes=true")
 Commit = tuple[str, int]
 
 
 def replay(
-    run: Scenario, name: str, stops: Iterable[Commit] = ()
+    run: Scenario, name: str, stops: Iterable[Commit] = (), more: Iterable[str] = ()
 ) -> tuple[dict[str, Path], dict[Commit, bytes]]:
     """Runs the stages in one process. Gives its stores, and the weights' digest at each stop and end."""
     stores: dict[str, Path] = {}
@@ -31,7 +35,7 @@ def replay(
         arguments = [re.sub("^.*(?=@)", lambda it: str(stores[it[0]]), word) for word in stage.arguments]
         within = {step for store, step in stops if store == stage.store and start < step < stage.end}
         for step in sorted(within | {stage.end}):
-            run_calmly(run.model, own, "--duration", run.ms(step), *arguments)
+            run_calmly(run.model, own, "--duration", run.ms(step), *arguments, *more)
             if run.clients.learns:
                 digests[stage.store, step] = output_of(RANVIER, "weights", own, "--digest").strip()
         start = stage.end
@@ -52,8 +56,14 @@ class Judge:
         commits = [(answer["store"], self._step_of_weights(answer)) for answer in read]
         with ThreadPoolExecutor() as pool:
             stepped = pool.submit(replay, run, "stepped", commits) if commits else None
+            complete = (
+                pool.submit(replay, run, "complete", (), ALL_SPIKES) if run.network.unrecorded else None
+            )
             stores, digests = replay(run, "calm")
-            self.oracles = {store: Oracle(own, run.network.outputs) for store, own in stores.items()}
+            self.oracles = {
+                store: Oracle(own, run.network.outputs, complete.result()[0][store] if complete else None)
+                for store, own in stores.items()
+            }
             digests = (stepped.result()[1] if stepped else {}) | digests
         for commit, answer in zip(commits, read, strict=True):
             if commit in digests:
@@ -75,11 +85,14 @@ class Judge:
             if record["kind"] == "epoch":
                 number, members = record["number"], record["members"]
                 self.counts.update(epochs=1, handovers=int("handover" in record))
+                self.counts["recoveries"] += "recovery" in record["plan"]
                 if record["start"] != ends[-1]:
                     self.complain("B4", "an epoch does not start at the last commit", time_s)
                 if members and len(members + record["plan"].get("standing_by", [])) < self.run.settings.least:
                     self.complain("G10", "an epoch has too few machines", time_s)
-                if re.search("joined$|new plan$", record["plan"]["reason"]) and "handover" not in record:
+                # Without memory for the state on its way, a move goes through the store.
+                is_move = re.search("joined$|new plan$", record["plan"]["reason"])
+                if is_move and "handover" not in record and self.run.settings.memories == Settings.memories:
                     self.complain("G13", f"epoch {number} reads its state from the store", time_s)
             elif record["kind"] == "commit":
                 if record["start"] != ends[-1] or record["epoch"] != number:
@@ -110,6 +123,7 @@ class Judge:
         if launch.code not in allowed or any("panic" in line for line in launch.lines):
             self.complain("G20", f"{host} exits with {launch.code}: {launch.lines[-3:]}", launch.began)
         for event in launch.events:
+            self.counts["rollbacks of a machine"] += "goes back to the last commit" in event.get("text", "")
             if event["event"] == "progress" and event["committed_ms"] != last_ms:
                 if event["committed_ms"] < last_ms:
                     self.complain("T2", f"{host} goes back from {last_ms} ms", event["t"])
@@ -143,6 +157,18 @@ class Judge:
             reason = it["plan"]["reason"] if it["kind"] == "epoch" and it["t"] > launch.ended else ""
             if re.search(rf"\(pid {launch.pid}\).* fell silent", reason):
                 self.complain("S3", f"after its stop, {reason}", it["t"])
+
+    def replays(self) -> None:
+        """Neurons that are computed again from the committed spikes give what was recorded of them."""
+        if self.run.network.unrecorded or "samples V_m" not in self.run.network.outputs:
+            return
+        store = ranvier.open(self.lab.store)
+        neuron, (times, recorded) = self.run.random.choice(list(store.samples("V_m").traces().items()))
+        [cell] = [it[[neuron - it.first]] for it in store.populations.values() if neuron in it.neurons]
+        again = store.replay(cell, "V_m", interval=round(times[1] - times[0], 6))
+        self.counts["replayed samples compared"] += len(recorded)
+        if not np.array_equal(again.values, recorded):
+            self.complain("B1", f"a replay of neuron {neuron} gives other voltages")
 
     def evictions(self) -> None:
         """A store that stalls or is full, or blocked UDP, evicts nobody. Only lone faults are judged."""

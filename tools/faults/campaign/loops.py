@@ -17,7 +17,7 @@ from .processes import descendants, now, ranvier, send, shell, wait_for
 
 HOSTS = [f"h{number}" for number in range(MACHINES)]
 STEPS_PER_MS = 10
-FAULTS = "kill kill kill_all rank pause long_pause partition stop stall script script"
+FAULTS = "kill kill kill_twice kill_all rank pause long_pause partition stop stall script script"
 # It starts the command on each host, and again wherever it is killed or stopped.
 LAUNCHER = f"""for host in {" ".join(HOSTS)}; do
     while nsenter --net=/run/netns/$host unshare --uts sh -c 'hostname "$0" && exec "$@"' $host "$@"
@@ -120,6 +120,11 @@ class Loop:
             self._restart(draw.choice([SIGKILL, SIGKILL, SIGTERM, SIGINT]))
         elif name in ("kill", "kill_all", "rank"):
             send(ranks[:1] if name == "rank" else pids, SIGKILL)
+        elif name == "kill_twice":
+            epoch = lab.last("epoch")
+            send(pids, SIGKILL)
+            wait_for(lambda: lab.refresh() and lab.last("epoch") is not epoch, 10, 0.002)
+            send(processes_on(draw.choice([it for it in HOSTS if it != host])), SIGKILL)
         elif name == "stop":
             send(pids, SIGTERM)
         elif name == "stall":

@@ -1,4 +1,4 @@
-"""The models of the scenarios. All record every spike, so that the digest is known at any step."""
+"""The models of the scenarios."""
 
 import json
 import sys
@@ -24,6 +24,11 @@ class Network:
     outputs: list[str]
     change: Callable[[int], list[str]]
 
+    @property
+    def unrecorded(self) -> list[str]:
+        """The populations of which some or all spikes are not kept."""
+        return [it["name"] for it in self.tree["populations"] if "spikes" in it.get("record", {})]
+
 
 def make(name: str, folder: Path) -> Network:
     match name.split("-"):
@@ -35,6 +40,13 @@ def make(name: str, folder: Path) -> Network:
             return with_lists(mixed(4, 500), folder)
         case ["bursts"]:
             return with_bursts(mixed(4, 250))
+        case ["rewarded"]:
+            return with_synapse_equations(mixed(4, 250))
+        case ["unrecorded"]:
+            network = with_lists(with_bursts(mixed(4, 500)), folder)
+            for place, it in enumerate(network.tree["populations"]):
+                it["record"] = it.get("record", {}) | {"spikes": place % 3 == 0 and {"neurons": {"step": 7}}}
+            return network
         case ["sheet"]:
             outputs = ["samples V_m", "samples w", "weights --traces"]
             return Network(models.sheet(3000), outputs, lambda n: [f"populations.I.params.I_e={5 * n}"])
@@ -125,6 +137,23 @@ def with_bursts(network: Network) -> Network:
     for area, kind in enumerate(kinds):
         wiring = {"rule": {"fixed_indegree": 4}, "weight": 5, "delay": {"uniform": {"min": 0.5, "max": 9}}}
         network.tree["projections"].append({"source": "G", "target": f"A{area}/E", **wiring, **kind})
+    return network
+
+
+def with_synapse_equations(network: Network) -> Network:
+    """Synapses with a modulator in another area, with an axonal delay, and with their target's voltage."""
+    drive = {"poisson": [{"rate": 3000, "weight": 0.9}]}
+    network.tree["populations"].append({"name": "C", "size": 20, "model": "aeif_psc_delta_clopath", **drive})
+    reward = {"modulator": {"population": "A2/I", "neurons": {"stop": 3}}, "modulator_delay": 2}
+    kinds: dict[str, Entry] = {
+        "A1/E": {"synapse_model": "stdp_dopamine_synapse", "params": {"Wmax": 20, "A_minus": 1}, **reward},
+        "A2/E": {"synapse_model": "stdp_nn_symm_synapse", "params": {"Wmax": 20}, "axonal_delay": 0.7},
+        "A3/I": {"synapse_model": "stdp_synapse", "params": {"Wmax": 20}, "latency": 0.5},
+        "C": {"synapse_model": "clopath_synapse", "params": {"Wmax": 1}, "weight": 0.5},
+    }
+    for area, (target, kind) in enumerate(kinds.items()):
+        wiring = {"rule": {"fixed_indegree": 10}, "weight": 5, "delay": {"uniform": {"min": 1, "max": 5}}}
+        network.tree["projections"].append({"source": f"A{area}/E", "target": target, **wiring, **kind})
     return network
 
 

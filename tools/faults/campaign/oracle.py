@@ -53,14 +53,15 @@ def mix(word: NDArray[np.uint64]) -> NDArray[np.uint64]:
 
 
 class Oracle:
-    """One store of the undisturbed run."""
+    """One store of the undisturbed run. If that lacks spikes, a `complete` one gives the digests."""
 
-    def __init__(self, store: Path, outputs: Sequence[str] = ()) -> None:
+    def __init__(self, store: Path, outputs: Sequence[str] = (), complete: Path | None = None) -> None:
         commands = {output: output.split() for output in ["spikes", *outputs]}
         self._tables = {
             it: table(output_of(RANVIER, verb, store, *rest)) for it, (verb, *rest) in commands.items()
         }
-        steps, neurons = self._tables["spikes"]
+        steps, neurons = table(output_of(RANVIER, "spikes", complete)) if complete else self._tables["spikes"]
+        self._steps = steps
         words = steps.astype(np.uint64) << np.uint64(32) | neurons
         halves = [mix(words ^ np.uint64(start)) for start in (0x13198A2E03707344, 0x243F6A8885A308D3)]
         # Running sums of 32 bits at a time, which cannot overflow.
@@ -70,7 +71,7 @@ class Oracle:
 
     def totals(self, step: int) -> tuple[int, str]:
         """The count and the digest of the spikes through a step."""
-        count = int(np.searchsorted(self._tables["spikes"][0], np.uint32(step), "right"))
+        count = int(np.searchsorted(self._steps, np.uint32(step), "right"))
         digest = (
             sum(int(limb[count - 1]) << 32 * place for place, limb in enumerate(self._limbs)) if count else 0
         )

@@ -63,7 +63,7 @@ class Scenario:
         self.earlier_logs: dict[str, list[Entry]] = {}
         self.stops: list[Entry] = []
         self.is_flaky = False
-        self.clients = Clients(lab, self.network.outputs, seed)
+        self.clients = Clients(lab, self.network, seed)
 
     def ms(self, step: int) -> str:
         return f"{step * self.dt_ms:.4f}"

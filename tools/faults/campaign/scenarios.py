@@ -14,11 +14,16 @@ from .scenario import Scenario, Settings
 
 NODE = "kill kill kill_many rank power pause pause pause_all cut deaf partition one_way one_link"
 NODE += " stop stop stop_all ctrl_c"
+LOSSES = "lose_one lose_while_saving fault_while_recovering fault_while_recovering lose_two"
 AREA, SLICES = "--placement area", "--placement interleaved"
 
 ONE_RUN = {
     "mixed": Settings(f"{NODE} blackout blackout udp loss flap long_pause remove", ranks=(1, 1, 2)),
     "default": Settings(f"{NODE} blackout stall udp garble", "sheet", machines=5, options=""),
+    "losses": Settings(LOSSES, "rewarded", machines=5, ranks=(1, 1, 2), options=f"{AREA} --window 2000"),
+    "hidden-losses": Settings(LOSSES, "unrecorded", spares=1, options=f"{SLICES} --window 900", changes=1),
+    "sheet-losses": Settings(LOSSES, "sheet", machines=5, ranks=(1, 2), fork=True),
+    "heavy-losses": Settings(f"{LOSSES} full stall", "heavy", machines=5),
     "stops": Settings("stop stop stop_all", machines=3, ranks=(1, 2)),
     "some-stops": Settings("stop_some", ranks=(1, 2)),
     "spare-stops": Settings("stop stop_some", machines=3, spares=2, least=2, options=SLICES),
@@ -72,6 +77,7 @@ ONE_RUN = {
     "s3": Settings(
         f"{NODE} blackout udp stall gateway no_store repair long_pause remove", spares=1, skew=True
     ),
+    "s3-losses": Settings(f"{LOSSES} stall gateway", "rewarded", options=f"{AREA} --window 1500"),
     "s3-clocks": Settings("clock clock clock kill stop gateway remove", "listed", skew=True),
     "s3-stages": Settings(
         "kill kill_many pause cut stop repair stall no_store", "sheet", changes=2, fork=True
@@ -96,6 +102,7 @@ def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
         judge_readers.answer(judge, answer)
     for follower in run.clients.followers:
         judge_readers.follower(judge, follower)
+    judge.replays()
     judge.evictions()
     judge.power_cuts()
 
