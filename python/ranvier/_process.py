@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import threading
 from concurrent.futures import Future
 from subprocess import DEVNULL, PIPE, Popen
@@ -20,6 +21,9 @@ def start(command: list[str], *, background: bool) -> Popen[str]:
         try:
             process = Popen(
                 _command.tethered(command),
+                # Importing mpi4py adds variables behind Python's back, by which the command would take
+                # itself for a task of `mpirun`.
+                env=os.environ,
                 stdin=DEVNULL,
                 stdout=PIPE,
                 stderr=PIPE,

@@ -41,7 +41,7 @@ def assert_same_law(ours: Any, theirs: Any) -> None:
 
 def in_order(events: dict[str, Any]) -> dict[str, Any]:
     order = np.lexsort([events[it] for it in ("targets", "senders", "times") if it in events])
-    return {name: np.asarray(it)[order] for name, it in events.items()}
+    return {name: np.asarray(it)[order] for name, it in events.items() if name != "ports"}
 
 
 def synapses(connections: Any, *more: str) -> Any:

@@ -13,6 +13,9 @@ MASKS: list[dict[str, Any]] = [
     {"circular": {"radius": 0.33}, "anchor": [0.11, -0.06]},
     {"doughnut": {"inner_radius": 0.13, "outer_radius": 0.41}},
     {"rectangular": BOX},
+    # Nodes lie on the edges of these two.
+    {"rectangular": {"lower_left": [-3 / 14, -2 / 13], "upper_right": [2 / 14, 4 / 13]}},
+    {"circular": {"radius": 4 / 14}},
     {"rectangular": {**BOX, "azimuth_angle": 30.0}},
     {"elliptical": {"major_axis": 0.83, "minor_axis": 0.37, "azimuth_angle": 60.0}},
     {"grid": {"shape": [5, 4]}, "anchor": [1, 1]},

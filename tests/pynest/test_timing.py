@@ -114,6 +114,7 @@ def test_spikes_on_their_way_keep_their_weights(both: Both, model: str, size: in
         ("stdp_pl_synapse_hom", {"lambda": 0.2}),
         ("stdp_triplet_synapse_lbl", {"Aminus": 0.1}),
         ("vogels_sprekeler_synapse", {"Wmax": 30.0, "eta": 0.1}),
+        ("stdp_nn_symm_synapse", {"Wmax": 30.0}),
         ("tsodyks_synapse_hom", {"U": 0.2}),
         ("tsodyks2_synapse", {"tau_fac": 50.0}),
     ],
@@ -121,9 +122,9 @@ def test_spikes_on_their_way_keep_their_weights(both: Both, model: str, size: in
 @pytest.mark.parametrize("size", [8, 50], ids=["listed", "a rule"])
 def test_synapses_with_a_state(both: Both, model: str, params: dict[str, float], size: int) -> None:
     def script(nest: Any) -> Any:
-        cells, seen = driven(nest, size, "iaf_cond_exp"), []
+        cells, seen = driven(nest, size), []
         cells[: size // 2].tau_minus = 35.0
-        nest.CopyModel(model, "own", {**params, "weight": 5.0})
+        nest.CopyModel(model, "own", {**params, "weight": 5.0, "delay": 2.5})
         nest.Connect(cells, cells, {"rule": "all_to_all", "allow_autapses": False}, "own")
         read, connections = watch(nest, cells), nest.GetConnections(synapse_model="own")
         for stage in range(8):
@@ -137,6 +138,59 @@ def test_synapses_with_a_state(both: Both, model: str, params: dict[str, float],
                 nest.SetDefaults("own", {"lambda": 0.01}) if "hom" in model else connections.set(
                     {"lambda": 0.01}
                 )
+        return read(), seen
+
+    assert_same(*both(script))
+
+
+@pytest.mark.parametrize("size", [8, 50], ids=["listed", "a rule"])
+def test_a_weight_recorder(both: Both, size: int) -> None:
+    def script(nest: Any) -> Any:
+        cells = driven(nest, size)
+        cells[2].set(t_ref=0.1, I_e=9000.0)
+        recorder = nest.Create("weight_recorder", params={"senders": cells[1:7], "targets": cells[::2]})
+        nest.CopyModel("stdp_synapse", "own", {"weight_recorder": recorder})
+        nest.Connect(cells, cells, syn_spec={"synapse_model": "own", "weight": 5.0, "delay": 2.0})
+        nest.Simulate(100.0)
+        return in_order(recorder.events)
+
+    assert_same(*both(script))
+
+
+@pytest.mark.parametrize("size", [8, 50], ids=["listed", "a rule"])
+def test_dopamine(both: Both, size: int) -> None:
+    def script(nest: Any) -> Any:
+        cells, transmitter = (
+            driven(nest, size),
+            nest.Create("volume_transmitter", params={"deliver_interval": 1000}),
+        )
+        nest.Connect(cells[-3:], transmitter)
+        nest.CopyModel(
+            "stdp_dopamine_synapse", "own", {"volume_transmitter": transmitter, "A_plus": 0.1, "A_minus": 0.1}
+        )
+        nest.SetDefaults("own", {"weight_recorder": (recorder := nest.Create("weight_recorder"))})
+        nest.Connect(cells, cells, syn_spec={"synapse_model": "own", "weight": 5.0})
+        read = watch(nest, cells)
+        nest.Simulate(200.0)
+        return read(), in_order(recorder.events)["weights"]
+
+    assert_same(*both(script), within=1e-7)
+
+
+def test_synapses_of_one_pair_keep_their_own_weights(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        cells, seen = driven(nest, 3), []
+        for model, weights in (
+            ("stdp_synapse", [7.0, 2.0, 9.0, 4.0]),
+            ("static_synapse", [7.0, -2.0, -9.0, 4.0]),
+        ):
+            values = {"synapse_model": model, "weight": weights, "delay": np.array([2.0, 2.0, 2.0, 1.0])}
+            nest.Connect(np.full(4, 3), np.full(4, 2), "one_to_one", values)
+        read, connections = watch(nest, cells), nest.GetConnections(cells, cells)
+        for at in range(8):
+            nest.Simulate(20.0)
+            connections[at].weight = 30.0 - 4 * at
+            seen.append(connections.weight)
         return read(), seen
 
     assert_same(*both(script))

@@ -21,6 +21,9 @@ def place_of(folder: str | os.PathLike[str] | None, segment: int) -> str | None:
 
 def begin(model: Model, store: str | None, options: dict[str, Any], earlier: Simulation | None) -> Simulation:
     """Return a segment's simulation, which takes over the processes and the synapses of an `earlier` one."""
+    if earlier and earlier.model.dt != model.dt:
+        earlier.close()
+        earlier = None
     if earlier is None:
         return Simulation(model, store, **options)
     options = {"start_from": None, **options}

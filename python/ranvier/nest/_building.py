@@ -11,7 +11,7 @@ import numpy as np
 
 from ranvier.nest import _connecting, _properties, _synapse_collection
 from ranvier.nest._catalog import Role
-from ranvier.nest._errors import NESTErrors, unknown
+from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import Layer
 from ranvier.nest._kernel import kernel
 from ranvier.nest._node_collection import NodeCollection, to_json
@@ -130,7 +130,13 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
     network = kernel.network
     found = network.catalog[model]
     values = _properties.converted_defaults(found, params if val is None else {params: val})
-    shared = {name: it for name, it in values.items() if name in found.shared and it != found.defaults[name]}
+    shared = {
+        name: it
+        for name, it in values.items()
+        if name in found.shared and not np.array_equal(it, found.defaults[name])
+    }
+    for name in shared.keys() & {"weight_recorder", "volume_transmitter"} if network.has_run else ():
+        refuse(f"a new {name} after Simulate", "set it before")
     found.defaults |= values
     if "weight" in shared:
         GetConnections(synapse_model=model).set(weight=shared.pop("weight"))

@@ -26,7 +26,8 @@ class Role(IntEnum):
     SPIKE_RECORDER = 4
     METER = 5
     WEIGHT_RECORDER = 6
-    SYNAPSE = 7
+    TRANSMITTER = 7
+    SYNAPSE = 8
 
 
 @dataclass(eq=False)
@@ -102,6 +103,9 @@ _DEVICES: dict[Role, dict[str, Tree]] = {
         },
     },
     Role.SPIKE_RECORDER: {"spike_recorder": _OUTPUT},
+    Role.WEIGHT_RECORDER: {"weight_recorder": {**_OUTPUT, "senders": _NONE, "targets": _NONE}},
+    # The interval says how often NEST catches up with the modulator. Ranvier takes each event at its time.
+    Role.TRANSMITTER: {"volume_transmitter": {"deliver_interval": 1}},
     Role.METER: {
         "multimeter": {**_METER, "record_from": []},
         "voltmeter": {**_METER, "record_from": ["V_m"]},
@@ -117,6 +121,8 @@ _OF_EVERY_NEURON = {
     "synaptic_elements": {},
     "ignore_and_spike": False,
 }
+SYNAPSE_STATE = {"Kplus", "Kplus_triplet", "c", "n", "u", "x", "x_bar", "y"}
+"""The properties of synapses that are their state at time 0. Only their weights can be read later."""
 _TRACES = {"tau_minus": 20.0, "tau_minus_triplet": 110.0}
 
 # What to use in the place of NEST's other models. The first pattern that fits counts.
@@ -169,6 +175,13 @@ def learns(synapse_model: str) -> bool:
     return bool(_library_synapses()[synapse_model]["learns"])
 
 
+@cache
+def native_names(synapse_model: str) -> dict[str, str]:
+    """Return Ranvier's name for each of NEST's parameters of a synapse model."""
+    params = _library_synapses()[synapse_model]["params"]
+    return {name.removesuffix("_initial"): name for name, it in params.items() if it is not None}
+
+
 def facts_of(base: str, params: Tree) -> tuple[list[str], list[str]]:
     """Return the recordables and the receptors of a neuron model with these lists and flags."""
     return _native.recordables(_alone(base, params))
@@ -183,7 +196,13 @@ def original(name: str) -> Model:
         return _neuron(name)
     for role, devices in _DEVICES.items():
         if name in devices:
-            kind = "stimulator" if role < Role.SPIKE_RECORDER else "recorder"
+            kind = (
+                "stimulator"
+                if role < Role.SPIKE_RECORDER
+                else "recorder"
+                if role < Role.TRANSMITTER
+                else "other"
+            )
             fixed: Tree = {
                 "element_type": "neuron" if name == "spike_train_injector" else kind,
                 "frozen": False,
@@ -221,12 +240,16 @@ def _synapse_names() -> dict[str, str]:
 
 
 def _synapse(name: str, base: str) -> Model:
-    params = {key: it for key, it in _library_synapses()[base]["params"].items() if it is not None}
-    shared = params.keys() - {"Kplus", "x", "y", "u"} if "_hom" in name else set()
-    defaults = {"weight": 1.0, "delay": 1.0, "receptor_type": 0, **params}
+    params = {key: float(_library_synapses()[base]["params"][it]) for key, it in native_names(base).items()}
+    is_modulated = "dopamine" in base
+    shared = params.keys() - SYNAPSE_STATE if "_hom" in name or is_modulated else set()
+    weight = 0.5 if base == "vogels_sprekeler_synapse" else 1.0
+    defaults = {"weight": weight, "delay": 1.0, "receptor_type": 0, "weight_recorder": _NONE, **params}
+    defaults |= {"volume_transmitter": _NONE} if is_modulated else {}
     defaults |= {"synapse_label": -1} if name.endswith("_lbl") else {}
     fixed = {"element_type": "synapse", "has_delay": True, "requires_symmetric": False}
     shared |= {"weight"} if "_hom_w" in name else set()
+    shared |= {"weight_recorder", "volume_transmitter"}
     return Model(name, base, Role.SYNAPSE, defaults, fixed, shared=frozenset(shared))
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import warnings
 from collections.abc import Mapping
 from statistics import NormalDist
 from typing import Any, NamedTuple
@@ -27,15 +28,20 @@ from ranvier.nest._synapses import Kind, Rule
 
 # A projection costs the ranks more than so many listed synapses do, and a loop may call `Connect` very often.
 _FEWEST_IN_A_RULE = 2000
+# Between whole populations, with at least so many nodes each, even a thin rule stays one.
+_FEWEST_AT_AN_END = 100
 # The table takes about 150 bytes a synapse on its way to the ranks.
 _MOST_LISTED = 200_000_000
-# The partners of so many nodes tell about how many synapses a spatial rule has, and their delays.
-_SAMPLED_NODES = 16
+# To get NEST's very synapses, up to so many pairs are held against a mask one by one.
+_MOST_PAIRS_TRIED = 100_000_000
+# The partners of a few nodes tell about how many synapses a spatial rule has, and their delays.
+_SAMPLED_NODES, _SAMPLED_PAIRS = 8, 20_000
 
-_OF_EVERY_SYNAPSE = "weight", "delay", "receptor_type", "synapse_label", "weight_recorder"
+_OF_EVERY_SYNAPSE = "weight", "delay", "receptor_type", "synapse_label"
+_DEVICES_OF_A_MODEL = "weight_recorder", "volume_transmitter"
 _SPIKING = Role.NEURON, Role.PARROT, Role.SPIKE_GENERATOR
 _TARGETS_OF = {
-    **dict.fromkeys(_SPIKING, (Role.NEURON, Role.PARROT, Role.SPIKE_RECORDER)),
+    **dict.fromkeys(_SPIKING, (Role.NEURON, Role.PARROT, Role.SPIKE_RECORDER, Role.TRANSMITTER)),
     Role.CURRENT_GENERATOR: (Role.NEURON,),
     Role.METER: (Role.NEURON, Role.SPIKE_GENERATOR, Role.CURRENT_GENERATOR),
 }
@@ -82,7 +88,8 @@ def syn_specs(network: Network, spec: Any) -> list[SynSpec]:
             )
         if not isinstance(value, Parameter | float | int):
             keys[name] = np.array(value, np.float64) if np.ndim(value) else float(value)
-    return [SynSpec(model, model.defaults | keys)]
+    defaults = {name: it for name, it in model.defaults.items() if name not in _DEVICES_OF_A_MODEL}
+    return [SynSpec(model, defaults | keys)]
 
 
 def connect(
@@ -97,7 +104,8 @@ def connect(
     is_spatial |= spec.mask is not None or spec.p is not None or spec.use_on_source
     ends = _spatial_ends(spec, pre, post) if is_spatial else (End(_ids(pre)), End(_ids(post)))
     expected, sample = _estimate(spec, *ends)
-    if expected >= _FEWEST_IN_A_RULE:
+    sizes = [len(it.ids) for it in ends]
+    if expected >= _FEWEST_IN_A_RULE or ((expected or is_spatial) and min(sizes) >= _FEWEST_AT_AN_END):
         try:
             return _add_rules(network, pre, post, spec, synapses, ends, expected, sample)
         except ModelError as obstacle:
@@ -138,7 +146,8 @@ def _add_rows(
 
 
 def _ids(parts: list[Part]) -> Ints:
-    return np.concatenate([it.indices + it.block.first for it in parts])
+    ids = [it.indices + it.block.first for it in parts]
+    return ids[0] if len(ids) == 1 else np.concatenate(ids)
 
 
 def _check_roles(source: Model, target: Model) -> None:
@@ -175,7 +184,7 @@ def _estimate(spec: ConnSpec, pre: End, post: End) -> tuple[float, Sites]:
     if is_number and not pre.layer:
         return choosers * spec.argument * (1 if is_fixed else pool), Sites(0)
     sampled, degrees, partners = (
-        np.linspace(0, choosers - 1, min(choosers, _SAMPLED_NODES), dtype=int),
+        np.linspace(0, choosers - 1, min(choosers, _SAMPLED_NODES, 1 + _SAMPLED_PAIRS // pool), dtype=int),
         [],
         [],
     )
@@ -267,13 +276,15 @@ def _add_rules(
         streams = {"pairs": stream, "weight": network.new_stream(), "delay": network.new_stream()}
         own |= keys | {"stream": streams if len(synapses) > 1 else stream}
         rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.run_seed)
-        _native.check(to_json(rule.alone()))
+        _native.check(to_json(rule.alone(is_for_check=True)))
         rules.append(rule)
     for rule, synapse in zip(rules, synapses, strict=True):
         delay = synapse.values["delay"]
         is_by_distance = isinstance(delay, Parameter) and delay.is_spatial()
         typical = (
-            evaluate(delay, sample) if is_by_distance else _likely_extremes(rule.keys["delay"], expected)
+            evaluate(delay, sample)
+            if is_by_distance
+            else _likely_extremes(rule.keys["delay"], max(expected, 2))
         )
         network.delay_steps(np.maximum(nearest_steps(typical, network.dt), 1) * network.dt)
     network.rules += rules
@@ -300,8 +311,21 @@ def _rule_keys(spec: ConnSpec, pre: End, post: End) -> Tree:
         if spec.mask and not spec.mask.tree:
             raise ModelError("the mask is made of several shapes")
         if spec.mask:
+            _check_edges(spec, pre, post)
             keys["mask"] = _mirrored(spec.mask.tree) if spec.use_on_source else spec.mask.tree
     return keys
+
+
+def _check_edges(spec: ConnSpec, pre: End, post: End) -> None:
+    """The ranks take all nodes on a mask's edge, and NEST only those that rounding leaves inside."""
+    choosers, pairs = len((post if spec.is_around_target else pre).ids), len(pre.ids) * len(post.ids)
+    are_grids = all(it.layer and it.layer.shape is not None for it in (pre, post))
+    sampled = np.linspace(0, choosers - 1, 37 if are_grids else 3, dtype=int)
+    if any(spec.mask.loses_by_rounding(_pairs.masked_offsets(spec, pre, post, it)) for it in sampled):
+        if pairs <= _MOST_PAIRS_TRIED:
+            raise ModelError("nodes lie on the edge of the mask")
+        problem = "nodes on the edge of this mask are connected, where NEST would lose some by rounding"
+        warnings.warn(f"{problem}; move the edge a little to get the same in both", stacklevel=6)
 
 
 def _mirrored(shape: Tree) -> Tree:

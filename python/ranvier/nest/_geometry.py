@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -17,6 +17,8 @@ from ranvier.nest._arrays import Flags, Floats, Ints
 from ranvier.nest._errors import NESTErrors
 from ranvier.nest._parameters import Parameter, Sites, evaluate
 from ranvier.spatial import curve_order
+
+_SOLIDS = "box", "spherical", "ellipsoidal"
 
 
 @dataclass(eq=False)
@@ -58,6 +60,13 @@ class Layer:
         """Spell the positions at these places of that order."""
         points = {"points": self._points()[self.order[places]]}
         return {**points, "extent": self.extent, "wrap": True} if self.wraps else points
+
+    def outline(self) -> Tree:
+        """Spell positions anywhere within its extent."""
+        return {
+            "extent": np.maximum(self.extent, 1e-6),
+            **({"wrap": True} if self.wraps else {"center": self.center}),
+        }
 
     def description(self, indices: Ints) -> dict[str, Any]:
         """Return what NEST tells as the `spatial` of these nodes."""
@@ -108,25 +117,47 @@ class Mask:
     """A shape, or a union (`|`), an intersection (`&`) or a difference (`-`) of shapes.
 
     Attributes:
-        contains: Tells for rows of offsets whether they lie inside, within a layer that may wrap.
+        inside: Tells for rows of offsets whether they lie inside.
+        corners: The lower left and the upper right one of a box around it, before any turn.
         tree: A single shape, as a model file spells it.
     """
 
-    def __init__(self, contains: Callable[[Floats, Layer | None], Flags], tree: Tree | None = None) -> None:
-        self.contains, self.tree = contains, tree
+    def __init__(self, inside: Callable[[Floats], Flags], corners: Floats, tree: Tree | None = None) -> None:
+        self.inside, self.corners, self.tree = inside, corners, tree
 
     def __or__(self, other: Mask) -> Mask:
-        return Mask(lambda *it: self.contains(*it) | other.contains(*it))
+        corners = np.sort([*self.corners, *other.corners], axis=0)[[0, -1]]
+        return Mask(lambda it: self.inside(it) | other.inside(it), corners)
 
     def __and__(self, other: Mask) -> Mask:
-        return Mask(lambda *it: self.contains(*it) & other.contains(*it))
+        return Mask(lambda it: self.inside(it) & other.inside(it), self.corners)
 
     def __sub__(self, other: Mask) -> Mask:
-        return Mask(lambda *it: self.contains(*it) & ~other.contains(*it))
+        return Mask(lambda it: self.inside(it) & ~other.inside(it), self.corners)
 
     def Inside(self, point: Any) -> bool:
         """Tell whether the point lies inside."""
-        return bool(self.contains(np.array([point], float), None)[0])
+        return bool(self.inside(np.array([point], float))[0])
+
+    def offsets(self, anchors: Floats, nodes: Floats, layer: Layer, *, is_mirrored: bool = False) -> Floats:
+        """Return the offsets from anchors to nodes, or if it `is_mirrored` back, that lie nearest to it.
+
+        The order of the operations is NEST's, since rounding decides about nodes that lie on an edge.
+        """
+        if nodes.shape[-1] != self.corners.shape[1]:
+            raise NESTErrors.BadProperty(f"this mask does not fit a layer of {nodes.shape[-1]} dimensions")
+        low, high = -self.corners[::-1] if is_mirrored else self.corners
+        if layer.wraps:
+            corner = layer.center - layer.extent / 2
+            nodes = corner + (nodes - corner) % layer.extent
+            anchors = (anchors + low - corner) % layer.extent - low + corner
+            anchors = anchors + layer.extent * np.rint((nodes - anchors - (low + high) / 2) / layer.extent)
+        return anchors - nodes if is_mirrored else nodes - anchors
+
+    def loses_by_rounding(self, offsets: Floats) -> bool:
+        """Tell whether any of these offsets lies on its edge, and has been rounded to the outside."""
+        nearer = offsets + 1e-10 * (self.corners.mean(axis=0) - offsets)
+        return bool((self.inside(nearer) != self.inside(offsets)).any())
 
 
 def mask_of(given: Mask | Mapping[str, Any], layer: Layer | None = None) -> Mask:
@@ -143,15 +174,17 @@ def mask_of(given: Mask | Mapping[str, Any], layer: Layer | None = None) -> Mask
     if anchor is not None:
         keys["anchor"] = np.add(keys.get("anchor", 0.0), anchor).tolist()
     _check_shape({name: keys})
-    return Mask(lambda *it: _contains(name, keys, *it), {name: keys})
+    reach = np.full(
+        3 if name in _SOLIDS else 2,
+        keys.get("radius", keys.get("outer_radius", keys.get("major_axis", 0) / 2)),
+    )
+    corners = np.array([keys.get("lower_left", -reach), keys.get("upper_right", reach)])
+    return Mask(partial(_inside, name, keys), corners + keys.get("anchor", 0.0), {name: keys})
 
 
 def is_oversized(mask: Mask, layer: Layer) -> bool:
-    """Tell whether a shape is wider than the torus on which it lies."""
-    [keys] = (mask.tree or {"": {}}).values()
-    box = np.subtract(keys.get("upper_right", 0), keys.get("lower_left", 0))
-    width = box + 2 * keys.get("radius", keys.get("outer_radius", 0)) + keys.get("major_axis", 0)
-    return layer.wraps and bool((width > layer.extent * (1 + 1e-12)).any())
+    """Tell whether a mask is wider than the torus on which it lies."""
+    return layer.wraps and bool((np.ptp(mask.corners, axis=0) > layer.extent * (1 + 1e-12)).any())
 
 
 def _cells(keys: Tree, anchor: list[int] | None, layer: Layer | None) -> tuple[str, Tree]:
@@ -173,23 +206,21 @@ def _check_shape(shape: Tree) -> None:
         raise NESTErrors.BadProperty(f"this mask is not valid: {error.message}") from None
 
 
-def _contains(name: str, keys: Tree, offsets: Floats, layer: Layer | None) -> Any:
-    if offsets.shape[1] != (3 if name in ("box", "spherical", "ellipsoidal") else 2):
-        raise NESTErrors.BadProperty(f"a {name} mask does not fit {offsets.shape[1]} dimensions")
+def _inside(name: str, keys: Tree, offsets: Floats) -> Any:
     low, high = np.array(keys.get("lower_left", 0.0)), np.array(keys.get("upper_right", 0.0))
-    offsets = offsets - (np.array(keys.get("anchor", 0.0)) + (low + high) / 2)
-    offsets = layer.shortest(offsets) if layer else offsets
+    offsets, slack = offsets - keys.get("anchor", 0.0), 0.0
     for key, axis, sign in ("azimuth_angle", 1, 1), ("polar_angle", 2, -1):
         if angle := sign * math.radians(keys.get(key, 0)):
+            offsets, slack = offsets - (low + high) / 2, 1e-12
             turn = [[math.cos(angle), -math.sin(angle)], [math.sin(angle), math.cos(angle)]]
             offsets[:, [0, axis]] = offsets[:, [0, axis]] @ np.array(turn)
-    # A node on the edge is inside, also if rounding has moved it a hair.
-    offsets = offsets * (1 - 1e-12)
+            offsets += (low + high) / 2
     if name in ("rectangular", "box"):
-        return (np.abs(offsets) <= (high - low) / 2).all(axis=1)
+        return ((low - slack <= offsets) & (offsets <= high + slack)).all(axis=1)
     if name in ("elliptical", "ellipsoidal"):
-        axes = [keys[it] for it in ("major_axis", "minor_axis", "polar_axis") if it in keys]
-        return np.linalg.norm(offsets / axes, axis=1) <= 0.5
-    distances = np.linalg.norm(offsets, axis=1)
-    outer = keys.get("radius", keys.get("outer_radius"))
-    return (distances <= outer) & (distances > keys.get("inner_radius", -1))
+        axes = np.array([keys[it] for it in ("major_axis", "minor_axis", "polar_axis") if it in keys])
+        return (offsets * offsets * (4 / (axes * axes))).sum(axis=1) <= 1
+    distances = np.sqrt((offsets * offsets).sum(axis=1))
+    return (distances <= keys.get("radius", keys.get("outer_radius"))) & (
+        distances > keys.get("inner_radius", -1)
+    )

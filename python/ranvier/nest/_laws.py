@@ -88,6 +88,9 @@ def _term(value: Parameter | float) -> Any:
         return float(value)
     name, terms = value.operation, [_term(it) for it in value.arguments]
     if value.is_spatial():
+        if name == "redraw" and terms[0].draw is None:
+            # Without a random term, NEST fails unless each value lies within the bounds already.
+            return spatial.minimum(spatial.maximum(terms[0], max(terms[1], -1e15)), min(terms[2], 1e15))
         function = _OPERATORS.get(name) or getattr(spatial, name.removesuffix("_profile"), None)
         if function is None:
             raise ModelError(f"a formula of distance cannot have {name}")

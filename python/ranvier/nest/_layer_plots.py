@@ -90,7 +90,8 @@ def PlotProbabilityParameter(
         image = ax.imshow(values, prob_cmap, extent=edges, origin="lower", alpha=0.5, vmin=0, vmax=1)
         ax.figure.colorbar(image, ax=ax)
     if mask is not None:
-        is_inside = mask_of(mask, layer).contains(points - position, layer).reshape(x.shape)
+        mask = mask_of(mask, layer)
+        is_inside = mask.inside(mask.offsets(position, points, layer)).reshape(x.shape)
         ax.contourf(x, y, is_inside, [0.5, 1.5], colors=[mask_color], alpha=0.3, zorder=-1)
 
 

@@ -92,7 +92,7 @@ def FindCenterElement(layer: NodeCollection) -> Any:
 def SelectNodesByMask(layer: NodeCollection, anchor: Any, mask_obj: Mask) -> NodeCollection:
     """Return the nodes within a mask that lies around `anchor`."""
     geometry, positions = layer._geometry()
-    return layer[mask_obj.contains(positions - np.asarray(anchor), geometry)]
+    return layer[mask_obj.inside(mask_obj.offsets(np.asarray(anchor), positions, geometry))]
 
 
 def GetTargetNodes(sources: NodeCollection, tgt_layer: NodeCollection, syn_model: str | None = None) -> Any:

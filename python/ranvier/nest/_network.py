@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections import defaultdict
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -22,6 +23,11 @@ NEVER = 2**40
 """A step that no run reaches."""
 
 _NESTS_SEED = 143202461
+
+
+@lru_cache(maxsize=4096)
+def _nearest_step(ms: float, dt: float) -> float:
+    return float(nearest_steps(ms, dt))
 
 
 class Network:
@@ -103,6 +109,9 @@ class Network:
 
     def delay_steps(self, ms: Any) -> Any:
         """Return delays in steps, and note that connections have them."""
+        if isinstance(ms, float | int):
+            self.note_delays(one := _nearest_step(ms, self.dt), one)
+            return int(one)
         steps = nearest_steps(ms, self.dt)
         if steps.size:
             self.note_delays(float(steps.min()), float(steps.max()))

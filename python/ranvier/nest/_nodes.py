@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier.nest._arrays import Ints, groups
-from ranvier.nest._catalog import Model
+from ranvier.nest._catalog import Model, Role
 from ranvier.nest._errors import NESTErrors
 from ranvier.nest._geometry import Layer
 
@@ -26,6 +26,7 @@ class Block:
     Attributes:
         values: For each property that is not in `each`, the value that all nodes have.
         each: Arrays by node. Those of properties that are no numbers hold objects.
+        layers_before: How many earlier blocks are sheets.
         is_open: Whether further nodes may join it.
     """
 
@@ -35,7 +36,13 @@ class Block:
     layer: Layer | None
     values: dict[str, Any]
     is_open: bool
+    layers_before: int
     each: dict[str, NDArray[Any]] = field(default_factory=dict)
+
+    @property
+    def is_sheet(self) -> bool:
+        """Whether it is a layer that a model has as a population."""
+        return bool(self.layer) and (self.model.role <= Role.PARROT or "spike_times" in self.values)
 
     def value(self, name: str, index: int) -> Any:
         """Return a property of one node."""
@@ -106,7 +113,10 @@ class Nodes:
                 if name in last.each or value is not last.values[name]:
                     last.put(name, ids - last.first, value)
         else:
-            self.blocks.append(Block(model, self.count + 1, size, layer, dict(model.defaults), is_open))
+            layers = last.layers_before + last.is_sheet if last else 0
+            self.blocks.append(
+                Block(model, self.count + 1, size, layer, dict(model.defaults), is_open, layers)
+            )
             self._firsts.append(self.count + 1)
         self.count += size
         return ids

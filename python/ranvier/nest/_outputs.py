@@ -52,7 +52,12 @@ class Output:
     @property
     def columns(self) -> list[str]:
         """What an event has beside its sender and its time."""
-        return list(self.device.get("record_from", []))
+        device = self.device
+        return (
+            ["weights", "targets", "receptors"]
+            if "targets" in device
+            else list(device.get("record_from", []))
+        )
 
     def open(self, files: Files) -> None:
         """Make its text files, if it writes any."""

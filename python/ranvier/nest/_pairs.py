@@ -117,12 +117,19 @@ def draw(spec: ConnSpec, pre: End, post: End) -> tuple[Ints, Ints]:
     return (partners, own) if spec.is_around_target else (own, partners)
 
 
+def masked_offsets(spec: ConnSpec, pre: End, post: End, chooser: int) -> Floats:
+    """Return the offsets from one node to all at the other end, as the rule's mask sees them."""
+    if spec.is_around_target:
+        return np.asarray(spec.mask.offsets(post.positions[chooser], pre.positions, pre.layer))
+    return np.asarray(spec.mask.offsets(post.positions, pre.positions[chooser], post.layer, is_mirrored=True))
+
+
 def candidates(spec: ConnSpec, pre: End, post: End, chooser: int) -> tuple[Ints, Any]:
     """Return the places of one node's possible partners, and the rule's probability or mean for them."""
     own, pool = (post, pre) if spec.is_around_target else (pre, post)
     is_allowed = np.ones(len(pool.ids), bool) if spec.allow_autapses else pool.ids != own.ids[chooser]
     if isinstance(spec.mask, Mask):
-        is_allowed &= spec.mask.contains(pool.positions - own.positions[chooser], pool.layer)
+        is_allowed &= spec.mask.inside(masked_offsets(spec, pre, post, chooser))
     places, p = np.flatnonzero(is_allowed), spec.p if spec.rule.startswith("fixed") else spec.argument
     if isinstance(p, Parameter):
         ends = [np.full(len(places), chooser), places]

@@ -62,12 +62,13 @@ class Population:
 
     def variables_of(self, recordable: str) -> list[str]:
         """Return the variables whose sum NEST records under this name, as it does `I_syn_1` and `I_syn_2`."""
-        items = [it for it in self.recordables if re.fullmatch(rf"{re.escape(recordable)}_\d+", it)]
-        if recordable not in self.recordables and not items:
-            raise NESTErrors.IllegalConnection(
-                unknown(f"recordable of {self.model}", recordable, self.recordables)
-            )
-        return [recordable] if recordable in self.recordables else items
+        name = re.escape(recordable)
+        for pattern in name, f"{name}_(sum|injected)", rf"{name}_\d+":
+            if found := [it for it in self.recordables if re.fullmatch(pattern, it)]:
+                return found
+        raise NESTErrors.IllegalConnection(
+            unknown(f"recordable of {self.model}", recordable, self.recordables)
+        )
 
     def receptor(self, port: int) -> str | int | None:
         """Spell NEST's `receptor_type`."""
@@ -126,7 +127,8 @@ class Placement:
     def add_sources(self, block: Block | None, size: int) -> Tree:
         """Add neurons that fire what they are given, and return their entry."""
         ids = block.first + block.indices(np.arange(size)) if block else np.zeros(size, np.int64)
-        entry = self._add(block, ids, "spike_source", ([], [])) | {"params": {"times": [[]] * size}}
+        entry: Tree = self._add(block, ids, "spike_source", ([], []))
+        entry["params"] = {"times": [[]] * size}
         return entry | given(positions=block and block.layer and block.layer.native())
 
     def add_neurons(self, block: Block, *, at_rest: bool) -> list[Tree]:
@@ -146,8 +148,8 @@ class Placement:
                 {it: tables["params"].get(it) for it in structural},
             )
             facts = ([], []) if is_parrot else facts_of(block.model.base, given(**lists))
-            entry = self._add(block, own + block.first, block.model.base, facts) | tables
-            entries.append(entry | given(positions=block.layer and block.layer.native(slice(start, stop))))
+            tables |= self._add(block, own + block.first, block.model.base, facts)
+            entries.append(tables | given(positions=block.layer and block.layer.native(slice(start, stop))))
         return entries
 
     def _add(self, block: Block | None, ids: Ints, model: str, facts: tuple[list[str], list[str]]) -> Tree:

@@ -10,15 +10,18 @@ import numpy as np
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
 from ranvier.nest._arrays import Floats, Ints, among, groups, ranges
-from ranvier.nest._errors import refuse
+from ranvier.nest._catalog import learns
+from ranvier.nest._errors import NESTErrors, refuse
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
 from ranvier.nest._placement import Placement
-from ranvier.nest._synapses import Kind, Rule
+from ranvier.nest._synapses import Kind, Rule, listing_order, pair_keys
 from ranvier.rules import FromArrays
 
 # Each is a list of its own, and a file in the store.
 _MOST_KINDS = 2000
+# A rank reads a list once for each population of sources, so one with so many synapses gets its own.
+_FEWEST_APART = 20_000
 
 
 @dataclass(eq=False)
@@ -27,8 +30,9 @@ class Projection:
 
     Attributes:
         rule: The one that it stands for, if any.
-        rows: Its synapses in the table, if they are there, in the order in which the ranks list them.
-        weights: Those that the ranks have for these rows, unless they learn.
+        rows: Its synapses in the table, if they are there.
+        weights: Those that the ranks were last known to have for these rows.
+        is_sorted: Whether the rows are in the order in which the ranks list them.
     """
 
     number: int
@@ -36,6 +40,7 @@ class Projection:
     rule: Rule | None
     rows: Ints
     weights: Floats
+    is_sorted: bool = False
 
 
 class Projections:
@@ -51,14 +56,11 @@ class Projections:
         """Return the entry of a rule, unless its populations make it necessary to list it."""
         ends = [self._end(it) for it in (rule.sources, rule.targets)]
         receptors = {it.receptor(rule.kind.receptor) for it in self._populations(rule.targets)}
-        # The synapses of a spatial rule depend on where its layers are cut into populations.
-        is_cut = rule.is_spatial and any(
-            len(self._populations(it)) > 1 for it in (rule.sources, rule.targets)
-        )
-        if is_cut or len(receptors) > 1:
+        is_moved = rule.is_spatial and not all(map(self._is_at_its_place, (rule.sources, rule.targets)))
+        if is_moved or len(receptors) > 1:
             return None
         rule.projection = self._add(rule.kind, rule).number
-        keys = {"source": ends[0], "target": ends[1], **rule.keys, **rule.kind.native_keys()}
+        keys = {"source": ends[0], "target": ends[1], **rule.keys, **self._model_keys(rule.kind)}
         return given(**keys, receptor=receptors.pop())
 
     def add_rows(self, rows: Ints, *, are_silent: bool) -> list[Tree]:
@@ -72,18 +74,28 @@ class Projections:
         """Return the lists by which the neurons `sources` take the place of the generators of these rows."""
         return self._add_lists(rows, sources, self._table.weight[rows] * factors, are_kept=False)
 
-    def adopt_rows(self, projection: Projection, rows: Ints) -> None:
-        """Note that these rows of the table are its synapses, which have their first weights there."""
-        table, numbers = self._table, self._placement.numbers
-        keys = (
-            np.abs(projection.weights),
-            table.delay[rows],
-            numbers(table.source[rows]),
-            numbers(table.target[rows]),
-        )
-        order = np.lexsort([it for it in keys if (it != it[:1]).any()] or [rows])
-        projection.rows, projection.weights = rows[order], projection.weights[order]
-        table.projection[rows] = projection.number
+    def adopt_rows(self, projection: Projection, rows: Ints, first_weights: Floats) -> None:
+        """Note that these rows of the table are its synapses."""
+        projection.rows, projection.weights = rows, first_weights
+        self._table.projection[rows] = projection.number
+
+    def sort(self, projection: Projection) -> None:
+        """Put its rows into the ranks' order, before its weights are first read or set."""
+        if not projection.is_sorted:
+            table, numbers, rows = self._table, self._placement.numbers, projection.rows
+            pairs = pair_keys(numbers(table.target[rows]), numbers(table.source[rows]))
+            order = listing_order(pairs, table.delay[rows], projection.weights)
+            projection.rows, projection.weights, projection.is_sorted = (
+                rows[order],
+                projection.weights[order],
+                True,
+            )
+
+    def sources(self, projection: Projection) -> Ints:
+        """Return the nodes from which it may have synapses."""
+        if projection.rule:
+            return np.concatenate([it.block.first + it.indices for it in projection.rule.sources])
+        return np.unique(self._table.source[projection.rows])
 
     def as_list(self, projection: Projection) -> Tree:
         """Return the keys that make a list of a rule whose rows have been adopted."""
@@ -113,6 +125,7 @@ class Projections:
 
     def with_weights(self, projection: Projection, rows: Ints, weights: Floats) -> tuple[Any, Floats]:
         """Give some ascending rows new weights. Return a `choice` that covers them, and its weights."""
+        self.sort(projection)
         table, is_set = self._table, among(projection.rows, rows)
         projection.weights[is_set] = weights[np.searchsorted(rows, projection.rows[is_set])]
         sources, targets = np.unique(table.source[rows]), np.unique(table.target[rows])
@@ -127,21 +140,41 @@ class Projections:
             None if it is None else ranges(self._placement.numbers(it)) for it in (sources, targets)
         )
 
+    def _model_keys(self, kind: Kind) -> Tree:
+        """Return all that a projection says of its synapse model."""
+        network, table, keys = self._network, self._table, kind.native_keys()
+        if learns(kind.base):
+            # NEST's synapses see a spike when it is delivered, which is in the next slice.
+            keys["latency"] = network.ms(network.delay_extremes[0])
+        if (transmitter := network.catalog[kind.model].defaults.get("volume_transmitter")) is None:
+            return keys
+        rows = table.between(None, transmitter.astype(np.int64))
+        numbers, delays = np.unique(self._placement.numbers(table.source[rows])), np.unique(table.delay[rows])
+        if not len(rows):
+            raise NESTErrors.BadProperty(
+                f"a {kind.model} needs a volume_transmitter with neurons connected to it"
+            )
+        if len(delays) > 1 or len(numbers) < len(rows) or numbers[0] < 0:
+            refuse(
+                "this input to a volume_transmitter",
+                "connect neurons or parrots, once each and with one delay",
+            )
+        return keys | {"modulator": self._placement.end(numbers), "modulator_delay": network.ms(delays[0])}
+
     def _add(self, kind: Kind, rule: Rule | None = None) -> Projection:
         self.all.append(Projection(len(self.all), kind, rule, np.empty(0, np.int64), np.empty(0)))
         return self.all[-1]
 
     def _add_lists(self, rows: Ints, sources: Ints, weights: Floats, *, are_kept: bool) -> list[Tree]:
-        """There is a list for each kind of synapses and each model of targets."""
+        """Return a list for each kind of synapses and each population of targets."""
         table, placement, entries = self._table, self._placement, []
         targets = placement.numbers(table.target[rows])
         owners = placement.population_numbers(targets)
-        models = np.unique(
-            [f"{it.model} {it.receptors}" for it in placement.populations], return_inverse=True
-        )[1]
-        if len(alike := groups(table.kind[rows], models[owners])) > _MOST_KINDS:
+        if np.count_nonzero(np.bincount(table.kind[rows])) > _MOST_KINDS:
             refuse(f"synapses with more than {_MOST_KINDS} sets of parameters", "round those to fewer values")
-        for at in alike:
+        pairs = owners * len(placement.populations) + placement.population_numbers(sources)
+        _, places, counts = np.unique(pairs, return_inverse=True, return_counts=True)
+        for at in groups(table.kind[rows], owners, np.where(counts[places] < _FEWEST_APART, -1, pairs)):
             kind = table.kinds[table.kind[rows[at[0]]]]
             receptor = placement.populations[owners[at[0]]].receptor(kind.receptor)
             (source, from_), (target, onto) = (self._whole_populations(it[at]) for it in (sources, targets))
@@ -155,10 +188,9 @@ class Projections:
             listed = np.ones(len(at)) if is_repeated else weights[at]
             rule = self.lists.add(FromArrays(from_, onto, listed, table.delay[rows[at]] * self._network.dt))
             if are_kept and not is_repeated:
-                projection.weights = listed
-                self.adopt_rows(projection, rows[at])
+                self.adopt_rows(projection, rows[at], listed)
             keys = {"source": source, "target": target, "rule": rule, "stream": self._network.new_stream()}
-            entries.append(given(**keys, receptor=receptor, **kind.native_keys()))
+            entries.append(given(**keys, receptor=receptor, **self._model_keys(kind)))
         return entries
 
     def _whole_populations(self, numbers: Ints) -> tuple[list[str], Ints]:
@@ -167,6 +199,11 @@ class Projections:
         is_used = np.bincount(owners, minlength=len(populations)) > 0
         left_out = np.cumsum([it.size for it in populations] * ~is_used)
         return [populations[it].name for it in np.flatnonzero(is_used)], numbers - left_out[owners]
+
+    def _is_at_its_place(self, parts: list[Part]) -> bool:
+        """Tell whether a layer is the one population for which `Rule.alone` has taken it."""
+        place = parts[0].block.layers_before
+        return self._populations(parts) == self._placement.populations[place : place + 1]
 
     def _populations(self, parts: list[Part]) -> list[Any]:
         blocks = {it.block for it in parts}

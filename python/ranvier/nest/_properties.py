@@ -61,6 +61,8 @@ def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
 
 def converted_defaults(model: Model, values: Mapping[str, Any]) -> dict[str, Any]:
     """Return new defaults of a model, without those that only repeat what cannot be set."""
+    # Older releases of NEST 3 have the short name.
+    values = {"volume_transmitter" if name == "vt" else name: it for name, it in values.items()}
     return {name: _converted(model, name, it) for name, it in values.items() if _is_settable(model, name, it)}
 
 
@@ -124,7 +126,8 @@ def _for_part(part: Part, size: int, name: str, value: Any) -> tuple[bool, Any] 
         places = {"pos": block.layer.positions[indices]} if block.layer else {}
         value = evaluate(value, Sites(len(indices), places))
     elif not is_sequence(value) or (
-        is_sequence(default) and not (len(value) and is_sequence(next(iter(value))))
+        is_sequence(default)
+        and not (len(value) and isinstance(next(iter(value)), list | tuple | range | np.ndarray))
     ):
         return False, _converted(model, name, value)
     elif len(value := value if isinstance(value, np.ndarray) else list(value)) >= size:

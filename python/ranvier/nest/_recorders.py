@@ -13,13 +13,18 @@ from ranvier._fronts.spelling import part
 from ranvier._tree import Tree
 from ranvier.nest import _signals
 from ranvier.nest._arrays import Floats, Ints, groups, ranges, spans
-from ranvier.nest._catalog import Role
-from ranvier.nest._errors import NESTErrors, unknown
+from ranvier.nest._catalog import Role, learns
+from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._outputs import Files, Output
 from ranvier.nest._placement import Placement
+from ranvier.nest._projections import Projection
+from ranvier.nest._weight_recorders import WeightTap
 from ranvier.reading import Run
+
+# NEST shows this current in the step before the one in which it acts.
+_SHOWN_EARLY = "I_injected"
 
 
 @dataclass
@@ -45,6 +50,7 @@ class Recorders:
         self._spikes: list[tuple[Ints, Ints]] = []
         # For each generator that is sampled, its properties with the step after which they held.
         self._generators: dict[int, list[tuple[int, Tree]]] = {}
+        self.weight_taps: list[WeightTap] = []
         self._rows = 0
         self._writers: list[int] = []
 
@@ -77,10 +83,37 @@ class Recorders:
         self._rows = table.size
         return bool(is_tap.any() or len(meters))
 
+    def tap_weights(self, node: int, projection: Projection, sources: Ints) -> None:
+        """Have a weight recorder follow a projection from these nodes."""
+        if not learns(projection.kind.base) or not len(sources):
+            refuse(
+                f"a weight_recorder for these {projection.kind.model}",
+                "it takes synapses from neurons that learn",
+            )
+        senders, targets = (self[node].device[it].astype(np.int64) for it in ("senders", "targets"))
+        ends = (
+            np.intersect1d(sources, senders) if len(senders) else sources,
+            targets if len(targets) else None,
+        )
+        latency = self._network.delay_extremes[0]
+        self.weight_taps.append(
+            WeightTap(
+                self[node],
+                projection.number,
+                projection.kind.receptor,
+                *ends,
+                latency,
+                "dopamine" in projection.kind.base,
+            )
+        )
+
     def records(self, placement: Placement) -> dict[str, Tree]:
         """Return the `record` of each population that has one."""
         records: dict[str, Tree] = defaultdict(lambda: {"spikes": False})
-        numbers = np.flatnonzero(np.diff(self._firsts)[placement.ids])
+        is_recorded = np.diff(self._firsts) > 0
+        for tap in self.weight_taps:
+            is_recorded[tap.sources] = True
+        numbers = np.flatnonzero(is_recorded[placement.ids])
         for population, at in placement.by_population(numbers):
             is_whole = len(at) == population.size
             records[population.name]["spikes"] = is_whole or {"neurons": part(numbers[at] - population.first)}
@@ -91,7 +124,9 @@ class Recorders:
             for population, at in placement.by_population(numbers):
                 for name in self[node].columns:
                     for variable in population.variables_of(name):
-                        wanted[population.name, variable].append((numbers[at] - population.first, every))
+                        wanted[population.name, variable].append(
+                            (numbers[at] - population.first, 1 if variable == _SHOWN_EARLY else every)
+                        )
         # A population has one interval for a variable, so meters that differ share a finer one.
         for (name, variable), wishes in wanted.items():
             indices, intervals = zip(*wishes, strict=True)
@@ -104,8 +139,8 @@ class Recorders:
 
     @property
     def wants_spikes(self) -> bool:
-        """Whether any neuron is connected to a spike recorder."""
-        return len(self._senders) > 0
+        """Whether the spikes of any neuron are recorded."""
+        return bool(len(self._senders) or self.weight_taps)
 
     def open(self, files: Files) -> None:
         """Make the text files of all recorders that write any."""
@@ -126,6 +161,8 @@ class Recorders:
     def take_spikes(self, senders: Ints, steps: Ints) -> None:
         """Take the next spikes of neurons."""
         self._spikes.append((senders, steps))
+        for tap in self.weight_taps:
+            tap.take_spikes(senders, steps)
         if self._writers:
             self.deal_out()
 
@@ -181,9 +218,9 @@ class Recorders:
         for variable, neurons in owners.items():
             run, chosen = results(), ranges(np.concatenate(neurons))
             which = variable, run._recording.traces[2].index(variable)
-            found_steps, found_neurons, found = run._log.samples(
-                int(steps[0]) - 1, int(steps[-1]), chosen, which
-            )
+            first, last = (steps[[0, -1]] + (lead := int(variable == _SHOWN_EARLY))).tolist()
+            found_steps, found_neurons, found = run._log.samples(first - 1, last, chosen, which)
+            found_steps -= lead
             is_due = steps[times := steps.searchsorted(found_steps)] == found_steps
             values[times[is_due], targets.searchsorted(placement.ids[found_neurons[is_due]])] += found[is_due]
         return values[:, places]

@@ -52,11 +52,15 @@ class Runner:
         self.catch_up()
         self._begun_at, self._fired_for_generators = network.step, 0
         while network.step < until:
-            stop = min([until, *self._waiting])
+            stop = min(
+                [until, *self._waiting, *(it.next_stop(network.step) for it in self._recorders.weight_taps)]
+            )
             if self._translation.feeds:
                 self._feed(stop := min(stop, network.step + _STEPS_FED_AT_ONCE))
             self._advance(stop)
             network.step, self._fresh = stop, set()
+            for tap in self._recorders.weight_taps:
+                tap.read(stop, self.read_rule)
             for change in self._waiting.pop(stop, []):
                 change()
 
@@ -105,6 +109,7 @@ class Runner:
         numbers = np.unique(self._network.table.projection[rows])
         for projection in (self.projections.all[it] for it in numbers.tolist() if it >= 0):
             if learns(projection.kind.base) and projection not in self._fresh:
+                self.projections.sort(projection)
                 projection.weights = self.ranks.weights(self.projections.choice(projection.number))[2]
                 self._fresh.add(projection)
                 is_unset = ~np.isin(
@@ -116,6 +121,11 @@ class Runner:
         network = self._network
         is_late, added = network.has_run, self._translation.extend()
         self.ranks.extend(added.populations, added.projections, self.projections.lists)
+        for projection in self.projections.all[len(self.projections.all) - len(added.projections) :]:
+            if len(recorder := network.catalog[projection.kind.model].defaults["weight_recorder"]):
+                self._recorders.tap_weights(
+                    int(recorder[0]), projection, self.projections.sources(projection)
+                )
         if self._recorders.extend() or not is_late:
             self.ranks.record(self._recorders.records(self.placement))
         for channel in added.channels:
@@ -172,8 +182,9 @@ class Runner:
         for projection in self.projections.all if self._translation.is_behind() else ():
             if not (rule := projection.rule) or rule.rows is None or len(projection.rows):
                 continue
-            projection.weights = rule.first_weights
-            self.projections.adopt_rows(projection, np.arange(rule.rows.start, rule.rows.stop))
+            self.projections.adopt_rows(
+                projection, np.arange(rule.rows.start, rule.rows.stop), rule.first_weights
+            )
             if not learns(rule.kind.base):
                 self.ranks.change_projection(projection.number, self.projections.as_list(projection))
 

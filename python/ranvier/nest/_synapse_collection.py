@@ -10,7 +10,7 @@ import numpy as np
 
 from ranvier._clock import Clock
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
-from ranvier.nest._catalog import Role, learns
+from ranvier.nest._catalog import SYNAPSE_STATE, Role, learns
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
 from ranvier.nest._kernel import kernel
 from ranvier.nest._network import Network
@@ -226,7 +226,8 @@ class SynapseCollection:
         own = [
             {name for name, value in _properties_of(it).items() if not isinstance(value, str)} for it in kinds
         ]
-        return sorted(set.intersection(*own or [set()]).union(_OF_ALL))
+        names = set.intersection(*own or [set()]).union(_OF_ALL)
+        return sorted(names - SYNAPSE_STATE if self._network.has_run else names)
 
     def _column(self, name: str) -> Any:
         if name in ("source", "target"):
@@ -240,6 +241,7 @@ class SynapseCollection:
                 elif not isinstance(owner, Rule):
                     values[at] = network.table.delay[owner]
             return values if name == "weight" else Clock(network.dt).all_ms(values)
+        self._check_is_no_state(name)
         numbers, places = np.unique(self._kinds(), return_inverse=True)
         values = []
         for kind in (network.table.kinds[it] for it in numbers):
@@ -295,7 +297,15 @@ class SynapseCollection:
                 [(_, owner)] = self[at]._pieces()
             self._set_rows(np.asarray(owner), name, own)
 
+    def _check_is_no_state(self, name: str) -> None:
+        if name in SYNAPSE_STATE and self._network.has_run:
+            refuse(
+                f"reading or setting the {name} of synapses after Simulate",
+                "of their state it gives the weight",
+            )
+
     def _check_settable(self, name: str) -> None:
+        self._check_is_no_state(name)
         network = self._network
         for kind in (network.table.kinds[it] for it in np.unique(self._kinds())):
             known = [it for it in network.catalog[kind.model].defaults if it != "receptor_type"]

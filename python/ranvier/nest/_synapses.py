@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +13,8 @@ from ranvier import _native
 from ranvier._fronts.spelling import member
 from ranvier._tree import Tree, to_json
 from ranvier.nest._arrays import Floats, Ints, among, join, ranges
+from ranvier.nest._catalog import native_names
+from ranvier.nest._geometry import Layer
 from ranvier.nest._nodes import Block, Part
 
 # The synapses of a rule are listed about so many at a time. If that is all of them, they are kept.
@@ -46,7 +48,8 @@ class Kind(NamedTuple):
 
     def native_keys(self) -> Tree:
         """Spell its synapse model for a projection."""
-        params = {name: json.loads(it) if isinstance(it, str) else it for name, it in self.params}
+        names = native_names(self.base)
+        params = {names[name]: json.loads(it) if isinstance(it, str) else it for name, it in self.params}
         return {"synapse_model": self.base, "params": params} if params else {}
 
 
@@ -177,11 +180,15 @@ class Rule:
             self.known_count = sum(len(it.source) for it in self._pieces(None, None))
         return self.known_count
 
-    def alone(self) -> Tree:
-        """Return a model of only this rule. Its synapses depend on nothing else in the network."""
+    def alone(self, *, is_for_check: bool = False) -> Tree:
+        """Return a model of only this rule. Its synapses depend on nothing else in the network.
+
+        A check needs the very positions only if there is a degree to reach, and they may be many numbers.
+        """
+        spelt = Layer.outline if is_for_check and self.known_count is None else Layer.native
         populations = [
             {"name": str(it.first), "size": it.size, "model": "iaf_psc_delta"}
-            | ({"positions": it.layer.native()} if self.is_spatial and it.layer else {})
+            | ({"positions": spelt(it.layer)} if self.is_spatial and it.layer else {})
             for it in self._blocks()
         ]
         ends = {
@@ -221,7 +228,12 @@ class Rule:
         self.keys, self._all = self.keys | {"weight": weight}, None
 
     def _blocks(self) -> list[Block]:
-        return sorted({it.block for it in self.sources + self.targets}, key=lambda it: it.first)
+        """Return those of its ends. In space, blocks of one node keep the places of all earlier layers."""
+        blocks = sorted({it.block for it in self.sources + self.targets}, key=lambda it: it.first)
+        if not self.is_spatial:
+            return blocks
+        own, filler = {it.layers_before: it for it in blocks}, replace(blocks[0], size=1, layer=None)
+        return [own.get(it) or replace(filler, first=-it) for it in range(max(own) + 1)]
 
     def _pieces(self, sources: Ints | None, targets: Ints | None) -> Iterator[Drawn]:
         """Yield at least the synapses between these nodes, in no order."""
@@ -243,10 +255,17 @@ def pair_keys(source: Ints, target: Ints) -> Ints:
     return source.astype(np.int64) << 31 | target
 
 
+def ends_of(pairs: Ints) -> tuple[Ints, Ints]:
+    """Return the source and the target of each of such pairs."""
+    return pairs >> 31, pairs & (2**31 - 1)
+
+
+def listing_order(pairs: Ints, delays: Ints, first_weights: Floats) -> Ints:
+    """Sort synapses by their pairs, and those of one pair as the ranks list them."""
+    return np.lexsort([*(it for it in (np.abs(first_weights), delays) if (it != it[:1]).any()), pairs])
+
+
 def _in_order(pieces: list[Drawn]) -> Drawn:
     source, target, delay, weight = map(np.concatenate, zip(*pieces, strict=True))
-    # The ranks list the synapses of one pair by their delays, and then by the sizes of their first weights.
-    order = np.lexsort(
-        [it for it in (np.abs(weight), delay) if (it != it[:1]).any()] + [pair_keys(source, target)]
-    )
+    order = listing_order(pair_keys(source, target), delay, weight)
     return Drawn(source[order], target[order], delay[order], weight[order])

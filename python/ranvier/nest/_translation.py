@@ -67,7 +67,8 @@ class Translation:
         for block in blocks:
             block.is_open = False
             _signals.update_schedules(network, block, np.arange(block.size))
-        for block in blocks:
+        # A spatial rule's draws follow from the places of its populations, so those are known beforehand.
+        for block in sorted(blocks, key=lambda it: not it.is_sheet):
             self._place(block, added)
         for rule in (it for it in rules if it.rows is None):
             if entry := self.projections.add_rule(rule):
@@ -122,6 +123,9 @@ class Translation:
         from_placed = of_blocks(sources, [it in placement.blocks for it in blocks])
         if (from_placed & ~from_generator & onto_fed).any():
             refuse("connecting a neuron to a parrot after Simulate", "connect them before")
+
+        if network.has_run and of_blocks(targets, [it.model.role == Role.TRANSMITTER for it in blocks]).any():
+            refuse("connecting to a volume_transmitter after Simulate", "connect to it before")
 
         recorded = rows[
             from_generator & of_blocks(targets, [it.model.role == Role.SPIKE_RECORDER for it in blocks])
