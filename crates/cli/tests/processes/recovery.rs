@@ -9,7 +9,7 @@ use proptest::prelude::*;
 use ranvier_epoch::Epoch;
 use ranvier_model::arbitrary;
 
-use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually, results};
 use crate::moving::epochs;
 
 /// Machines of one run, each with the file that has its messages.
@@ -114,12 +114,34 @@ fn a_spare_takes_part_in_a_recovery() {
     assert_same_samples_and_weights(&lab);
 }
 
+/// With so little memory the state leaves the ranks a little at a time, so they are interrupted in the middle of it.
+#[test]
+fn the_last_save_goes_on_after_a_loss() {
+    let lab = crate::memory::plastic(30_000, 5, 8000, 2500);
+    let memory_mib = crate::memory::least_mib(&lab, "--machines 2 --placement interleaved") + 10;
+    let line = &format!(
+        "run model --out store --duration 20 --machines 3 --address 127.0.0.1 --placement interleaved --threads 1 \
+         --timeout 60 --memory {memory_mib}MiB"
+    );
+    let mut machines = ["a", "b", "c"].map(|name| lab.start(line, name)).into_iter();
+    eventually("some state", || {
+        fs::read_dir(lab.path("store/state")).is_ok_and(|mut epochs| epochs.next().is_some())
+    });
+    drop(machines.next());
+    machines.for_each(|mut machine| assert_eq!(machine.exit_code(), Some(0)));
+
+    let last = Epoch::of(epochs(&lab).last().unwrap()).unwrap();
+    assert!(last.members.len() == 3 || last.metadata.recovery.is_some());
+    assert_eq!(results(&lab.json("verify store")), results(&lab.run("reference", 20.0, "--threads 3")));
+    assert_same(&lab, "weights STORE --digest");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 8, ..ProptestConfig::default() })]
 
     #[test]
     fn any_model_outlives_the_loss_of_machines(
-        model in prop_oneof![arbitrary::model(), arbitrary::plastic_model()],
+        model in prop_oneof![arbitrary::model(), arbitrary::plastic_model(), arbitrary::spatial_model()],
         ranks in 1..3,
         exchange in "direct|group",
         leaders in any::<[bool; 2]>(),

@@ -80,14 +80,23 @@ impl Computation {
         self.has_caught_up() && self.waiting.as_ref().is_some_and(|waiting| waiting.is_saving())
     }
 
+    /// Goes on with any save that the waiting neurons were in the middle of, so that the store is not idle meanwhile.
+    pub fn save_waiting(&mut self, context: &RankContext) {
+        let Some(waiting) = &mut self.waiting else { return };
+        if waiting.is_saving() {
+            waiting.skip_time();
+            waiting.end_window(context, LinkCounts::default);
+        }
+        waiting.save_waiting(context);
+        self.lap(Phase::Commit);
+    }
+
     /// Whether the next neurons that wait can join it now. If they have begun to end a window here, both have to finish
-    /// that first, and this goes on with theirs.
-    pub fn prepare_join(&mut self, context: &RankContext) -> bool {
-        let has_caught_up = self.has_caught_up();
-        let Some(waiting) = self.waiting.as_mut().filter(|_| has_caught_up) else { return false };
-        waiting.skip_time();
-        while waiting.is_saving() && waiting.end_window(context, LinkCounts::default) {}
-        !waiting.is_saving() && waiting.windows.start() == self.windows.start()
+    /// that first.
+    pub fn may_join(&self) -> bool {
+        let is_level =
+            |waiting: &Self| !waiting.is_saving() && waiting.windows.start() == self.windows.start();
+        self.has_caught_up() && self.waiting.as_deref().is_some_and(is_level)
     }
 
     /// Moves its neurons into the engine that waits, which keeps all that it has built, and goes on with that one. The

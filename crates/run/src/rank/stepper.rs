@@ -118,7 +118,8 @@ impl<'a> Stepper<'a> {
         if kept.is_replaying() && kept.publish_ahead(&mut lock(self.exchange)) {
             self.progress.transmit()?;
         }
-        while self.computation.prepare_join(self.context) {
+        self.computation.save_waiting(self.context);
+        while self.computation.may_join() {
             self.computation.join(self.context)?;
             let Computation { engine, kept, neurons, stopwatch, .. } = &mut *self.computation;
             let again = kept.join(&mut lock(self.exchange), neurons);
