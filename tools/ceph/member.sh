@@ -1,18 +1,21 @@
 #!/usr/bin/env bash
-# Starts, or restarts, one of three Ceph members: a monitor, a disk, and an S3 gateway on port 7480.
-# Run it for all three at once; each returns when its gateway is up. The daemons' pids are in DATA_DIR/*.pid.
+# Starts, or restarts, one Ceph member: a disk, an S3 gateway on port 7480, and on the first three a monitor.
+# Run it for all at once; each returns when its gateway is up. The daemons' pids are in DATA_DIR/*.pid.
 # Ceph's own authentication is off, so this is for test networks only.
 #
-#   member.sh CEPH_DIR DATA_DIR INDEX IP0 IP1 IP2
+#   member.sh CEPH_DIR DATA_DIR INDEX IP0 IP1...
 set -euo pipefail
 
-(($# == 6)) || { echo "usage: member.sh CEPH_DIR DATA_DIR INDEX IP0 IP1 IP2" >&2 && exit 2; }
+(($# >= 4)) || { echo "usage: member.sh CEPH_DIR DATA_DIR INDEX IP0 IP1..." >&2 && exit 2; }
 mkdir -p "$2"
 ceph=$(realpath "$1") data=$(realpath "$2") index=$3 addresses=("${@:4}")
 address=${addresses[index]}
 libraries=$ceph/usr/lib/$(uname -m)-linux-gnu
 cluster_id=11111111-2222-3333-4444-555555555555
-disk_id=${cluster_id%?}$index
+printf -v disk_id '%s%012d' "${cluster_id::24}" "$index"
+monitor_addresses=("${addresses[@]::3}")
+printf -v monitor_hosts 'v2:%s:3300,' "${monitor_addresses[@]}"
+copies=${CEPH_COPIES:-${#monitor_addresses[@]}}
 
 export PATH=$ceph/usr/bin:$PATH
 export LD_LIBRARY_PATH=$libraries:$libraries/ceph:$ceph/lib/${libraries##*/}
@@ -22,7 +25,7 @@ export CEPH_CONF=$data/ceph.conf
 cat >"$CEPH_CONF" <<EOF
 [global]
 fsid = $cluster_id
-mon_host = v2:$4:3300,v2:$5:3300,v2:$6:3300
+mon_host = ${monitor_hosts%,}
 ms_bind_msgr1 = false
 ms_mon_client_mode = crc
 auth_cluster_required = none
@@ -41,7 +44,8 @@ plugin_dir = $libraries/ceph
 erasure_code_dir = $libraries/ceph/erasure-code
 osd_class_dir = $libraries/rados-classes
 
-# Three copies, of which two are needed, even if all lie on one host.
+# Half of the copies are needed, rounded up. They may all lie on one host.
+osd_pool_default_size = $copies
 osd_crush_chooseleaf_type = 0
 osd_pool_default_pg_num = 8
 bluestore_block_size = ${CEPH_DISK_SIZE:-4G}
@@ -72,15 +76,15 @@ EOF
 
 is_new() { [[ ! -e $data/made ]]; }
 
-if is_new; then
+if is_new && ((index < 3)); then
   monitors=()
-  for member in 0 1 2; do
+  for member in "${!monitor_addresses[@]}"; do
     monitors+=(--addv "m$member" "[v2:${addresses[member]}:3300]")
   done
   monmaptool --create --fsid "$cluster_id" "${monitors[@]}" "$data/monitors"
   ceph-mon -i "m$index" --mkfs --monmap "$data/monitors"
 fi
-ceph-mon -i "m$index"
+if ((index < 3)); then ceph-mon -i "m$index"; fi
 
 if is_new; then
   ceph osd new "$disk_id" "$index"
@@ -91,6 +95,11 @@ ceph-osd -i "$index" --public-addr "$address" --cluster-addr "$address"
 
 # One member makes the user, and with it the pools; gateways that started sooner would race for them.
 if is_new && ((index == 0)); then
+  # With more disks than copies, it takes many placement groups to fill them evenly.
+  if ((${#addresses[@]} > copies)); then
+    for ((groups = 8; groups < 32 * ${#addresses[@]}; groups *= 2)); do :; done
+    ceph osd pool create default.rgw.buckets.data "$groups"
+  fi
   radosgw-admin user create --uid test --display-name test --access-key test --secret testtest
   ceph config-key set ready 1
 fi

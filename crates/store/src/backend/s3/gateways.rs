@@ -5,6 +5,7 @@
 //! transfers, pings are late or lost. So a transfer, which would have to begin again, only moves once another gateway
 //! answers promptly.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::{iter::successors, pin::pin, time::Duration};
 
@@ -26,12 +27,21 @@ const PROMPT_ANSWER: Duration = Duration::from_millis(200);
 const PING_TIMEOUTS_A_CALL: u32 = 8;
 const SLOWEST_BYTES_PER_S: u64 = 250_000;
 
+/// A gateway that has failed gets no transfers for this long, since each would lose a ping timeout there.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(120);
+
+const POISONED: &str = "nothing panics while it holds the times";
+
 #[derive(Debug)]
 pub struct Gateways {
     clients: Vec<(String, AmazonS3)>,
     ping: Path,
-    /// The one that is tried first.
+    /// The one that is tried first, except by transfers.
     favourite: AtomicUsize,
+    /// How many transfers have begun. They take turns among the gateways.
+    transfers: AtomicUsize,
+    /// When each last failed a call.
+    failed_at: Mutex<Vec<Option<Instant>>>,
     /// The wait before a ping, and for its answer. It grows while all gateways are slow.
     ping_timeout_ms: AtomicU64,
     /// Whether any call has succeeded, so that the keys and the bucket were right.
@@ -100,12 +110,22 @@ impl Gateways {
     pub fn new(clients: Vec<(String, AmazonS3)>, ping: Path) -> Self {
         let favourite = fastrand::usize(..clients.len()).into();
         Self {
+            transfers: 0.into(),
+            failed_at: vec![None; clients.len()].into(),
             clients,
             ping,
             favourite,
             ping_timeout_ms: LEAST_PING_TIMEOUT_MS.into(),
             has_served: false.into(),
         }
+    }
+
+    /// A commit waits for the busiest gateway, and favourites that were chosen by chance are far from even.
+    fn next_for_transfer(&self) -> usize {
+        let (favourite, failed_at) = (self.favourite.load(Relaxed), self.failed_at.lock().expect(POISONED));
+        let is_well = |&index: &usize| failed_at[index].is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE);
+        let well = Vec::from_iter((favourite..self.clients.len()).chain(0..favourite).filter(is_well));
+        self.transfers.fetch_add(1, Relaxed).checked_rem(well.len()).map_or(favourite, |turn| well[turn])
     }
 
     /// Tries each gateway at most once. One that has lost its cluster knows no key and no bucket, and one may have a wrong
@@ -115,12 +135,13 @@ impl Gateways {
         bytes: u64,
         request: impl Fn(&'a AmazonS3) -> F,
     ) -> Result<T, Failure> {
-        let (first, ping_timeout_ms) = (self.favourite.load(Relaxed), self.ping_timeout_ms.load(Relaxed));
+        let ping_timeout_ms = self.ping_timeout_ms.load(Relaxed);
         let ping_timeout = Duration::from_millis(ping_timeout_ms);
         let transfer_time = Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
         let (limit, is_transfer) =
             (ping_timeout * PING_TIMEOUTS_A_CALL + transfer_time, !transfer_time.is_zero());
         let (mut reasons, mut refusals, mut timed_out) = (Vec::new(), Vec::new(), false);
+        let first = if is_transfer { self.next_for_transfer() } else { self.favourite.load(Relaxed) };
         for index in (first..self.clients.len()).chain(0..first) {
             let (name, client) = &self.clients[index];
             let began = Instant::now();
@@ -147,6 +168,7 @@ impl Gateways {
                     reasons.push(format!("{name}: no answer in {} s", began.elapsed().as_secs()));
                 }
             }
+            self.failed_at.lock().expect(POISONED)[index] = Some(Instant::now());
             // Of many calls that fail together, only the first moves the favourite.
             let _ =
                 self.favourite.compare_exchange(index, (index + 1) % self.clients.len(), Relaxed, Relaxed);
