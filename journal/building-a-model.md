@@ -33,3 +33,11 @@ encoded by one thread. `tools/benchmarks/building.py`, in seconds, on a busy hos
 A part hashes by its population's name alone. A region follows its model, and equals a list of the same neurons, so nothing else is common to all equal
 parts at all sizes. The cost is that a dictionary of n parts of one population takes n² comparisons to fill, which shows from about a thousand on.
 Comparing parts by how they were chosen would avoid that, but then `E[:100] == E` would be false for 100 neurons.
+
+## Many paths in one `set`
+
+Each override copies the model that it is applied to, so one `set` with a path for each of 1,000 and 4,000 populations took 0.67 and 19 s. The overrides of each
+population or projection now go to that item alone: 0.10 and 0.45 s. Patterns, and thousands of `--set` on a command line, still take the old way.
+
+Still quadratic: another *distribution* for each neuron of one population, in a loop. That takes 2.5 s for 1,000 and 49 s for 4,000, since each is an exception that
+all later checks see. Plain numbers take 0.13 ms each.

@@ -76,18 +76,45 @@ def functions_of(tree: Mapping[str, Any]) -> list[str]:
 
 def _override_in_place(model: Contents, values: Tree) -> bool:
     """Change only the populations and projections that the paths name, and return whether that has worked."""
+    # Each override copies all that it is applied to, so those of each item are applied to that item alone.
+    by_item: dict[tuple[str, str], Tree] = {}
+    for path, value in values.items():
+        table, item, *_ = *path.split("."), ""
+        by_item.setdefault((table, item), {})[path] = value
+    are_apart = all(_is_one_item(model, *it) for it in by_item)
+    changes = [_changed_items(model, it) for it in (by_item.values() if are_apart else [values])]
+    if None in changes:
+        return False
+    for entries, projections in filter(None, changes):
+        for entry in entries:
+            model._entries[entry["name"]].clear()
+            model._entries[entry["name"]].update(entry)
+        for number, projection in projections.items():
+            model._tree["projections"][number] = projection
+    return True
+
+
+def _is_one_item(model: Contents, table: str, item: str) -> bool:
+    """Return whether it means one population or projection, in the only way to spell that."""
+    if table == "populations":
+        return item in model._entries and not {"*", "?"} & set(item)
+    return item.isdecimal() and str(int(item)) == item
+
+
+def _changed_items(model: Contents, values: Tree) -> tuple[list[Tree], dict[int, Tree]] | None:
+    """Return the new populations, and the new projections by number, unless that takes the whole model."""
     names: set[str] = set()
     numbers: dict[int, None] = {}
     overrides = []
     for path, value in values.items():
         table, item, key, *rest = *path.split("."), "", ""
         if key not in _OWN_KEYS.get(table, ()):
-            return False
+            return None
         if table == "populations":
             meant = [item] if item in model._entries and "*" not in item else list(model._entries)
             # A list by receptor or a flag may change which inputs the neurons can take.
             if key == "params" and not _is_number(model, meant, rest[0]):
-                return False
+                return None
             names.update(meant)
         elif item.isdecimal() and int(item) < len(model._tree.get("projections", [])):
             numbers[int(item)] = None
@@ -95,7 +122,7 @@ def _override_in_place(model: Contents, values: Tree) -> bool:
         elif item in model._projection_numbers:
             numbers |= dict.fromkeys(model._projection_numbers[item])
         else:
-            return False
+            return None
         overrides.append(f"{path}={to_json(value)}")
 
     projections = [model._tree["projections"][number] for number in numbers]
@@ -111,14 +138,9 @@ def _override_in_place(model: Contents, values: Tree) -> bool:
     try:
         changed = parse(_native.overridden(to_json(model._alone(alone, projections=projections)), overrides))
     except ModelError:
-        return False
-    for entry in changed["populations"]:
-        if entry["name"] in names:
-            model._entries[entry["name"]].clear()
-            model._entries[entry["name"]].update(entry)
-    for number, projection in zip(numbers, changed["projections"], strict=True):
-        model._tree["projections"][number] = projection
-    return True
+        return None
+    entries = [entry for entry in changed["populations"] if entry["name"] in names]
+    return entries, dict(zip(numbers, changed["projections"], strict=True))
 
 
 def _is_number(model: Contents, populations: list[str], parameter: str) -> bool:

@@ -191,3 +191,21 @@ def test_a_run_is_pruned_by_the_age_that_the_service_gives_it(model: rv.Model) -
     rv.open(f"{url}/new").verify()
     subprocess.run(with_clock("-100d", "prune", url, "--newer-than=1d", "--delete"), check=True)
     assert len(rv.list_runs(url)) == 0
+
+
+def test_a_closed_loop_on_s3_is_resumed_and_replayed(model: rv.Model) -> None:
+    def loop(out: str, turns: int) -> tuple[list[list[float]], rv.Run]:
+        cells, seen = (own := model.copy()).populations["V1/E"][:5], []
+        with rv.Simulation(own, out, progress=False, ranks=2, threads=1) as simulation:
+            for _ in range(turns):
+                spikes = simulation.advance(10)
+                seen.append(simulation.get(cells, "V_m").tolist())
+                cells.set(I_e=50 * (len(spikes) % 7))
+        return seen, simulation.results
+
+    url, (expected, here) = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}", loop("here", 12)
+    loop(url, 5)
+    seen, there = loop(url, 12)
+    assert (seen, there.digest) == (expected, here.digest)
+    replayed = there.replay(there.populations["V1/E"][:5], interval=10)
+    assert replayed.values.reshape(12, 5).tolist() == expected
