@@ -9,7 +9,7 @@ use ranvier_plan::Plan;
 use ranvier_store::{LOG_CHECKPOINT_INTERVAL, PART_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::{Timeouts, WindowLength};
+use crate::{PARTS_IN_FLIGHT, Timeouts, WindowLength};
 
 /// How to run. None of it changes the spikes.
 #[derive(Clone, Debug)]
@@ -27,6 +27,8 @@ pub struct Settings {
     pub window: WindowLength,
     /// The size of the files in which this machine saves. It holds a few of them at a time.
     pub part_bytes: u64,
+    /// It writes at most so many full parts side by side, and takes no more from its ranks meanwhile.
+    pub parts_in_flight: u64,
     /// How much state it may keep in memory after saving it, so that a rollback need not fetch it again.
     pub kept_state_bytes: u64,
     /// Without it, there is taken to be room for every handover.
@@ -67,6 +69,7 @@ impl Settings {
             is_store_tested: false,
             window,
             part_bytes: PART_BYTES,
+            parts_in_flight: PARTS_IN_FLIGHT,
             kept_state_bytes: 0,
             handover_memory: None,
             machines: 1,
@@ -83,6 +86,12 @@ impl Settings {
             max_rate_hz: None,
             log_checkpoint_interval: LOG_CHECKPOINT_INTERVAL,
         }
+    }
+
+    /// How much state is read at a time. Two batches are under way, in the machine or in its ranks, so loading needs no more
+    /// memory than saving does.
+    pub(crate) fn batch_bytes(&self) -> u64 {
+        self.parts_in_flight / 2 * self.part_bytes
     }
 }
 

@@ -15,7 +15,7 @@ use super::calls::{CallKind, PendingStoreCalls, test_store};
 use super::secret::SecretGuard;
 use crate::Error;
 use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off, withdraw};
-use crate::protocol::{FailingTransfers, Knowledge, Maintenance, PARTS_IN_BATCH, Protocol};
+use crate::protocol::{FailingTransfers, Knowledge, Maintenance, Protocol};
 
 const MOST_READS_AT_ONCE: usize = 64;
 
@@ -88,7 +88,7 @@ impl<'a> Requests<'a> {
             membership.state_to_load().filter(|_| calls.is_due(CallKind::Load, Duration::ZERO))
         {
             let (mut reader, kept) = (reader.clone(), membership.saver.kept_state());
-            let most_bytes = PARTS_IN_BATCH * known.settings.part_bytes;
+            let most_bytes = known.settings.batch_bytes();
             calls.start_transfer(CallKind::Load, reader.unread_bytes().min(most_bytes), async move {
                 Ok(Response::Loaded(reader.next(store, most_bytes, &kept).await?, Box::new(reader)))
             });
@@ -206,7 +206,7 @@ impl<'a> Requests<'a> {
         let fails_log = calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | ListHeartbeats));
         known.note_access(fails_trial, fails_log);
         known.heartbeat.finds_no_room = calls.finds_no_room_for_parts();
-        let batch_bytes = PARTS_IN_BATCH * known.settings.part_bytes;
+        let batch_bytes = known.settings.batch_bytes();
         let fails = |call| calls.have_failed(Duration::ZERO, |kind| kind == call);
         let load = membership.state_to_load().filter(|_| fails(Load));
         let writes = membership.saver.unwritten().filter(|&(number, _)| fails(Write(number)));

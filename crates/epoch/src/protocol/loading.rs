@@ -2,11 +2,6 @@
 
 use ranvier_store::{LogSummary, SavedState, StateReader};
 
-use super::PARTS_IN_FLIGHT;
-
-/// Two batches are under way, in the machine or in its ranks. So loading needs no more memory than saving does.
-pub const PARTS_IN_BATCH: u64 = PARTS_IN_FLIGHT / 2;
-
 pub(super) struct Loading {
     reader: StateReader,
     /// The length of all parts that are to be read.

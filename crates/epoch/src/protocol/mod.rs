@@ -30,7 +30,6 @@ use tokio::time::Instant;
 pub(crate) use self::fault_search::FailingTransfers;
 pub(crate) use self::knowledge::{Action, Knowledge};
 use self::leadership::Leadership;
-pub(crate) use self::loading::PARTS_IN_BATCH;
 pub(crate) use self::maintenance::Maintenance;
 use self::membership::Membership;
 pub use self::upload_limit::PARTS_IN_FLIGHT;

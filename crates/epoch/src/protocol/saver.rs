@@ -58,19 +58,14 @@ enum Window {
 }
 
 impl Saver {
-    pub fn new(run: RunId, &Settings { part_bytes, kept_state_bytes, timeouts, .. }: &Settings) -> Self {
+    pub fn new(
+        run: RunId,
+        &Settings { part_bytes, parts_in_flight, kept_state_bytes, timeouts, .. }: &Settings,
+    ) -> Self {
         let (roles, windows, unwritten, kept) = Default::default();
-        Self {
-            run,
-            limit: UploadLimit::new(part_bytes, timeouts.store),
-            deferred: None,
-            kept_state_bytes,
-            roles,
-            windows,
-            unwritten,
-            next_number: 0,
-            kept,
-        }
+        let mut limit = UploadLimit::new(part_bytes, timeouts.store);
+        limit.most_parts = parts_in_flight;
+        Self { run, limit, deferred: None, kept_state_bytes, roles, windows, unwritten, next_number: 0, kept }
     }
 
     /// From now on it takes the pieces of these ranks in this epoch, for one of so many `shares`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A machine writes at most this many full parts side by side, and takes no more from its ranks meanwhile.
+/// The default of [`Settings::parts_in_flight`](crate::Settings::parts_in_flight).
 pub const PARTS_IN_FLIGHT: u64 = 4;
 
 /// The first part has this fraction of the full size.
@@ -44,6 +44,8 @@ const MOST_TIMEOUTS_OF_DELAY: u32 = 2;
 /// How many bytes may be on their way to the store, and in parts of what size.
 pub(super) struct UploadLimit {
     full_part_bytes: u64,
+    /// The most full parts that may be on their way.
+    pub most_parts: u64,
     /// How long a machine may be silent in the store.
     timeout: Duration,
     bytes: u64,
@@ -81,6 +83,7 @@ impl UploadLimit {
         let bytes = full_part_bytes.div_ceil(FIRST_PART_DIVISOR);
         Self {
             full_part_bytes,
+            most_parts: PARTS_IN_FLIGHT,
             timeout,
             bytes,
             delay: Duration::ZERO,
@@ -112,7 +115,7 @@ impl UploadLimit {
     }
 
     pub fn most_bytes(&self) -> u64 {
-        PARTS_IN_FLIGHT * self.full_part_bytes
+        self.most_parts * self.full_part_bytes
     }
 
     /// Parts get fewer before they get smaller. On a link that drops packets it is the number of transfers that counts.

@@ -177,6 +177,21 @@ fn relieves_a_slow_machine_under_any_leader_and_loads_it_again() {
     assert!(world.step_s() < 1.08 * healthy_s, "{}", world.step_s() / healthy_s);
 }
 
+/// The ideal is 87.5%, and doing without that machine gives 75%.
+#[test]
+fn a_run_keeps_most_of_its_speed_if_one_of_four_machines_has_half_its_own() {
+    let kept = [(1, 1), (2, 3), (3, 8), (4, 8), (5, 20), (6, 50), (8, 20)].map(|(seed, areas)| {
+        let network = ordinary_network(seed, areas, 0);
+        let mut world = World::new(&network, machines(4, 1, 8, 8), 100e-6);
+        world.run(10.0);
+        let healthy_s = world.step_s();
+        world.speeds[1] = 0.5;
+        world.run(30.0);
+        healthy_s / world.step_s()
+    });
+    assert!(kept.iter().all(|&it| it > 0.78) && kept.iter().sum::<f64>() > 0.83 * 7.0, "{kept:.3?}");
+}
+
 #[test]
 fn goes_back_from_moves_that_do_harm_for_no_known_reason() {
     let network = ordinary_network(2, 50, 0);

@@ -36,7 +36,11 @@ fn imbalance(world: &mut World) -> f64 {
     busiest_s / mean_s
 }
 
-fn without(plan: &Plan, lost: usize) -> (Vec<(Machine, Option<usize>)>, Vec<Option<usize>>) {
+/// With its place in the last plan.
+type Member = (Machine, Option<usize>);
+
+/// The survivors, and the new place of each old machine.
+fn without(plan: &Plan, lost: usize) -> (Vec<Member>, Vec<Option<usize>>) {
     let all = 0..plan.machines().len();
     let members = all.clone().filter(|&it| it != lost).map(|it| (plan.machines()[it], Some(it)));
     (members.collect(), all.map(|it| (it != lost).then(|| it - usize::from(it > lost))).collect())

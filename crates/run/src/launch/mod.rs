@@ -34,7 +34,8 @@ use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
 use crate::resources::{
-    HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes, saving_cost,
+    HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes, parts_in_flight,
+    saving_cost,
 };
 
 /// How often a store that is away is asked again.
@@ -92,6 +93,7 @@ impl Launch {
         let cost = saving_cost(&network, &resources.machine, self.layout.machines);
         settings.window = settings.window.with_saves_that_cost(cost);
         settings.part_bytes = part_bytes(&resources.machine);
+        settings.parts_in_flight = parts_in_flight(&resources.machine, self.layout.machines);
         settings.handover_memory =
             Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));
         if !self.is_alone() {

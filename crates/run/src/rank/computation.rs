@@ -154,7 +154,7 @@ impl Computation {
         // The engine's threads share the copying, which is not worth waking them for a few neurons.
         // But the outbox may be full of the waiting neurons' state, and all ranks wait for those that catch up.
         let all_fit = || self.waiting.is_some() && self.engine.state_bytes(&self.neurons) <= room;
-        if room < most_bytes / 2 && !all_fit() {
+        if room < streamed_bytes(most_bytes) / 2 && !all_fit() {
             return false;
         }
         let (output, is_whole) = self.recorder.end_window(&mut *self.engine, room);

@@ -16,14 +16,18 @@ use ranvier_model::{Network, NeuronId, Payload, Sample, Spike, Step};
 use ranvier_plan::Machine;
 use ranvier_store::PART_BYTES;
 
+use super::kept_spike_bytes;
+
 /// A machine's parts may take this share of its memory...
 const PARTS_SHARE: f64 = 0.1;
 /// ...and so may the saved state that it keeps for a rollback.
 const KEPT_STATE_SHARE: f64 = 0.05;
 
-/// Beside those that are being written, a machine fills one with spikes and one with state. A directory also
-/// copies a quarter of each on its way to the disk.
-const PARTS_IN_MACHINE: u64 = PARTS_IN_FLIGHT + 2 + PARTS_IN_FLIGHT / 4;
+/// One connection to S3 moves a small part of what a disk or a network can. So a few machines write more parts side by side
+/// than usual, up to so many each and so many together...
+const MOST_PARTS_IN_FLIGHT: [u64; 2] = [16, 64];
+/// ...if those take at most this share of their memory.
+const AMPLE_PARTS_SHARE: f64 = 0.01;
 
 /// The pieces of all its ranks together make one part when each has handed over so many.
 const PIECES_A_PART: u64 = 4;
@@ -34,6 +38,9 @@ const LEAST_PIECE_BYTES: u64 = 64 << 10;
 pub const PIECES_IN_OUTBOX: usize = 4;
 /// One is being filled, and may grow to twice the size. Encoding copies one twice, and so does the socket.
 const PIECES_IN_RANK: f64 = PIECES_IN_OUTBOX as f64 + 6.0;
+
+/// A spike that is kept for a recovery is encoded, and takes this share of its size.
+const KEPT_SPIKE_SHARE: f64 = 0.3;
 
 /// The payloads of the steps that are taken at once lie in the blocks, the histories, the engine, the rank's loop and the exchange.
 const PAYLOAD_COPIES: f64 = 6.0;
@@ -54,7 +61,19 @@ pub fn saving_cost(network: &Network, machine: &Machine, machines: u32) -> Durat
 
 /// The size of a machine's files.
 pub fn part_bytes(machine: &Machine) -> u64 {
-    PART_BYTES.min((machine.memory_bytes as f64 * PARTS_SHARE) as u64 / PARTS_IN_MACHINE)
+    PART_BYTES.min((machine.memory_bytes as f64 * PARTS_SHARE) as u64 / parts_held(PARTS_IN_FLIGHT))
+}
+
+/// How many of those it writes side by side, as one of so many `machines`.
+pub fn parts_in_flight(machine: &Machine, machines: u32) -> u64 {
+    let ([each, together], room) = (MOST_PARTS_IN_FLIGHT, machine.memory_bytes as f64 * AMPLE_PARTS_SHARE);
+    (room as u64 / PART_BYTES).min(together / u64::from(machines)).clamp(PARTS_IN_FLIGHT, each)
+}
+
+/// Beside the parts that are `in_flight`, a machine fills one with spikes and one with state. A directory also copies a
+/// quarter of each on its way to the disk.
+fn parts_held(in_flight: u64) -> u64 {
+    in_flight + 2 + in_flight / 4
 }
 
 /// How much output a rank of this machine hands over at a time.
@@ -129,17 +148,20 @@ pub struct OutputMemory {
     pub snapshot_bytes: u64,
     /// What that takes in the store.
     pub saved_bytes: u64,
+    /// Its spikes since the last commit and a copy of another rank's, which it keeps while other machines work.
+    kept_spike_bytes: u64,
 }
 
 impl OutputMemory {
-    /// `rates_hz` has an entry for each population. No window has more than `window_steps`.
+    /// `rates_hz` has an entry for each population. No window has more than `window_steps`, and no rank gets more than
+    /// `uncommitted_steps` past the last commit.
     pub fn of(
         network: &Network,
         machine: &Machine,
         rates_hz: &[f64],
         sizes: &StateSizes,
         owned: &[Range<NeuronId>],
-        window_steps: Step,
+        [window_steps, uncommitted_steps]: [Step; 2],
     ) -> Self {
         let state_bytes = sizes.bytes(network, owned);
         let (mut spike_bytes_a_step, mut payload_bytes_a_step) = (0.0, 0.0);
@@ -159,22 +181,30 @@ impl OutputMemory {
         let window_bytes = state_bytes + bytes_a_step * f64::from(window_steps);
         let piece_bytes = window_bytes.min(piece_bytes(machine) as f64).max(bytes_a_step);
         let part_bytes = window_bytes.min(part_bytes(machine) as f64 / f64::from(machine.ranks));
+        let uncommitted_steps = f64::from(uncommitted_steps);
+        let kept_bytes =
+            2.0 * (spike_bytes_a_step * KEPT_SPIKE_SHARE + payload_bytes_a_step) * uncommitted_steps;
         Self {
+            kept_spike_bytes: kept_bytes.min(kept_spike_bytes(machine) as f64) as u64,
             rank_bytes: (PIECES_IN_RANK * piece_bytes
                 + 2.0 * in_flight_bytes
                 + PAYLOAD_COPIES * payload_bytes) as u64,
-            machine_bytes: (PARTS_IN_MACHINE as f64 * part_bytes) as u64,
+            machine_bytes: (parts_held(parts_in_flight(machine, 1)) as f64 * part_bytes) as u64,
             snapshot_bytes: state_bytes as u64,
             saved_bytes: sizes.packed_bytes(network, owned) as u64,
         }
     }
 
-    /// With its share of the state that its `machine` keeps while there are others.
+    /// With what is kept while other machines work: its spikes, and its share of the state that its `machine` keeps.
     pub fn with_kept_state(self, machine: &Machine) -> Self {
         // The state of one commit is kept until that of the next is written.
         let kept_bytes =
             (kept_state_bytes(machine) / u64::from(machine.ranks)).min(self.snapshot_bytes.saturating_mul(2));
-        Self { machine_bytes: self.machine_bytes + kept_bytes, ..self }
+        Self {
+            machine_bytes: self.machine_bytes + kept_bytes,
+            rank_bytes: self.rank_bytes.saturating_add(self.kept_spike_bytes),
+            ..self
+        }
     }
 
     /// Without the snapshot, which a rank can do without.

@@ -11,13 +11,15 @@ mod steps;
 use std::time::Duration;
 
 use ranvier_engine::{Config, SynapseMode, awaited_ms_each, footprint};
+use ranvier_epoch::WINDOWS_AHEAD;
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Balancer, Carrier, Costs, Machine, Memory, Options, Plan, Rank};
 use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
 pub use self::buffers::{
-    kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step, saving_cost, streamed_bytes,
+    kept_state_bytes, part_bytes, parts_in_flight, piece_bytes, sample_bytes_a_step, saving_cost,
+    streamed_bytes,
 };
 use self::description::DescriptionMemory;
 pub use self::handover::HandoverEstimate;
@@ -164,7 +166,8 @@ impl Resources {
     fn output_memory(&self, network: &Network, plan: &Plan, rank: Rank) -> OutputMemory {
         let machine = &plan.machines()[plan.machine_of(rank)];
         let (owned, sizes) = (plan.owned(network, rank), self.state_sizes(network, plan));
-        let output = OutputMemory::of(network, machine, plan.rates_hz(), &sizes, &owned, self.window_steps);
+        let steps = [self.window_steps, self.window_steps.saturating_mul(WINDOWS_AHEAD).min(self.end)];
+        let output = OutputMemory::of(network, machine, plan.rates_hz(), &sizes, &owned, steps);
         let working = plan.working_machines().into_iter().filter(|&works| works);
         if working.count() > 1 { output.with_kept_state(machine) } else { output }
     }
