@@ -1,6 +1,6 @@
 """Compare what `ranvier plan` foretells of runs that learn with what they take.
 
-    python tools/benchmarks/forecasts.py SEED... [--machines 1 4] [--neurons 200000] [--duration 3000] [--resume]
+    python tools/benchmarks/forecasts.py SEED... [--machines 1 4] [--neurons 200000] [--resume]
 
 Machines are processes that share this host's cores. Each figure is given as foretold / measured.
 """

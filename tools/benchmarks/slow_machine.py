@@ -1,9 +1,10 @@
-"""Measure how much of its speed a run keeps if one of its four machines has half of its own. The ideal is 87.5%.
+"""Measure how much of its speed a run keeps if one of its four machines has half of its own.
 
     python tools/benchmarks/slow_machine.py MODEL [--cores 2] [--seconds 12]
 
-The machines are processes with cores of their own. The slow one shares each of its cores with a busy loop, or has half
-its cores taken away once it has begun. Speeds are from the commits of the second half of each run.
+The machines are processes with cores of their own. The slow one shares each of its cores with a busy loop,
+or has half its cores taken away once it has begun. Speeds are from the commits of the second half of each
+run. The ideal is 87.5%.
 """
 
 import argparse

@@ -35,7 +35,7 @@ const NEAR_SYNAPSE_NS: f64 = 25.0;
 /// Sorting a synapse into fresh memory.
 const STORE_NS: f64 = 18.0;
 /// Changing a plastic weight and passing it on, and making such a synapse.
-const PLASTIC_NS: f64 = 12.0;
+const PLASTIC_NS: f64 = 19.0;
 const PLASTIC_BUILD_NS: f64 = 50.0;
 
 pub fn neuron_ns(population: &Population) -> f64 {

@@ -23,6 +23,8 @@ pub struct PopulationCost {
     pub tile_neurons: u32,
     /// ...so on average this much is wasted at each end of the range that lies inside a tile.
     pub cut_tile_ns: f64,
+    /// The part of a neuron's cost, either way, that goes on synapses with a state.
+    pub ordered_ns: f64,
     /// The memory that one neuron's synapses take when they are stored.
     pub stored_bytes_each: f64,
 }
@@ -80,6 +82,7 @@ impl CostModel {
                     (stored_ns - blocks * lookups_ns) / all + lookups_ns / f64::from(MOST_NEURONS);
                 total.stored_bytes_each += blocks * memory::stored_bytes(network, spec, in_block) / all;
                 if spec.is_ordered {
+                    total.ordered_ns += stored_ns / all;
                     total.procedural.neuron_ns += stored_ns / all;
                     continue;
                 }

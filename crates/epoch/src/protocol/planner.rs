@@ -33,6 +33,8 @@ pub(crate) struct Planner<'a> {
     refused: BTreeMap<Vec<u64>, String>,
     /// What the last change of epoch cost.
     move_s: f64,
+    /// Each such change needs a save. All of its time counts, since a loss meanwhile rolls every machine back.
+    save_s: f64,
     rests_until: Instant,
     /// The windows since the balancer last looked, as one.
     unweighed: Option<Measured>,
@@ -57,6 +59,7 @@ impl<'a> Planner<'a> {
             plans_follow: None,
             refused: BTreeMap::new(),
             move_s: 0.0,
+            save_s: settings.window.time_of_a_save().as_secs_f64(),
             rests_until: Instant::now(),
             unweighed: None,
         }
@@ -165,7 +168,7 @@ impl<'a> Planner<'a> {
             synaptic_events,
             wall_s: (wall_s - storing_s).max(0.0),
             round_trips_s: links.collect(),
-            move_s: self.move_s,
+            move_s: self.move_s + self.save_s,
         };
         if let Some(earlier) = self.unweighed.take() {
             measured.steps.start = earlier.steps.start;

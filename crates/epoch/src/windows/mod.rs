@@ -37,6 +37,10 @@ const WINDOW_TIME: Duration = Duration::from_secs(1);
 /// A window lasts at least this many times as long as saving it holds the ranks up.
 const TIME_OVER_STALL: u32 = 25;
 
+/// Gigabytes on their way to a store can halve the speed of the ranks, by the cores and the links that they take. So such a
+/// state is on its way for at most one part in this many of the time.
+const TIME_OVER_SAVING: u32 = 5;
+
 /// A rate limit is checked on windows, and a runaway must not hide in the mean of a long one.
 const RATE_LIMIT_WINDOW_MS: f64 = 500.0;
 
@@ -67,7 +71,21 @@ impl WindowLength {
 
     /// The same for a run that is expected to lose so much time with each save. It is needed before the first is measured.
     pub fn with_saves_that_cost(self, cost: Duration) -> Self {
-        Self { time: self.time.map(|time| time.max(cost.saturating_mul(TIME_OVER_STALL))), ..self }
+        self.lasting(cost.saturating_mul(TIME_OVER_STALL))
+    }
+
+    /// The same for one whose state is expected to take so long to reach the store.
+    pub fn with_saves_that_take(self, saving: Duration) -> Self {
+        self.lasting(saving.saturating_mul(TIME_OVER_SAVING))
+    }
+
+    fn lasting(self, least: Duration) -> Self {
+        Self { time: self.time.map(|time| time.max(least)), ..self }
+    }
+
+    /// How long a save is taken to last. It is zero unless the state is large.
+    pub(crate) fn time_of_a_save(self) -> Duration {
+        self.time.unwrap_or_default().saturating_sub(WINDOW_TIME) / TIME_OVER_SAVING
     }
 
     /// Windows of so many steps, whatever the clock says.

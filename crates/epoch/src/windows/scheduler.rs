@@ -5,7 +5,9 @@ use std::time::Duration;
 use ranvier_model::Step;
 use tokio::time::Instant;
 
-use super::{Position, Schedule, TIME_OVER_STALL, WINDOW_TIME, WindowLength, multiple_after};
+use super::{
+    Position, Schedule, TIME_OVER_SAVING, TIME_OVER_STALL, WINDOW_TIME, WindowLength, multiple_after,
+};
 use crate::OPEN_END;
 
 /// A stall that came from a passing fault of the store must not make the next window last for hours.
@@ -62,6 +64,10 @@ struct UsualTime([Duration; 2]);
 impl UsualTime {
     fn add(&mut self, time: Duration) {
         self.0 = [time, self.0[0]];
+    }
+
+    fn latest(self) -> Duration {
+        self.0[0]
     }
 
     fn get(self) -> Duration {
@@ -157,7 +163,11 @@ impl WindowScheduler {
             self.saving_time.add(now - began);
         }
         let last_time = self.least_time.max(self.length.time.unwrap_or_default());
-        self.least_time = (TIME_OVER_STALL * stall).min(MOST_GROWTH * last_time.max(self.saving_time.get()));
+        // A small state costs nothing while it waits for a slow store.
+        let saving =
+            if self.length.time_of_a_save().is_zero() { Duration::ZERO } else { self.cycle_time.latest() };
+        let wanted = (TIME_OVER_STALL * stall).max(TIME_OVER_SAVING * saving);
+        self.least_time = wanted.min(MOST_GROWTH * last_time.max(self.saving_time.get()));
     }
 
     /// Brings the schedule up to date.

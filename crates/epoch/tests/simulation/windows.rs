@@ -124,6 +124,17 @@ fn dear_saves_are_far_apart_from_the_start_and_from_the_end() {
 }
 
 #[test]
+fn a_large_state_is_on_its_way_for_a_fifth_of_the_time_once_a_save_has_been_timed() {
+    scenario(Physics { until: 20_000, ..QUICK }, async |world| {
+        world.medium.disk().weather.part_time = 2 * SECOND;
+        let window = by_clock(3).window.with_saves_that_take(SECOND);
+        computing_time(world, &Settings { window, until: 20_000, ..by_clock(3) }).await;
+        let gaps = gaps_after(world, 0).await;
+        assert!(gaps.len() > 2 && gaps.iter().all(|gap| (8 * SECOND..22 * SECOND).contains(gap)), "{gaps:?}");
+    });
+}
+
+#[test]
 fn a_rank_that_depends_on_no_other_stays_a_few_seconds_ahead_of_the_slowest() {
     scenario(QUICK, async |world| {
         // With more machines than neurons, some have nothing to wait for.

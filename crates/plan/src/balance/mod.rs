@@ -272,8 +272,8 @@ impl<'a> Balancer<'a> {
             (Outlook::new(&present.costs, phases), Vec::from_iter(present.layout.segments()));
         let forecaster = outlook.forecaster(&self.graph, &present.layout.groups, &present.machines, &held);
         let plan = forecaster.best_plan(&self.options, memory);
-        let saving_s =
-            (1.0 - LEAST_GAIN) * forecaster.stepping_s(&present.layout) - forecaster.stepping_s(&plan.layout);
+        let doubt_s = LEAST_GAIN * forecaster.stepping_s(&present.layout);
+        let saving_s = forecaster.run_s(&present.layout) - doubt_s - forecaster.run_s(&plan.layout);
         (saving_s > REPAYMENT * window.move_s && memory.fits(&plan)).then_some(ProposedPlan { plan, at })
     }
 

@@ -8,6 +8,9 @@ use crate::graph::PopulationGraph;
 use crate::placement::ALIGNMENT;
 use crate::{Costs, Machine};
 
+/// A rank with peers takes only a few steps at a time. Its batches of plastic events are short, and cost so much more.
+const SHORT_BATCHES: f64 = 0.9;
+
 pub(crate) struct Workload {
     populations: Vec<PopulationWork>,
     /// Ranges of neurons that cost alike, ascending.
@@ -41,13 +44,15 @@ impl Workload {
             prices().map(|(cost, it)| cost.stored_bytes_each * it.neurons.len() as f64).sum();
         let may_store =
             2.0 * stored_bytes <= machines.iter().map(|machine| machine.memory_bytes as f64).sum();
+        let has_peers = machines.iter().map(|machine| machine.ranks).sum::<u32>() > 1;
+        let surcharge = if has_peers { SHORT_BATCHES } else { 0.0 };
         let populations = prices().map(|(cost, population)| {
             let is_stored = may_store && cost.stored.neuron_ns < cost.procedural.neuron_ns;
             let (line, cut_tile_ns) =
                 if is_stored { (cost.stored, 0.0) } else { (cost.procedural, cost.cut_tile_ns) };
             PopulationWork {
                 neurons: population.neurons.clone(),
-                neuron_s: 1e-9 * line.neuron_ns,
+                neuron_s: 1e-9 * (line.neuron_ns + surcharge * cost.ordered_ns),
                 piece_s: 1e-9 * line.fixed_ns.max(cost.stored.fixed_ns),
                 tile_neurons: if is_stored { 1 } else { cost.tile_neurons },
                 cut_tile_s: 1e-9 * cut_tile_ns,

@@ -23,6 +23,10 @@ const DETECTION_S: f64 = 2.0;
 /// Sending a batch to another machine and receiving one from it take a core so long.
 const PEER_S: f64 = 30e-6;
 
+/// A machine with more than this many times its share of the state holds up every save, load and recovery, by more than any
+/// forecast of a store can tell.
+const MOST_UNEVENNESS: f64 = 1.3;
+
 /// How long the parts of a run are expected to take.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct RunTimes {
@@ -129,7 +133,7 @@ impl RunForecaster<'_> {
         self.least(layouts, |layout| self.run_s(layout), options, memory).unwrap_or(plain)
     }
 
-    /// The plan of that one of the `layouts` which fits and has the least `score`.
+    /// The plan of that one of the `layouts` which fits, is even enough or else the most even, and has the least `score`.
     fn least(
         &self,
         layouts: Vec<Layout>,
@@ -137,12 +141,25 @@ impl RunForecaster<'_> {
         options: &Options,
         memory: &dyn Memory,
     ) -> Option<Plan> {
-        let mut scored = Vec::from_iter(layouts.into_iter().map(|layout| (score(&layout), layout)));
-        scored.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let score = |layout: Layout| (self.unevenness(&layout).max(MOST_UNEVENNESS), score(&layout), layout);
+        let mut scored = Vec::from_iter(layouts.into_iter().map(score));
+        scored.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
         scored
             .into_iter()
-            .map(|(_, layout)| Plan::of(&self.mean, layout, options))
+            .map(|(.., layout)| Plan::of(&self.mean, layout, options))
             .find(|plan| memory.fits(plan))
+    }
+
+    /// The most state that a working machine has for its power, over the mean. That of light neurons counts as even.
+    fn unevenness(&self, layout: &Layout) -> f64 {
+        if !self.burdens.are_dear(self.mean.graph, self.mean.machines) {
+            return 1.0;
+        }
+        let states = self.by_machine(&self.burdens_by_rank(&Vec::from_iter(layout.segments())));
+        let working = zip(states, self.mean.machines).map(|(it, machine)| (it.state_bytes, machine.power()));
+        let working = Vec::from_iter(working.filter(|&(bytes, _)| bytes > 0.0));
+        let (bytes, power) = working.iter().fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        greatest(working.iter().map(|(bytes, power)| bytes / power)) * power / bytes
     }
 
     pub fn times(&self, layout: &Layout) -> RunTimes {
@@ -175,7 +192,7 @@ impl RunForecaster<'_> {
     }
 
     /// From now to the last commit. A cluster is taken to lose one machine.
-    fn run_s(&self, layout: &Layout) -> f64 {
+    pub fn run_s(&self, layout: &Layout) -> f64 {
         let (times, all) = (self.times(layout), self.burdens_by_rank(&Vec::from_iter(layout.segments())));
         self.taking_up_s(&self.new_in(layout))
             + times.stepping_s

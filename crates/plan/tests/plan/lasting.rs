@@ -52,7 +52,7 @@ fn a_network_that_learns_is_even_in_time_and_memory_wherever_its_hot_spot_is_and
         let network = learning_network(seed, areas, 4);
         let mut world = world(&network, 32);
         let figures = (working(&world.plan), unevenness(&network, &world.plan), imbalance(&mut world));
-        assert!(figures.0 == 32 && figures.1 < 1.4 && figures.2 < 1.4, "{figures:?} with {areas} areas");
+        assert!(figures.0 == 32 && figures.1 < 1.35 && figures.2 < 1.4, "{figures:?} with {areas} areas");
         assert_eq!(world.run(f64::INFINITY), 0);
     }
 }

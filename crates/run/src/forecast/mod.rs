@@ -15,7 +15,7 @@ use serde::Serialize;
 use self::calibration::measure_work_factor;
 use self::dry_run::DryRunTask;
 pub use self::dry_run::{DRY_RUN_COMMAND, DryRun, serve_dry_run};
-use crate::resources::{LayoutRequest, Need, Resources, end_step, saving_cost};
+use crate::resources::{LayoutRequest, Need, Resources, end_step, window_for_state};
 use crate::results::mib;
 use crate::{Error, host};
 
@@ -132,10 +132,10 @@ impl RunEstimate {
             measure_work_factor(resources.machine.ranks.saturating_mul(resources.machine.threads))?;
         let times = plan.times(network, *steps, work_factor);
         let step_s = times.stepping_s / f64::from(*steps);
-        let window_steps = window
-            .with_saves_that_cost(saving_cost(network, &resources.machine, plan.machines().len() as u32))
-            .expected_steps(step_s.recip(), Duration::from_secs_f64(times.saving_s))
-            .min(*steps);
+        let window_steps =
+            window_for_state(*window, network, &resources.machine, plan.machines().len() as u32, false)
+                .expected_steps(step_s.recip(), Duration::from_secs_f64(times.saving_s))
+                .min(*steps);
         let uncommitted_s =
             (step_s * f64::from(window_steps) / 2.0 + times.saving_s).min(times.stepping_s / 2.0);
         Ok(Forecast {

@@ -35,7 +35,7 @@ use crate::host::address;
 use crate::local_ranks::MpiNode;
 use crate::resources::{
     HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes, parts_in_flight,
-    saving_cost,
+    window_for_state,
 };
 
 /// How often a store that is away is asked again.
@@ -90,8 +90,13 @@ impl Launch {
             if settings.until == OPEN_END { experiment.change_at.unwrap_or(0) + 1 } else { settings.until };
         let resources = Resources::new(&network, &self.layout, longest_window, end)?;
         network.index_lists()?;
-        let cost = saving_cost(&network, &resources.machine, self.layout.machines);
-        settings.window = settings.window.with_saves_that_cost(cost);
+        settings.window = window_for_state(
+            settings.window,
+            &network,
+            &resources.machine,
+            self.layout.machines,
+            !store.is_directory(),
+        );
         settings.part_bytes = part_bytes(&resources.machine);
         settings.parts_in_flight = parts_in_flight(&resources.machine, self.layout.machines);
         settings.handover_memory =

@@ -11,7 +11,7 @@ use std::slice;
 use std::time::Duration;
 
 use ranvier_engine::{ARCHIVED_SPIKE_BYTES, TracedSources};
-use ranvier_epoch::PARTS_IN_FLIGHT;
+use ranvier_epoch::{PARTS_IN_FLIGHT, WindowLength};
 use ranvier_model::{Network, NeuronId, Payload, Sample, Spike, Step};
 use ranvier_plan::Machine;
 use ranvier_store::PART_BYTES;
@@ -50,13 +50,24 @@ const SAVING_CORE_S: f64 = 2e-9;
 /// ...and so much more of the run, since all threads wait for one that saving has pushed off its core.
 const SAVING_DELAY_S: f64 = 0.1e-9;
 
-/// About how much longer a run takes for one more save, if so many `machines` like this one share its state.
-pub fn saving_cost(network: &Network, machine: &Machine, machines: u32) -> Duration {
+/// Until it is measured, S3 is taken to give each machine the first rate, and a few machines the second together.
+const S3_BYTES_PER_S: [f64; 2] = [5e7, 4e8];
+
+/// Lengthens a `window` by what a save will cost, if so many `machines` like this one share the state.
+pub fn window_for_state(
+    window: WindowLength,
+    network: &Network,
+    machine: &Machine,
+    machines: u32,
+    is_on_s3: bool,
+) -> WindowLength {
     let silent = vec![0.0; network.populations.len()];
     let bytes = StateSizes::of(network, &silent, &silent)
         .bytes(network, slice::from_ref(&(0..network.neuron_count())));
     let byte_s = SAVING_DELAY_S + SAVING_CORE_S / f64::from(machine.cores.max(1));
-    Duration::from_secs_f64(byte_s * bytes / f64::from(machines))
+    let window = window.with_saves_that_cost(Duration::from_secs_f64(byte_s * bytes / f64::from(machines)));
+    let bytes_per_s = (S3_BYTES_PER_S[0] * f64::from(machines)).max(S3_BYTES_PER_S[1]);
+    if is_on_s3 { window.with_saves_that_take(Duration::from_secs_f64(bytes / bytes_per_s)) } else { window }
 }
 
 /// The size of a machine's files.

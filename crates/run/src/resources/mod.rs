@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
 pub use self::buffers::{
-    kept_state_bytes, part_bytes, parts_in_flight, piece_bytes, sample_bytes_a_step, saving_cost,
-    streamed_bytes,
+    kept_state_bytes, part_bytes, parts_in_flight, piece_bytes, sample_bytes_a_step, streamed_bytes,
+    window_for_state,
 };
 use self::description::DescriptionMemory;
 pub use self::handover::HandoverEstimate;
