@@ -39,6 +39,7 @@ from ranvier.rules import (
     PairwiseBernoulli,
     Rule,
 )
+from ranvier.signals import BinnedSignal
 from ranvier.simulation import Simulation
 from ranvier.statistics import Statistics
 from ranvier.stimulation import Stimulation
@@ -59,6 +60,7 @@ from ranvier.weights import WeightHistograms, WeightTraces
 __all__ = [
     "AllToAll",
     "Assembly",
+    "BinnedSignal",
     "Connectivity",
     "Current",
     "DamagedStoreError",

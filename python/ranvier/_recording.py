@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from numbers import Real
 from typing import TypeAlias
 
@@ -14,6 +14,9 @@ from ranvier.errors import ModelError
 
 Recording: TypeAlias = str | Iterable[str] | Mapping[str, int | Indices]
 """The names of variables, to record them of all neurons. Or for each name, of which neurons."""
+
+SignalTerms: TypeAlias = Callable[[Set[str]], Mapping[str, Tree]]
+"""Gives what each of some signals sums, from the names of a neuron model's variables and parameters."""
 
 
 def recording(
@@ -66,3 +69,26 @@ def _traced(whose: int | Indices) -> object:
     if isinstance(whose, bool | np.bool_):
         return indices_tree(slice(None)) if whose else 0
     return 0 if is_empty(whose) else indices_tree(whose)
+
+
+def signal_terms(name: str, mean: str | None, total: str | None, bin: float | None) -> SignalTerms:
+    """Spell one signal, which is the same for any neuron model."""
+    if name == "spikes" or not isinstance(name, str):
+        raise ModelError(f'a signal cannot be called {name!r}; give it another name, such as "rate"')
+    if (mean is None) == (total is None):
+        raise ModelError('a signal is either a mean or a sum; give one of them, as in mean="V_m"')
+    return lambda _: {name: given(mean=mean, sum=total, bin=bin)}
+
+
+def lfp_terms(bin: float | None, known: Set[str]) -> dict[str, Tree]:
+    """Spell the two signals of an LFP, for a model with these variables and parameters."""
+    if {"I_syn_ex", "I_syn_in"} <= known:
+        current = "abs(I_syn_{0})"
+    elif {"g_ex", "g_in", "E_ex", "E_in", "V_m"} <= known:
+        current = "abs(g_{0} * (E_{0} - V_m))"
+    else:
+        raise ModelError(
+            "this neuron model has neither I_syn_ex and I_syn_in nor g_ex and g_in; "
+            'give `record_signal` the sizes of its currents, as "lfp_ex" and "lfp_in"'
+        )
+    return {f"lfp_{sign}": given(sum=current.format(sign), bin=bin) for sign in ("ex", "in")}

@@ -13,6 +13,7 @@ from ranvier._recorded import Trace
 from ranvier.activity import Samples
 from ranvier.errors import UsageError
 from ranvier.population import Population, Selection, bounds, hold_any, name_of, select, terms
+from ranvier.signals import BinnedSignal
 
 
 def samples_of(
@@ -41,6 +42,20 @@ def samples_of(
         steps, neurons, values = read(variable := min(names, default=variable))
     span = run._clock.ms(after), run._clock.ms(through)
     return Samples(steps, neurons, chosen, *span, run.dt, values, variable, min(units, default=""))
+
+
+def signal_of(run: OpenedRun, name: str, selection: Selection, span: tuple[int, int]) -> BinnedSignal:
+    """Read a signal. An area or a pattern stands for those of its populations that have it."""
+    wanted = None if selection is None else terms(selection)
+    names, chosen = list(run.populations), select(run.populations, wanted)
+    if not chosen or any(len(it) < len(run.populations[it.name]) for it in chosen):
+        raise UsageError("a signal is read of whole populations; a part is chosen when it is recorded")
+    index_of = {name: index for index, name in enumerate(names)}
+    groups = [[index_of[it.name] for it in select(run.populations, term)] for term in wanted or []]
+    edges, rows = run._log.signal(*span, name, groups)
+    return BinnedSignal(
+        name, [names[it[0]] for it in rows], edges, np.stack([it[2] for it in rows]), rows[0][1]
+    )
 
 
 def neurons_of(traces: list[Trace]) -> list[int]:

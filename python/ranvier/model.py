@@ -17,7 +17,7 @@ from ranvier import _connecting, _native, _overrides
 from ranvier._assignments import with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
-from ranvier._recording import Recording, by_variable, recording, with_recording
+from ranvier._recording import Recording, SignalTerms, by_variable, recording, with_recording
 from ranvier._saving import save_text
 from ranvier._setting import make_initial, set_values
 from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_json
@@ -406,12 +406,19 @@ class Model(Contents):
     def _set(self, neurons: Neurons, values: Mapping[str, object]) -> None:
         set_values(self, neurons, values)
 
-    def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None:
+    def _record(
+        self, neurons: Neurons, variables: Recording, interval: float | None, terms: SignalTerms | None = None
+    ) -> None:
         # An iterator would be used up by the first member of a union.
         members, variables, records = self._members(neurons), by_variable(variables), {}
         for part in select(self._populations, members):
             entry = self._entries[part.name]
             record = with_recording(entry, variables, part._spelt, interval)["record"]
+            if terms:
+                known = names_of(self, part.name)
+                record |= {
+                    it: record[it] | more for it, more in terms(known.variables | known.params).items()
+                }
             [alone] = self._stand_ins([part.name], with_positions=isinstance(part._choice, Mask))
             records[part.name] = self._checked_alone([{**alone, "record": record}])["populations"][0][
                 "record"

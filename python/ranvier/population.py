@@ -7,7 +7,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate, groupby
 from typing import Protocol, Self, TypeAlias
 
@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._indices import Indices, Places, as_array, as_index, ascends, chosen, follows_size, taken
-from ranvier._recording import Recording
+from ranvier._recording import Recording, SignalTerms, lfp_terms, signal_terms
 from ranvier._tree import Tree, to_json
 from ranvier.errors import UnknownNameError, UsageError
 from ranvier.spatial.masks import Mask
@@ -33,7 +33,9 @@ class _Owner(Protocol):
 
     def _get(self, part: Population, name: str) -> NDArray[np.float64]: ...
     def _set(self, neurons: Neurons, values: Mapping[str, object]) -> None: ...
-    def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None: ...
+    def _record(
+        self, neurons: Neurons, variables: Recording, interval: float | None, terms: SignalTerms | None = None
+    ) -> None: ...
 
 
 @dataclass
@@ -186,6 +188,32 @@ class Population:
             interval: The time between samples, in ms. The default is `dt`.
         """
         self._own_model()._record(self, variables, interval)
+        return self
+
+    def record_signal(
+        self,
+        name: str,
+        *,
+        mean: str | None = None,
+        sum: str | None = None,
+        bin: float | None = None,
+        interval: float | None = None,
+    ) -> Self:
+        """Record a [signal](signals.md) of these neurons, as in `E.record_signal("rate", mean="spikes")`.
+
+        Args:
+            name: By which `Run.signal` reads it.
+            mean: `"spikes"`, for a rate in Hz, or an expression in variables and parameters.
+            sum: The same, but not divided by the number of neurons. Spikes are then counted.
+            bin: In ms. The default is 1.
+            interval: The time between the samples whose mean a bin shows. The default is at most 1 ms.
+        """
+        self._own_model()._record(self, name, interval, signal_terms(name, mean, sum, bin))
+        return self
+
+    def record_lfp(self, *, bin: float | None = None, interval: float | None = None) -> Self:
+        """Record the two signals of synaptic currents that `Run.lfp` needs."""
+        self._own_model()._record(self, ["lfp_ex", "lfp_in"], interval, partial(lfp_terms, bin))
         return self
 
     @property

@@ -20,16 +20,18 @@ from ranvier import _command
 from ranvier._counting import rates_of, statistics_of
 from ranvier._lists import point_to_store
 from ranvier._replaying import ReplayableRun
-from ranvier._sampling import neurons_of, samples_of
+from ranvier._sampling import neurons_of, samples_of, signal_of
 from ranvier._saving import save_copy
 from ranvier._temporary import TemporaryStore
 from ranvier._tree import parse
+from ranvier._units import plain
 from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window, epochs_of, windows_of
 from ranvier.model import Model, Synapses
-from ranvier.population import Selection, bounds, select
+from ranvier.population import Selection, bounds, select, terms
 from ranvier.report import Report
+from ranvier.signals import BinnedSignal, lfp_of
 from ranvier.statistics import Statistics
 from ranvier.weights import WeightHistograms, WeightTraces
 
@@ -188,6 +190,26 @@ class Run(ReplayableRun):
     ) -> Samples:
         """Read a variable that the model asked for with `record`, as `voltages` reads `V_m`."""
         return samples_of(self, variable, populations, start, stop)
+
+    def signal(
+        self, name: str, populations: Selection = None, start: float | None = None, stop: float | None = None
+    ) -> BinnedSignal:
+        """Read a [signal](signals.md) of those populations that have it, in the bins within the range."""
+        return signal_of(self, name, populations, self._span(start, stop))
+
+    def lfp(
+        self,
+        populations: Selection = None,
+        start: float | None = None,
+        stop: float | None = None,
+        *,
+        delay: float = 6.0,
+        weight: float = 1.65,
+    ) -> BinnedSignal:
+        """Return the [LFP proxy](signals.md#lfp) of Mazzoni et al. (2015), from what `record_lfp` kept."""
+        span, chosen = self._span(start, stop), None if populations is None else terms(populations)
+        excitatory, inhibitory = (signal_of(self, it, chosen, span) for it in ("lfp_ex", "lfp_in"))
+        return lfp_of(excitatory, inhibitory, plain(delay, "ms"), weight)
 
     def rates(
         self,

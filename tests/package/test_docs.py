@@ -25,6 +25,7 @@ from .support import ROOT
         "short-term.md",
         "synapses.md",
         "statistics.md",
+        "signals.md",
         "sweeps.md",
         "runs.md",
     ],

@@ -80,6 +80,7 @@ fn dispatch(
         CliCommand::Voltages(args) => block_on(commands::voltages(args)),
         CliCommand::Samples(args) => block_on(commands::samples(args)),
         CliCommand::Replay(args) => block_on(commands::replay(args)),
+        CliCommand::Signal(args) => block_on(commands::signal(args)),
         CliCommand::Statistics(args) => block_on(commands::statistics(args)),
         CliCommand::Synapses(args) => block_on(commands::synapses(args)),
         CliCommand::Positions(args) => block_on(commands::positions(args)),

@@ -110,7 +110,7 @@ pub trait Engine: Send {
     fn check_loaded(&self) -> Result<(), StateError>;
 
     /// What was recorded since the last call: for each of `Network::recorded_variables` and then of
-    /// `Network::weight_records`, its samples by step and then by neuron.
+    /// `Network::weight_records`, its samples by step and then by neuron. The partial sums of `Network::signal_kinds` follow.
     fn take_samples(&mut self) -> Vec<Vec<Sample>>;
 
     /// Counts and times.

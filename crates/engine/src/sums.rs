@@ -31,9 +31,9 @@ impl Sums {
         self.column(receptor)
     }
 
-    /// The sum of one neuron.
-    pub(crate) fn get(&self, receptor: usize, neuron: usize) -> i64 {
-        bytemuck::cast_slice(&self.lines)[receptor * self.stride + neuron]
+    /// The same, only to read.
+    pub(crate) fn get(&self, receptor: usize) -> &[i64] {
+        &bytemuck::cast_slice(&self.lines)[receptor * self.stride..][..self.stride]
     }
 
     /// A receptor's sums, for changing only those of the targets of some `entries`.

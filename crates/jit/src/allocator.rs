@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use crate::code::{Constant, Register};
+use crate::register::{Constant, Register};
 use crate::trace::{NodeKind, TraceNode};
 use crate::vector::Binary;
 use crate::x86::{Address, Area, Assembler, FusedForm, InstructionSet, Location};

@@ -1,32 +1,15 @@
-//! Machine code in executable memory, and the registers that it works on.
+//! Machine code in executable memory.
 
 use fearless_simd::Level;
 use memmap2::{Mmap, MmapMut};
 
 use crate::allocator;
+use crate::register::{Constant, LANES, Register};
 use crate::trace::Trace;
 use crate::x86::{Assembler, InstructionSet};
 
-/// The most lanes that one call works on. The registers of a large model then just fit the fastest cache.
-pub const LANES: usize = 64;
-
 /// There is a function for each of these numbers of vectors. The most keep a core busy, and the fewest end soonest.
 const VECTORS: [usize; 3] = [1, 2, 4];
-
-/// One number for each lane.
-#[derive(Clone, Copy)]
-#[repr(C, align(64))]
-pub struct Register(pub [f64; LANES]);
-
-impl Default for Register {
-    fn default() -> Self {
-        Self([0.0; LANES])
-    }
-}
-
-/// The bits of a number, in each lane of the widest vector.
-#[repr(C, align(64))]
-pub struct Constant([u64; 8]);
 
 /// A [`Trace`], compiled for this CPU.
 pub struct MachineCode {

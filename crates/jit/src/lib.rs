@@ -11,10 +11,12 @@
 
 mod allocator;
 mod code;
+mod register;
 mod trace;
 mod vector;
 mod x86;
 
-pub use code::{LANES, MachineCode, Register};
+pub use code::MachineCode;
+pub use register::{LANES, Register};
 pub use trace::{Trace, Traced};
 pub use vector::{Binary, Comparison, Condition, Term, Unary, Vector};

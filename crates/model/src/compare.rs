@@ -235,7 +235,15 @@ impl FactList {
             let (count, interval_ms) = (trace.neurons.len(), network.time_ms(trace.interval_steps));
             format!("{} of {count} neurons (digest {}) every {interval_ms} ms", trace.variable, digest(local))
         });
-        self.add(Aspect::Recording, "record", joined(traces, " and "));
+        let signals = population.signals.iter().map(|signal| {
+            let what = signal.sampled.as_ref().map_or("spikes".to_owned(), |it| {
+                format!("{} every {} ms", it.formula.text(), network.time_ms(it.interval_steps))
+            });
+            let (how, bin_ms) =
+                (if signal.is_mean { "mean" } else { "sum" }, network.time_ms(signal.bin_steps));
+            format!("{}, the {how} over {} of {what} in bins of {bin_ms} ms", signal.name, signal.neurons)
+        });
+        self.add(Aspect::Recording, "record", joined(traces.chain(signals), " and "));
         let names = population.dynamics.state_variables();
         let assignments =
             population.assignments.iter().map(|StateAssignment { step, variable, neurons, value }| {

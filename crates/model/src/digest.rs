@@ -18,6 +18,11 @@ impl Digest {
         Self(u128::from(hash(0x243f_6a88_85a3_08d3)) << 64 | u128::from(hash(0x1319_8a2e_0370_7344)))
     }
 
+    /// The digest of so many copies of its items.
+    pub fn times(self, copies: i128) -> Self {
+        Self(self.0.wrapping_mul(copies.cast_unsigned()))
+    }
+
     /// Half of its bits.
     pub(crate) fn short(self) -> u64 {
         self.0 as u64

@@ -66,7 +66,7 @@ fn shape(name: &str, key: &str) -> Json {
         ("population", "assignments") => list_of(table("assignment", schema::ASSIGNMENT)),
         ("population", "record") => {
             let mut record = table("record", schema::RECORD);
-            record["additionalProperties"] = table("trace", schema::TRACE);
+            record["additionalProperties"] = table("trace", schema::POPULATION_SIGNAL);
             record
         }
         ("record", "spikes") => table("spikes", schema::RECORDED_PART),

@@ -76,6 +76,7 @@ pub(crate) const PART: Keys = &["population", "neurons"];
 pub(crate) const RECORDED_PART: Keys = &["neurons"];
 pub(crate) const SLICE: Keys = &["start", "stop", "step"];
 pub(crate) const RECORD: Keys = &["spikes", "V_m"];
+pub(crate) const POPULATION_SIGNAL: Keys = &["neurons", "interval", "mean", "sum", "bin"];
 pub(crate) const TRACE: Keys = &["neurons", "interval"];
 pub(crate) const PROJECTION: Keys = &[
     "source",
@@ -239,7 +240,8 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["populations", "assignments"] => ASSIGNMENT,
         ["populations", "record"] if is_source => &["spikes"],
         ["populations", "record"] => RECORD,
-        ["populations", "record", _] => TRACE,
+        ["populations", "record", "spikes" | "V_m"] => TRACE,
+        ["populations", "record", _] => POPULATION_SIGNAL,
         ["neuron_models", _] => NEURON_MODEL,
         ["synapse_models", _] => SYNAPSE_MODEL,
         ["neuron_models" | "synapse_models", _, "weights"] => WEIGHTS,

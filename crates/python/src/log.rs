@@ -11,7 +11,7 @@ use pyo3::types::PyDict;
 use pythonize::{depythonize, pythonize};
 use ranvier_model::{Digest, NeuronId, Population, Sample, Spike, Step, Trace};
 use ranvier_run::{Results, StatusReport};
-use ranvier_statistics::{NeuronGroup, Statistics};
+use ranvier_statistics::{NeuronGroup, SignalSeries, Statistics};
 use ranvier_store::{
     Alike, Commit, ExpectedRun, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId,
     Store,
@@ -28,6 +28,7 @@ use crate::weights::ChosenWeights;
 /// A NumPy array of one dimension. It takes over a vector without a copy.
 type Array<'py, T> = Bound<'py, PyArray1<T>>;
 
+type SignalRow<'py> = (usize, String, Array<'py, f64>);
 type TraceInfo = (String, String, Vec<NeuronId>);
 
 /// The log as far as it has been read. Threads may share it.
@@ -268,6 +269,26 @@ impl Log {
             Ok(Statistics::of(&self.store()?, &log, after..through, &groups, binning).await?)
         })?;
         Ok(crate::statistics::to_dict(py, statistics)?)
+    }
+
+    /// A signal of some groups of `populations` in the steps `(after, through]`: the edges of its bins, and the index, the unit and the
+    /// values of each population.
+    fn signal<'py>(
+        &self,
+        py: Python<'py>,
+        after: Step,
+        through: Step,
+        name: &str,
+        populations: Vec<Vec<usize>>,
+    ) -> Result<(Array<'py, f64>, Vec<SignalRow<'py>>)> {
+        let log = self.summary(py);
+        let all = wait(py, async || {
+            Ok(SignalSeries::table(&self.store()?, &log, after..through, name, &populations).await?)
+        })?;
+        let all = all.map_err(ranvier_run::Error::Refused)?;
+        let edges = Vec::from_iter(all[0].edges().map(|step| log.header().time_grid().ms(step)));
+        let rows = all.into_iter().map(|it| (it.population, it.signal.unit, it.values.into_pyarray(py)));
+        Ok((edges.into_pyarray(py), rows.collect()))
     }
 
     /// The plastic synapses between some neurons, as far as the log has been read.

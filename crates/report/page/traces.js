@@ -1,17 +1,18 @@
-// The recorded variables of a few neurons, one variable at a time.
+// The recorded variables of a few neurons, and the signals of a few populations, one variable at a time.
 
-function showTraces(section, variables, dtMs) {
+function showTraces(section, variables, dtMs, what) {
   if (!variables.length) return section.remove();
   choices(section, variables, variables[0], ({ name }) => name, (variable, stage) => {
     const { name, unit, from_ms, to_ms, recorded, lines } = variable;
     const values = lines.flatMap(({ points }) => points.map(([, value]) => value));
     if (!values.length) return caption(stage, `No sample of ${name} is committed in this span of time.`);
-    const who = lines.length < recorded ? `${lines.length} of the ${amount(recorded)} recorded neurons` : "";
+    const who = lines.length < recorded ? `${lines.length} of the ${amount(recorded)} recorded ${what}s` : "";
     caption(
       stage,
-      `${name} of ${who || counted(recorded, "recorded neuron")}, from ${exact(from_ms)} to ${exact(to_ms)} ms.`,
+      `${name} of ${who || counted(recorded, `recorded ${what}`)}, from ${exact(from_ms)} to ${exact(to_ms)} ms.`,
     );
-    const colours = [BLUE, RED, TEAL], labels = lines.map((line) => `${line.population}, neuron ${line.neuron}`);
+    const colours = [BLUE, RED, TEAL];
+    const labels = lines.map(({ population, neuron }) => population + (neuron === null ? "" : `, neuron ${neuron}`));
     figure(stage, `Traces of ${name}`, { height: 280 }, (plot) => {
       const y = plot.yAxis([Math.min(...values), Math.max(...values)], unit ? `${name} (${unit})` : name);
       const x = plot.xAxis([from_ms, to_ms], "time (ms)");
@@ -29,4 +30,5 @@ function showTraces(section, variables, dtMs) {
   });
 }
 
-showTraces(document.getElementById("traces"), report.traces, report.summary.dt_ms);
+showTraces(document.getElementById("traces"), report.traces, report.summary.dt_ms, "neuron");
+showTraces(document.getElementById("signals"), report.signals, report.summary.dt_ms, "population");

@@ -12,6 +12,7 @@ mod model;
 mod ranks;
 mod raster;
 mod rates;
+mod signals;
 mod space;
 mod statistics;
 mod summary;
@@ -63,6 +64,7 @@ pub async fn page(selection: &Selection, history: &History) -> Result<String, Re
         "space": space::Space::of(selection, &network).await?,
         "statistics": statistics::StatisticsFigure::of(selection).await?,
         "traces": traces::TraceFigure::all(selection, &network).await?,
+        "signals": signals::figures(selection).await?,
         "weights": weights::WeightFigure::all(selection, &network).await?,
         "wiring": wiring::WiringFigure::of(selection, &network).await?,
         "model": model::Description::of(selection.model(), &network),

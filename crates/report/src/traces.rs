@@ -11,28 +11,29 @@ use crate::budget::MOST_SAMPLES_READ;
 use crate::labels::rounded;
 
 const LONGEST_MS: f64 = 1000.0;
-const MOST_VARIABLES: usize = 16;
-const MOST_NEURONS: usize = 3;
+pub const MOST_VARIABLES: usize = 16;
+pub const MOST_LINES: usize = 3;
 /// A line keeps the lowest and the highest sample of each of so many bins, so that no action potential is lost.
-const BINS: Step = 500;
+pub const BINS: Step = 500;
 
 #[derive(Serialize)]
 pub struct TraceFigure {
-    name: String,
-    unit: String,
-    from_ms: f64,
-    to_ms: f64,
+    pub name: String,
+    pub unit: String,
+    pub from_ms: f64,
+    pub to_ms: f64,
     /// Of how many of the selection's neurons it was recorded.
-    recorded: usize,
-    lines: Vec<TraceLine>,
+    pub recorded: usize,
+    pub lines: Vec<TraceLine>,
 }
 
 #[derive(Serialize)]
-struct TraceLine {
-    population: String,
-    neuron: NeuronId,
+pub struct TraceLine {
+    pub population: String,
+    /// `None` for a signal of the population.
+    pub neuron: Option<NeuronId>,
     /// Each is the steps since `from_ms`, and the value.
-    points: Vec<(Step, f64)>,
+    pub points: Vec<(Step, f64)>,
 }
 
 impl TraceFigure {
@@ -60,18 +61,19 @@ impl TraceFigure {
     ) -> Result<Self, StoreError> {
         let span = affordable_end(selection, network, traces);
         let recorded: Vec<_> = traces.iter().flat_map(|trace| &trace.neurons).copied().collect();
-        let shown = recorded.len().min(MOST_NEURONS);
+        let shown = recorded.len().min(MOST_LINES);
         let line = |nth: usize| {
             let neuron = recorded[nth * (recorded.len() - 1) / (shown - 1).max(1)];
             let population = network.populations[network.population_of(neuron)].name.clone();
-            TraceLine { population, neuron, points: Vec::new() }
+            TraceLine { population, neuron: Some(neuron), points: Vec::new() }
         };
         let mut lines: Vec<_> = (0..shown).map(line).collect();
 
         let mut reader = selection.read::<Sample>(span.clone()).of_variable(&traces[0].variable, number);
         while let Some(batch) = reader.next_batch().await? {
             for line in &mut lines {
-                let own = batch.events.iter().filter(|it| it.neuron == line.neuron && it.value.is_finite());
+                let own =
+                    batch.events.iter().filter(|it| Some(it.neuron) == line.neuron && it.value.is_finite());
                 line.points.extend(own.map(|sample| (sample.step - span.start, sample.value)));
             }
         }
@@ -97,7 +99,7 @@ fn affordable_end(selection: &Selection, network: &Network, traces: &[&Trace]) -
 }
 
 /// The lowest and the highest point of each bin, in their order.
-fn envelope(points: &[(Step, f64)], bin_steps: Step) -> Vec<(Step, f64)> {
+pub fn envelope(points: &[(Step, f64)], bin_steps: Step) -> Vec<(Step, f64)> {
     let extremes = points.chunk_by(|a, b| (a.0 - 1) / bin_steps == (b.0 - 1) / bin_steps).flat_map(|bin| {
         let by_value = |a: &&(Step, f64), b: &&(Step, f64)| a.1.total_cmp(&b.1);
         let mut both: Vec<_> =

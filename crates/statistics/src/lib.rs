@@ -6,6 +6,7 @@
 mod bins;
 mod correlation;
 mod groups;
+mod signals;
 mod spectrum;
 mod train;
 
@@ -21,6 +22,7 @@ use self::correlation::Coincidences;
 pub use self::correlation::Correlations;
 use self::groups::GroupIndex;
 pub use self::groups::NeuronGroup;
+pub use self::signals::SignalSeries;
 pub use self::spectrum::Spectra;
 use self::spectrum::Welch;
 use self::train::Train;

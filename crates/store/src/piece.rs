@@ -19,7 +19,7 @@ pub struct RankOutput {
     pub step: Step,
     /// The spikes of all its neurons since the last piece. All are counted and digested; only recorded ones are kept.
     pub spikes: Vec<Spike>,
-    /// Its samples of each of [`Network::recorded_variables`].
+    /// Its samples of each of [`Network::sample_names`], and then of [`Network::signal_kinds`].
     pub samples: Vec<Vec<Sample>>,
     /// The states of some of its neurons at the window's end.
     pub states: Vec<NeuronStates>,
@@ -75,8 +75,10 @@ impl RankOutput {
                 encoded.spikes.extend(Section::of_events(&mut spikes).map(|section| (index, section)));
             }
         }
-        for (name, samples) in network.sample_names().zip(&self.samples) {
-            let kind = SectionKind::samples_of(&name);
+        let of_signals =
+            network.signal_kinds().into_iter().map(|(name, bin)| SectionKind::of_signal(name, bin));
+        let kinds = network.sample_names().map(|name| SectionKind::samples_of(&name)).chain(of_signals);
+        for (kind, samples) in kinds.zip(&self.samples) {
             activity.kept_digest =
                 activity.kept_digest + samples.iter().map(|sample| kind.digest(sample)).sum();
             encoded.samples.extend(sections(network, samples).map(|section| section.of_kind(kind)));

@@ -204,12 +204,13 @@ impl Store {
                 (found.digest, found.kept_digest) = (found.digest + digest, found.kept_digest + digest);
                 found.counts.get_mut(population).map(|count| *count += 1).is_some() && in_window(spike.step)
             }),
-            kind @ (SectionKind::Samples | SectionKind::SamplesOf(_) | SectionKind::SamplesNamed(_)) => {
-                all_events(section, |sample: Sample| {
-                    found.kept_digest = found.kept_digest + kind.digest(&sample);
-                    in_window(sample.step)
-                })
-            }
+            kind @ (SectionKind::Samples
+            | SectionKind::SamplesOf(_)
+            | SectionKind::SamplesNamed(_)
+            | SectionKind::Signal { .. }) => all_events(section, |sample: Sample| {
+                found.kept_digest = found.kept_digest + kind.digest(&sample);
+                in_window(sample.step)
+            }),
             SectionKind::States | SectionKind::Inputs => false,
         };
         let mut damage = self.inspect_parts(&commit.spikes, PartContent::Spikes, inspect).await?;
@@ -255,6 +256,7 @@ impl Store {
             SectionKind::Samples
             | SectionKind::SamplesOf(_)
             | SectionKind::SamplesNamed(_)
+            | SectionKind::Signal { .. }
             | SectionKind::Inputs => false,
         };
         let mut damage = self.inspect_parts(parts, content, inspect).await?;

@@ -26,6 +26,7 @@ from ranvier.plot._style import (
 )
 from ranvier.population import Population, Selection, hold_any, locate, select
 from ranvier.reading import Run
+from ranvier.signals import BinnedSignal
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -178,6 +179,17 @@ def samples(
     chosen = _holding(run, populations, run.variables.get(variable, []))
     found = run.samples(variable, chosen, start, stop) if chosen else None
     return _draw_samples(run, variable, found, neurons, ax)
+
+
+def signal(signal: BinnedSignal, *, ax: Axes | None = None) -> Axes:
+    """Draw what `Run.signal`, `Run.lfp` or `BinnedSignal.bold` gives, with a line for each population."""
+    ax = axes(ax, height=3.5)
+    for name, values, colour in zip(signal.populations, signal.values, cycle(SERIES)):
+        ax.plot(signal.times, values, color=colour, lw=0.9, label=name)
+    ax.set(xlabel="time (ms)", ylabel=signal.name + (f" ({signal.unit})" if signal.unit else ""), xmargin=0)
+    if len(signal.populations) <= len(SERIES):
+        legend(ax)
+    return ax
 
 
 def _holding(run: Run, populations: Selection, neurons: list[int]) -> list[Population]:

@@ -54,6 +54,8 @@ pub enum CliCommand {
     Samples(SamplesArgs),
     /// Compute some neurons again from the committed spikes, and print any variable or their weights
     Replay(ReplayArgs),
+    /// Print a signal of whole populations as CSV, with a row for each bin
+    Signal(SignalArgs),
     /// Print each population's rate, CV, Fano factor, correlation and spectral peak
     Statistics(StatisticsArgs),
     /// Print a model's synapses as CSV, or their digest
@@ -334,6 +336,14 @@ pub struct SamplesArgs {
     pub read: ReadArgs,
     /// Its name in the model's `record`, such as g_ex
     pub variable: String,
+}
+
+#[derive(Debug, Args)]
+pub struct SignalArgs {
+    #[command(flatten)]
+    pub selection: SelectionArgs,
+    /// The signal's name in the populations' `record`
+    pub name: String,
 }
 
 #[derive(Debug, Args)]

@@ -154,3 +154,26 @@ proptest! {
         assert_same_samples_and_weights(&lab);
     }
 }
+
+#[test]
+fn signals_have_each_neuron_once_after_a_loss() {
+    let lab = Lab::with_model(
+        "projections = [{ source = 'E', target = 'E', rule.fixed_indegree = 20, weight = -20, delay = 1.5 }]
+        [[populations]]
+        name = 'E'
+        size = 1500
+        model = 'iaf_psc_exp'
+        poisson = [{ rate = 8000, weight = 25 }]
+        record.rate = { mean = 'spikes', bin = 7.3 }
+        record.inhibition = { sum = 'I_syn_in', bin = 3, interval = 0.1, neurons.step = 3 }",
+    );
+    let mut cluster = Cluster::start(&lab, 3, "");
+    thread::sleep(Duration::from_millis(fastrand::u64(..1000)));
+    cluster.lose(fastrand::bool());
+    cluster.finish();
+    for name in ["rate", "inhibition"] {
+        let [disturbed, reference] =
+            ["store", "reference"].map(|it| lab.stdout(&format!("signal {it} {name}")));
+        assert!(disturbed.lines().count() > 5 && disturbed == reference, "{name} differs");
+    }
+}

@@ -16,7 +16,7 @@ use crate::delivery::{
     self, BlockProjection, Inputs, InputsContext, PartialInput, Preparation, STEPS_AHEAD, SpikeHistory,
 };
 use crate::lock::lock;
-use crate::neurons::{self, Arrivals, Neurons};
+use crate::neurons::{self, Arrivals, Neurons, SignalScratch};
 use crate::ordered::{OrderedInput, OrderedScratch, RecentSpikes, SourceTraces};
 use crate::short_term::SourceFactors;
 use crate::{NeuronFault, StateError};
@@ -59,6 +59,8 @@ pub struct BlockState {
     pub payloads: Vec<Payload>,
     /// Since the engine last took it.
     pub work: Work,
+    /// Whether the samples of its last step wait for the input of the next. They never do where the threads meet.
+    owes_samples: bool,
     advances: u32,
     /// Of the advances that were divided.
     sampled: Work,
@@ -86,6 +88,7 @@ pub struct ThreadScratch {
     delivery: delivery::DeliveryScratch,
     neurons: neurons::NeuronScratch,
     ordered: OrderedScratch,
+    signals: SignalScratch,
     /// Whether a block's state has left the cache by the time that the thread comes back to it. If so, it is
     /// fetched while the block's input is added up.
     pub state_exceeds_cache: bool,
@@ -125,8 +128,8 @@ impl BlockState {
         ordered: Vec<Box<dyn OrderedInput>>,
         factors: Option<SourceFactors>,
     ) -> Self {
-        let (payloads, work, advances, sampled) = Default::default();
-        Self { neurons, ordered, factors, payloads, work, advances, sampled }
+        let (payloads, work, owes_samples, advances, sampled) = Default::default();
+        Self { neurons, ordered, factors, payloads, work, owes_samples, advances, sampled }
     }
 
     /// The state of those of its neurons that are `wanted`.
@@ -281,8 +284,8 @@ impl Block {
         is_divided: bool,
         scratch: &mut ThreadScratch,
     ) -> Work {
-        let BlockState { neurons, ordered, factors, payloads, .. } = state;
-        let (coming, ThreadScratch { delivery, neurons: own_scratch, ordered: ordered_scratch, .. }) =
+        let BlockState { neurons, ordered, factors, payloads, owes_samples, .. } = state;
+        let (coming, ThreadScratch { delivery, neurons: own_scratch, ordered: ordered_scratch, signals, .. }) =
             (&self.coming[(step % STEPS_AHEAD) as usize], &mut *scratch);
         let mut input = lock(&coming.input);
         let (mut sums, deliver) =
@@ -295,6 +298,10 @@ impl Block {
             ordered.iter_mut().for_each(|input| input.follow(0, &[], &read, ordered_scratch));
         }
         ordered.iter_mut().for_each(|input| input.add(step, &sources, &mut sums, ordered_scratch));
+        if std::mem::take(owes_samples) {
+            let arrivals = Arrivals { sums: &[&sums], quantum: self.scale.quantum() };
+            take_samples(neurons, step - 1, arrivals, signals);
+        }
 
         let (began, fired_before) = (is_divided.then(Instant::now), neurons.spikes.len());
         neurons.step(step, &mut sums, self.scale, own_scratch, &mut delivery.weights.prefetcher);
@@ -311,12 +318,14 @@ impl Block {
         factors
             .iter_mut()
             .for_each(|factors| factors.follow(step, &neurons.spikes[fired_before..], payloads));
-        if neurons.samples_arrivals(step) {
-            self.with_arrivals(histories, step, state, scratch, |neurons, arrivals| {
-                neurons.sample(step, arrivals)
-            });
+        if !neurons.samples_arrivals(step) {
+            take_samples(neurons, step, Arrivals::NONE, signals);
+        } else if step < until {
+            *owes_samples = true;
         } else {
-            neurons.sample(step, &|_, _| 0.0);
+            self.with_arrivals(histories, step, state, scratch, |neurons, arrivals| {
+                take_samples(neurons, step, arrivals, &mut SignalScratch::default());
+            });
         }
         self.progress.reach(step);
         work
@@ -339,9 +348,7 @@ impl Block {
             RecentSpikes { histories, history_of: &self.history_of, traces: &self.traces, until: step };
         let mut others = self.inputs.no_sums(delivery);
         ordered.iter_mut().for_each(|input| input.preview(step + 1, &sources, &mut others, scratch));
-        let shown = show(neurons, &|receptor, place| {
-            (unordered.get(receptor, place) + others.get(receptor, place)) as f64 * self.scale.quantum()
-        });
+        let shown = show(neurons, Arrivals { sums: &[unordered, &others], quantum: self.scale.quantum() });
         if !ordered.is_empty() {
             others.clear();
         }
@@ -392,4 +399,9 @@ impl Block {
         }
         false
     }
+}
+
+fn take_samples(neurons: &mut Neurons, step: Step, arrivals: Arrivals, scratch: &mut SignalScratch) {
+    neurons.sample(step, arrivals);
+    neurons.sample_signals(step, arrivals, scratch);
 }

@@ -128,7 +128,7 @@ impl CpuEngine {
                 true => {
                     block.with_arrivals(&shared.histories, now, state, &mut self.own_worker.scratch, read)
                 }
-                false => read(&mut state.neurons, &|_, _| 0.0),
+                false => read(&mut state.neurons, Arrivals::NONE),
             };
             answer.extend(places.into_iter().zip(values));
         }

@@ -33,6 +33,7 @@ pub use self::contention::time_queued;
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, SourcePopulations};
 use crate::layout::EngineLayout;
+use crate::neurons::SignalSums;
 use crate::short_term::SourceFactors;
 use crate::{BuildError, Config, Engine, NeuronFault, StateError, SynapseMode, Tally};
 
@@ -150,7 +151,21 @@ impl CpuEngine {
         works.iter().map(Work::busy).collect()
     }
 
+    /// Joins the blocks' sums of signals. Apart they would take many times the memory that a plan counts for them.
+    fn gather_signals(&mut self) {
+        if self.network.populations.iter().any(|population| !population.signals.is_empty()) {
+            let (kinds, mut sums) = (self.network.signal_kinds(), SignalSums::default());
+            self.scheduler
+                .read()
+                .blocks
+                .iter()
+                .for_each(|block| sums.take(&mut block.state().neurons, &kinds));
+            sums.into_samples(&kinds, &mut self.samples);
+        }
+    }
+
     fn gather_samples(&mut self) {
+        self.gather_signals();
         let variables = LazyCell::new(|| self.network.recorded_variables());
         for block in &self.scheduler.read().blocks {
             let mut state = block.state();
@@ -199,8 +214,7 @@ impl Engine for CpuEngine {
             self.check_loaded()?;
         }
         self.gather_samples();
-        self.samples =
-            vec![Vec::new(); network.recorded_variables().len() + network.weight_records().count()];
+        self.samples = vec![Vec::new(); network.sample_names().count() + network.signal_kinds().len()];
         self.payloads.clear();
         self.has_room_for_copy = false;
         (self.step, self.start, self.next_forgetting) = (step, step, step);
@@ -285,6 +299,9 @@ impl Engine for CpuEngine {
             let clock = self.measured.is_held_to_one_thread().then(CoreClock::start);
             self.meet_at(self.step + steps, fired)?;
             clock.into_iter().for_each(|clock| self.scheduler.contention.add(clock));
+            if self.step % (4 * LONGEST_ADVANCE) < steps {
+                self.gather_signals();
+            }
             self.adapt(steps, began.elapsed());
             if self.step == self.next_assignment {
                 self.rebuild(Keep::EventsInFlight).expect("a list with assignments has been read already");

@@ -38,6 +38,9 @@ impl Neurons {
                         };
                         block.model.update(network, &population.dynamics, &has_changed);
                     }
+                    for signal in block.signals.iter_mut().filter(|_| !parameters.is_empty()) {
+                        signal.update(population, block.keys, &block.indices);
+                    }
                     // Initial values may follow from parameters.
                     if !parameters.is_empty() && now == 0 {
                         block.state = initial_state(&*block.model, &population.dynamics, block.ids.len());

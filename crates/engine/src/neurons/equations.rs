@@ -1,18 +1,18 @@
 //! Neurons that follow compiled equations. This feeds the programs of `ranvier_equations`, a batch at a time.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8, i64x8};
-use ranvier_equations::{Compiled, LANES, Register, Requirement, Routine, Slot, StepOutcome};
+use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, Slot, StepOutcome};
 use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
 use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
 
 use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
-use super::state::{STRIP, StateArrays, Strip};
+use super::state::{STRIP, StateArrays, Strip, StripColumn};
 use super::values;
 use super::words::Words;
 use super::workspace::{StepPrograms, Workspace, nonzero_lanes};
@@ -22,6 +22,8 @@ use crate::FaultKind;
 pub struct Programs {
     compiled: Compiled,
     step: StepPrograms,
+    /// For each recordable, once it is read of whole strips.
+    observations: Vec<OnceLock<Executable>>,
     spike_weights: Vec<Option<f64>>,
 }
 
@@ -45,7 +47,13 @@ pub struct EquationNeurons {
 impl Programs {
     pub fn of(level: Level, model: &EquationModel) -> Arc<Self> {
         let step = StepPrograms::new(level, &model.compiled.step);
-        Arc::new(Self { compiled: model.compiled.clone(), step, spike_weights: model.spike_weights.clone() })
+        let observations = model.compiled.recordables.iter().map(|_| OnceLock::new()).collect();
+        Arc::new(Self {
+            compiled: model.compiled.clone(),
+            step,
+            observations,
+            spike_weights: model.spike_weights.clone(),
+        })
     }
 }
 
@@ -319,6 +327,37 @@ impl NeuronModel for EquationNeurons {
         });
         // A subexpression may be NaN while the state is sound, and CPUs differ in the bits that they give a NaN.
         if value.is_nan() { f64::NAN } else { value }
+    }
+
+    fn observe_strip(
+        &self,
+        recordable: usize,
+        first: usize,
+        step: Step,
+        variables: &[StripColumn<f64>],
+        registers: &mut Vec<Register>,
+        values: &mut [f64],
+    ) {
+        let Programs { compiled, observations, .. } = &*self.programs;
+        if recordable < compiled.variables.len() {
+            return values.copy_from_slice(&variables[recordable][..values.len()]);
+        }
+        let routine = &compiled.recordables[recordable].routine;
+        let program = observations[recordable]
+            .get_or_init(|| Executable::new(routine, &routine.programs[0], self.level));
+        let result = routine.register_of(Slot::Result).expect("a recordable has a value");
+        registers.resize(registers.len().max(routine.registers), Register::default());
+        for (at, values) in values.chunks_mut(LANES).enumerate() {
+            for (slot, Register(lanes)) in routine.slots.iter().zip(&mut *registers) {
+                *lanes = match *slot {
+                    Slot::State(nth) => variables[nth].as_chunks().0[at],
+                    Slot::Derived(nth) => *self.derived(first + at * LANES, nth),
+                    _ => [f64::from(step) * self.dt_ms; LANES],
+                };
+            }
+            program.run(registers, values.len());
+            values.copy_from_slice(&registers[result].0[..values.len()]);
+        }
     }
 }
 

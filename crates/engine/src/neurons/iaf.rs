@@ -154,6 +154,19 @@ impl NeuronModel for IafNeurons {
         Some((receptor, if self.shape == PscShape::Alpha { per_pa } else { 1.0 }))
     }
 
+    fn add_late_input(&self, variable: usize, first: usize, weights: &[f64], values: &mut [f64]) {
+        let per_weight = |neuron| self.late_input(variable, neuron).map_or(0.0, |(_, per_weight)| per_weight);
+        let pairs = values.iter_mut().zip(weights);
+        if let (PscShape::Alpha, IafParameters::Each(_)) = (self.shape, &self.parameters) {
+            pairs.zip(first..).for_each(|((value, weight), neuron)| *value += weight * per_weight(neuron));
+        } else {
+            let shared = per_weight(first);
+            dispatch!(self.level, _simd => for (value, weight) in pairs {
+                *value += weight * shared;
+            });
+        }
+    }
+
     fn begin_step(&self, state: &mut StateArrays, sums: &mut Sums, quantum: f64) {
         for receptor in 0..2 {
             match self.shape {

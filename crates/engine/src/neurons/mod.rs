@@ -17,6 +17,7 @@ mod signal;
 mod sources;
 mod state;
 mod stimulus;
+mod summing;
 mod values;
 mod varying;
 mod words;
@@ -47,6 +48,8 @@ use self::signal::Signal;
 use self::sources::{PoissonSource, SourceRates, SpikeSource};
 use self::state::{STRIP, StateArrays};
 use self::stimulus::Stimulus;
+use self::summing::SignalProbe;
+pub use self::summing::{SignalScratch, SignalSums};
 use self::values::Members;
 use self::varying::VaryingInput;
 use self::words::Words;
@@ -75,6 +78,7 @@ pub struct Neurons {
     /// What they have fired, in order, until the engine takes it.
     pub spikes: Vec<Spike>,
     pub probes: Vec<VariableProbe>,
+    pub signals: Vec<SignalProbe>,
     /// The first step of theirs that had no valid result, with its neuron. They take no more.
     fault: Option<(Step, NeuronId, FaultKind)>,
 }
@@ -123,6 +127,7 @@ impl Neurons {
             assignments: StateAssignments::new(Arc::clone(&assignments), keys.fixed, indices.clone()),
             drive: stimulus.clone().map(|stimulus| DriveSampler::new(stimulus, keys, dt_ms, indices.clone())),
             varying: VaryingInput::new(level, keys, dt_ms, indices.clone()),
+            signals: SignalProbe::all(population, keys, &indices),
             indices,
             receptors: population.receptors(),
             spikes: Vec::new(),
@@ -238,6 +243,7 @@ impl Neurons {
         }
         self.model.finish_step(&mut self.state, output);
         self.fault = output.fault.take().map(|(at, kind)| (step, self.ids.start + at, kind));
+        self.signals.iter_mut().for_each(|signal| signal.count(step, self.indices.start, &output.fired));
         self.spikes.extend(output.fired.drain(..).map(|at| Spike { step, neuron: self.ids.start + at }));
 
         if step.is_multiple_of(FLUSH_EVERY) {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ranvier_equations::Register;
 use ranvier_model::{Dynamics, Network, Spike, Step};
 
 use super::drive::DriveColumns;
@@ -44,6 +45,9 @@ pub trait NeuronModel: Send {
         None
     }
 
+    /// Adds what the `weights` of such spikes bring to the `values` of a `variable`, for the neurons from `first` on.
+    fn add_late_input(&self, _variable: usize, _first: usize, _weights: &[f64], _values: &mut [f64]) {}
+
     /// May take some of a step's `sums` into the `state` ahead of the strips. One count of them stands for a `quantum`.
     fn begin_step(&self, _state: &mut StateArrays, _sums: &mut Sums, _quantum: f64) {}
 
@@ -62,6 +66,22 @@ pub trait NeuronModel: Send {
         _variable: &dyn Fn(usize) -> f64,
     ) -> f64 {
         unreachable!("only a model with recordables is recorded")
+    }
+
+    /// The same for the neurons of the strip that begins with `first` and has these `variables`.
+    fn observe_strip(
+        &self,
+        recordable: usize,
+        _first: usize,
+        _step: Step,
+        variables: &[StripColumn<f64>],
+        _registers: &mut Vec<Register>,
+        values: &mut [f64],
+    ) {
+        match variables.get(recordable) {
+            Some(column) => values.copy_from_slice(&column[..values.len()]),
+            None => values.fill(0.0),
+        }
     }
 }
 

@@ -1,18 +1,43 @@
 //! The values of a block's neurons between two steps: as samples, and when somebody asks for them.
 
+use ranvier_equations::Register;
 use ranvier_model::{Network, Population, Seeds, Step};
 use ranvier_random::Purpose;
-use ranvier_simd::Instructions;
+use ranvier_simd::{Instructions, dispatch};
 use ranvier_wiring::MOST_NEURONS;
 
 use super::Neurons;
 use super::signal::Signal;
+use super::state::STRIP;
 use super::values::{self, Members};
+use crate::sums::Sums;
 
-/// Gives the weight of the spikes that have just arrived at a receptor of the neuron at a place in the block.
+/// The spikes that have just arrived at a block, in parts. One count of their `sums` stands for a `quantum`.
 ///
 /// The `iaf_psc` kernels add those only in the next step. NEST has added them when it takes a sample.
-pub type Arrivals<'a> = &'a dyn Fn(usize, usize) -> f64;
+#[derive(Clone, Copy)]
+pub struct Arrivals<'a> {
+    pub sums: &'a [&'a Sums],
+    pub quantum: f64,
+}
+
+impl Arrivals<'_> {
+    pub const NONE: Self = Self { sums: &[], quantum: 1.0 };
+
+    /// Their weights at a `receptor` of so many neurons, from the place `first` on.
+    #[inline(always)]
+    fn weights<const ROOM: usize>(&self, receptor: usize, first: usize, neurons: usize) -> [f64; ROOM] {
+        let (mut counts, mut weights) = ([0; ROOM], [0.0; ROOM]);
+        for sums in self.sums {
+            counts
+                .iter_mut()
+                .zip(&sums.get(receptor)[first..][..neurons])
+                .for_each(|(all, count)| *all += count);
+        }
+        weights.iter_mut().zip(&counts).for_each(|(weight, &count)| *weight = count as f64 * self.quantum);
+        weights
+    }
+}
 
 /// What each neuron of a `population` begins a run with, of the variable or the parameter with this `name`. That must
 /// pass [`Network::check_query`].
@@ -22,7 +47,7 @@ pub fn values_at_start(network: &Network, seeds: Seeds, population: usize, name:
     let blocks =
         Vec::from_iter(blocks.map(|first| first..whole.neurons.end.min(first.saturating_add(MOST_NEURONS))));
     let values = |block: Neurons| {
-        block.values(network, whole, name, &Vec::from_iter(block.indices.clone()), 0, &|_, _| 0.0)
+        block.values(network, whole, name, &Vec::from_iter(block.indices.clone()), 0, Arrivals::NONE)
     };
     Neurons::build(level, network, seeds, population, &blocks).into_iter().flat_map(values).collect()
 }
@@ -30,16 +55,34 @@ pub fn values_at_start(network: &Network, seeds: Seeds, population: usize, name:
 impl Neurons {
     /// Whether a sample is due after `step` that needs [`Arrivals`].
     pub fn samples_arrivals(&self, step: Step) -> bool {
-        self.probes
-            .iter()
-            .any(|probe| probe.is_due(step) && self.model.late_input(probe.recordable, 0).is_some())
+        let traced = self.probes.iter().filter(|probe| probe.is_due(step)).map(|probe| probe.recordable);
+        let summed = self.signals.iter().flat_map(|signal| signal.due_recordables(step));
+        traced.chain(summed).any(|recordable| self.model.late_input(recordable, 0).is_some())
     }
 
     /// Gives each neuron's `values` of a `recordable` after `step`. It must be one that needs no [`Arrivals`].
     pub fn read_all(&self, recordable: usize, step: Step, values: &mut [f64]) {
-        for (place, value) in values.iter_mut().enumerate() {
-            *value =
-                self.model.observe(recordable, place, step, &|variable| self.state.variable(place, variable));
+        let mut registers = Vec::new();
+        for (strip, values) in values.chunks_mut(STRIP).enumerate() {
+            self.read_strip(recordable, strip * STRIP, step, Arrivals::NONE, &mut registers, values);
+        }
+    }
+
+    /// The same for any recordable of the strip that begins at the place `first`. The `registers` are working space.
+    pub(super) fn read_strip(
+        &self,
+        recordable: usize,
+        first: usize,
+        step: Step,
+        arrivals: Arrivals,
+        registers: &mut Vec<Register>,
+        values: &mut [f64],
+    ) {
+        self.model.observe_strip(recordable, first, step, self.state.columns(first), registers, values);
+        if let Some((receptor, _)) = self.model.late_input(recordable, first) {
+            let weights =
+                dispatch!(self.level, _simd => arrivals.weights::<STRIP>(receptor, first, values.len()));
+            self.model.add_late_input(recordable, first, &weights, values);
         }
     }
 
@@ -104,7 +147,8 @@ impl Neurons {
     ) -> f64 {
         let held = |variable| match self.model.late_input(variable, place) {
             Some((receptor, per_weight)) => {
-                self.state.variable(place, variable) + arrivals(receptor, place) * per_weight
+                let [weight] = arrivals.weights(receptor, place, 1);
+                self.state.variable(place, variable) + weight * per_weight
             }
             None => self.state.variable(place, variable),
         };

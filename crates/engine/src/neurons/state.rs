@@ -51,6 +51,11 @@ impl StateArrays {
         }
     }
 
+    /// The variables of that strip.
+    pub fn columns(&self, first: usize) -> &[StripColumn<f64>] {
+        &self.columns[first / STRIP * self.variables..][..self.variables]
+    }
+
     /// For the memory of all full strips.
     pub fn prefetcher(&self) -> Prefetcher {
         let strips = self.neurons / STRIP;

@@ -48,7 +48,9 @@ pub struct Formula {
 
 /// One for each level that is used, made at its first use. They follow from the routine, so they make no difference between formulas.
 #[derive(Clone, Default)]
-struct LazyExecutable(Arc<[OnceLock<(Discriminant<Level>, Executable)>; 8]>);
+struct LazyExecutable(Arc<[OnceLock<ForLevel>; 8]>);
+
+type ForLevel = (Discriminant<Level>, Executable);
 
 impl LazyExecutable {
     fn get(&self, routine: &Routine, level: Level) -> &Executable {

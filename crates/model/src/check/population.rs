@@ -51,9 +51,11 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
         record_spikes,
         recorded_part,
         traces: Vec::new(),
+        signals: Vec::new(),
         spike_factors: Vec::new(),
     };
     population.traces = record::traces(node, &population, network)?;
+    population.signals = record::signals(node, &population, network)?;
     Ok(population)
 }
 

@@ -122,7 +122,10 @@ impl<'a> Walk<'a> {
         let own_keys: Option<Vec<_>> =
             own_keys.as_ref().map(|keys| keys.iter().map(String::as_str).collect());
         let allowed = own_keys.as_deref().unwrap_or(schema::keys_at(&self.keys, self.model));
-        if !table.contains_key(key) && !allowed.contains(&key) {
+        // A new signal may have any name.
+        let is_term = |key: &str| rest == [key] || rest.is_empty() && self.value.get(key).is_some();
+        let is_signal = self.keys == ["populations", "record"] && (is_term("mean") || is_term("sum"));
+        if !table.contains_key(key) && !allowed.contains(&key) && !is_signal {
             let present: Vec<_> = table.keys().map(String::as_str).collect();
             let valid = if allowed.is_empty() { &present } else { allowed };
             return Err(match own_keys {

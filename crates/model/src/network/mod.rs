@@ -1,6 +1,7 @@
 //! A model that has passed its checks: names resolved, defaults filled in, times put on the grid.
 
 mod iaf_params;
+mod signals;
 mod space;
 mod synapses;
 mod variables;
@@ -11,6 +12,7 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 pub use self::iaf_params::IafParams;
+pub use self::signals::{ExactSum, PopulationSignal, SampledExpression};
 use crate::rule::CandidatePairs;
 use crate::{
     Current, Drive, End, Ends, EquationModel, IntervalDistribution, NeuronId, NeuronValue, Overlap,
@@ -57,6 +59,8 @@ pub struct Population {
     pub recorded_part: Option<View>,
     /// Which variables are kept, in the order of their names.
     pub traces: Vec<Trace>,
+    /// Which sums over many of them are kept, in the order of their names.
+    pub signals: Vec<PopulationSignal>,
     /// What each of their spikes carries to the synapses that ask for it, by slot. Mostly nothing.
     pub spike_factors: Vec<SpikeFactor>,
 }
@@ -267,7 +271,9 @@ impl Network {
     /// A spike stamped `s` cannot change the spikes or the samples of this projection's targets before step `s + lookahead`.
     pub fn lookahead_steps(&self, projection: &Projection) -> Step {
         let target = &self.populations[projection.target];
-        let is_sampled = target.traces.iter().any(|trace| target.dynamics.takes_input_late(&trace.variable));
+        let summed = target.signals.iter().flat_map(|signal| &signal.sampled).flat_map(|it| &it.names);
+        let mut sampled = target.traces.iter().map(|trace| &trace.variable).chain(summed);
+        let is_sampled = sampled.any(|variable| target.dynamics.takes_input_late(variable));
         let to_samples =
             self.delay_steps(projection).start() + target.input_lag_steps() - Step::from(is_sampled);
         to_samples.min(self.steps_to_sums(projection))

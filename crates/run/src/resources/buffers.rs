@@ -244,6 +244,11 @@ pub fn sample_bytes_a_step(network: &Network, owned: &[Range<NeuronId>]) -> f64 
             each * targets.len() as f64 / f64::from(record.interval_steps)
         })
     });
+    // The sum of a bin mostly has two parts, and a count one.
+    let pieces = owned.iter().flat_map(|range| network.pieces(range.clone()));
+    let signals = pieces.flat_map(|(population, _)| &network.populations[population].signals);
+    let of_signals = signals.map(|it| if it.sampled.is_some() { 2.0 } else { 1.0 } / f64::from(it.bin_steps));
     // `sum` gives -0 for no numbers, and whatever is divided by that comes out negative.
-    samples.chain(of_weights).fold(0.0, |sum, samples| sum + samples) * size_of::<Sample>() as f64
+    samples.chain(of_weights).chain(of_signals).fold(0.0, |sum, samples| sum + samples)
+        * size_of::<Sample>() as f64
 }

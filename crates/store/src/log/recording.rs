@@ -24,6 +24,11 @@ pub struct Recording {
 }
 
 impl Recording {
+    /// The populations of its model. It is one of the stretches of this `log`.
+    pub fn checked_populations(&self, log: &LogSummary) -> Result<Vec<Population>> {
+        populations_of(log, &self.model)
+    }
+
     /// Whether it has a step of this `span`. An empty span counts as its last step.
     pub fn overlaps(&self, span: &Range<Step>) -> bool {
         self.steps.start < span.end.max(1) && span.start.min(span.end.saturating_sub(1)) < self.steps.end

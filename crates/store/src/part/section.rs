@@ -6,7 +6,7 @@
 use std::{marker::PhantomData, ops::Range};
 
 use bytes::{Buf, Bytes};
-use ranvier_model::{Digest, NeuronId, NeuronStates, Sample, Spike, Step};
+use ranvier_model::{Digest, ExactSum, NeuronId, NeuronStates, Sample, Spike, Step};
 use serde::{Deserialize, Serialize};
 
 use super::body::SectionBody;
@@ -26,11 +26,20 @@ pub enum SectionKind {
     Inputs,
     /// Of any other variable than `V_m`, by the CRC-32 of its name. So its kind stays if a run begins to record others.
     SamplesNamed(u32),
+    /// Partial sums of the signals whose name has this CRC-32.
+    Signal {
+        name: u32,
+        bin_steps: Step,
+    },
 }
 
 impl SectionKind {
     pub fn samples_of(name: &str) -> Self {
         if name == "V_m" { Self::Samples } else { Self::SamplesNamed(crc32fast::hash(name.as_bytes())) }
+    }
+
+    pub fn of_signal(name: &str, bin_steps: Step) -> Self {
+        Self::Signal { name: crc32fast::hash(name.as_bytes()), bin_steps }
     }
 
     /// A sample's share of [`Activity::kept_digest`](crate::Activity::kept_digest), in a section of this kind.
@@ -39,6 +48,11 @@ impl SectionKind {
         match self {
             Self::SamplesOf(variable) | Self::SamplesNamed(variable) => {
                 Digest::of(&[place, sample.value.to_bits(), variable.into()])
+            }
+            // It is linear in the value, and knows only the bin. So it does not depend on how a sum was divided.
+            Self::Signal { name, bin_steps } => {
+                let bin = [sample.step.div_ceil(bin_steps.max(1)), sample.neuron, name, bin_steps];
+                Digest::of(&bin.map(u64::from)).times(ExactSum::of(sample.value).quanta)
             }
             _ => Digest::of(&[place, sample.value.to_bits()]),
         }

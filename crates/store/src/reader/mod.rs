@@ -99,6 +99,13 @@ impl Store {
 }
 
 impl Reader<Sample> {
+    /// Makes a reader that has not yet been used give the partial sums of one of the
+    /// [`signal_kinds`](ranvier_model::Network::signal_kinds).
+    pub fn of_signal(mut self, name: &str, bin_steps: Step) -> Self {
+        self.filter = SectionFilter::new(&[SectionKind::of_signal(name, bin_steps)], self.filter.neurons());
+        self
+    }
+
     /// Makes a reader that has not yet been used give the samples of another variable than `V_m`. That has one of the
     /// [`sample_names`](ranvier_model::Network::sample_names). Earlier formats know it by its `number` among them.
     pub fn of_variable(mut self, name: &str, number: usize) -> Self {

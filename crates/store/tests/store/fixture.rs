@@ -52,6 +52,7 @@ impl Script {
                 recorded_part: None,
                 assignments: Vec::new(),
                 traces: ["a", "b"].map(trace).into(),
+                signals: Vec::new(),
                 spike_factors: Vec::new(),
             });
         }

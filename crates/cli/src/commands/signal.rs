@@ -1,0 +1,35 @@
+//! `ranvier signal`
+
+use anyhow::{Result, bail};
+use ranvier_statistics::SignalSeries;
+use ranvier_store::{Store, StoreError};
+
+use crate::output::Csv;
+use crate::{Exit, args};
+
+pub async fn signal(args::SignalArgs { selection, name }: args::SignalArgs) -> Result<Exit> {
+    let store = Store::open(&selection.store)?.expecting(selection.run_id);
+    let log = store.existing_summary().await?;
+    let (header, steps) = (log.header(), selection.whole_query(log.header(), false)?.steps);
+    let index_of = |name: &String| header.populations.iter().position(|it| it.name == *name);
+    let chosen = Vec::from_iter(selection.population.iter().filter_map(index_of).map(|index| vec![index]));
+    let span = steps.start() - 1..*steps.end();
+    let all = match SignalSeries::table(&store, &log, span, &name, &chosen).await {
+        Err(StoreError::RecordingChanges(ms)) => {
+            bail!("the signal {name:?} changes at {ms} ms; give --from {ms} or --to {ms}")
+        }
+        all => all?.map_err(anyhow::Error::msg)?,
+    };
+
+    let column = |series: &SignalSeries| match &header.populations[series.population].name {
+        name if name.contains([',', '"']) => format!(",\"{}\"", name.replace('"', "\"\"")),
+        name => format!(",{name}"),
+    };
+    let mut csv = Csv::new(&format!("step,time_ms{}", String::from_iter(all.iter().map(column))))?;
+    for (bin, end) in all[0].edges().skip(1).enumerate() {
+        let values = all.iter().map(|series| series.values[bin]);
+        csv.row([end], &Vec::from_iter([header.time_grid().ms(end)].into_iter().chain(values)))?;
+    }
+    csv.flush()?;
+    Ok(Exit::Done)
+}

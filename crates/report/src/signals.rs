@@ -1,0 +1,58 @@
+//! The signals of a few populations, over the end of the selection.
+
+use std::collections::BTreeSet;
+
+use ranvier_export::Selection;
+use ranvier_model::Step;
+use ranvier_statistics::SignalSeries;
+use ranvier_store::StoreError;
+
+use crate::traces::{BINS, MOST_LINES, MOST_VARIABLES, TraceFigure, TraceLine, envelope};
+
+/// That is 100 s in bins of 1 ms.
+const MOST_BINS_READ: Step = 100_000;
+
+pub async fn figures(selection: &Selection) -> Result<Vec<TraceFigure>, StoreError> {
+    let (store, log) = (selection.store(), selection.log());
+    let chosen = BTreeSet::from_iter(selection.populations().map(|(index, _)| index));
+    let all = SignalSeries::list(store, log, selection.span(), |index| chosen.contains(&index)).await?;
+    let mut figures = Vec::new();
+    for named in all.chunk_by(|a, b| a.signal.name == b.signal.name).take(MOST_VARIABLES) {
+        // Of a signal that has been defined anew it shows the last stretch. One axis has one unit.
+        let mut latest =
+            Vec::from_iter(named.chunk_by(|a, b| a.population == b.population).flat_map(<[_]>::last));
+        let (name, unit) = (latest[0].signal.name.clone(), latest[0].signal.unit.clone());
+        latest.retain(|series| series.signal.unit == unit);
+        let (recorded, count) = (latest.len(), latest.len().min(MOST_LINES));
+        let mut shown =
+            Vec::from_iter((0..count).map(|nth| latest[nth * (recorded - 1) / (count - 1).max(1)].clone()));
+        for SignalSeries { signal, steps, .. } in &mut shown {
+            steps.start =
+                steps.start.max(steps.end.saturating_sub(MOST_BINS_READ.saturating_mul(signal.bin_steps)));
+        }
+        SignalSeries::read(store, log, &mut shown).await?;
+
+        let start = shown.iter().map(|series| series.steps.start).fold(Step::MAX, Step::min);
+        let end = shown.iter().map(|series| series.steps.end).fold(start, Step::max);
+        let line = |series: &SignalSeries| {
+            let points = series.edges().skip(1).map(|edge| edge - start).zip(series.values.iter().copied());
+            let points = Vec::from_iter(points.filter(|(_, value)| value.is_finite()));
+            let population = log.header().populations[series.population].name.clone();
+            TraceLine {
+                population,
+                neuron: None,
+                points: envelope(&points, (end - start).div_ceil(BINS).max(1)),
+            }
+        };
+        let (from_ms, to_ms) = (selection.ms(start), selection.ms(end));
+        figures.push(TraceFigure {
+            name,
+            unit,
+            from_ms,
+            to_ms,
+            recorded,
+            lines: shown.iter().map(line).collect(),
+        });
+    }
+    Ok(figures)
+}

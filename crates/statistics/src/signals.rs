@@ -1,0 +1,142 @@
+//! The signals that a run has recorded of whole populations, from the partial sums of its ranks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use ranvier_model::{ExactSum, NeuronId, PopulationSignal, Sample, Step};
+use ranvier_store::{LogSummary, Query, Store, StoreError};
+
+/// One signal of one population, in consecutive bins.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SignalSeries {
+    /// The index of the population.
+    pub population: usize,
+    /// What it is.
+    pub signal: PopulationSignal,
+    /// Its bins cover the steps `(start, end]`.
+    pub steps: Range<Step>,
+    /// One for each bin, once it has been [read](Self::read).
+    pub values: Vec<f64>,
+    /// The step after which its stretch begins.
+    since: Step,
+}
+
+impl SignalSeries {
+    /// Those of each population that `is_wanted`, with the bins that lie wholly in the committed steps `(start, end]` and
+    /// were wholly recorded. They are in the order of their names, and then of their populations.
+    ///
+    /// A signal that is defined anew within the `span`, or has a gap, comes once for each stretch.
+    pub async fn list(
+        store: &Store,
+        log: &LogSummary,
+        span: Range<Step>,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Result<Vec<Self>, StoreError> {
+        let end = span.end.min(log.committed());
+        let span = span.start.max(log.header().start()).min(end)..end;
+        let mut all = Vec::new();
+        for stretch in store.recordings(log).await?.into_iter().filter(|stretch| stretch.overlaps(&span)) {
+            let (since, end) = (stretch.steps.start.max(span.start), stretch.steps.end.min(span.end));
+            for (population, checked) in stretch.checked_populations(log)?.into_iter().enumerate() {
+                let wanted = checked.signals.into_iter().filter(|_| is_wanted(population));
+                all.extend(wanted.map(|signal| Self {
+                    population,
+                    signal,
+                    steps: since..end,
+                    values: Vec::new(),
+                    since,
+                }));
+            }
+        }
+        all.sort_by(|a, b| a.key().cmp(&b.key()));
+        all.dedup_by(|later, earlier| {
+            let goes_on = (later.population, &later.signal, later.since)
+                == (earlier.population, &earlier.signal, earlier.steps.end);
+            earlier.steps.end = if goes_on { later.steps.end } else { earlier.steps.end };
+            goes_on
+        });
+        for Self { signal, steps, .. } in &mut all {
+            let end = steps.end - steps.end % signal.bin_steps;
+            *steps = steps.start.min(end).next_multiple_of(signal.bin_steps)..end;
+        }
+        Ok(all)
+    }
+
+    /// The signal with this `name` with its values, of the `chosen` groups of populations, or else of all. There is at
+    /// least one in each group, and all have the same bins. The inner error tells a user why that cannot be had.
+    pub async fn table(
+        store: &Store,
+        log: &LogSummary,
+        span: Range<Step>,
+        name: &str,
+        chosen: &[Vec<usize>],
+    ) -> Result<Result<Vec<Self>, String>, StoreError> {
+        let wanted = BTreeSet::from_iter(chosen.concat());
+        let mut all =
+            Self::list(store, log, span, |index| chosen.is_empty() || wanted.contains(&index)).await?;
+        let mut names = Vec::from_iter(all.iter().map(|series| series.signal.name.clone()));
+        names.dedup();
+        all.retain(|series| series.signal.name == name);
+        if let Some(pair) = all.windows(2).rfind(|pair| pair[0].key() == pair[1].key()) {
+            return Err(StoreError::RecordingChanges(log.header().time_grid().ms(pair[1].since).to_string()));
+        }
+        let (name_of, fix) =
+            (|index: usize| &log.header().populations[index].name, "add it to the model, and run that");
+        let lacks = |&index: &usize| all.binary_search_by_key(&index, |series| series.population).is_err();
+        let form =
+            |series: &Self| (series.steps.clone(), series.signal.bin_steps, series.signal.unit.clone());
+        if all.is_empty() {
+            let others =
+                if names.is_empty() { String::new() } else { format!(" (only {})", names.join(", ")) };
+            return Ok(Err(format!("no signal {name:?} was recorded{others}; {fix}")));
+        } else if let Some(&index) =
+            chosen.iter().find(|group| group.iter().all(lacks)).and_then(|it| it.first())
+        {
+            return Ok(Err(format!("no signal {name:?} of {:?} was recorded; {fix}", name_of(index))));
+        } else if let Some(other) = all.iter().find(|series| form(series) != form(&all[0])) {
+            let [ours, theirs] = [&all[0], other].map(|series| name_of(series.population));
+            return Ok(Err(format!(
+                "{ours:?} and {theirs:?} have {name:?} in other bins or units; read them apart"
+            )));
+        }
+        Self::read(store, log, &mut all).await?;
+        Ok(Ok(all))
+    }
+
+    /// Gives those of a [`list`](Self::list) their values.
+    pub async fn read(store: &Store, log: &LogSummary, all: &mut [Self]) -> Result<(), StoreError> {
+        let header = log.header();
+        let mut groups = BTreeMap::<_, BTreeMap<NeuronId, (&mut Self, Vec<ExactSum>)>>::new();
+        for series in all.iter_mut().filter(|series| !series.steps.is_empty()) {
+            let (Range { start, end }, bin_steps) = (series.steps.clone(), series.signal.bin_steps);
+            let group = groups.entry((series.signal.name.clone(), bin_steps, start, end)).or_default();
+            let sums = vec![ExactSum::default(); ((end - start) / bin_steps) as usize];
+            group.insert(header.populations[series.population].neurons.start, (series, sums));
+        }
+        for ((name, bin_steps, start, end), mut group) in groups {
+            let neurons = Some(group.keys().map(|&first| first..first + 1).collect());
+            let query = Query { steps: start + 1..=end, neurons, follow: false };
+            let mut reader = store.read::<Sample>(log.clone(), &query).of_signal(&name, bin_steps);
+            while let Some(batch) = reader.next_batch().await? {
+                for Sample { step, neuron, value } in batch.events {
+                    let (_, sums) = group.get_mut(&neuron).expect("a reader gives what it is asked for");
+                    sums[((step - start - 1) / bin_steps) as usize] += ExactSum::of(value);
+                }
+            }
+            for (series, sums) in group.into_values() {
+                series.values =
+                    sums.into_iter().map(|sum| series.signal.value(sum, header.time_grid())).collect();
+            }
+        }
+        Ok(())
+    }
+
+    /// The step after which its first bin begins, and the last step of each.
+    pub fn edges(&self) -> impl Iterator<Item = Step> {
+        (self.steps.start..=self.steps.end).step_by(self.signal.bin_steps as usize)
+    }
+
+    fn key(&self) -> (&str, usize) {
+        (&self.signal.name, self.population)
+    }
+}
