@@ -77,7 +77,7 @@ _OF_NESTS_PERFORMANCE: dict[str, Any] = {
 # Open MPI and MPICH tell in these variables how many copies of a program they have started.
 _COUNTS_OF_COPIES = "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"
 
-_FEATURES = dict.fromkeys(["have_mpi", "have_music", "have_libneurosim", "have_sionlib", "have_hdf5"], False)
+_FEATURES = dict.fromkeys(["have_boost", "have_mpi", "have_music", "have_libneurosim", "have_sionlib", "have_hdf5"], False)
 
 # The script is always one process, however many ranks its runs have.
 _FACTS: dict[str, Any] = {

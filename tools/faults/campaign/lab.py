@@ -42,7 +42,7 @@ class Lab:
         for name in [it for it in os.environ if it.lower().endswith("_proxy") or it.startswith("AWS_")]:
             del os.environ[name]
         shell("mount -t tmpfs run /run && ip link set lo up && ip link add switch up type bridge")
-        shell("ip address add 10.77.0.200/24 dev switch")
+        shell("ip address add 10.88.0.200/24 dev switch")
         self.medium = Ceph(folder) if s3 else Disk(folder)
         self.dials = Dials(folder)
         self.addresses: dict[str, str] = {}
@@ -76,7 +76,7 @@ class Lab:
 
     def add_host(self, host: str) -> None:
         if host not in self.addresses:
-            self.addresses[host] = f"10.77.0.{len(self.addresses) + 1}"
+            self.addresses[host] = f"10.88.0.{len(self.addresses) + 1}"
             shell(f"ip netns add {host}")
             shell(f"ip link add to-{host} up master switch type veth peer name eth netns {host}")
             shell(f"ip -n {host} link set lo up && ip -n {host} link set eth up")

@@ -142,7 +142,7 @@ class Loop:
     def _go_on_without(self, host: str, paused: list[int]) -> None:
         """The host is paused, or cut off from the other machines and from the script."""
         lab, others = self.lab, [it for it in HOSTS if it != host]
-        rules = {host: lab.sources([*others, "10.77.0.200"])} | dict.fromkeys(others, lab.sources([host]))
+        rules = {host: lab.sources([*others, "10.88.0.200"])} | dict.fromkeys(others, lab.sources([host]))
         heal = lab.drop({} if paused else rules)
         send(paused, SIGSTOP)
         time.sleep(1)

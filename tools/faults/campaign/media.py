@@ -20,7 +20,7 @@ from tools.simulators.activity import ROOT
 
 from .processes import send, shell, wait_for
 
-GATEWAYS = [f"10.77.0.{201 + member}" for member in range(3)]
+GATEWAYS = [f"10.88.0.{201 + member}" for member in range(3)]
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 
