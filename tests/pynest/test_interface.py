@@ -140,6 +140,10 @@ LACKING: dict[str, Script] = {
     "a delay comes to 0 ms": lambda nest: nest.Connect(
         *[nest.Create("iaf_psc_exp")] * 2, syn_spec={"delay": 0.01}
     ),
+    "before it is connected": lambda nest: (
+        nest.Connect(meter := nest.Create("voltmeter"), nest.Create("iaf_psc_exp")),
+        meter.set(interval=0.5),
+    ),
     "no multiple of the resolution": lambda nest: nest.Simulate(0.25),
     "V_reset": lambda nest: (nest.Create("iaf_psc_exp", params={"V_reset": 0.0}), nest.Simulate(1)),
     "a new rng_seed after Simulate": lambda nest: (simulated(nest), nest.set(rng_seed=3)),

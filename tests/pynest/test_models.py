@@ -21,7 +21,7 @@ def test_defaults(simulators: tuple[Any, Any], nest: Any) -> None:
     simulators[1].ResetKernel()
     for model in nest.node_models + nest.synapse_models:
         ours, theirs = (it.GetDefaults(model) for it in simulators)
-        for name in ours.keys() & theirs.keys() - {"recordables", "V_min"}:
+        for name in ours.keys() & theirs.keys() - {"recordables", "synapse_modelid", "V_min"}:
             assert_same(ours[name], theirs[name], f"{model}.{name}")
 
 

@@ -196,17 +196,25 @@ def test_synapses_of_one_pair_keep_their_own_weights(both: Both) -> None:
     assert_same(*both(script))
 
 
-def test_pairing_two_parrots(both: Both) -> None:
+@pytest.mark.parametrize("port", [0, 1])
+def test_pairing_two_parrots(both: Both, port: int) -> None:
     def script(nest: Any) -> Any:
         parrots = nest.Create("parrot_neuron", 2)
-        times = {"spike_times": np.arange(10.0, 200, 20)}, {"spike_times": np.arange(13.0, 200, 19)}
+        times = (
+            {"spike_times": np.arange(10.0, 200, 20)},
+            {"spike_times": np.arange(13.45, 200, 19), "precise_times": True},
+        )
         nest.Connect(nest.Create("spike_generator", 2, times), parrots, "one_to_one")
-        nest.Connect(parrots[0], parrots[1], syn_spec={"synapse_model": "stdp_synapse", "receptor_type": 1})
+        nest.SetDefaults("stdp_synapse", {"weight_recorder": (recorder := nest.Create("weight_recorder"))})
+        nest.Connect(
+            parrots[0], parrots[1], syn_spec={"synapse_model": "stdp_synapse", "receptor_type": port}
+        )
         nest.Simulate(220.0)
-        return nest.GetConnections(parrots[0]).weight
+        return nest.GetConnections(parrots[0]).weight, in_order(recorder.events)
 
     ours, theirs = both(script)
-    assert ours == pytest.approx(theirs, rel=1e-12) != 1
+    assert theirs[0] != 1
+    assert_same(ours, theirs)
 
 
 def test_setting_neurons_between_runs(both: Both) -> None:

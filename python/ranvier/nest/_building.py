@@ -113,6 +113,8 @@ def GetDefaults(model: str, keys: str | Sequence[str] | None = None, output: str
     defaults = deepcopy(found.fixed | found.defaults) | {
         "synapse_model" if found.role == Role.SYNAPSE else "model": model
     }
+    if found.role == Role.SYNAPSE:
+        defaults["synapse_modelid"] = kernel.get("synapse_models").index(model)
     if found.role == Role.SYNAPSE and (keys is None or "num_connections" in keys):
         defaults["num_connections"] = kernel.count_connections(model)
     result = (

@@ -105,7 +105,10 @@ def connect(
     ends = _spatial_ends(spec, pre, post) if is_spatial else (End(_ids(pre)), End(_ids(post)))
     expected, sample = _estimate(spec, *ends)
     sizes = [len(it.ids) for it in ends]
-    if expected >= _FEWEST_IN_A_RULE or ((expected or is_spatial) and min(sizes) >= _FEWEST_AT_AN_END):
+    are_large = math.prod(sizes) >= _FEWEST_AT_AN_END**2 and min(sizes) >= (
+        10 if is_spatial else _FEWEST_AT_AN_END
+    )
+    if expected >= _FEWEST_IN_A_RULE or (are_large and (expected or is_spatial)):
         try:
             return _add_rules(network, pre, post, spec, synapses, ends, expected, sample)
         except ModelError as obstacle:

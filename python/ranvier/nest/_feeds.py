@@ -89,6 +89,8 @@ class Feeds:
         for trains, outlets in self._outlets.items():
             if not len((fired := trains.fire(after, until)).steps):
                 continue
+            if trains.is_off_grid and outlets["recorder"].any():
+                refuse("recording precise spike times", "put a parrot_neuron before the recorder")
             spikes, places = join(fired.trains, outlets["train"])
             wanted = outlets["factor"][places]
             is_any, is_same = np.isnan(wanted), wanted == fired.factors[spikes]

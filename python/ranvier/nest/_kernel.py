@@ -77,7 +77,9 @@ _OF_NESTS_PERFORMANCE: dict[str, Any] = {
 # Open MPI and MPICH tell in these variables how many copies of a program they have started.
 _COUNTS_OF_COPIES = "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"
 
-_FEATURES = dict.fromkeys(["have_boost", "have_mpi", "have_music", "have_libneurosim", "have_sionlib", "have_hdf5"], False)
+_FEATURES = dict.fromkeys(
+    ["have_boost", "have_mpi", "have_music", "have_libneurosim", "have_sionlib", "have_hdf5"], False
+)
 
 # The script is always one process, however many ranks its runs have.
 _FACTS: dict[str, Any] = {
@@ -169,7 +171,8 @@ class Kernel:
             least, most = (
                 network.steps(it, values.pop(it), rounds_up=True) for it in ("min_delay", "max_delay")
             )
-            network.note_delays(least, most)
+            if not 1 <= least <= most:
+                raise NESTErrors.BadDelay("min_delay must lie between the resolution and max_delay")
             network.delay_limits = least, most
         for name, value in values.items():
             if name == "rng_seed":
@@ -289,7 +292,9 @@ class Kernel:
 
     def _set_grid(self, dt: float, tics_per_ms: float) -> None:
         network = self.network
-        if (dt, tics_per_ms) != (network.dt, network.tics_per_ms) and (network.nodes.count or network.step):
+        if (dt, tics_per_ms) == (network.dt, network.tics_per_ms):
+            return
+        if network.nodes.count or network.step:
             raise NESTErrors.KernelException("set the resolution before anything is created or simulated")
         if round(dt * tics_per_ms) < 1 or abs(dt * tics_per_ms - round(dt * tics_per_ms)) > 1e-6:
             raise NESTErrors.KernelException(
@@ -297,7 +302,9 @@ class Kernel:
             )
         if dt != network.dt:
             network.catalog["noise_generator"].defaults["dt"] = 10 * dt
+        limits = {it: self.get(it) for it in ("min_delay", "max_delay") if network.delay_limits}
         network.dt, network.tics_per_ms = dt, tics_per_ms
+        self.set(limits)
 
     def _reseed(self, seed: Any) -> None:
         if not (0 < seed < 2**32 and seed == int(seed)):

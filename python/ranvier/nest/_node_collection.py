@@ -24,7 +24,7 @@ class NodeCollection:
     _known_parts: list[Part] | None
 
     def __init__(self, data: Any = None) -> None:
-        ids = np.array([] if data is None else data)
+        ids = np.array([] if data is None else list(data) if isinstance(data, Iterator) else data)
         if ids.ndim != 1 or (ids.size and ids.dtype.kind not in "iu"):
             raise TypeError("a NodeCollection is made from a list of node ids")
         kernel.network.nodes.check(ids)

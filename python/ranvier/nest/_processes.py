@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from ranvier._clock import Clock
 from ranvier._tree import Tree
 from ranvier.nest import _signals
 from ranvier.nest._arrays import Flags, Floats, Ints, join
@@ -42,7 +43,7 @@ class Trains:
     def __init__(self, network: Network, block: Block, generators: Ints) -> None:
         self._network, self.block, self.generators = network, block, generators
         self._alike: list[tuple[Ints, Tree]] = []
-        self._given = _joined([])
+        self._given, self.is_off_grid = _joined([]), False
         # For each pulse's time, the trains that have drawn it.
         self._pulses: dict[float, Flags] = {}
         # What each process of a renewal train remembers: see `_gamma` and `_dead_time`.
@@ -81,8 +82,12 @@ class Trains:
 
     def _listed(self, trains: Ints, generator: Tree) -> Fired:
         network, times = self._network, generator["spike_times"]
-        # Precise times are fine as long as they lie on the grid.
-        steps = network.steps("a spike time", times, rounds_up=generator["allow_offgrid_times"])
+        if generator["precise_times"]:
+            # Neurons on the grid only see the step of such a spike.
+            steps = Clock(network.dt).steps_until(times).astype(np.int64)
+            self.is_off_grid |= not np.allclose(steps * network.dt, times, rtol=1e-12)
+        else:
+            steps = network.steps("a spike time", times, rounds_up=generator["allow_offgrid_times"])
         if (np.diff(times) < 0).any() or (0 in times and not generator["shift_now_spikes"]):
             raise NESTErrors.BadProperty("spike_times must be sorted, and none can be 0")
         steps += network.steps("an origin", generator["origin"])

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -178,20 +178,29 @@ class Projections:
             kind = table.kinds[table.kind[rows[at[0]]]]
             receptor = placement.populations[owners[at[0]]].receptor(kind.receptor)
             (source, from_), (target, onto) = (self._whole_populations(it[at]) for it in (sources, targets))
-            projection = self._add(kind)
-            # A parrot repeats a spike whatever its weight is, so the ranks never hear of that.
-            if is_repeated := receptor == "input":
-                if kind.base not in ("static_synapse", "bernoulli_synapse"):
-                    refuse(f"a {kind.model} whose spikes a parrot repeats", "give it receptor_type 1")
+            listed = FromArrays(from_, onto, weights[at], table.delay[rows[at]] * self._network.dt)
+            ends = {"source": source, "target": target}
+            if receptor == "input":
                 if are_kept and self._network.step:
                     refuse("connecting a neuron to a parrot after Simulate", "connect them before")
-            listed = np.ones(len(at)) if is_repeated else weights[at]
-            rule = self.lists.add(FromArrays(from_, onto, listed, table.delay[rows[at]] * self._network.dt))
-            if are_kept and not is_repeated:
-                self.adopt_rows(projection, rows[at], listed)
-            keys = {"source": source, "target": target, "rule": rule, "stream": self._network.new_stream()}
-            entries.append(given(**keys, receptor=receptor, **self._model_keys(kind)))
+                # A parrot repeats a spike whatever its weight is, so a weight learns at its other port.
+                plain = (
+                    kind if kind.base == "bernoulli_synapse" else Kind("static_synapse", "static_synapse", ())
+                )
+                entries.append(
+                    self._add_list(plain, replace(listed, weight=np.ones(len(at))), ends, receptor)
+                )
+                if not learns(kind.base):
+                    continue
+            entries.append(self._add_list(kind, listed, ends, "mute" if receptor == "input" else receptor))
+            if are_kept:
+                self.adopt_rows(self.all[-1], rows[at], weights[at])
         return entries
+
+    def _add_list(self, kind: Kind, listed: FromArrays, ends: Tree, receptor: str | int | None) -> Tree:
+        self._add(kind)
+        keys = {"rule": self.lists.add(listed), "stream": self._network.new_stream(), "receptor": receptor}
+        return given(**ends, **keys, **self._model_keys(kind))
 
     def _whole_populations(self, numbers: Ints) -> tuple[list[str], Ints]:
         """Return the populations that have these neurons, and the position of each neuron in their union."""

@@ -18,6 +18,7 @@ from ranvier.nest._outputs import Files, Output
 from ranvier.nest._parameters import Parameter, Sites, evaluate
 from ranvier.nest._placement import is_structural
 
+_FIXED_BY_CONNECTING = "individual_spike_trains", "interval", "record_from"
 _OF_EVERY_NODE = "global_id", "local", "model", "thread", "vp"
 
 
@@ -36,7 +37,13 @@ def names_of(block: Block) -> list[str]:
 
 def get(parts: list[Part], name: str) -> list[Any]:
     """Return a property of each node."""
-    return [value for block, indices, _ in parts for value in _get(block, indices, name)]
+    # Nodes that lack it have `None`, unless all do.
+    lacking = [it.block for it in parts if name not in names_of(it.block)] if len(parts) > 1 else []
+    values: list[Any] = []
+    for block, indices, _ in parts:
+        is_none = block in lacking and len(lacking) < len(parts)
+        values += [None] * len(indices) if is_none else _get(block, indices, name)
+    return values
 
 
 def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
@@ -55,7 +62,7 @@ def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
                 output.clear()
     for block, indices, name, is_each, value in changes:
         (block.put_each if is_each else block.put)(name, indices, value)
-        if kernel.network.has_run and "record_to" not in block.values:
+        if kernel.network.has_run and block.model.role < Role.SPIKE_RECORDER:
             kernel.network.changed_nodes[block].setdefault(name, []).append(indices)
 
 
@@ -121,6 +128,11 @@ def _for_part(part: Part, size: int, name: str, value: Any) -> tuple[bool, Any] 
         return None
     if not _is_settable(model, name, value):
         return None
+    is_fixed = name in _FIXED_BY_CONNECTING or (name, model.role) == ("offset", Role.METER)
+    if is_fixed and len(kernel.network.table.between(block.first + indices, None)):
+        raise NESTErrors.BadProperty(f"set the {name} of a {model.name} before it is connected")
+    if name in ("senders", "targets") and kernel.network.has_run:
+        refuse(f"new {name} for a weight_recorder after Simulate", "set them before")
     default = model.defaults[name]
     if isinstance(value, Parameter):
         places = {"pos": block.layer.positions[indices]} if block.layer else {}
@@ -149,7 +161,7 @@ def _for_part(part: Part, size: int, name: str, value: Any) -> tuple[bool, Any] 
 def _is_settable(model: Model, name: str, value: Any) -> bool:
     if name in model.defaults:
         return True
-    if name in ("model", "synapse_model", "num_connections", "recordables"):
+    if name in ("model", "synapse_model", "synapse_modelid", "num_connections", "recordables"):
         # Scripts pass on what `GetDefaults` gave them.
         return False
     if name not in model.fixed:
@@ -169,8 +181,6 @@ def _converted(model: Model, name: str, value: Any) -> Any:
     """Return a copy of one value, with the type of its default."""
     default = model.defaults[name]
     value = value.item() if isinstance(value, np.generic | np.ndarray) and not np.ndim(value) else value
-    if isinstance(value, Parameter):
-        value = value.GetValue()
     are_numbers = isinstance(default, int | float) and isinstance(value, int | float)
     if are_numbers and (isinstance(default, float) or value == type(default)(value)):
         return type(default)(value)

@@ -83,7 +83,7 @@ class Recorders:
         self._rows = table.size
         return bool(is_tap.any() or len(meters))
 
-    def tap_weights(self, node: int, projection: Projection, sources: Ints) -> None:
+    def tap_weights(self, node: int, projection: Projection, sources: Ints, *, are_fed: bool) -> None:
         """Have a weight recorder follow a projection from these nodes."""
         if not learns(projection.kind.base) or not len(sources):
             refuse(
@@ -104,6 +104,7 @@ class Recorders:
                 *ends,
                 latency,
                 "dopamine" in projection.kind.base,
+                are_fed,
             )
         )
 
@@ -162,7 +163,8 @@ class Recorders:
         """Take the next spikes of neurons."""
         self._spikes.append((senders, steps))
         for tap in self.weight_taps:
-            tap.take_spikes(senders, steps)
+            if not tap.is_foreseen:
+                tap.take_spikes(senders, steps)
         if self._writers:
             self.deal_out()
 

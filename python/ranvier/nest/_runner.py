@@ -51,12 +51,13 @@ class Runner:
         network = self._network
         self.catch_up()
         self._begun_at, self._fired_for_generators = network.step, 0
+        fed = network.step if self._translation.feeds else until
         while network.step < until:
+            if fed == network.step:
+                self._feed(fed := min(until, fed + _STEPS_FED_AT_ONCE))
             stop = min(
-                [until, *self._waiting, *(it.next_stop(network.step) for it in self._recorders.weight_taps)]
+                [fed, *self._waiting, *(it.next_stop(network.step) for it in self._recorders.weight_taps)]
             )
-            if self._translation.feeds:
-                self._feed(stop := min(stop, network.step + _STEPS_FED_AT_ONCE))
             self._advance(stop)
             network.step, self._fresh = stop, set()
             for tap in self._recorders.weight_taps:
@@ -123,9 +124,9 @@ class Runner:
         self.ranks.extend(added.populations, added.projections, self.projections.lists)
         for projection in self.projections.all[len(self.projections.all) - len(added.projections) :]:
             if len(recorder := network.catalog[projection.kind.model].defaults["weight_recorder"]):
-                self._recorders.tap_weights(
-                    int(recorder[0]), projection, self.projections.sources(projection)
-                )
+                sources = self.projections.sources(projection)
+                are_fed = all(self.placement.is_source(it.block) for it in network.nodes.parts(sources))
+                self._recorders.tap_weights(int(recorder[0]), projection, sources, are_fed=are_fed)
         if self._recorders.extend() or not is_late:
             self.ranks.record(self._recorders.records(self.placement))
         for channel in added.channels:
@@ -227,6 +228,8 @@ class Runner:
     def _feed(self, until: int) -> None:
         for spikes in self._translation.feeds.fire(self._network.step, until):
             self._recorders.take_events(*spikes.recorded)
+            for tap in (it for it in self._recorders.weight_taps if it.is_foreseen):
+                tap.take_spikes(self.placement.ids[spikes.neurons], spikes.steps)
             for population, at in self.placement.by_population(spikes.neurons):
                 self.ranks.fire(population.name, spikes.neurons[at] - population.first, spikes.steps[at])
                 if not population.block or population.block.model.fixed["element_type"] != "neuron":

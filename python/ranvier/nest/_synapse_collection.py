@@ -27,7 +27,7 @@ _CONNECTION = np.dtype(
         ("weight", np.float64),
     ]
 )
-_OF_ALL = "delay", "receptor", "source", "synapse_model", "target", "weight"
+_OF_ALL = "delay", "receptor", "source", "synapse_model", "target", "target_thread", "weight"
 _MOST_PRINTED = 30
 
 
@@ -232,6 +232,8 @@ class SynapseCollection:
     def _column(self, name: str) -> Any:
         if name in ("source", "target"):
             return self._connections[name]
+        if name == "target_thread":
+            return self._connections["target"] % kernel.settings["local_num_threads"]
         network = self._network
         if name in ("weight", "delay"):
             values = self._connections[name].copy()
@@ -346,4 +348,10 @@ class SynapseCollection:
 
 def _properties_of(kind: Kind) -> dict[str, Any]:
     label = {"synapse_label": kind.label} if kind.label >= 0 else {}
-    return {"synapse_model": kind.model, "receptor": kind.receptor, **label, **dict(kind.params)}
+    return {
+        "synapse_model": kind.model,
+        "synapse_id": kernel.get("synapse_models").index(kind.model),
+        "receptor": kind.receptor,
+        **label,
+        **dict(kind.params),
+    }

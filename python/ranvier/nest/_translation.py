@@ -9,7 +9,7 @@ import numpy as np
 from ranvier._tree import Tree
 from ranvier.nest import _signals
 from ranvier.nest._arrays import Flags, Ints
-from ranvier.nest._catalog import Role
+from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import refuse
 from ranvier.nest._feeds import Feeds, has_spike_weights, with_factors
 from ranvier.nest._network import Network
@@ -160,6 +160,8 @@ class Translation:
 
     def _relay(self, rows: Ints, added: Addition) -> None:
         """Give each of these connections from generators a neuron of its own, which fires its train."""
+        if any(learns(self._table.kinds[it].base) for it in np.unique(self._table.kind[rows])):
+            refuse("synapses that learn from this generator", "put a parrot_neuron between them")
         self.relayed = np.append(self.relayed, rows)
         rows, factors = with_factors(self._network, rows)
         neurons = self.placement.size + np.arange(len(rows))

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ranvier.nest._arrays import Floats, Ints, among, join
+from ranvier.nest._network import NEVER
 from ranvier.nest._outputs import Output
 from ranvier.nest._synapses import ends_of
 
@@ -24,6 +25,7 @@ class WeightTap:
     """One projection with its recorder, and the `senders` and `steps` of the spikes that have yet to show.
 
     A weight that `drifts` between spikes has to be read in the very step in which a spike shows.
+    If the sources only fire what the script gives them, that `is_foreseen`, and the run needs no slices.
     """
 
     output: Output
@@ -33,23 +35,23 @@ class WeightTap:
     targets: Ints | None
     latency: int
     drifts: bool
+    is_foreseen: bool
     senders: Ints = field(default_factory=lambda: np.empty(0, np.int64))
     steps: Ints = field(default_factory=lambda: np.empty(0, np.int64))
 
     def take_spikes(self, senders: Ints, steps: Ints) -> None:
         """Take the next spikes of any neurons."""
         is_own = among(senders, self.sources)
-        self.senders, self.steps = (
-            np.append(self.senders, senders[is_own]),
-            np.append(self.steps, steps[is_own]),
-        )
+        senders, steps = np.append(self.senders, senders[is_own]), np.append(self.steps, steps[is_own])
+        order = np.argsort(steps, kind="stable")
+        self.senders, self.steps = senders[order], steps[order]
 
     def next_stop(self, now: int) -> int:
         """Return the last step up to which the run may go before `read` is called."""
         order = np.argsort(self.senders, kind="stable")
         is_repeat = (np.diff(self.senders[order]) == 0) & (np.diff(self.steps[order]) > 0)
         last_shown = self.steps if self.drifts else self.steps[order][1:][is_repeat] - 1
-        return int(last_shown.min(initial=now)) + self.latency
+        return int(last_shown.min(initial=NEVER if self.is_foreseen else now)) + self.latency
 
     def read(self, now: int, reader: Reader) -> None:
         """Give the recorder the events of the spikes that show by now."""
