@@ -87,6 +87,7 @@ class SynapseModel:
             passed on, which otherwise is `w` as they leave it.
         on_post: Those for a spike of the target.
         on_modulator: Those for a spike of the projection's `modulator`.
+        post_update: Those for each step of each target. They set new variables, such as `mean_post`.
         post_event: A condition such as `V_m_post > theta`. `on_post` is then run whenever it holds.
         post_delays: By how much later still it sees variables of the target, as in `V_m_post = 5*ms`.
         weights: The `min` and the `max` that `w` is kept within, as numbers or expressions of parameters.
@@ -102,6 +103,7 @@ class SynapseModel:
     on_pre: str | None = None
     on_post: str | None = None
     on_modulator: str | None = None
+    post_update: str | None = None
     post_event: str | None = None
     post_delays: str | None = None
     weights: Mapping[str, float | str] | None = None

@@ -85,6 +85,22 @@ def test_linear_equations_are_solved_exactly_between_events() -> None:
     assert rv.run(model, duration=50).weights().weight == pytest.approx([expected], rel=1e-13)
 
 
+def test_a_synapse_reads_what_is_kept_for_its_target_a_delay_late() -> None:
+    own = synapse(
+        "w : pA",
+        post_update="sum_post += V_m_post + 70*mV",
+        on_pre="w = sum_post*nS",
+        post_delays="V_m_post = 2*ms",
+    )
+    model = rv.Model()
+    cell = model.add_population("cell", 1, params={"I_e": 100}, record=["V_m"])
+    model.connect(
+        model.add_spike_source("source", [[20]]), cell, rv.OneToOne(), weight=9, delay=3, synapse_model=own
+    )
+    run = rv.run(model, duration=30)
+    assert run.weights().weight == pytest.approx([np.sum(run.voltages().values[:150] + 70)], rel=1e-12)
+
+
 def test_a_parameter_is_drawn_for_each_synapse() -> None:
     own = synapse("w : pA", on_pre="w = goal", params={"goal": "1*pA"})
     model = feedforward(synapse_model=own, params={"goal": rv.Uniform(10, 20)})
@@ -144,6 +160,9 @@ def test_learning_stops_and_goes_on_where_a_fork_says(keys: dict[str, Any]) -> N
         ({"on_pre": "ge += w"}, "the target's is ge_post"),
         ({"on_pre": "w += u_post"}, "their target has no u"),
         ({"on_pre": "w += V_m_pre*nS"}, "only the spikes of a source"),
+        ({"post_update": "V_m_post = 0"}, "their target's own"),
+        ({"post_update": "x_post = w"}, "not the same for all synapses of a target"),
+        ({"post_update": "w = 0"}, "run for a target, and not for a synapse"),
         ({"on_modulator": "pre = 0"}, '"modulator" is missing'),
         ({"weights": {"max": "50*pA"}}, "keep theirs between 0 and 50"),
         ({"requires": "tau < 5*ms"}, "requires tau < 5"),

@@ -34,6 +34,7 @@ pub(crate) const SYNAPSE_MODEL: Keys = &[
     "on_pre",
     "on_post",
     "on_modulator",
+    "post_update",
     "post_event",
     "post_delays",
     "lazy",

@@ -112,8 +112,14 @@ pub fn grouped(network: &Network, projections: impl Iterator<Item = usize>) -> V
         let projection = &network.projections[index];
         let equations = projection.synapse_equations();
         projection.stdp().map(|_| {
-            equations
-                .map(|it| (&it.compiled.target_variables, &it.compiled.post_event, it.definition.is_lazy))
+            equations.map(|it| {
+                (
+                    &it.compiled.target_variables,
+                    &it.compiled.post_update,
+                    &it.compiled.post_event,
+                    it.definition.is_lazy,
+                )
+            })
         })
     };
     let mut groups = Vec::<Vec<usize>>::new();

@@ -11,8 +11,8 @@ use super::stdp::{
 };
 use super::tsodyks::TsodyksInput;
 
-/// A condition on a target is taken to hold for so long around each of its spikes.
-const EVENT_MS_A_SPIKE: f64 = 3.0;
+/// A condition on a target is taken to hold for so long for each of its spikes.
+const EVENT_MS_A_SPIKE: f64 = 1.0;
 
 /// The memory of so many `synapses` of a `projection` from among so many `sources` onto one block.
 pub fn bytes(projection: &Projection, synapses: f64, sources: f64, has_one_delay: bool) -> f64 {

@@ -95,6 +95,42 @@ impl<'a> Lowering<'a, '_> {
         Ok((values, passed))
     }
 
+    /// The routine for the statements at an `origin`, which set some of the variables of the target with these `names`.
+    pub fn update_of_target(&mut self, origin: TextLocation<'a>, names: &[&str]) -> Result<Option<Routine>> {
+        let first_item = self.first_item;
+        let before = Vec::from_iter(
+            (0..names.len()).map(|nth| self.scope.graph.slot(Slot::Parameter(first_item + nth))),
+        );
+        let mut values = before.clone();
+        for statement in syntax::statements(origin)? {
+            let (here, value) =
+                (origin.at(statement.line), self.scope.lower(origin, &statement.value, None)?.id);
+            let Some(nth) = names.iter().position(|&name| name == statement.target.name) else {
+                return here.refuse(
+                    "this is run for a target, and not for a synapse",
+                    format!("set a new name that ends with {OF_TARGET}"),
+                );
+            };
+            let is_known = |slot| {
+                matches!(slot, Slot::Time | Slot::StepStart)
+                    || matches!(slot, Slot::Parameter(item) if item >= first_item)
+            };
+            if self.scope.graph.reads(value, |slot| !is_known(slot)) {
+                return here.refuse(
+                    "this is not the same for all synapses of a target",
+                    "use only its variables, and parameters that are not drawn",
+                );
+            }
+            values[nth] = self
+                .scope
+                .graph
+                .substitute(value, &before.iter().copied().zip(values.iter().copied()).collect());
+        }
+        (values != before)
+            .then(|| self.routine(origin, (0..).map(Slot::OfTarget).zip(values).collect()))
+            .transpose()
+    }
+
     /// Gives the variables these `values`, and sets the clock.
     pub fn updates(&mut self, values: &[Id]) -> SlotUpdates {
         let now = self.scope.graph.slot(Slot::EventStep);
@@ -115,7 +151,9 @@ impl<'a> Lowering<'a, '_> {
             match slot {
                 Slot::Time | Slot::StepStart => _ = substitution.insert(id, time),
                 Slot::Parameter(item) if item < self.first_item => {}
-                Slot::Parameter(item) if matches!(part, "on_pre" | "on_post" | "post_event") => {
+                Slot::Parameter(item)
+                    if matches!(part, "on_pre" | "on_post" | "post_update" | "post_event") =>
+                {
                     substitution.insert(id, graph.slot(Slot::OfTarget(item - self.first_item)));
                 }
                 Slot::Parameter(_) => {

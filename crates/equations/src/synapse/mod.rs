@@ -38,6 +38,8 @@ pub struct SynapseDefinition {
     pub on_post: String,
     /// ...and for a spike of the modulator.
     pub on_modulator: String,
+    /// Statements that are run for each target after each of its steps. They set variables that all its synapses read.
+    pub post_update: String,
     /// The condition under which a step of the target is an event. Without it, the target's spikes are its events.
     pub post_event: String,
     /// Statements that give variables of the target the time by which the synapse sees them later still.
@@ -82,6 +84,8 @@ pub struct CompiledSynapse {
     pub on_post: Option<Routine>,
     /// The same goes for this.
     pub on_modulator: Option<Routine>,
+    /// Gives a step's values of the [`Slot::OfTarget`]s that the model itself keeps, from those of the step before.
+    pub post_update: Option<Routine>,
     /// Its [`Slot::Result`] is 1 if the target has an event.
     pub post_event: Option<Routine>,
     /// `None` unless `w` has a derivative.
@@ -91,8 +95,8 @@ pub struct CompiledSynapse {
 impl CompiledSynapse {
     /// About how many times as long a spike of the source takes as under a built-in rule, if the target fires as often.
     pub fn relative_cost(&self) -> f64 {
-        /// A condition on a target tends to hold for some ms around each of its spikes.
-        const EVENTS_A_SPIKE: f64 = 25.0;
+        /// Nothing tells how often a condition on a target will hold.
+        const EVENTS_A_SPIKE: f64 = 4.0;
         let cost =
             |routine: &Routine| 0.08 * routine.slots.len() as f64 + routine.only_program().cost() / 150.0;
         let events = if self.post_event.is_some() { EVENTS_A_SPIKE } else { 1.0 };
@@ -103,7 +107,7 @@ impl CompiledSynapse {
 /// A variable of the target that a synapse reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TargetVariable {
-    /// As the target knows it.
+    /// Without its suffix. The target has it, unless the model's `post_update` sets it.
     pub name: String,
     /// The synapse sees it so many steps later than it sees the target's spikes.
     pub delay_steps: u32,
@@ -127,7 +131,13 @@ impl SynapseDefinition {
         let bounds = self.bounds.iter().filter(|it| !it.is_empty()).map(|bound| format!("w = {bound}\n"));
         Definition {
             equations: self.equations.clone(),
-            receptors: events.into_iter().chain([("weights".to_owned(), bounds.collect())]).collect(),
+            receptors: events
+                .into_iter()
+                .chain([
+                    ("weights".to_owned(), bounds.collect()),
+                    ("post_update".to_owned(), self.post_update.clone()),
+                ])
+                .collect(),
             threshold: self.post_event.clone(),
             initial: self.initial.clone(),
             requires: self.requires.clone(),
@@ -150,10 +160,18 @@ impl SynapseDefinition {
         let equations = syntax::equations(TextLocation::field("equations", &self.equations))?;
         let is_foreign =
             |name: &&str| name.ends_with(OF_TARGET) && equations.iter().all(|it| it.name.name != *name);
-        let mut names = Vec::from_iter(self.names()?.into_iter().map(|it| it.1).filter(is_foreign));
+        let mut names = Vec::from_iter(
+            self.names()?.into_iter().map(|it| it.1).chain(self.updated_names()?).filter(is_foreign),
+        );
         names.sort_unstable();
         names.dedup();
         Ok(names)
+    }
+
+    /// Those of its [names of the target](Self::names_of_target) that its `post_update` sets.
+    pub fn updated_names(&self) -> Result<Vec<&str>> {
+        let statements = syntax::statements(TextLocation::field("post_update", &self.post_update))?;
+        Ok(statements.iter().map(|it| it.target.name).collect())
     }
 
     /// Compiles the model for one projection. The `target_variables` are those of its [names](Self::names_of_target) that
@@ -212,8 +230,12 @@ impl SynapseDefinition {
                 idle: model.routine(origin, idle)?,
             })
         });
-        let fixed = ["equations", "weights", "post_event", "post_delays"].map(DefinitionPart::Field);
-        let names = self.names()?.into_iter().filter(|(place, _)| fixed.contains(&place.part));
+        let fixed =
+            ["equations", "weights", "post_update", "post_event", "post_delays"].map(DefinitionPart::Field);
+        let names = self.names()?.into_iter().filter(|(place, name)| {
+            fixed.contains(&place.part)
+                && !(place.part == DefinitionPart::Field("post_update") && name.ends_with(OF_TARGET))
+        });
         Ok(CompiledSynapse {
             drifting: drifting.transpose()?,
             variables: model.variables.iter().map(|it| it.name.clone()).collect(),
@@ -224,6 +246,8 @@ impl SynapseDefinition {
             requirements: self.requirements(&mut model)?,
             fixed_names: names.map(|(_, name)| name.to_owned()).collect(),
             initialize: model.routine(of_initial, (0..).map(Slot::State).zip(initial).collect())?,
+            post_update: model
+                .update_of_target(TextLocation::field("post_update", &self.post_update), target_variables)?,
             post_event: self.post_event(&mut model)?,
             on_pre,
             on_post,
@@ -244,9 +268,11 @@ impl SynapseDefinition {
                 expressions.push((origin, value));
             }
         }
-        for (name, text) in
-            self.events().into_iter().chain([("initial", &*self.initial), ("post_delays", &self.post_delays)])
-        {
+        for (name, text) in self.events().into_iter().chain([
+            ("initial", &*self.initial),
+            ("post_update", &self.post_update),
+            ("post_delays", &self.post_delays),
+        ]) {
             let origin = TextLocation::field(name, text);
             for mut statement in syntax::statements(origin)? {
                 // What is added to is not read.
@@ -310,12 +336,14 @@ impl SynapseDefinition {
         model: &mut Lowering<'a, '_>,
         names: &[&str],
     ) -> Result<Vec<TargetVariable>> {
+        let updated = self.updated_names()?;
         let own_name = |name: &str| name.strip_suffix(OF_TARGET).unwrap_or(name).to_owned();
         let mut variables =
             Vec::from_iter(names.iter().map(|it| TargetVariable { name: own_name(it), delay_steps: 0 }));
         let origin = TextLocation::field("post_delays", &self.post_delays);
         for Statement { line, target, value } in syntax::statements(origin)? {
-            let Some(nth) = names.iter().position(|&name| name == target.name) else {
+            let Some(nth) = names.iter().position(|&name| name == target.name && !updated.contains(&name))
+            else {
                 let fix = "name one that the statements read, as in \"V_m_post = 5*ms\"";
                 return origin.at(line).unknown("variable of the target", target.name, names, fix);
             };

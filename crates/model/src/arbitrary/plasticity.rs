@@ -95,7 +95,8 @@ fn own_models() -> Json {
             "equations": "w : 1; da/dt = -a/tau : 1",
             "on_pre": "w += Wmax*sin(V_m_post/mV)/20; a += 1",
             "on_post": "w += Wmax*a*cos(V_m_post/mV + t/ms)/20",
-            "post_event": "sin(V_m_post/mV) > 0.97", "post_delays": "V_m_post = 2*ms",
+            "post_update": "mean_post += (V_m_post - mean_post)/4 + sin(t/ms)*mV",
+            "post_event": "sin(mean_post/mV) > 0.97", "post_delays": "V_m_post = 2*ms",
             "weights": weights, "params": {"tau": 1, "Wmax": 1}}})
 }
 

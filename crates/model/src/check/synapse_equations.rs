@@ -81,6 +81,7 @@ impl<'a> SynapseNode<'a> {
             on_pre: text("on_pre")?,
             on_post: text("on_post")?,
             on_modulator: text("on_modulator")?,
+            post_update: text("post_update")?,
             post_event: text("post_event")?,
             post_delays: text("post_delays")?,
             initial: text("initial")?,
@@ -129,7 +130,20 @@ impl<'a> SynapseNode<'a> {
             self.texts.names_of_target().map_err(blame)?.into_iter().filter(|it| !own_names.contains(it))
         {
             let (projection, target) = used.expect("a model that reads its target is compiled only for one");
-            match find_in_target(projection, target, name, setting)? {
+            let found = match (
+                find_in_target(projection, target, name, setting),
+                self.texts.updated_names().map_err(blame)?.contains(&name),
+            ) {
+                (Ok(_), true) => {
+                    return projection.refuse(
+                        format!("its synapses would set {name}, which is their target's own"),
+                        "choose another name in post_update",
+                    );
+                }
+                (Err(_), true) => Found::Variable(""),
+                (found, false) => found?,
+            };
+            match found {
                 Found::Variable(unit) => {
                     variables.push(name);
                     as_neuron.equations.extend((!unit.is_empty()).then(|| format!("\n{name} : {unit}")));

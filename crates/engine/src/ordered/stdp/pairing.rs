@@ -24,6 +24,9 @@ use super::rows::{Column, Upcoming, column};
 /// The key of a slot that no synapse has. It fills up the last vector of a round.
 pub const SPARE_KEY: u32 = SLOTS as u32 - 1;
 
+/// So many synapses go through their old spikes together. Their places in the archives then stay in the first cache.
+const OLD_ROUND: usize = 64;
+
 /// A *key* has the place of a synapse's target in its high half, and the synapse's slot in its low half.
 #[inline(always)]
 pub fn place_and_slot(key: u32) -> (usize, usize) {
@@ -201,13 +204,15 @@ impl Search {
         mut visit: impl FnMut(usize, usize, &TracedSpike),
     ) -> bool {
         let mut len = 0;
-        self.far_behind.retain_mut(|Backlog { key, seen, spikes }| {
+        let first = self.far_behind.len().saturating_sub(OLD_ROUND);
+        let done = self.far_behind.extract_if(first.., |Backlog { key, seen, spikes }| {
             let spike = &archives.all[place_and_slot(*key).0][spikes.start];
             (round.keys[len], round.lags[len]) = (*key, spike.step + SHIFT - *seen);
             visit(len, spikes.start, spike);
             (len, spikes.start) = (len + 1, spikes.start + 1);
-            spikes.start < spikes.end
+            spikes.start == spikes.end
         });
+        done.for_each(drop);
         round.clear();
         round.end_round(len);
         len > 0

@@ -19,6 +19,7 @@ pub struct TargetVariables {
     variables: Vec<RecentValues>,
     /// By place, the variables as each event in its archive found them, event after event.
     carried: Vec<Vec<f64>>,
+    update: Option<BoundProgram>,
     /// If there is none, the neurons' spikes are their events.
     condition: Option<BoundProgram>,
     registers: Vec<Register>,
@@ -26,7 +27,8 @@ pub struct TargetVariables {
 
 /// A ring buffer with a column for each step.
 struct RecentValues {
-    recordable: usize,
+    /// `None` if the synapse model itself keeps it.
+    recordable: Option<usize>,
     delay_steps: Step,
     steps: Step,
     values: Vec<f64>,
@@ -41,8 +43,7 @@ impl TargetVariables {
             listings.iter().map(|it| Self::reach(network, &network.projections[it.index])).max().unwrap_or(0);
         let recordables = network.populations[first.target].dynamics.recordables();
         let variables = Vec::from_iter(compiled.target_variables.iter().map(|variable| RecentValues {
-            recordable:
-                recordables.iter().position(|it| it.0 == variable.name).expect("the model was checked"),
+            recordable: recordables.iter().position(|it| it.0 == variable.name),
             delay_steps: variable.delay_steps,
             steps: reach + variable.delay_steps,
             values: vec![0.0; neurons * (reach + variable.delay_steps) as usize],
@@ -51,6 +52,10 @@ impl TargetVariables {
             neurons,
             carried: vec![Vec::new(); if variables.is_empty() { 0 } else { neurons }],
             variables,
+            update: compiled
+                .post_update
+                .as_ref()
+                .map(|it| BoundProgram::new(listings[0].level, it, |_| None)),
             condition: compiled
                 .post_event
                 .as_ref()
@@ -78,23 +83,42 @@ impl TargetVariables {
 
     /// Takes in the variables after a `step`. If a condition decides which neurons have an event, it replaces those `places`.
     pub fn follow(&mut self, step: Step, read: &ReadVariable, places: &mut Vec<usize>) {
-        let Self { neurons, variables, carried, condition, registers } = self;
-        for RecentValues { recordable, steps, values, .. } in variables.iter_mut() {
-            read(*recordable, &mut values[(step % *steps) as usize * *neurons..][..*neurons]);
+        let Self { neurons, variables, carried, update, condition, registers } = self;
+        for variable in variables.iter_mut() {
+            let [last, now] =
+                [step.saturating_sub(1), step].map(|step| (step % variable.steps) as usize * *neurons);
+            match variable.recordable {
+                Some(recordable) => read(recordable, &mut variable.values[now..][..*neurons]),
+                None => variable.values.copy_within(last..last + *neurons, now),
+            }
         }
-        if let Some(condition) = condition.as_ref().filter(|_| step > 0) {
+        if condition.is_some() {
             places.clear();
-            condition.make_room(registers);
-            for first in (0..*neurons).step_by(LANES) {
-                let len = LANES.min(*neurons - first);
-                for &(register, variable) in &condition.of_target {
+        }
+        for first in
+            (0..*neurons).step_by(LANES).take_while(|_| step > 0 && (update.is_some() || condition.is_some()))
+        {
+            let len = LANES.min(*neurons - first);
+            for program in update.iter().chain(&*condition) {
+                program.make_room(registers);
+                for &(register, variable) in &program.of_target {
                     registers[register].0[..len]
                         .copy_from_slice(&variables[variable].column(step, *neurons)[first..][..len]);
                 }
-                condition.run(registers, len);
-                let holds = &registers[condition.result.expect("a condition has a result")].0[..len];
-                places
-                    .extend((first..).zip(holds).filter(|(_, holds)| **holds == 1.0).map(|(place, _)| place));
+                program.event_step.into_iter().for_each(|register| registers[register].0.fill(step.into()));
+                program.run(registers, len);
+                if let Some(result) = program.result {
+                    let holds =
+                        (first..).zip(&registers[result].0[..len]).filter(|(_, holds)| **holds == 1.0);
+                    places.extend(holds.map(|(place, _)| place));
+                    continue;
+                }
+                for &(register, variable) in &program.of_target {
+                    if let RecentValues { recordable: None, steps, values, .. } = &mut variables[variable] {
+                        values[(step % *steps) as usize * *neurons + first..][..len]
+                            .copy_from_slice(&registers[register].0[..len]);
+                    }
+                }
             }
         }
         for &place in places.iter().filter(|_| !variables.is_empty()) {
