@@ -101,7 +101,8 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Timeouts, and whom to blame](timeouts.md)
 - [Telling a lost peer from a busy one](lost-or-busy.md)
 - [A thread that hangs in a process that lives](hung-threads.md)
-- [Everyone rolls back, rather than replaying the lost part](rollback.md)
+- [Survivors keep their work, and replay the lost neurons](replaying-the-lost-neurons.md)
+- [Everyone rolls back, which is now the fallback](rollback.md)
 - [What the simulation found](simulating-faults.md)
 - [Mutation testing: can the tests fail?](mutation-testing.md)
 - [Searching for silent wrong answers](searching-for-wrong-answers.md)

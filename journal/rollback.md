@@ -1,5 +1,7 @@
 # Everyone rolls back, rather than replaying the lost part
 
+This held while synapses were drawn. It is now the fallback of [a replay](replaying-the-lost-neurons.md), and that entry says where the reasoning below was wrong.
+
 **Decision.** After a loss every machine goes back to the last commit. The lost part is not replayed, since the others would wait for it
 just as long. A planned change needs no rollback: see [the handover](handing-neurons-over.md).
 

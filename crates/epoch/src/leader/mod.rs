@@ -351,7 +351,12 @@ impl Leader {
             (self.scheduler.as_ref().map(WindowScheduler::schedule), !self.must_roll_back);
         let recovery =
             |members: &[&Heartbeat]| survivors::recovery(view, members, schedule).filter(|_| may_keep);
-        let reached = recovery(&selection.chosen).map(|recovery| recovery.reached);
+        // Those who have to give up a handover can at least keep the synapses that they have built.
+        let has_failed_handover =
+            has_survivor && view.epoch.is_some_and(|epoch| view.committed < epoch.start);
+        let reached = recovery(&selection.chosen)
+            .map(|it| it.reached)
+            .or(has_failed_handover.then_some(view.committed));
         let mut plan = plan_with_reserve(&mut selection, plan_for, reached);
         // The side that a partition left at work may be too small, and the other large enough by itself.
         let side = self.quarantine.other_side(&selection.chosen).filter(|side| side.len() >= min_machines);
