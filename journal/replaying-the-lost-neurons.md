@@ -1,0 +1,66 @@
+# Survivors keep their work, and replay the lost neurons
+
+**Decision.** After a loss the next epoch starts from the last commit, as it always did. But a survivor does not compute its own neurons again: it publishes the spikes that it has kept.
+The lost neurons are dealt out, catch up in a second engine, and join the first. What a survivor has saved of an uncommitted window stays saved. Whatever does not fit this is [a rollback](rollback.md).
+
+**The problem.** With 243 million plastic synapses on four machines, a kill cost 105 s, and a kill every 10 s stopped the run for good. The case for the rollback had assumed that a build takes seconds,
+that a window takes one, and that one machine would replay for the lost one. Stored synapses undo the first two, and nothing forces the third.
+
+## Replay, or copies in a peer's memory
+
+`cargo run --release --example copy_or_replay -- MODEL 32 8 10000` times one machine's part in each, while all other neurons fire at random. These are two learning networks of 4 million neurons with
+7 billion plastic synapses, once each, on a shared Xeon at a load of 25, built without LTO.
+
+| one of 32 machines, on 8 threads | s | s |
+|---|--:|--:|
+| building its own neurons | 2.9 | 4.2 |
+| a biological second of them | 2.3 | 2.5 |
+| **copies:** taking one, of 2.2 GB | 1.5 | 1.4 |
+| sending it, within one host | 2.5 | 2.6 |
+| going back to it | 0.7 | 1.0 |
+| **replay:** building a 31st of a lost share | 0.3 | 0.4 |
+| a biological second of that | 0.56 | 0.52 |
+| joining it to the machine's own | 1.1 | 1.6 |
+
+A copy every 30 s would stall every run for 5% of its time, though less in memory that it used again. It would take 4.4 GB more on each machine, and a link of 500 MB/s for a seventh of the time, which the commits need.
+A loss would then cost 15 s of work on average, and the heirs' build besides. Copies also do nothing for a save that is under way.
+
+Replay keeps about 2 bytes a spike, twice. In a profile of a static run on two machines, none of its functions had more than 0.01% of the samples. Wall times were too noisy there to show a difference.
+
+**A wrong guess.** We expected a 31st of the neurons to take a 31st of the time. They take over a fifth, since an engine pays for each spike that it hears, however few targets it has.
+So the plan weighs how many heirs to use. A minute without a commit would cost the large network about 13 s to replay.
+
+## The choices within replay
+
+The others were reasoned about, and not built.
+
+- **No common step.** The leader could collect where each rank stands, and have each channel go on from its receiver's last batch, forwarded ones too. Instead the exchange begins again at the commit, with no change.
+  Each rank joins its engines at its own step. The price is that all spikes since the commit travel once more.
+- **The sender keeps its spikes, and one keeper has a copy.** Receivers' logs would be as large as all that a rank hears, and would lack the spikes that no other machine needs. The store lacks those that are not recorded.
+  The copy only spares the heirs from waiting for each other, so losing it costs time, and nobody has to agree on who has what.
+- **One plan for the replay and for what follows.** Helpers could replay for a final owner, but their output would then lie in shares that a second loss takes away. So a survivor only ever gains neurons,
+  and a machine's share always covers its neurons over the whole window. If that plan is slow, the balancer changes it later.
+- **Shares outlive their epoch.** Otherwise ranks would have to keep their samples, and a save of 40 s would never end under a loss every 30 s. The agreed ends of windows go into the new epoch's record, and the clock of the window runs on.
+- **The engines are joined through their saved state,** as in a handover. So the inherited synapses are built twice. Moving whole blocks would save that, but each kind of synapse would need a way to move.
+- **A closed loop needs nothing new.** The controller gives its instructions again, the second engine follows them, and the joined engine takes that one's network.
+
+A handover did not always keep what a rank had built: a block was given up if half as many neurons came beside it. Now a block whose synapses have a state stays.
+
+## What the simulation found
+
+| what went wrong | now |
+|---|---|
+| A keeper that the new plan left idle never sent its copy, and the heirs waited for ever | only working ranks are named as senders |
+| Where ranks had no room for their spikes, each machine fell back by itself. With a slow planner, those that had done so overflowed again before the next epoch, and they took turns for ever | if one cannot keep its work, all roll back |
+| On a full disk the kept shares took the room that the next commit needed | a full store during a recovery ends it with a rollback |
+
+## What is left
+
+- **A loss before a handover is committed is a rollback,** in which survivors keep only their synapses. With saves of half a minute that is a real exposure, and the first run on real machines met it.
+  To close it, kept spikes would have to move with their neurons. The lost machine's earlier neurons would be replayed for their output alone, and those that it had just got without any.
+- A machine that works alone keeps no spikes, so it rolls back if a leader that only stood by is lost.
+- No window ends early for the sake of the kept spikes. If they pass their bound, a loss before the next commit is a rollback.
+- A second loss before the heirs have begun loses the first one's copies, so those heirs take their steps together.
+- A window with a recovery is not shown to the balancer, so a spare may get its full share two windows late.
+- Part of a join is `SourceTraces::new`, which looks at all rows of the engine on one thread.
+- Progress shows the step of the neurons that catch up, so it goes back to the commit for a moment.
