@@ -1,5 +1,7 @@
 //! Machine code in executable memory.
 
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
 use fearless_simd::Level;
 use memmap2::{Mmap, MmapMut};
 
@@ -13,7 +15,7 @@ const VECTORS: [usize; 3] = [1, 2, 4];
 
 /// A [`Trace`], compiled for this CPU.
 pub struct MachineCode {
-    memory: Mmap,
+    memory: Arc<Mmap>,
     /// The lanes that each function works on, and where it begins.
     functions: [(usize, usize); VECTORS.len()],
     constants: Vec<Constant>,
@@ -37,9 +39,7 @@ impl MachineCode {
         let [named, spare, _] = assembler.extents.map(|bytes| bytes.div_ceil(size_of::<Register>()));
         assert!(assembler.extents[2] <= size_of_val(&constants[..]));
 
-        let mut memory = MmapMut::map_anon(bytes.len()).ok()?;
-        memory.copy_from_slice(&bytes);
-        Some(Self { memory: memory.make_exec().ok()?, functions, constants, named, spare })
+        Some(Self { memory: executable(&bytes)?, functions, constants, named, spare })
     }
 
     /// Runs on the first so many `lanes`, and perhaps on more. It overwrites only its outputs among the first `kept`
@@ -67,4 +67,19 @@ impl MachineCode {
             done += width;
         }
     }
+}
+
+/// Executable memory with these `bytes`. Traces that differ only in their constants mostly have the same, and share it.
+/// A thousand populations would otherwise fetch their instructions from main memory in each step.
+fn executable(bytes: &[u8]) -> Option<Arc<Mmap>> {
+    static IN_USE: Mutex<Vec<Weak<Mmap>>> = Mutex::new(Vec::new());
+    let mut in_use = IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
+    in_use.retain(|memory| memory.strong_count() > 0);
+    in_use.iter().filter_map(Weak::upgrade).find(|memory| memory[..] == *bytes).or_else(|| {
+        let mut memory = MmapMut::map_anon(bytes.len()).ok()?;
+        memory.copy_from_slice(bytes);
+        let memory = Arc::new(memory.make_exec().ok()?);
+        in_use.push(Arc::downgrade(&memory));
+        Some(memory)
+    })
 }

@@ -21,7 +21,8 @@ use crate::FaultKind;
 /// What the blocks of a population share. It has none of the values by neuron, so that an edit of those need not copy them.
 pub struct Programs {
     compiled: Compiled,
-    step: StepPrograms,
+    /// The threads compile those of many populations side by side, at their first steps.
+    step: OnceLock<StepPrograms>,
     /// For each recordable, once it is read of whole strips.
     observations: Vec<OnceLock<Executable>>,
     spike_weights: Vec<Option<f64>>,
@@ -45,8 +46,8 @@ pub struct EquationNeurons {
 }
 
 impl Programs {
-    pub fn of(level: Level, model: &EquationModel) -> Arc<Self> {
-        let step = StepPrograms::new(level, &model.compiled.step);
+    pub fn of(model: &EquationModel) -> Arc<Self> {
+        let step = OnceLock::new();
         let observations = model.compiled.recordables.iter().map(|_| OnceLock::new()).collect();
         Arc::new(Self {
             compiled: model.compiled.clone(),
@@ -155,6 +156,10 @@ impl EquationNeurons {
         routine.run(self.level, &mut workspace.registers, batch.len());
     }
 
+    fn step_programs(&self) -> &StepPrograms {
+        self.programs.step.get_or_init(|| StepPrograms::new(self.level, &self.programs.compiled.step))
+    }
+
     fn derived(&self, neuron: usize, nth: usize) -> &[f64; LANES] {
         &self.derived[neuron / LANES * self.programs.compiled.derived_len + nth].0
     }
@@ -205,7 +210,7 @@ impl EquationNeurons {
                 self.keys.noise.child(Purpose::EquationNoise, stream as u32).child(Purpose::Attempt, round);
             uniform(key.words([self.first + neuron, step])[0])
         };
-        workspace.advance(self.level, &self.programs.step, lanes, neuron_in, draw)
+        workspace.advance(self.level, self.step_programs(), lanes, neuron_in, draw)
     }
 
     /// Notes the spikes and the faults of those of so many `lanes` that have finished their step.
@@ -277,7 +282,7 @@ impl NeuronModel for EquationNeurons {
     }
 
     fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput) {
-        let step = &self.programs.step;
+        let step = self.step_programs();
         output.workspace.step = input.step;
         for (at, batch) in batches(neurons).enumerate() {
             let (workspace, neuron_in) = (&mut output.workspace, |lane| (batch.start + lane) as u32);
@@ -293,7 +298,7 @@ impl NeuronModel for EquationNeurons {
     }
 
     fn finish_step(&self, state: &mut StateArrays, output: &mut StepOutput) {
-        let (step, mut room) = (&self.programs.step, [0; LANES]);
+        let (step, mut room) = (self.step_programs(), [0; LANES]);
         while let neurons @ [_, ..] = output.workspace.resume(step, &mut room) {
             let unfinished = self.advance(&mut output.workspace, neurons.len(), |lane| neurons[lane]);
             for (lane, &neuron) in neurons.iter().enumerate().filter(|(lane, _)| unfinished >> lane & 1 == 0)

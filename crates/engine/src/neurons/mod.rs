@@ -275,7 +275,7 @@ fn models(
             each(&|block| Box::new(IafNeurons::new(level, network, keys.fixed, iaf, block)))
         }
         Dynamics::Equations(model) => {
-            let programs = Programs::of(level, model);
+            let programs = Programs::of(model);
             each(&|block| {
                 Box::new(EquationNeurons::new(level, model, Arc::clone(&programs), keys, dt_ms, block))
             })

@@ -6,10 +6,11 @@ use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use fearless_simd::Level;
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, f64x8};
 use ranvier_model::{Current, Drive, Receptor, Span, Step};
 use ranvier_random::{Key, Purpose};
-use ranvier_simd::{Aligned, LANES, dispatch};
+use ranvier_simd::{Aligned, LANES, dispatch, wide};
 
 use super::drive::DriveColumns;
 use super::keys::PopulationKeys;
@@ -200,7 +201,7 @@ impl VaryingInput {
                 chances_of_none.zip(first, chances[..len].iter_mut(), #[inline(always)] |to, chance| *to = chance);
                 let words = words.draw(simd, drive.key, members.first_index + first as u32, len, step);
                 for (vector, words) in words.as_chunks().0.iter().enumerate() {
-                    poisson_counts(words, chances.as_chunks().0[vector], &mut counts.as_chunks_mut().0[vector]);
+                    poisson_counts(simd, words, &chances.as_chunks().0[vector], &mut counts.as_chunks_mut().0[vector]);
                 }
                 let (counts, at) = (&counts[..len], places.start - strip.start);
                 match drive.receptor {
@@ -246,20 +247,26 @@ fn pieces<'a>(
 /// Replaces each of `means` by a Poisson count with that mean. It takes the `chances` of 0, 1, 2... events from a
 /// uniform number, until that is used up.
 #[inline(always)]
-fn poisson_counts(words: &[u32; LANES], mut chances: [f64; LANES], means: &mut [f64; LANES]) {
-    let mut left: [f64; LANES] = std::array::from_fn(|lane| (f64::from(words[lane]) + 0.5) / 2f64.powi(32));
-    let mut counts = [0.0; LANES];
+fn poisson_counts<S: Simd>(simd: S, words: &[u32; LANES], chances: &[f64; LANES], means: &mut [f64; LANES]) {
+    let mut uniforms = [0.0; LANES];
+    for (uniform, &word) in uniforms.iter_mut().zip(words) {
+        *uniform = (f64::from(word) + 0.5) / 2f64.powi(32);
+    }
+    let (zero, one) = (f64x8::splat(simd, 0.0), f64x8::splat(simd, 1.0));
+    let mut left = wide!(|i| f64x8::load_array(simd, uniforms.as_chunks().0[i]));
+    let mut chances = wide!(|i| f64x8::load_array(simd, chances.as_chunks().0[i]));
+    let (mean, mut counts) = (wide!(|i| f64x8::load_array(simd, means.as_chunks().0[i])), [zero; 2]);
     for next_count in 1u32.. {
-        let (factor, mut is_any_left) = (1.0 / f64::from(next_count), false);
-        for lane in 0..LANES {
-            left[lane] -= chances[lane];
-            counts[lane] += if left[lane] > 0.0 { 1.0 } else { 0.0 };
-            chances[lane] *= means[lane] * factor;
-            is_any_left |= left[lane] > 0.0;
-        }
-        if !is_any_left {
+        let factor = 1.0 / f64::from(next_count);
+        let [low, high] = wide!(|i| {
+            left[i] -= chances[i];
+            chances[i] *= mean[i] * factor;
+            counts[i] += left[i].simd_gt(zero).select(one, zero);
+            left[i].simd_gt(zero)
+        });
+        if !(low | high).any_true() {
             break;
         }
     }
-    *means = counts;
+    wide!(|i| means.as_chunks_mut().0[i] = counts[i].to_array());
 }
