@@ -1,7 +1,7 @@
 # Neurons as equations: one graph, and an interpreter
 
 **Decision.** A neuron model is text in Brian's notation. It becomes one graph of expressions, solver included, which an interpreter runs
-without branches on 64 neurons at once. The default solver is NEST's.
+without branches on 64 neurons at once. A step is [now compiled](machine-code.md). The default solver is NEST's.
 
 **The problem.** Of 19 published networks, 5 could be expressed. Conductances, Hodgkin-Huxley and a user's own equations were among the first
 things that the others lacked. A kernel in Rust for each model would never end, and would not help whoever has a model of their own. Any

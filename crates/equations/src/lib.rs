@@ -1,8 +1,9 @@
 //! Neuron models written as equations, in the notation of Brian 2. `docs/equations.md` describes the language.
 //!
 //! [`Definition::compile`] turns the texts of a model into straight-line programs: the solver, the input, the
-//! threshold and the reset all become plain arithmetic on one neuron's numbers. The interpreter then runs a program
-//! on many neurons at once. Nothing here knows of model files, networks or random number generators.
+//! threshold and the reset all become plain arithmetic on one neuron's numbers. The interpreter, or an [`Executable`]'s
+//! machine code, then runs it on many neurons at once.
+//! Nothing here knows of model files, networks or random number generators.
 //!
 //! ```text
 //! texts ─► syntax ─► system ─► solvers, step ─► codegen ─► machine

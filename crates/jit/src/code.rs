@@ -10,14 +10,14 @@ use crate::register::{Constant, LANES, Register};
 use crate::trace::Trace;
 use crate::x86::{Assembler, InstructionSet};
 
-/// There is a function for each of these numbers of vectors. The most keep a core busy, and the fewest end soonest.
-const VECTORS: [usize; 3] = [1, 2, 4];
+/// Four copies of more operations than this are slower than two, which need less code and fewer spills.
+const LONG_TRACE: usize = 1200;
 
 /// A [`Trace`], compiled for this CPU.
 pub struct MachineCode {
     memory: Arc<Mmap>,
     /// The lanes that each function works on, and where it begins.
-    functions: [(usize, usize); VECTORS.len()],
+    functions: [(usize, usize); 3],
     constants: Vec<Constant>,
     /// How many registers hold its inputs and outputs, and how many more it needs for itself.
     named: usize,
@@ -29,7 +29,9 @@ impl MachineCode {
     pub fn new(trace: &Trace, level: Level) -> Option<Self> {
         let set = InstructionSet::of(level)?;
         let (mut assembler, mut constants, mut bytes) = (Assembler::new(set), Vec::new(), Vec::new());
-        let functions = VECTORS.map(|vectors| {
+        let most_vectors = if trace.side_by_side(1).len() > LONG_TRACE { 2 } else { 4 };
+        // The most vectors keep a core busy, and the fewest end soonest.
+        let functions = [1, 2, most_vectors].map(|vectors| {
             let start = bytes.len();
             allocator::emit(set, &trace.side_by_side(vectors), &mut assembler, &mut constants);
             bytes.extend(assembler.finish());

@@ -71,7 +71,7 @@ pub struct Scheduler {
 #[derive(Default)]
 pub struct Worker {
     number: usize,
-    /// The numbers of its blocks, ascending. Some may have been stolen since it last looked.
+    /// The numbers of its blocks. Some may have been stolen since it last looked.
     own: Vec<usize>,
     /// The place in `own` at which it last found a step to prepare.
     preparing: usize,
@@ -213,6 +213,10 @@ impl<'a> Turn<'a> {
                 self.worker.own.remove(nth);
             }
         }
+        if has_worked {
+            // The next pass begins with the blocks that are still in the cache.
+            self.worker.own.reverse();
+        }
         has_worked
     }
 
@@ -220,7 +224,7 @@ impl<'a> Turn<'a> {
         self.blocks[at].owner.load(Relaxed) == self.worker.number
     }
 
-    /// The blocks of other threads. Owners go through theirs upward, so a thief goes downward, and each from another place.
+    /// The blocks of other threads. Each thief goes through them from another place.
     fn others(&self) -> impl Iterator<Item = usize> + use<'a> {
         let (blocks, number) = (self.blocks, self.worker.number);
         let start = self.worker.own.first().copied().unwrap_or(0);
@@ -249,8 +253,8 @@ impl<'a> Turn<'a> {
         let has_worked = self.advance(at);
         if has_worked {
             self.blocks[at].owner.store(self.worker.number, Relaxed);
-            if let Err(place) = self.worker.own.binary_search(&at) {
-                self.worker.own.insert(place, at);
+            if !self.worker.own.contains(&at) {
+                self.worker.own.push(at);
             }
         }
         has_worked
