@@ -38,6 +38,10 @@ The longer stretches and the early publishing were dropped.
 **Back and forth.** If a thread's blocks exceed a cache, going round them in one direction never finds one there. Turning round gained 2 to 7% on one thread, on three networks.
 Large models are thought to be bound by memory, and may gain more. That was not measured.
 
+**Fewer bytes for large models** was only reasoned about. A round reads 28 bytes of an `iaf_psc_exp` and writes 24, and only the 4 of the refractory period could be skipped without changing a bit.
+The larger lever is time: the areas of halvard-full are 1 ms apart, so an area could take 11 steps in the caches in place of 2. For that its 30 blocks have to lie on different threads, each of which prefers
+the block that it advanced last. That would cut the state's traffic five times, but all threads would wait for each other at every round. The macaque's areas are one step apart, so it would gain nothing.
+
 The spikes of other cores are now prefetched before they are sorted, and go to huge pages. Neither was timed by itself.
 
 **Left.** Sorting and encoding the spikes on all threads. Choosing between whole and halved shares by measured times. Starting a run takes 0.04 to 0.14 s and ending it 0.02 to 0.09 s, with no single cause.
