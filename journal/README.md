@@ -111,6 +111,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Checking the third design from outside](checking-the-third-design.md)
 - [The promises as they stood with the store's format 3](promises-at-format-3.md)
 - [Checking the fourth design from outside](checking-the-fourth-design.md)
+- [Checking recovery by replay from outside](checking-recovery.md)
 
 **For the scientist**
 
@@ -127,6 +128,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [An input is an edit of the model, and no part of the state](editing-in-place.md)
 - [A script steers ranks that stay alive, and keeps what is not yet committed](staying-alive.md)
 - [The PyNN backend](pynn-backend.md)
+- [NEST's scripts run through a front that keeps NEST's picture of the network](nest-scripts.md)
 - [Running a cell again](running-again.md)
 - [Matrices, and neurons in any order, end in Python](arrays-and-order.md)
 - [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)

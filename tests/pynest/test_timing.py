@@ -299,3 +299,21 @@ def test_text_files(both: Both, in_steps: bool) -> None:
         )
 
     assert_same(*both(script))
+
+
+def test_another_resolution_after_a_reset(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        events = []
+        for resolution in (0.1, 0.5, 0.125):
+            nest.ResetKernel()
+            nest.resolution = resolution
+            cell, recorder = (
+                nest.Create("iaf_psc_alpha", params={"I_e": 600.0}),
+                nest.Create("spike_recorder"),
+            )
+            nest.Connect(cell, recorder)
+            nest.Simulate(50.0)
+            events.append(recorder.events)
+        return events
+
+    assert_same(*both(script))
