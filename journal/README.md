@@ -35,6 +35,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [One cost model for the engine](engine-cost-model.md)
 - [What was left to gain on the large models](tuning-the-large-models.md)
 - [How far static synapses are from the hardware](roofline-of-static-synapses.md)
+- [A cheaper generator and cheaper permutations for drawn synapses](cheap-drawing.md)
 - [Thousands of populations, and where a static step spends its time](many-populations.md)
 - [Sums, weights and the precision of neurons](sums-and-weights.md)
 - [Long schedules of input](long-schedules.md)
