@@ -58,6 +58,17 @@ Whole runs on 32 threads of a quiet EPYC with AVX2, from launch to last commit, 
 
 The old family's cores waited for the host 4% of the time, which flatters the first row. In the second run `auto` was within 13% of the better of `drawn` and `stored` for each seed.
 
+**After those runs,** a fifth of the macaque's time turned out to go on following pointers from an input to its tiles and their tables, each a miss. An input now lists
+those cache lines and asks for them together. Run at once on one core, two slices of the macaque took 5 and 9% less, with their builds. Four other networks stayed within 2%.
+
+**Small ranks** pay nothing. These are ranks of halvard-full on 1,024 processes, in seconds a biological second, three runs each on a very busy machine:
+
+| | before (ac3d0dae) | after |
+|---|--:|--:|
+| 9,000 quiet neurons, drawn | 0.95 to 1.21 | 0.78 to 1.10 |
+| 900 busy ones, drawn | 1.64 to 2.10 | 1.15 to 1.55 |
+| the same with `auto` | 1.58 to 1.85 | 1.34 to 1.56 |
+
 ## Tried, and not kept
 
 - **Thin rows of a single delay through the delay buffer**, so that the spikes of many steps fill one batch. Of six networks one gained 15% and one lost as much. It is in the history, as

@@ -40,6 +40,11 @@ impl Alias {
         }
     }
 
+    /// The memory of its tables.
+    pub fn entries(&self) -> &[u32] {
+        &self.entries
+    }
+
     /// The count that `word` stands for in one `table`.
     pub fn count(&self, table: u32, word: u32) -> u32 {
         let (column, mask) = (word >> (32 - self.column_bits), (1 << self.column_bits) - 1);

@@ -9,13 +9,36 @@ pub const HUGE_PAGE: usize = 2 << 20;
 /// Asks for the cache line of `items[index]`, which need not exist.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T], index: usize) {
-    let _line = items.as_ptr().wrapping_add(index);
+    prefetch_at(items.as_ptr().wrapping_add(index));
+}
+
+#[inline(always)]
+fn prefetch_at<T>(_line: *const T) {
     #[cfg(target_arch = "x86_64")]
     #[expect(unsafe_code, reason = "the standard library has no safe prefetch yet")]
     // SAFETY: every x86-64 CPU has SSE, and a prefetch neither faults nor changes what a program sees.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         _mm_prefetch::<_MM_HINT_T0>(_line.cast());
+    }
+}
+
+/// The places of some small things that point to each other. Following the pointers would wait for memory at each, but
+/// asked for together they come together.
+#[derive(Default)]
+pub struct CacheLines(Vec<usize>);
+
+impl CacheLines {
+    /// Adds the lines that a `value` lies in.
+    pub fn add<T: ?Sized>(&mut self, value: &T) {
+        let start = std::ptr::from_ref(value).addr();
+        self.0.extend((start / CACHE_LINE * CACHE_LINE..start + size_of_val(value)).step_by(CACHE_LINE));
+    }
+
+    /// Asks for all of them.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.0.iter().for_each(|&line| prefetch_at::<u8>(std::ptr::without_provenance(line)));
     }
 }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_model::{End, Receptor, Step};
+use ranvier_simd::hints::CacheLines;
 use ranvier_wiring::{self as wiring, BATCH, Patch, Request, RowBatch, SpatialScratch, SynapseBatch, Tile};
 
 use super::DeliveryScratch;
@@ -59,6 +60,8 @@ pub struct DirectInput {
     pub lookahead: Step,
     pub bands: u32,
     pub rows: Rows,
+    /// What its rows read first.
+    pub memory: CacheLines,
     pub weights: Arc<Weights>,
     pub scaling: Option<Arc<Scaling>>,
     pub receptor: Receptor,
@@ -75,6 +78,8 @@ pub struct BufferedInput {
     /// The steps between the arrival of an event and the step whose sums take it.
     pub lag: Step,
     pub rows: Rows,
+    /// What its rows read first.
+    pub memory: CacheLines,
     pub scaling: Option<Arc<Scaling>>,
 }
 
@@ -98,6 +103,10 @@ impl DirectInput {
         }
         *added_through = through;
         let mut spikes = history.between(after, through);
+        if spikes.len() == 0 {
+            return;
+        }
+        self.memory.prefetch();
         if let Some(scaling) = &self.scaling {
             let scaled = scaled.get_or_insert_default();
             while scaling.next_rows(history, &mut spikes, &self.sources, &mut scratch.rows, scaled) {
@@ -177,6 +186,17 @@ impl BufferedInput {
 }
 
 impl Rows {
+    /// In a large network all that describes an input has left the cache when its turn comes again.
+    pub fn memory(&self, is_rest: bool) -> CacheLines {
+        let mut lines = CacheLines::default();
+        match self {
+            Self::Procedural(block) => Tile::note_memory(&block.tiles, is_rest, &mut lines),
+            Self::Spatial(_) => {}
+            Self::Stored(rows) => lines.add::<StoredRows>(rows),
+        }
+        lines
+    }
+
     /// Hands the events of `scratch.rows` to `consume`, each with the step of its row plus its delay. Drawn rows are
     /// either all of the band that `is_rest`, or have their single bands, whose delays are then not added.
     pub fn events(

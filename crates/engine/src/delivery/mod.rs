@@ -155,6 +155,7 @@ impl Inputs {
                 if bands.singles > 0 {
                     let (sources, rows, weights) = (sources.clone(), rows.clone(), Arc::clone(weights));
                     direct.push(DirectInput {
+                        memory: rows.memory(false),
                         history,
                         sources,
                         lookahead,
@@ -169,6 +170,7 @@ impl Inputs {
                     let (lookahead, lag) = (lookahead + bands.singles, population.input_lag_steps());
                     let queue = QueueParts::among(&mut queues, weights, receptor);
                     queue.inputs.push(BufferedInput {
+                        memory: rows.memory(true),
                         history,
                         sources,
                         lookahead,

@@ -158,6 +158,9 @@ impl InputQueue {
         *horizon = Step::MAX;
         for (input, after) in self.inputs.iter().zip(buffered_through) {
             let (through, mut spikes) = input.due(histories, *after, step).unwrap_or((*after, Spikes::NONE));
+            if spikes.len() > 0 {
+                input.memory.prefetch();
+            }
             let has_past = *after + input.lookahead < block.start;
             if let Some(scaling) = &input.scaling {
                 let (history, scaled) = (&histories[input.history], scaled.get_or_insert_default());

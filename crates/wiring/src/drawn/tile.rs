@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
 use ranvier_random::{Key, Purpose};
+use ranvier_simd::hints::CacheLines;
 
 use super::autapses::OwnSources;
 use super::lengths::RowLengths;
@@ -54,6 +55,18 @@ impl Tile {
     /// The projection's bands of delays.
     pub fn bands(&self) -> &Bands {
         &self.shared.tiling.bands
+    }
+
+    /// Notes the memory that drawing any rows of some `tiles` of one projection reads, with or without their `delays`.
+    pub fn note_memory(tiles: &[Arc<Self>], delays: bool, lines: &mut CacheLines) {
+        let TileCommon { tiling, rest_delays } = &*tiles[0].shared;
+        lines.add(tiles);
+        tiles.iter().for_each(|tile| lines.add::<Self>(tile));
+        lines.add(tiling);
+        if let RowLengths::Hashed(lengths) = &tiles[0].lengths {
+            lengths.note_memory(lines);
+        }
+        rest_delays.iter().filter(|_| delays).for_each(|sampler| lines.add(sampler));
     }
 
     /// Asks for the memory that the rows of some `sources` will need.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, u32x16};
 use ranvier_random::{Alias, Key, Pmf, Purpose};
+use ranvier_simd::hints::CacheLines;
 use ranvier_simd::{self as simd, LANES, dispatch};
 
 use crate::batch::{BATCH, RowBatch, column};
@@ -20,6 +21,7 @@ use crate::old;
 
 /// Far more than rounding can change a probability by.
 const ROUNDING: f64 = 1e-9;
+const MOST_PREFETCHED_ENTRIES: usize = 1024;
 
 /// The distribution of the lengths in each band, which all tiles of one width share.
 pub struct LengthTables {
@@ -91,6 +93,15 @@ impl HashedLengths {
             (!later.contains(&stop)).then_some(Self { stop, last_mark, ..lengths })
         };
         (0..).find_map(attempt).expect("nearly every attempt succeeds")
+    }
+
+    /// Notes the memory that [`Self::find`] reads. Of large tables it reads too little for that.
+    pub fn note_memory(&self, lines: &mut CacheLines) {
+        lines.add(&*self.tables);
+        lines.add(&*self.tables.shares);
+        if self.tables.alias.entries().len() <= MOST_PREFETCHED_ENTRIES {
+            lines.add(self.tables.alias.entries());
+        }
     }
 
     /// The length of one row.
