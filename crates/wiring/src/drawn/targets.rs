@@ -2,22 +2,11 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
-use ranvier_random::{Key, Shuffle};
 use ranvier_simd::{self as simd, LANES};
 
 use super::rule::TargetRule;
-use super::tile::Tile;
+use super::tile::{TargetOrder, Tile};
 use crate::batch::{BatchColumn, SynapseBatch, column};
-
-/// The order in which a row takes distinct targets, or in which a tile's synapses take its targets' slots.
-#[derive(Clone, Copy)]
-pub struct TargetOrder {
-    pub shuffle: Shuffle,
-    /// It picks each row's order.
-    pub key: Key,
-    /// It picks that of the whole tile.
-    pub tile_key: [u32; 2],
-}
 
 /// A thread's working space.
 pub struct OrderScratch([BatchColumn; 6]);
@@ -25,13 +14,6 @@ pub struct OrderScratch([BatchColumn; 6]);
 impl Default for OrderScratch {
     fn default() -> Self {
         Self([column(); _])
-    }
-}
-
-impl TargetOrder {
-    pub fn new(rule: TargetRule, key: Key, width: u32) -> Self {
-        let slots = if let TargetRule::Slots(slots) = rule { slots } else { 1 };
-        Self { shuffle: Shuffle::new(width, slots), key, tile_key: key.words([0, 0]) }
     }
 }
 

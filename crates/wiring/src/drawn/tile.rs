@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
-use ranvier_random::{Key, Purpose};
+use ranvier_random::{Key, Purpose, Shuffle};
 use ranvier_simd::hints::CacheLines;
 
 use super::autapses::OwnSources;
 use super::lengths::RowLengths;
-use super::targets::TargetOrder;
+use super::rule::TargetRule;
 use super::tiling::Tiling;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::TileSynapse;
@@ -44,6 +44,23 @@ pub struct TileCommon {
     pub tiling: Tiling,
     /// For the band that has the rest of the delays.
     pub rest_delays: Option<DelaySampler>,
+}
+
+/// The order in which a row takes distinct targets, or in which a tile's synapses take its targets' slots.
+#[derive(Clone, Copy)]
+pub struct TargetOrder {
+    pub shuffle: Shuffle,
+    /// It picks each row's order.
+    pub key: Key,
+    /// It picks that of the whole tile.
+    pub tile_key: [u32; 2],
+}
+
+impl TargetOrder {
+    pub fn new(rule: TargetRule, key: Key, width: u32) -> Self {
+        let slots = if let TargetRule::Slots(slots) = rule { slots } else { 1 };
+        Self { shuffle: Shuffle::new(width, slots), key, tile_key: key.words([0, 0]) }
+    }
 }
 
 impl Tile {
