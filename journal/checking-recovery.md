@@ -28,7 +28,7 @@ After a single loss the next commit took 1 to 12 s on that host.
 
 Apart from the campaign, `replay` was held to the record of 120 random models with edits, forks and synapses as equations. All 560,346 samples and 94,171 weights were equal.
 
-## A check that was narrowed
+## One promise was broken
 
-In the first pass, the scenario `unequal` read its state from the store three times on a join or a new plan, against G13. Its machines have too little memory for a
-handover, which is [known](../docs/known-issues.md). The judge now leaves G13 out in scenarios that limit memory, so it would miss another cause of such a read there.
+In the first pass, the scenario `unequal` read its state from the store three times on a join or a new plan, against G13. Its machines have little memory, and that a handover
+then goes through the store is [known](../docs/known-issues.md). The judge says so beside the finding, but cannot tell whether that was the cause.

@@ -32,7 +32,7 @@ in the place of 19,676. With NEST's arithmetic it has 19,867. The rest depends o
 | a part of NEST's own tests, which the front was not built for | 1,750 passed and 557 did not, before the last fixes. Most of those need missing models, inner keys of a status, NEST's words or time for an error, or its random numbers |
 | the microcircuit of INM-6, at full scale | 0.92, 3.0, 4.38, 5.88, 7.69, 8.65, 1.1 and 7.84 Hz |
 | the mesocircuit with 15,923 nodes | 0.05, 1.35, 0.06, 4.65, 0.74, 5.58, 0.46 and 5.70 Hz. NEST has 0.05, 1.39, 0.08, 4.61, 1.02, 5.72, 0.51 and 5.67. One seed each |
-| the multi-area model, at full scale for 50 ms | It runs in 1.8 GB. Its rates were not compared |
+| the multi-area model, at full scale for 300 ms | 2.79 Hz, and 2.80 Hz with the native file. The rates of the 254 populations correlate by 0.9999. The largest process has 2.1 GB |
 
 The published packages were started by a few lines of ours. The mesocircuit's needs names that NumPy 2 has dropped, and the theory of the multi-area model needs `siegert_neuron`.
 The comparisons also found [a bug of the core](bugs/ranks-took-another-list.md).
@@ -44,7 +44,7 @@ All on a shared host with more busy threads than cores, so only large ratios mea
 | script | the front | beside |
 |---|--:|---|
 | microcircuit, 2.5 s on one thread, processor time | 17.6, 15.5 and 17.0 s | `examples/microcircuit.json`: 16.7, 16.3 and 18.1 s |
-| multi-area model, 50 ms on 8 threads | 60 s | the native file: 45 s. The 15 s do not grow with the duration, and the script's own preparation is among them |
+| multi-area model, 300 ms on 4 threads, processor time | 217 s | the native file: 195 s. By the clock 115 and 93 s. The difference comes before the first step |
 | mesocircuit with 15,923 nodes | 13 s | NEST: 36 s |
 | `GetConnections`, and single weights in a loop | 0.1 to 0.3 of NEST's time | |
 | short `Simulate` in a loop, alone or with `set` and `get` | 0.4 to 0.6 | |

@@ -90,10 +90,11 @@ class Judge:
                     self.complain("B4", "an epoch does not start at the last commit", time_s)
                 if members and len(members + record["plan"].get("standing_by", [])) < self.run.settings.least:
                     self.complain("G10", "an epoch has too few machines", time_s)
-                # Without memory for the state on its way, a move goes through the store.
                 is_move = re.search("joined$|new plan$", record["plan"]["reason"])
-                if is_move and "handover" not in record and self.run.settings.memories == Settings.memories:
-                    self.complain("G13", f"epoch {number} reads its state from the store", time_s)
+                if is_move and "handover" not in record:
+                    is_tight = self.run.settings.memories != Settings.memories
+                    remark = ", which is a known issue if memory is tight" * is_tight
+                    self.complain("G13", f"epoch {number} reads its state from the store{remark}", time_s)
             elif record["kind"] == "commit":
                 if record["start"] != ends[-1] or record["epoch"] != number:
                     self.complain("D1", "a commit is out of turn", time_s)
