@@ -18,12 +18,14 @@ const POOR_LINK: f64 = 4.0;
 /// Quicker round trips than this are mostly the time that threads take to wake, which varies a lot.
 const QUICK_ROUND_TRIP_S: f64 = 200e-6;
 /// If a machine's work differs from the usual by this factor, only half of its error is put down to its speed.
-const UNUSUAL_WORK: f64 = 1.5;
+const UNUSUAL_WORK: f64 = 1.2;
 
 /// What may explain a machine that takes longer than the plan assumes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Unknown {
-    /// Its neurons are new to it, or their rates are.
+    /// The rates of its neurons have just changed. That its speed did so too would be a coincidence.
+    Costs,
+    /// Its neurons are new to it.
     CostsAndSpeeds,
     /// Its neurons have been measured, and have not changed since.
     Speeds,
@@ -110,7 +112,11 @@ impl Plan {
         let mut factors = vec![1.0; expected_s.len()];
         for own in comparisons {
             let oddness = (amount - own.amount - LN_2).max(0.0).hypot(own.price - price) / UNUSUAL_WORK.ln();
-            let share = if unknown == Unknown::Speeds { 1.0 } else { 1.0 / (1.0 + oddness.powi(2)) };
+            let share = match unknown {
+                Unknown::Costs => 0.0,
+                Unknown::CostsAndSpeeds => 1.0 / (1.0 + oddness.powi(2)),
+                Unknown::Speeds => 1.0,
+            };
             let slowness = share * profile.beyond_noise(own.error - shared_error);
             self.machines[own.machine].speed /= slowness.exp();
             for rank in own.ranks {

@@ -67,7 +67,7 @@ impl PlanHistory {
             (self.recent, saved_s) = (Vec::new(), saved_s.min(0.0));
         }
         if has_other_rates {
-            (self.prior.costs.corrections, self.unknown) = (Vec::new(), Unknown::CostsAndSpeeds);
+            (self.prior.costs.corrections, self.unknown) = (Vec::new(), Unknown::Costs);
         }
         self.lead_s = (self.lead_s + saved_s).max(0.0);
         self.recent.push(profile);
