@@ -66,6 +66,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A balancer that stays put](a-balancer-that-stays.md)
 - [A machine that shares its cores, and spells of slowness](shared-cores.md)
 - [Refine the plan by measured time, and try how many machines help](refining-plans.md)
+- [Plans that last](plans-that-last.md), and one slow machine of four
 - [Test a challenger on the next window](testing-a-challenger.md)
 - [A thousand ranks that take turns on the cores](ranks-that-take-turns.md)
 - [What ranks cost beside threads, and the forecast of both](ranks-beside-threads.md)
@@ -87,6 +88,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A store owns its connection lists](owning-the-lists.md)
 - [Spike files](spike-files.md)
 - [S3: failing over without a fixed timeout](s3-gateways.md)
+- [Saving at the rate of the disk, and seldom](saving-at-the-disks-rate.md)
 - [A machine limits its uploads by the delay of its heartbeats](limiting-uploads.md)
 - [A frozen client stalls CephFS](cephfs.md)
 - [A clock that is hours off](clocks-that-disagree.md)

@@ -197,7 +197,7 @@ pub struct RunArgs {
 // How a run is computed and reported. None of it changes a spike.
 #[derive(Debug, Args)]
 pub struct LaunchArgs {
-    /// Simulated time between commits [default: about a second of wall time, or longer for a slow store]
+    /// Simulated time between commits [default: about a second of wall time, or longer for a large state or a slow store]
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub window: Option<f64>,
     /// Print the summary as one JSON object, last on stdout

@@ -13,7 +13,7 @@ use crate::delivery::{DelayFormat, Format, InputKind, InputSpec};
 /// One neuron for one step. Each thing that differs from neuron to neuron costs as much again.
 const NEURON_NS: f64 = 1.3;
 /// One interpreted addition for one neuron.
-const INSTRUCTION_NS: f64 = 0.1;
+const INSTRUCTION_NS: f64 = 0.06;
 /// Taking up a block for a step, and looking at one of its inputs or tiles, whatever they bring.
 pub const BLOCK_NS: f64 = 600.0;
 pub const INPUT_NS: f64 = 150.0;
