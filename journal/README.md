@@ -22,6 +22,9 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Exact totals with no index, and rules that forbid some synapses](exact-totals.md)
 - [Delay buffers, and reading stored rows](delay-buffers.md)
 - [Threads without a barrier](scheduling-blocks.md)
+- [What threads wait for, and how near the neurons are to their floor](waiting-and-the-neurons-floor.md)
+- [Equations become machine code](machine-code.md)
+- [A signal is saved as partial sums](signals.md)
 - [Memory orderings are checked by loom, on the real files](memory-orderings.md)
 - [A rank loads whole blocks](loading-by-blocks.md)
 - [State is saved as named columns](state-as-named-columns.md)
