@@ -4,7 +4,9 @@
 The rows of several steps go through the rule as one batch. Tables are built in one pass, and plastic neurons are cut into about four blocks for each thread.
 Spikes and weights have the bits of 7a0b10e0. It replaces the layout in [plastic synapses](plastic-synapses.md), and keeps that entry's cut at a window's end.
 
-**Where it stands:** 2.3 to 3.0 times as fast from launch to last commit on a fresh network, where the aim is 6. The last section says where the rest goes.
+The target's line and the kernels [have since been replaced](pairing-in-vectors.md).
+
+**Where it stood:** 2.3 to 3.0 times as fast from launch to last commit on a fresh network, where the aim is 6. The last section says where the rest goes.
 
 ## The problem
 

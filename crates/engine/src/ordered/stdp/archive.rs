@@ -15,7 +15,7 @@ pub fn sweep_steps(network: &Network) -> Step {
 /// So many of each neuron's newest spikes are also kept in columns, for kernels to read in vectors...
 pub const DEPTH: usize = 16;
 /// ...and so many of those with their trace.
-const TRACED_DEPTH: usize = 4;
+const TRACED_DEPTH: usize = 6;
 /// Steps in those columns are *shifted* by more than any delay. So a step less a delay is still above 0, which stands for no spike.
 pub const SHIFT: Step = 1 << 16;
 
@@ -26,6 +26,8 @@ pub const SHIFT: Step = 1 << 16;
 pub struct Archives {
     /// By place, oldest first. The first item is a sentinel with the step 0 and no traces, so that each search finds one.
     pub all: Vec<Vec<TracedSpike>>,
+    /// By place, the step of the first spike after the sentinel, or 0.
+    oldest: Vec<Step>,
     steps: ByDepth<Step>,
     traces: ByDepth<f64>,
     /// It has no columns unless a rule needs them.
@@ -62,11 +64,13 @@ impl Archives {
     /// A neuron gets room for so many spikes at a time. Doubling would waste as much as the spikes take.
     pub const GROWTH: usize = 8;
     /// What the columns take for a neuron, at most.
-    pub const COLUMN_BYTES: usize = DEPTH * size_of::<Step>() + (DEPTH + TRACED_DEPTH) * size_of::<f64>();
+    pub const COLUMN_BYTES: usize =
+        (DEPTH + 1) * size_of::<Step>() + (DEPTH + TRACED_DEPTH) * size_of::<f64>();
 
     pub fn new(neurons: usize, has_slow_traces: bool) -> Self {
         Self {
             all: vec![vec![TracedSpike::default()]; neurons],
+            oldest: vec![0; neurons],
             steps: ByDepth::new(DEPTH, neurons),
             traces: ByDepth::new(TRACED_DEPTH, neurons),
             slow_traces: ByDepth::new(if has_slow_traces { DEPTH } else { 0 }, neurons),
@@ -114,6 +118,7 @@ impl Archives {
 
     /// No search goes deeper than the sentinel, so what lies below it does not matter.
     fn update_columns(&mut self, place: usize) {
+        self.oldest[place] = self.all[place].get(1).map_or(0, |it| it.step);
         let spikes = self.all[place].iter().rev();
         self.steps.set(place, spikes.clone().map(|it| if it.step > 0 { it.step + SHIFT } else { 0 }));
         self.traces.set(place, spikes.clone().map(|it| it.trace));
@@ -133,12 +138,22 @@ impl Archives {
     /// The index of its last spike through a `step`, which has the traces of all before it.
     #[inline(never)]
     pub fn last_through(&self, place: usize, step: Step) -> usize {
-        // Most are among the newest, so the search gallops back from there.
-        let (spikes, mut reach) = (&self.all[place], 4);
-        while reach < spikes.len() && spikes[spikes.len() - reach].step > step {
-            reach *= 4;
+        // Spikes are spread about evenly over time, so the search gallops from where that would put the step. It then
+        // touches one or two cache lines, where a bisection would touch many.
+        let spikes = &self.all[place];
+        let (last, [oldest, newest]) =
+            (spikes.len() - 1, [self.oldest[place], self.steps(0)[place].saturating_sub(SHIFT)]);
+        if step < oldest || step >= newest {
+            return if step < oldest { 0 } else { last };
         }
-        let first = spikes.len().saturating_sub(reach);
-        first + spikes[first..].partition_point(|spike| spike.step <= step) - 1
+        let guess = 1 + (u64::from(step - oldest) * (last - 1) as u64 / u64::from(newest - oldest)) as usize;
+        let (mut first, mut end, mut reach) = (guess, guess + 1, 1);
+        while spikes[first].step > step {
+            (first, end, reach) = (first.saturating_sub(reach), first, 2 * reach);
+        }
+        while spikes[end].step <= step {
+            (first, end, reach) = (end, last.min(end + reach), 2 * reach);
+        }
+        first + spikes[first + 1..end].partition_point(|spike| spike.step <= step)
     }
 }

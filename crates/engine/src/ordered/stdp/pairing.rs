@@ -15,7 +15,7 @@ use fearless_simd::Level;
 use fearless_simd::prelude::*;
 use ranvier_model::Step;
 use ranvier_plasticity::{self as plasticity, SLOTS};
-use ranvier_simd::{LANES, dispatch};
+use ranvier_simd::{LANES, dispatch, hints};
 
 use super::archive::{Archives, DEPTH, SHIFT};
 use super::decay::TracedSpike;
@@ -206,7 +206,9 @@ impl Search {
         let mut len = 0;
         let first = self.far_behind.len().saturating_sub(OLD_ROUND);
         let done = self.far_behind.extract_if(first.., |Backlog { key, seen, spikes }| {
-            let spike = &archives.all[place_and_slot(*key).0][spikes.start];
+            let all = &archives.all[place_and_slot(*key).0];
+            let spike = &all[spikes.start];
+            hints::prefetch(all, spikes.start + 6);
             (round.keys[len], round.lags[len]) = (*key, spike.step + SHIFT - *seen);
             visit(len, spikes.start, spike);
             (len, spikes.start) = (len + 1, spikes.start + 1);
