@@ -27,6 +27,7 @@ No machine said that it went back to a commit in the last two. Only 7 of their l
 After a single loss the next commit took 1 to 12 s on that host.
 
 Apart from the campaign, `replay` was held to the record of 120 random models with edits, forks and synapses as equations. All 560,346 samples and 94,171 weights were equal.
+So were 84,263 bins of signals in 158 random scripts: to the bit on other ranks, threads and windows, and within rounding to sums of the recorded samples and spikes.
 
 ## One promise was broken
 

@@ -140,6 +140,10 @@ def test_example(example: str, tmp_path: Path) -> None:
         elif example == "brette_et_al_2007/coba":
             # In both simulators this network ignites for some seeds and not for others.
             assert all(count > 20 for count, _ in ours[3].values())
+        elif example == "brunel_exp_multisynapse_nest":
+            # Each of the 100 recorded neurons draws the receptor of its input, so counts scatter by 23.
+            totals = [sum(count for count, _ in it[3].values()) for it in (ours, theirs)]
+            assert totals[0] == pytest.approx(totals[1], abs=3 * 23 * math.sqrt(2 * 100))
         else:
             assert_alike(list(ours[3].values()), list(theirs[3].values()))
 
