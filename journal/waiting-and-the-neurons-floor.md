@@ -33,7 +33,7 @@ A plot of each block's advances showed four causes.
 
 So on a quiet machine no choice of the scheduler matters by more than the noise. We had expected a quarter. Halved shares gained 8 to 11% on two networks of 500,000 neurons,
 and cost the microcircuit 17%. Keeping stolen blocks earns its place where cores are uneven: on 8 threads of a loaded machine, the medians of five runs of four networks fell by 7, 11, 15 and 29%.
-The longer stretches and the early publishing were dropped.
+The longer stretches and the early publishing were dropped. `git log -- journal/scheduler-variants.patch` finds all variants.
 
 **Back and forth.** If a thread's blocks exceed a cache, going round them in one direction never finds one there. Turning round gained 2 to 7% on one thread, on three networks.
 Large models are thought to be bound by memory, and may gain more. That was not measured.
