@@ -61,9 +61,10 @@ def follow(messages: IO[bytes], began_s: float, progress: list[tuple[float, floa
             print(message["text"])
 
 
-def standstill(progress: list[tuple[float, float]], killed_s: float) -> str:
-    """Word of the last steps before a kill may come half a second after it."""
-    reached_ms = max((time_ms for at_s, time_ms in progress if at_s < killed_s + 0.5), default=0)
+def standstill(progress: list[tuple[float, float]], killed_s: float, epochs_s: list[float]) -> str:
+    """Word of the last steps before a kill may come until the next epoch begins."""
+    epoch_s = min((at_s for at_s in epochs_s if at_s > killed_s), default=killed_s)
+    reached_ms = max((time_ms for at_s, time_ms in progress if at_s < epoch_s), default=0)
     passed_s = min((at_s for at_s, time_ms in progress if time_ms > reached_ms), default=None)
     after = "" if passed_s is None else f", and the run is beyond that {passed_s - killed_s:.1f} s later"
     return f"at {reached_ms} ms{after}"
@@ -106,7 +107,10 @@ def run(args: argparse.Namespace, options: list[str], kills_s: Iterator[float]) 
                 machine.kill()
                 machine.wait()
         logged = list(history(store, began_s))
-        events = [(at_s, f"pid {pid} is killed {standstill(progress, at_s)}") for at_s, pid in killed]
+        epochs_s = [at_s for at_s, text in logged if "machines" in text]
+        events = [
+            (at_s, f"pid {pid} is killed {standstill(progress, at_s, epochs_s)}") for at_s, pid in killed
+        ]
         for at_s, text in sorted(events + logged):
             print(f"{at_s:7.1f} s  {text}")
         status = json.loads(output("verify", str(store), "--json"))
