@@ -116,25 +116,33 @@ fn so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not() {
     }
 }
 
+/// Kills a machine while the `victim` has a `fault`, and says whether the plan gives it any of the lost neurons.
+fn inherits_with(fault: Handicap, victim: usize, seed: u64, limit: Duration) -> bool {
+    let mut inherits = false;
+    scenario_with(seed, CLUSTER, async |world| {
+        let machines = running(world, &settings(3)).await;
+        handicap(world, &machines[victim], fault);
+        machines[2].end(Fate::Killed);
+        assert!(recovery(world).await < limit);
+        world.pass(CLUSTER.until - 1).await;
+        let epochs = world.epochs().await;
+        let [had, has] = [&epochs[0], &epochs[1]].map(|epoch| {
+            let place = epoch.members.iter().position(|it| it.process == machines[victim].process);
+            let rank = epoch.ranks_of(place.unwrap()).start;
+            epoch.metadata.plan.as_ref().unwrap().owned(&world.experiment.network, rank)
+        });
+        inherits = had != has;
+        assert_eq!(sizes(world).await, if inherits { &[3, 2, 1][..] } else { &[3, 2] });
+    });
+    inherits
+}
+
 #[test]
 fn so_is_one_that_cannot_get_the_state_of_the_neurons_that_it_inherits() {
     for (fault, limit_s) in [(Handicap::CannotLoad, 60), (Handicap::CannotReadState, 40)] {
-        for (seed, victim) in (1..=8).flat_map(|seed| [(seed, 0), (seed, 1)]) {
-            scenario_with(seed, CLUSTER, async |world| {
-                let machines = running(world, &settings(3)).await;
-                handicap(world, &machines[victim], fault);
-                machines[2].end(Fate::Killed);
-                assert!(recovery(world).await < limit_s * SECOND);
-                world.pass(CLUSTER.until - 1).await;
-                let epochs = world.epochs().await;
-                let [had, has] = [&epochs[0], &epochs[1]].map(|epoch| {
-                    let place = epoch.members.iter().position(|it| it.process == machines[victim].process);
-                    let rank = epoch.ranks_of(place.unwrap()).start;
-                    epoch.metadata.plan.as_ref().unwrap().owned(&world.experiment.network, rank)
-                });
-                // Each seed has both victims, and at least one of those inherits.
-                assert!(had == has || sizes(world).await == [3, 2, 1]);
-            });
+        for victim in [0, 1] {
+            let heirs = (1..100).filter(|&seed| inherits_with(fault, victim, seed, limit_s * SECOND));
+            assert_eq!(heirs.take(8).count(), 8);
         }
     }
 }
