@@ -12,6 +12,7 @@ many busy threads as cores. No real machines took part.
 | a recovery may itself be struck | a loss, a dead rank, a cut or a stop during it; two losses at once | the same |
 | learning is replayed exactly | all these, on networks with STDP and with dopamine | digests of the weights |
 | spikes need not be recorded | all these, on a network that leaves some out | the digests |
+| signals do not depend on failures | all these | every bin |
 | a closed loop loses no input | a second loss before the first is mended | every round |
 | `replay` gives what was recorded (B1) | after each scenario with samples | one neuron's voltages |
 

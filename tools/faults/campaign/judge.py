@@ -59,10 +59,10 @@ class Judge:
             complete = (
                 pool.submit(replay, run, "complete", (), ALL_SPIKES) if run.network.unrecorded else None
             )
-            stores, digests = replay(run, "calm")
+            self.calm, digests = replay(run, "calm")
             self.oracles = {
                 store: Oracle(own, run.network.outputs, complete.result()[0][store] if complete else None)
-                for store, own in stores.items()
+                for store, own in self.calm.items()
             }
             digests = (stepped.result()[1] if stepped else {}) | digests
         for commit, answer in zip(commits, read, strict=True):
@@ -170,6 +170,15 @@ class Judge:
         self.counts["replayed samples compared"] += len(recorded)
         if not np.array_equal(again.values, recorded):
             self.complain("B1", f"a replay of neuron {neuron} gives other voltages")
+
+    def signals(self, store: str) -> None:
+        """Each rank adds its share to a bin, so a recovery could lose one or count it twice."""
+        span = ("--to", self.run.ms(self.ends[store][-1]))
+        for name in self.run.network.signals:
+            got, calm = (output_of(RANVIER, "signal", it, name, *span) for it in (store, self.calm[store]))
+            self.counts["bins compared"] += calm.count(b"\n") - 1
+            if got != calm:
+                self.complain("R2", f"the signal {name} differs")
 
     def evictions(self) -> None:
         """A store that stalls or is full, or blocked UDP, evicts nobody. Only lone faults are judged."""

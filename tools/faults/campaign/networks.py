@@ -23,6 +23,7 @@ class Network:
     tree: Entry
     outputs: list[str]
     change: Callable[[int], list[str]]
+    signals: tuple[str, ...] = ()
 
     @property
     def unrecorded(self) -> list[str]:
@@ -33,7 +34,7 @@ class Network:
 def make(name: str, folder: Path) -> Network:
     match name.split("-"):
         case ["mixed"]:
-            return mixed(4, 500)
+            return with_signals(mixed(4, 500))
         case ["wide"]:
             return mixed(12, 250)
         case ["listed"]:
@@ -41,12 +42,12 @@ def make(name: str, folder: Path) -> Network:
         case ["bursts"]:
             return with_bursts(mixed(4, 250))
         case ["rewarded"]:
-            return with_synapse_equations(mixed(4, 250))
+            return with_signals(with_synapse_equations(mixed(4, 250)))
         case ["unrecorded"]:
             network = with_lists(with_bursts(mixed(4, 500)), folder)
             for place, it in enumerate(network.tree["populations"]):
                 it["record"] = it.get("record", {}) | {"spikes": place % 3 == 0 and {"neurons": {"step": 7}}}
-            return network
+            return with_signals(network)
         case ["sheet"]:
             outputs = ["samples V_m", "samples w", "weights --traces"]
             return Network(models.sheet(3000), outputs, lambda n: [f"populations.I.params.I_e={5 * n}"])
@@ -106,6 +107,19 @@ def mixed(count: int, size: int) -> Network:
         ]
 
     return Network(tree, ["samples V_m", "samples s_NMDA", "weights --traces", "weights --histogram"], change)
+
+
+def with_signals(network: Network) -> Network:
+    """Their bins end where no window does."""
+    signals = {
+        "rate": {"mean": "spikes", "bin": 17.3},
+        "potential": {"sum": "V_m", "bin": 23.1, "neurons": {"step": 3}},
+    }
+    for it in network.tree["populations"]:
+        if it["name"].endswith("/E"):
+            it["record"] = it.get("record", {}) | signals
+    network.signals = tuple(signals)
+    return network
 
 
 def with_lists(network: Network, folder: Path) -> Network:

@@ -94,6 +94,7 @@ def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
     judge = Judge(run)
     for store in judge.logs:
         judge.log(store)
+        judge.signals(store)
     for launch in lab.launches:
         judge.launch(launch)
     for stop in run.stops:
