@@ -32,3 +32,8 @@ The store took 0.43 GB/s, with its processors 80% busy. A save lasted 33 to 38 s
 
 **Gateways.** Each process used one gateway, chosen by chance. With 32 machines on 16 gateways the busiest would expect nearly five, where two is even. Transfers now take turns.
 That was changed before this run, on that reckoning, so its gain by itself is not measured.
+
+## The second try
+
+**The question,** again written first. Saves are now rare on S3, moves are charged for their save, plans even out the state, and stolen time keeps the threads.
+The even plan ties all machines together at 0.5 ms of delay, which one host cannot price. Is the run shorter? And what does a destroyed machine cost now, with which digest?
