@@ -24,6 +24,7 @@ def test_the_benchmarks_of_vogels_and_abbott_give_the_rates_of_nest(
     # COBA is chaotic, and its activity can die out, so the median counts. NEST's rates are the means of
     # seven seeds, between which it gave 13.0 to 15.8 Hz.
     text = Path(SOURCE, "examples", "VAbenchmarks.py").read_text()
+    assert text.count("98765") == text.count("**extra)") == 1
     others = [
         text.replace("98765", str(seed)).replace("**extra)", f"rng_seed={seed}, **extra)")
         for seed in other_seeds
