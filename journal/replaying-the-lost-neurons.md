@@ -54,6 +54,25 @@ A handover did not always keep what a rank had built: a block was given up if ha
 | Where ranks had no room for their spikes, each machine fell back by itself. With a slow planner, those that had done so overflowed again before the next epoch, and they took turns for ever | if one cannot keep its work, all roll back |
 | On a full disk the kept shares took the room that the next commit needed | a full store during a recovery ends it with a rollback |
 
+## What a loss costs
+
+`python -m tools.benchmarks.losses` kills machines that are processes of one host. A *standstill* lasts from the kill until a survivor is beyond the step that any had reached. Each row is one run of a learning network,
+and all gave the undisturbed spikes and weights. A killed process is found within 0.9 s, so add up to 2 s for a machine that falls silent.
+
+| machines × threads | neurons | kills | work since the commit, s | standstill, s | the aim, s | host |
+|---|--:|---|--:|--:|--:|---|
+| 4 × 1, with a rollback for comparison | 100,000 | the first | 10 | 14.3 | | shared, load 35 |
+| 4 × 1 | 100,000 | the first | 10 | 3.0 | 11.7 | the same, at the same time |
+| 8 × 1 and a spare | 125,000 | one | 25 | 4.6 | 11.3 | shared, load 70 |
+| 16 × 2 | 300,000 | one | 20 | 3.3 | 7.7 | an EPYC whose cores were contended |
+| 16 × 1 | 160,000 | seven, 30 s apart | 1 to 13 | 0.7 to 1.9 | 5 or more | shared, load 60 |
+
+The aim was 5 s plus twice the lost work over the survivors. One pair of runs had a quiet host: with 16 × 2 and a spare, a kill after 15 s without a commit made a run of 19.3 s take 22.7 s.
+
+The other aim was to keep 75% of the speed on 16 machines that come back, with a fault every 30 s. **That has not been shown on a quiet host.** The last row took 236 s and its undisturbed twin 252 s, which says only that the load varied more
+than the losses cost. Its standstills add up to 4% of its time. The returns look dearer than the losses: each waits for a commit and then asks for another save, and with 1 GiB a machine four of seven went through the store.
+Two that came back were left idle by the plan, perhaps because waits are long on an overloaded host. We did not look into that.
+
 ## What is left
 
 - **A loss before a handover is committed is a rollback,** in which survivors keep only their synapses. With saves of half a minute that is a real exposure, and the first run on real machines met it.
