@@ -31,14 +31,10 @@ pub struct ModelSource {
 /// A message for the user if the run has another numerics version, so that this release may give other spikes for
 /// its model and seed.
 pub fn other_numerics(RunHeader { numerics, version, .. }: &RunHeader) -> Option<String> {
-    let effect = match KNOWN_WIRINGS.contains(numerics) {
-        true => "draws the same network, but gives other spikes for the models that the changelog names",
-        false => "draws another network from the same seed",
-    };
     (*numerics != NUMERICS_VERSION).then(|| {
         format!(
             "the run was made by Ranvier {version} with numerics version {numerics}, and this release, with version \
-             {NUMERICS_VERSION}, {effect}"
+             {NUMERICS_VERSION}, draws another network from the same seed"
         )
     })
 }

@@ -51,10 +51,13 @@ fn the_synapses_of_a_run_with_other_numerics_are_not_made_up() {
         recent.create_run(RunHeader { numerics: 5, ..header }).await.unwrap();
     });
     assert_eq!(lab.stdout("synapses store --digest"), lab.stdout("synapses model --digest"));
-    assert_eq!(lab.stdout("synapses recent --digest"), lab.stdout("synapses model --digest"));
+    // The release of numerics 6 printed this for the model, whose synapses were the same in numerics 5.
+    assert_eq!(lab.stdout("synapses recent --digest"), "b3ae91d424bd36d03fad6c0a0858a3f4\n");
     assert!(lab.refusal("synapses old --digest").contains("numerics version 1"));
-    let rerun = lab.command("run old --out again --duration 1").output().unwrap();
-    assert!(rerun.status.success() && String::from_utf8_lossy(&rerun.stderr).contains("another network"));
+    for store in ["old", "recent"] {
+        let rerun = lab.command(&format!("run {store} --out {store}-again --duration 1")).output().unwrap();
+        assert!(rerun.status.success() && String::from_utf8_lossy(&rerun.stderr).contains("another network"));
+    }
 }
 
 #[test]
