@@ -4,7 +4,7 @@
 Decays are computed in vectors, and no longer looked up. Long rows are copied whole, and the next batch's memory is asked for meanwhile. Blocks are built from shared tiles.
 It replaces the target's line and the kernels of [the plastic path](the-plastic-path.md), and changes the last bits of learnt weights.
 
-**Where it stands:** see [whole runs](#whole-runs). Unless a table says otherwise, its figures are single runs on a Zen 5 that had more busy threads than cores.
+**Where it stands:** [whole runs](#whole-runs) are 4.9 to 7.6 times as fast as at 7a0b10e0, with a median of 6.8 where the aim is 6. All other figures are single runs on a Zen 5 that had more busy threads than cores.
 
 ## The problem
 
@@ -72,8 +72,27 @@ It now counts only the time that a thread waits in its own kernel's queue.
 
 ## Whole runs
 
-Six fresh networks of 200,000 neurons for 3 s on 32 cores with AVX2, at 69ee7da4. The host took a quarter to a third of the time, and the fault above was still there, so these say little.
-They took 12.5 to 25.6 s with their commit, and the stand-alone C program 15 to 27 s without one. Ours took 0.55 of its processor time.
+Six fresh networks of 200,000 neurons for 3 s, on 32 quiet cores of an AMD EPYC with AVX2. Each ran once with default options, and the gain includes the quicker saves, drives and static synapses.
+The two commits draw other networks from a seed, so their digests differ. Their rates agree to 1.3%.
+
+| seed, delays | launch to exit at 7a0b10e0, s | at 3e2ac621 | gain | of that: build, computing, commit | the C program's computing |
+|---|--:|--:|--:|---|--:|
+| 8611, uniform | 43.8 | 6.38 | 6.9 | 0.57, 4.39, 1.14 | 4.08 |
+| 8612, uniform | 42.3 | 5.55 | 7.6 | 0.58, 3.47, 1.21 | 3.75 |
+| 8613, constant | 30.8 | 6.26 | 4.9 | 0.52, 4.30, 1.17 | 4.56 |
+| 8614, uniform | 40.8 | 5.95 | 6.9 | 0.53, 3.88, 1.23 | 3.84 |
+| 8615, lognormal | 44.1 | 7.34 | 6.0 | 0.55, 5.23, 1.30 | 4.86 |
+| 8616, uniform | 39.6 | 5.95 | 6.7 | 0.57, 3.92, 1.17 | 4.02 |
+
+Delivery takes 22 to 27 ns of thread time an event there, with the threads' waits, against the C program's 16 to 20 without its own. How much of that is waiting was not measured.
+
+| three seeds each, launch to exit, s | 7a0b10e0 | 3e2ac621 |
+|---|--:|--:|
+| `hpc-benchmark.toml --scale 4 --duration 600` | 9.36, 8.94, 9.32 | 2.92, 2.92, 3.00 |
+| of that, computing | 2.47, 2.32, 2.38 | 1.36, 1.30, 1.32 |
+| `adex.toml --scale 10 --duration 500`, which does not learn | 2.83, 2.79, 2.83 | 1.78, 1.84, 1.88 |
+
+An earlier try at 69ee7da4 fell on a host that took a quarter to a third of the time, while the fault above was still there. Six other networks took 12.5 to 25.6 s, and the C program 15 to 27.
 
 ## What is left
 
