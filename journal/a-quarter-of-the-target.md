@@ -37,3 +37,26 @@ That was changed before this run, on that reckoning, so its gain by itself is no
 
 **The question,** again written first. Saves are now rare on S3, moves are charged for their save, plans even out the state, and stolen time keeps the threads.
 The even plan ties all machines together at 0.5 ms of delay, which one host cannot price. Is the run shorter? And what does a destroyed machine cost now, with which digest?
+
+The same model on other machines of the same kind, with round trips of 2 to 5 ms. Each run was made once, and it all took 13 core-hours.
+
+| | launch to last commit | steps | the one save |
+|---|--:|--:|--:|
+| without a loss | 178 s | 134 s | 40 s |
+| a machine destroyed at 70 s | 215 s | 175 s | 36 s |
+
+Both gave the spikes of the first try, `41da7141…`, and equal digests of the weights onto the two areas that were compared.
+
+**Recovery holds.** The run stood still for about 9 s, with 3.2 biological seconds to replay and no commit yet: 2 s to notice, 2 to build, and the rest to catch up. The 37 s between the
+rows are not the loss's: before it, that run was already 25 s behind, mostly waiting for the machine that was then destroyed.
+
+**The run got no shorter.** One save in the place of four gained what the even plan lost. In lock step a biological second takes 11 to 17 s, where whole areas took 8.5 to 10
+before the first save. The ranks computed 58 s and waited 70. Lock step also passes each machine's stolen time on to all: the slowest had 17%, and computed for 86 s where others took 47.
+
+**What to try next,** by the size of the gain that these runs suggest:
+
+1. Ties only within an area's own machines, with the single save. That would be about 5 + 90 + 38 s here.
+2. The last save, a quarter of the run, with no computing beside it. It is bound by the servers' processors, so only fewer bytes help.
+3. A rank spends 34 to 42 ns of its threads' time on an event whose kernel takes 14.
+
+**Seen and left.** After the loss the summary counted all 72 s before it as "to build". `plan` foretold 9 s for the save. `weights --digest` of those two areas took 58 s.
