@@ -92,6 +92,15 @@ Delivery takes 22 to 27 ns of thread time an event there, with the threads' wait
 | of that, computing | 2.47, 2.32, 2.38 | 1.36, 1.30, 1.32 |
 | `adex.toml --scale 10 --duration 500`, which does not learn | 2.83, 2.79, 2.83 | 1.78, 1.84, 1.88 |
 
+**The aim of 30 times NEST is missed.** `make bench ARGS=learning` at a4558249 ran three fresh networks of 100,000 neurons for 1 s, once each, on such cores. NEST 3.10 had jemalloc and pinned threads, and saved nothing.
+Its counts of spikes are within 1.3% of ours. Here our delivery takes 25 to 27 ns an event, so the aim needs the waits and the misses below to go.
+
+| s | NEST | Ranvier | gain |
+|---|--:|--:|--:|
+| build | 13.8, 25.6, 9.3 | 0.45, 0.39, 0.29 | 30 to 67 |
+| computing | 11.4, 13.3, 11.9 | 0.71, 0.76, 0.74 | 16 to 18 |
+| both, with our commit | 25.2, 38.9, 21.2 | 1.92, 1.87, 1.71 | 12 to 21 |
+
 An earlier try at 69ee7da4 fell on a host that took a quarter to a third of the time, while the fault above was still there. Six other networks took 12.5 to 25.6 s, and the C program 15 to 27.
 
 ## What is left
