@@ -69,6 +69,11 @@ those cache lines and asks for them together. Run at once on one core, two slice
 | 900 busy ones, drawn | 1.64 to 2.10 | 1.15 to 1.55 |
 | the same with `auto` | 1.58 to 1.85 | 1.34 to 1.56 |
 
+## Against NEST
+
+The validation of COBA, COBAHH and AdEx was remade, and is within its limits. On the busy machine NEST did not finish the others, so **`make validate` has yet to be run whole**.
+In its place, Ranvier's new mean rates were set beside those that NEST had given before. The microcircuit's eight populations are within 0.6% over three seeds, and the four groups of halvard-small within 1.2% over two.
+
 ## Tried, and not kept
 
 - **Thin rows of a single delay through the delay buffer**, so that the spikes of many steps fill one batch. Of six networks one gained 15% and one lost as much. It is in the history, as
