@@ -23,14 +23,15 @@ many busy threads as cores. No real machines took part.
 | ac3d0dae, before the new recovery | 6 | 224 | | 252 commits, 22 million rows, 185 reads of weights, 13,537 rounds | none |
 | 6ca74ccb | 6, one on S3 | 96 | 61 | 191 commits, 11 million rows, 230 reads of weights, 21,178 rounds | none |
 | shortly before f0a4e929 | 12 | 334 | 232 | 4,182 commits, 53 million rows, 468 reads of weights | none |
+| 88894055 | 12, one on S3 | 276 | 183 | 624 commits, 43 million rows, 448 reads of weights, 11,651 rounds, 17,706 bins | none |
 
-No machine said that it went back to a commit in the last two. Only 7 of their losses came in a run so calm that going back would have been a finding.
-After a single loss the next commit took 1 to 12 s on that host.
+No machine said that it went back to a commit in the last three. Only 13 of their losses came in a run so calm that going back would have been a finding.
+After a worker's loss the next commit took up to 12 s on that host. Once a loop's script or its ranks took 24 s to end after a signal, and the cause is not known.
 
 Apart from the campaign, `replay` was held to the record of 120 random models with edits, forks and synapses as equations. All 560,346 samples and 94,171 weights were equal.
 So were 84,263 bins of signals in 158 random scripts: to the bit on other ranks, threads and windows, and within rounding to sums of the recorded samples and spikes.
 
 ## One promise was broken
 
-In the first pass, the scenario `unequal` read its state from the store three times on a join or a new plan, against G13. Its machines have little memory, and that a handover
+In the first pass, the scenario `unequal` read its state from the store three times on a join or a new plan, against G13, and once in the last. Its machines have little memory, and that a handover
 then goes through the store is [known](../docs/known-issues.md). The judge says so beside the finding, but cannot tell whether that was the cause.
