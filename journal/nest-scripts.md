@@ -60,3 +60,8 @@ All on a shared host with more busy threads than cores, so only large ratios mea
   `brunel_exp_multisynapse_nest` is slower than on NEST, and is tried only with `WHOLE_EXAMPLES=1`. It failed the usual tolerance, with 1,677 spikes against 2,271, and has a wider one
   since its 100 recorded neurons differ so much. With 2,400 recorded neurons in a smaller network, four seeds give 22.95 Hz, and 23.0 Hz on NEST.
 - A source fires at most once in a step, so a parrot cannot repeat two spikes at once.
+
+## A search for wrong answers
+
+By one who did not write it: 80 random deterministic scripts with four kinds of generator, four of synapse, slices, and changes between calls of `Simulate`.
+All gave NEST's spikes, voltages and weights to 1e-5. Random rules and spatial networks were not searched in this way.

@@ -60,3 +60,9 @@ so each synapse would have to wait in a queue. That is not built, and Brian's de
   likewise for the target. With the clock gone too, that is the built-in layout.
 - Random numbers in statements, `i` and `j`, listed parameters, and reading or setting other variables than `w`.
 - `plan` guesses how often a `post_event` holds. A definition that reads its target is checked only for its syntax until a projection uses it.
+
+## A search for wrong answers
+
+By one who did not write it: 40 random rules with a modulator, axonal and drawn delays, and a weight that drifts between events, against a plain event loop in Python.
+At first seven differed by up to 5e-6. That loop had stopped a step late: a weight that is read lags by the shortest delay, less the axonal one, plus the step that
+input takes into `iaf_psc_exp`. With that lag those seven agreed to 5e-13. All 40 had the same bits on three ranks, in a fork and in a replay.
