@@ -56,6 +56,13 @@ In the simulated cluster, where half speed is just that, seven networks keep 79 
 | a fifth of the price of the smallest move | no change, and more neurons moved after a loss |
 | under a third of the price of moving, and a margin of 1% for 3% | 82 to 88%, and five other tests failed: it chased bursts |
 
-**What did help** was the blame. When drawn synapses got new prices, a hot area's machines were believed up to a quarter off their equals. Now a change of rates is never put down to a machine's speed, and neurons count as unusual from
-a factor of 1.2, not 1.5. Of 12 seeds of the simulated noise, those that miss a bound for a slow machine fell from 12 to 3, and for an unannounced hot spot from 11 to 7. The runs in the table above are from before this.
-Those tests still turn on small changes of the prices: with a neuron at the measured 1.5 ns in place of 1.3, two more fail, so that price was left.
+**The balancer is fragile, and the engine's prices are stale for that reason.** Drawn synapses have become cheaper: 0.35 ns for a word and 2 for a row, where `layout/cost.rs` says 0.55 and 3. A neuron takes 1.5 ns, and not 1.3.
+With the new prices of synapses, a hot area's machines were believed up to a quarter off their equals, and three tests failed. These remedies were tried, the first two on 13 seeds of the simulated noise:
+
+| | | kept |
+|---|---|---|
+| a change of rates is never put down to a machine's speed | seeds that miss a bound for an unannounced hot spot fell from 12 to 6 | yes |
+| neurons count as unusual from a factor of 1.2, not 1.5 | a slow machine is relieved within the bounds for 9 seeds, and for none before. The test's own seed gives 1.227 against 1.2 | no |
+| the plan chooses stored or drawn by a rank's size | it mended the test with 1,000 ranks | no |
+
+So the three prices were taken back, and the last two remedies with them. The history has all of it. The tests hold for their seed and these prices, and two of them failed for most other seeds at the new ones. Make the balancer robust, and then put the prices right.

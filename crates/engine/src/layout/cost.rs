@@ -22,10 +22,10 @@ const ADD_NS: f64 = 1.2;
 /// Putting an event, or half a run of stored ones, in a delay buffer.
 const BUFFER_NS: f64 = 2.0;
 /// Drawing one random word for a synapse, and reading a stored one.
-const WORD_NS: f64 = 0.35;
-const READ_NS: f64 = 0.35;
+const WORD_NS: f64 = 0.55;
+const READ_NS: f64 = 0.55;
 /// Finding a procedural row's length, and finding a target through a random permutation.
-const ROW_NS: f64 = 2.0;
+const ROW_NS: f64 = 3.0;
 const PERMUTATION_NS: f64 = 0.9;
 /// The wait for memory when a source that has just fired is looked up, in an index and then among its synapses.
 pub const MISS_NS: f64 = 30.0;

@@ -18,7 +18,7 @@ const POOR_LINK: f64 = 4.0;
 /// Quicker round trips than this are mostly the time that threads take to wake, which varies a lot.
 const QUICK_ROUND_TRIP_S: f64 = 200e-6;
 /// If a machine's work differs from the usual by this factor, only half of its error is put down to its speed.
-const UNUSUAL_WORK: f64 = 1.2;
+const UNUSUAL_WORK: f64 = 1.5;
 
 /// What may explain a machine that takes longer than the plan assumes.
 #[derive(Clone, Copy, PartialEq, Eq)]

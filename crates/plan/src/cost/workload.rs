@@ -44,16 +44,10 @@ impl Workload {
             prices().map(|(cost, it)| cost.stored_bytes_each * it.neurons.len() as f64).sum();
         let may_store =
             2.0 * stored_bytes <= machines.iter().map(|machine| machine.memory_bytes as f64).sum();
-        let ranks: u32 = machines.iter().map(|machine| machine.ranks).sum();
-        let surcharge = if ranks > 1 { SHORT_BATCHES } else { 0.0 };
-        let all_ns: f64 =
-            prices().map(|(cost, it)| cost.procedural.neuron_ns * it.neurons.len() as f64).sum();
+        let has_peers = machines.iter().map(|machine| machine.ranks).sum::<u32>() > 1;
+        let surcharge = if has_peers { SHORT_BATCHES } else { 0.0 };
         let populations = prices().map(|(cost, population)| {
-            // A rank draws the tiles at both ends of its neurons whole, so the smaller it is, the more it gains by storing.
-            let share = population.neurons.len() as f64 * cost.procedural.neuron_ns / all_ns;
-            let wasted_ns = 2.0 * cost.cut_tile_ns * (share * f64::from(ranks) - 1.0).max(0.0);
-            let drawn_ns = cost.procedural.neuron_ns + wasted_ns / population.neurons.len() as f64;
-            let is_stored = may_store && cost.stored.neuron_ns < drawn_ns;
+            let is_stored = may_store && cost.stored.neuron_ns < cost.procedural.neuron_ns;
             let (line, cut_tile_ns) =
                 if is_stored { (cost.stored, 0.0) } else { (cost.procedural, cost.cut_tile_ns) };
             PopulationWork {

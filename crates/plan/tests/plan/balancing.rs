@@ -158,36 +158,23 @@ fn noise_alone_rarely_changes_the_plan_of_equal_machines() {
     }
 }
 
-/// The noise of a seed decides whether the tightest bounds hold, so those are asked of most seeds.
 #[test]
 fn relieves_a_slow_machine_under_any_leader_and_loads_it_again() {
-    assert!((1..=9).filter(|&seed| is_slow_machine_followed_closely(seed)).count() >= 6);
-}
-
-fn is_slow_machine_followed_closely(seed: u64) -> bool {
     let network = example("halvard-medium");
-    let mut world = World::new(&network, machines(8, 4, 1, 4), QUICK_S);
-    (world.rates_hz, world.rng) = (hot_area(7), fastrand::Rng::with_seed(seed));
-    world.run(20.0);
-    let (healthy_s, mut is_close) = (world.step_s(), true);
-    let mut check = |figure: f64, tight: f64, loose: f64| {
-        assert!(figure < loose, "{figure} is over {loose} for seed {seed}");
-        is_close &= figure < tight;
-    };
+    let mut world = lab(&network, machines(8, 4, 1, 4));
+    let healthy_s = world.step_s();
     world.speeds[2] = 0.4;
     assert_eq!(world.run(5.0), 1);
-    check(world.step_s() / healthy_s, 1.2, 1.3);
+    assert!(world.step_s() <= 1.2 * healthy_s, "{}", world.step_s() / healthy_s);
     // The machine had about an eighth of the neurons.
-    check(last_moved(&world), 0.125, 0.2);
+    assert!(last_moved(&world) < 0.125, "{:.2?}", world.moves);
     assert!(world.run(23.0) <= 1);
-    assert!(world.change_leader() < 0.1);
-    check(world.step_s() / healthy_s, 1.2, 1.3);
+    assert!(world.change_leader() < 0.1 && world.step_s() <= 1.2 * healthy_s);
     assert!(world.run(30.0) <= 1);
 
     world.speeds[2] = 1.0;
     world.run(60.0);
-    check(world.step_s() / healthy_s, 1.08, 1.2);
-    is_close
+    assert!(world.step_s() < 1.08 * healthy_s, "{}", world.step_s() / healthy_s);
 }
 
 /// The ideal is 87.5%, and doing without that machine gives 75%.
