@@ -75,10 +75,10 @@ impl CpuEngine {
         if has_lists { self.rebuild(Keep::EventsInFlight) } else { Ok(()) }
     }
 
+    /// The threads meet at each assignment to weights. A list is built anew there, and a current is sampled before it.
     pub(super) fn find_next_assignment(&self) -> Step {
-        let lists =
-            self.layout.targets.values().flat_map(|target| &target.inputs).filter(|spec| !spec.is_ordered);
-        let assignments = lists.flat_map(|spec| &self.network.projections[spec.projection].assignments);
+        let inputs = self.layout.targets.values().flat_map(|target| &target.inputs);
+        let assignments = inputs.flat_map(|spec| &self.network.projections[spec.projection].assignments);
         assignments.map(|it| it.step).filter(|&step| step > self.step).min().unwrap_or(Step::MAX)
     }
 
