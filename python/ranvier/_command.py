@@ -10,6 +10,8 @@ from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from typing import Any
 
+import numpy as np
+
 from ranvier._units import plain
 from ranvier.errors import RanvierError, UsageError
 
@@ -19,7 +21,7 @@ COMMAND = [sys.executable, "-P", "-m", "ranvier"]
 BAD_USAGE = 2
 UNFINISHED = 75
 INTERRUPTED = 130
-_IN_MS = ("duration", "window", "from", "to", "statistics_from")
+_IN_MS = ("duration", "window", "keep_state_every", "keep_state_at", "from", "to", "statistics_from")
 _TIME = re.compile(r"[-+.\deE]+ *[* ] *[a-z]+")
 
 
@@ -37,9 +39,14 @@ def flags(options: Mapping[str, object]) -> list[str]:
     """Spell keyword arguments as options. What is `None` or `False` is left to the command's default."""
     return [
         f"--{name.replace('_', '-')}" + ("" if value is True else f"={_plain(name, value)}")
-        for name, value in options.items()
+        for name, given in options.items()
+        for value in (_each(given) if name == "keep_state_at" else [given])
         if value is not None and value is not False
     ]
+
+
+def _each(times: Any) -> list[object]:
+    return list(times) if np.iterable(times) and not isinstance(times, str) else [times]
 
 
 def _plain(option: str, value: object) -> object:

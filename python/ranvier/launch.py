@@ -6,7 +6,7 @@ import contextlib
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
@@ -80,6 +80,9 @@ class Options(Layout, total=False):
             the run in `start_from`, or else 0.
         window: The simulated time between commits, in ms. By default there is one about every
             second of wall time, or less often if the store is slow.
+        keep_state_every: Keep the state at each multiple of this time, in ms. Forks and replays begin at the
+            nearest kept state.
+        keep_state_at: Keep it at these times.
         start_from: Begin from another run: a `Run` at its own time, `"STORE@MS"`, or a store at its one end.
             The trial, parameters, weights, stimulus and recording may differ.
         change_at: The time of the store's run from which on it takes this model in the place of its own.
@@ -105,6 +108,8 @@ class Options(Layout, total=False):
     note: str
     trial: int
     window: float
+    keep_state_every: float
+    keep_state_at: float | Iterable[float]
     start_from: Run | Place
     change_at: float
     launcher: Sequence[str]
@@ -219,6 +224,8 @@ def plan(
     duration: float | None = None,
     *,
     window: float | None = None,
+    keep_state_every: float | None = None,
+    keep_state_at: float | Iterable[float] = (),
     round_trip: float | None = None,
     **layout: Unpack[Layout],
 ) -> dict[str, Any]:
@@ -228,6 +235,8 @@ def plan(
         model: Or the path of its file.
         duration: The run's length in ms, which decides whether storing synapses pays.
         window: The simulated time between commits in ms, if it is to be fixed.
+        keep_state_every: As for `run`. The result says what those states take, in `kept_states_mib`.
+        keep_state_at: Likewise.
         round_trip: Between machines, in ms, as `ping` gives it. The default is 0.2.
         **layout: Any of those in `Layout`. Other machines are taken to be like this one.
 
@@ -240,6 +249,7 @@ def plan(
     duration = on_grid(duration, _checked_dt(model))
     with contextlib.ExitStack() as inputs:
         flags = _command.flags({"duration": duration, "window": window, "round_trip": round_trip, **layout})
+        flags += _command.flags({"keep_state_every": keep_state_every, "keep_state_at": keep_state_at})
         return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
 
 

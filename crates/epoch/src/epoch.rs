@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Plan, Rank};
-use ranvier_store::{EpochRecord, Handover, LogSummary, Record, StoreError};
+use ranvier_store::{KeepSchedule, EpochRecord, Handover, LogSummary, Record, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, name_of};
@@ -27,6 +27,8 @@ pub struct Epoch {
     pub until: Step,
     /// Windows end at the multiples of this, and wherever the leader's schedule says.
     pub window: Option<Step>,
+    /// They also end at these steps, whose state stays in the store.
+    pub keep: KeepSchedule,
     /// In the order of their ranks.
     pub members: Vec<Member>,
     /// Who leads, why, and with what plan.
@@ -164,6 +166,7 @@ impl Epoch {
             handover: epoch.handover,
             until: epoch.until,
             window: epoch.window_steps,
+            keep: epoch.keep.clone(),
             members,
             metadata,
         })
@@ -193,6 +196,7 @@ impl Epoch {
             handover: self.handover,
             until: self.until,
             window_steps: self.window,
+            keep: self.keep.clone(),
             plan: serde_json::json!(Details { metadata: self.metadata.clone(), standing_by }),
         })
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, LocalBoxFuture};
 use ranvier_model::{Network, NeuronId, SourceStage, Step};
 use ranvier_plan::{Memory, Plan, Rank, Transfer};
-use ranvier_store::{Piece, RunId, SavedState};
+use ranvier_store::{KeepSchedule, Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -141,6 +141,8 @@ pub struct Assignment {
     pub committed: Step,
     /// Windows end at the multiples of this, and wherever the schedule says.
     pub window: Option<Step>,
+    /// They also end at these steps, whose state stays in the store.
+    pub keep: KeepSchedule,
     /// The first schedule of the epoch.
     pub schedule: Schedule,
     /// Where the neurons' state at `start` comes from.
@@ -233,6 +235,7 @@ impl Assignment {
             self.schedule.clone(),
             earlier,
         )
+        .keeping(self.keep.clone())
     }
 }
 

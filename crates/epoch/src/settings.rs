@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::Plan;
-use ranvier_store::{LOG_CHECKPOINT_INTERVAL, PART_BYTES};
+use ranvier_store::{KeepSchedule, LOG_CHECKPOINT_INTERVAL, PART_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::{PARTS_IN_FLIGHT, Timeouts, WindowLength};
@@ -25,6 +25,8 @@ pub struct Settings {
     pub is_store_tested: bool,
     /// The leader's value holds.
     pub window: WindowLength,
+    /// The steps whose state stays in the store. The leader's value holds.
+    pub keep: KeepSchedule,
     /// The size of the files in which this machine saves. It holds a few of them at a time.
     pub part_bytes: u64,
     /// It writes at most so many full parts side by side, and takes no more from its ranks meanwhile.
@@ -68,6 +70,7 @@ impl Settings {
             invitation: Vec::new(),
             is_store_tested: false,
             window,
+            keep: KeepSchedule::default(),
             part_bytes: PART_BYTES,
             parts_in_flight: PARTS_IN_FLIGHT,
             kept_state_bytes: 0,

@@ -114,7 +114,7 @@ fn a_record_with_an_absurd_count_of_ranks_is_damaged() {
             change_fingerprint: None,
             handover: None,
             until: 1,
-            window_steps: None,
+            window_steps: None, keep: Default::default(),
             plan: json!(metadata),
         })
     };

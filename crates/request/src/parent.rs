@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_model::{Digest, Step};
-use ranvier_store::{LogSummary, ParentRun, RunHeader, Store, StoreError};
+use ranvier_store::{Commit, LogSummary, ParentRun, RunHeader, RunId, StateCopy, Store, StoreError};
 
 use crate::source::{committed_step, step_at};
 use crate::{Error, RunName};
@@ -27,15 +27,24 @@ pub struct Parent {
     pub sibling: Option<Store>,
 }
 
-/// A state that a new fork can copy: the one that `log` has committed in `store`.
+/// A state that a new fork can copy.
 #[derive(Clone)]
 pub struct KeptState {
     /// The store of the parent, or of a sibling.
     pub store: Store,
-    /// Its log, as far as that state.
+    /// The log of that run.
     pub log: LogSummary,
+    /// The commit that has the state, unless the run began with it.
+    pub commit: Option<Commit>,
     /// What a sibling says of the parent.
     pub origin: Option<ParentRun>,
+}
+
+impl KeptState {
+    /// A copy for the new `run`, which has not begun.
+    pub fn copy(&self, run: RunId) -> StateCopy {
+        StateCopy::of_commit(run, &self.store, &self.log, self.commit.clone())
+    }
 }
 
 impl Parent {
@@ -95,19 +104,21 @@ impl Parent {
 
     /// Where the state of the parent's `log` at `step` is. `None` if it has to be computed again.
     pub(crate) async fn kept_state(&self, log: &LogSummary, step: Step) -> Result<Option<KeptState>, Error> {
-        let kept = |store: &Store, log, origin| Ok(Some(KeptState { store: store.clone(), log, origin }));
+        let kept = |store: &Store, log, commit, origin| Ok(Some(KeptState { store: store.clone(), log, commit, origin }));
         if step == log.header().start() {
-            return kept(&self.store, LogSummary::new(log.header().clone()), None);
+            return kept(&self.store, LogSummary::new(log.header().clone()), None, None);
         }
-        if step == log.committed() && is_whole(&self.store, log).await? {
-            return kept(&self.store, log.clone(), None);
+        if let Some(commit) = self.store.commit_with_state(log, step).await?
+            && self.store.is_whole(log).await?
+        {
+            return kept(&self.store, log.clone(), Some(commit), None);
         }
         if let Some(sibling) = &self.sibling
             && let Ok(Some(header)) = sibling.header().await
             && let Some(origin) = header.parent.clone().filter(|it| it.state.end == step)
             && origin.fingerprint == Some(self.store.fingerprint(log, step).await?)
         {
-            return kept(sibling, LogSummary::new(header), Some(origin));
+            return kept(sibling, LogSummary::new(header), None, Some(origin));
         }
         Ok(None)
     }
@@ -187,9 +198,4 @@ impl Parent {
     pub(crate) fn refusal(&self, reason: String) -> Error {
         Error::Parent { location: self.location.clone(), reason }
     }
-}
-
-/// A retired run may have been trimmed to its log.
-async fn is_whole(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
-    Ok(store.runs().await?.retired.iter().all(|run| run.id != log.run() || run.is_whole()))
 }

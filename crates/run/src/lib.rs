@@ -34,7 +34,7 @@ pub use forecast::*;
 pub use host::{
     command_runtime, cores, ignores_signal, memory_bytes, own_command, stop_with_parent, unix_ms, user,
 };
-pub use launch::{
+pub use launch::{KeepRequest, 
     CheckedLaunch, ClusterOptions, Launch, Launcher, ProvenanceWriter, Resident, recompute, resolve_caller,
 };
 pub use live::*;

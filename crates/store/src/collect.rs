@@ -4,7 +4,7 @@
 //! That conclusion stays true for ever, so a collector may be paused for any time, work from an old prefix, or run
 //! beside other collectors. An object that the prefix does not yet decide about is left alone.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,7 +12,7 @@ use ranvier_model::Step;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, parse_part_name, parse_record_name,
+    HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, name_in, parse_part_name, parse_record_name,
     part_key, target_of,
 };
 use crate::{Author, Commit, EpochRecord, History, LogSummary, Parts, Result, Store};
@@ -38,13 +38,13 @@ impl EndedEpochs {
 impl Store {
     /// Deletes old and orphaned state, and gives the number of objects. Cheap enough to follow each commit.
     pub async fn collect_state(&self, log: &LogSummary) -> Result<usize> {
-        self.delete_dead(log, self.dead_state(log).await?).await
+        self.delete_dead(log, self.dead_state(log).await?.0).await
     }
 
     /// Also deletes the orphaned spikes of the `ended` epochs, and recent unfinished writes. It lists only the ends
     /// of those epochs and of the log, so a long run makes it no slower.
     pub async fn collect_recent(&self, log: &LogSummary, ended: &[EndedEpochs]) -> Result<usize> {
-        let mut dead = self.dead_state(log).await?;
+        let mut dead = self.dead_and_orphaned_state(log).await?;
         let epochs = ended.iter().flat_map(|it| it.numbers.clone().map(|number| (number, it.last_step)));
         let listings: Vec<_> =
             epochs.map(|(number, last_step)| self.orphans(log, number, last_step)).collect();
@@ -71,7 +71,9 @@ impl Store {
     /// Deletes every object that is no longer needed, including the parts that repairs have replaced. This lists the
     /// whole store.
     pub async fn collect(&self, history: &History) -> Result<usize> {
-        let mut dead = self.dead_state(history).await?;
+        let kept = history.commits().iter().filter(|commit| history.kept_states().contains(commit.end()));
+        let named = kept.map(|commit| &commit.state).chain(history.first_state()).chain(history.state());
+        let mut dead = self.dead_parts(STATE, history, named).await?;
         let named = history.commits().iter().map(|commit| &commit.spikes);
         dead.extend(self.dead_parts(SPIKES, history, named).await?);
         let named = history.commits().iter().flat_map(|commit| &commit.inputs);
@@ -138,8 +140,35 @@ impl Store {
         Ok(dead)
     }
 
-    async fn dead_state(&self, log: &LogSummary) -> Result<Vec<String>> {
-        self.dead_parts(STATE, log, log.first_state().into_iter().chain(log.state())).await
+    /// The keys of the state that is dead, and by their step those of earlier kept states. Only its commit tells which of
+    /// the latter belong to such a state.
+    async fn dead_state(&self, log: &LogSummary) -> Result<(Vec<String>, BTreeMap<Step, Vec<String>>)> {
+        let (mut dead, mut kept) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for key in self.dead_parts(STATE, log, log.first_state().into_iter().chain(log.state())).await? {
+            match parse_part_name(name_in(&key)).filter(|_| !key.contains(TEMP_MARK)) {
+                Some(step) if step < log.committed() && log.kept_states().contains(step) => {
+                    kept.entry(step).or_default().push(key)
+                }
+                _ => dead.push(key),
+            }
+        }
+        Ok((dead, kept))
+    }
+
+    /// Also finds what a failed epoch has left at the step of a kept state. A state that lies in one folder has no such
+    /// orphans, so its commit is not read.
+    async fn dead_and_orphaned_state(&self, log: &LogSummary) -> Result<Vec<String>> {
+        let (mut dead, kept) = self.dead_state(log).await?;
+        for (step, keys) in kept {
+            let folders: HashSet<_> = keys.iter().map(|key| key.strip_suffix(name_in(key))).collect();
+            if folders.len() > 1
+                && let Some(commit) = self.commit_with_state(log, step).await?
+            {
+                let needed: HashSet<_> = commit.state.files(STATE).map(|(key, _)| key).collect();
+                dead.extend(keys.into_iter().filter(|key| !needed.contains(key)));
+            }
+        }
+        Ok(dead)
     }
 
     /// `named` are all the parts in `folder` that the log still names.
@@ -196,8 +225,8 @@ fn may_be_named_later(log: &LogSummary, folder: &str, author: Author, name: &str
             step > log.committed()
                 && (number >= log.epoch_count() || is_handed_over || log.may_inherit_part(number, name))
         }
-        // Any window's spikes may be under repair, but only the latest state is worth one.
-        Author::Repair(_) => folder == SPIKES || step >= log.committed(),
+        // Any window's spikes may be under repair, but only a state that stays is worth one.
+        Author::Repair(_) => folder == SPIKES || step >= log.committed() || log.kept_states().contains(step),
         // The run header exists already, and names another copy of the parent's state.
         Author::Fork(_) => false,
     }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use ranvier_model::Step;
+
 use crate::layout::{STATE, owner_of, parse_part_name, part_key, part_name};
 use crate::part::{SectionFilter, SectionKind, malformed};
 use crate::{
-    Author, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, RunId, Store,
+    Author, Commit, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, RunId, Store,
 };
 
 /// A copy of a parent's state that is under way. A call that fails or is dropped loses one part at most.
@@ -14,6 +16,8 @@ pub struct StateCopy {
     run: RunId,
     parent: Store,
     lineage: LogSummary,
+    /// The commit whose state it is, unless that is the state which the parent began with.
+    commit: Option<Commit>,
     copied: Vec<Part>,
 }
 
@@ -27,12 +31,17 @@ pub struct CopyProgress {
 impl StateCopy {
     /// For the new `run`, which starts at the committed step of `parent`, whose log is `lineage`.
     pub fn new(run: RunId, parent: &Store, lineage: &LogSummary) -> Self {
-        Self { run, parent: parent.clone(), lineage: lineage.clone(), copied: Vec::new() }
+        Self::of_commit(run, parent, lineage, lineage.last_commit().cloned())
     }
 
-    /// Whether it is a copy of the state that this log has committed.
-    pub fn is_of(&self, lineage: &LogSummary) -> bool {
-        (self.lineage.run(), self.lineage.state()) == (lineage.run(), lineage.state())
+    /// The same for a run that starts at any `commit` whose state the parent has, or else where the parent began.
+    pub fn of_commit(run: RunId, parent: &Store, lineage: &LogSummary, commit: Option<Commit>) -> Self {
+        Self { run, parent: parent.clone(), lineage: lineage.clone(), commit, copied: Vec::new() }
+    }
+
+    /// Whether both are copies of the same state for the same run.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.run, self.lineage.run(), self.state()) == (other.run, other.lineage.run(), other.state())
     }
 
     /// Whether all parts have been copied.
@@ -46,7 +55,15 @@ impl StateCopy {
     }
 
     fn original(&self, number: usize) -> Option<(String, &Part)> {
-        self.lineage.state()?.files(STATE).nth(number)
+        self.state()?.files(STATE).nth(number)
+    }
+
+    fn state(&self) -> Option<&Parts> {
+        self.commit.as_ref().map(|commit| &commit.state).or(self.lineage.first_state())
+    }
+
+    fn step(&self) -> Step {
+        self.state().map_or(0, |state| state.end)
     }
 }
 
@@ -88,13 +105,13 @@ impl Store {
 
     /// `None` if the state has no part with this `number`.
     async fn copy_part(&self, copy: &StateCopy, number: usize) -> Result<Option<Part>> {
-        let Some((key, part)) = copy.original(number) else { return Ok(None) };
+        let Some(((key, part), state)) = copy.original(number).zip(copy.state()) else { return Ok(None) };
         let everything = SectionFilter::all(&[SectionKind::States, SectionKind::Spikes]);
         let sections = match copy.parent.read_part(&key, part, &everything).await {
             Ok(sections) => sections,
-            Err(error) => return Err(copy.parent.unless_superseded(&copy.lineage, error).await),
+            Err(error) => return Err(copy.parent.unless_superseded(&copy.lineage, state, error).await),
         };
-        let name = part_name(copy.run, copy.lineage.committed(), 0, number);
+        let name = part_name(copy.run, state.end, 0, number);
         let part = EncodedPart::new(STATE, Author::Fork(self.writer), name, sections)
             .ok_or_else(|| malformed(&key))?;
         self.write(&part).await?;
@@ -104,7 +121,7 @@ impl Store {
     /// Adds to `header` what it says of the parent, once the `copy` is whole. After that the parent is no longer needed.
     /// If the header has a parent already, the copy is of another fork of that parent, and only the state is replaced.
     pub async fn name_parent(&self, header: &mut RunHeader, copy: &StateCopy) -> Result<()> {
-        if let Some(original) = copy.lineage.state() {
+        if let Some(original) = copy.state() {
             let state = Parts {
                 author: Author::Fork(self.writer),
                 end: original.end,
@@ -113,7 +130,8 @@ impl Store {
             header.parent = Some(match header.parent.take() {
                 Some(origin) => ParentRun { state, ..origin },
                 None => {
-                    ParentRun::new(&copy.parent, &copy.lineage, copy.lineage.totals().digest, state).await?
+                    let digest = copy.commit.as_ref().map(|commit| commit.totals.digest).unwrap_or_default();
+                    ParentRun::new(&copy.parent, &copy.lineage, digest, state).await?
                 }
             });
         }
@@ -150,7 +168,7 @@ impl Store {
                 let names = self.backend.list(&format!("{STATE}/{folder}")).await?;
                 names
                     .iter()
-                    .filter(|name| parse_part_name(name) >= Some(copy.lineage.committed()))
+                    .filter(|name| parse_part_name(name) >= Some(copy.step()))
                     .filter_map(|name| owner_of(name).filter(|&run| !runs.knows(run)))
                     .for_each(|run| *parts_by_run.entry(run).or_default() += 1);
             }

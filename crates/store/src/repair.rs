@@ -9,7 +9,7 @@ use crate::{
 };
 
 impl Store {
-    /// Replaces the parts of the committed window that ends at `end`, and its state if it is the last.
+    /// Replaces the parts of the committed window that ends at `end`, and its state if that is kept or is the last.
     ///
     /// The `pieces` are those of all neurons, from any number of ranks. They are refused, and nothing of them stays,
     /// unless their counts and digests are the committed ones. The run may be live.
@@ -22,10 +22,10 @@ impl Store {
         // One writer may repair a window twice, but the log has grown in between, so adding its length keeps the names
         // distinct.
         let author = Author::Repair(self.writer.wrapping_add(history.records()));
-        let (start, is_last) =
-            (history.commit_ending(end).map_or(0, |it| it.start), end == history.committed());
+        let start = history.commit_ending(end).map_or(0, |it| it.start);
+        let has_state = end == history.committed() || history.kept_states().contains(end);
         let pieces =
-            pieces.into_iter().map(|it| if is_last { it } else { Piece { state: Vec::new(), ..it } });
+            pieces.into_iter().map(|it| if has_state { it } else { Piece { state: Vec::new(), ..it } });
         let share =
             match self.save(ShareBuilder::new(history.run(), author, 0, start, PART_BYTES), pieces).await {
                 Ok(share) => share,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{STATE, window_glob};
 use crate::part::{Section, SectionFilter, SectionHeader, SectionKind, damaged, malformed};
-use crate::{EncodedPart, LogSummary, Part, Parts, Result, Store, StoreError};
+use crate::{EncodedPart, History, LogSummary, Part, Parts, Result, Store, StoreError};
 
 /// The checkpoint of some neurons, or a piece of it: all that they need to go on from a step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,9 +69,10 @@ impl StateReader {
         Some(Self::new(log, log.state()?, neurons))
     }
 
-    /// For the state from which a forked run began.
-    pub fn of_start(log: &LogSummary, neurons: &[Range<NeuronId>]) -> Option<Self> {
-        Some(Self::new(log, log.first_state()?, neurons))
+    /// For the state at a `step` that [`Store::nearest_state`] has given. There is none at time 0.
+    pub fn of_step(history: &History, step: Step, neurons: &[Range<NeuronId>]) -> Option<Self> {
+        let parts = history.commit_ending(step).map(|commit| &commit.state).or(history.first_state())?;
+        Some(Self::new(history, parts, neurons))
     }
 
     fn new(log: &LogSummary, parts: &Parts, neurons: &[Range<NeuronId>]) -> Self {
@@ -121,7 +122,7 @@ impl StateReader {
         in_memory: &[EncodedPart],
     ) -> Result<Vec<SavedState>> {
         match self.read_next(store, most_bytes, in_memory).await {
-            Err(error) => Err(store.unless_superseded(&self.log, error).await),
+            Err(error) => Err(store.unless_superseded(&self.log, &self.parts, error).await),
             pieces => pieces,
         }
     }
@@ -251,15 +252,21 @@ impl Store {
         }
     }
 
-    /// Turns an error about damaged state into [`StoreError::Superseded`] if a later commit has replaced that state.
-    pub(crate) async fn unless_superseded(&self, log: &LogSummary, error: StoreError) -> StoreError {
+    /// Turns an error about a damaged `state` of `log` into [`StoreError::Superseded`] if a later commit or a repair has
+    /// replaced that state.
+    pub(crate) async fn unless_superseded(&self, log: &LogSummary, state: &Parts, error: StoreError) -> StoreError {
         if !matches!(error, StoreError::DamagedPart { .. }) {
             return error;
         }
-        let mut latest = log.clone();
-        match self.refresh(&mut latest).await {
-            Ok(_) if latest.state() == log.state() => self.unless_gone(log.run(), error).await,
-            Ok(_) => StoreError::Superseded(log.committed()),
+        let is_still_named = async {
+            let mut latest = log.clone();
+            self.refresh(&mut latest).await?;
+            let commit = self.commit_with_state(&latest, state.end).await?;
+            Ok(commit.as_ref().map(|commit| &commit.state).or(latest.first_state()) == Some(state))
+        };
+        match is_still_named.await {
+            Ok(true) => self.unless_gone(log.run(), error).await,
+            Ok(false) => StoreError::Superseded(state.end),
             Err(error) => error,
         }
     }

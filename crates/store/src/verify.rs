@@ -46,6 +46,8 @@ pub enum PartContent {
     Spikes,
     /// The state at the committed step.
     LastState,
+    /// An earlier state that the run was asked to keep.
+    KeptState,
     /// The state that a forked run began from. This store alone cannot recompute it.
     FirstState,
     /// What a controller gave the run in a window. Only a copy of the store can replace it.
@@ -59,7 +61,7 @@ pub enum PartContent {
 impl PartContent {
     /// Whether only a simulation gives it.
     pub fn is_computed(self) -> bool {
-        matches!(self, Self::Spikes | Self::LastState | Self::FirstState)
+        matches!(self, Self::Spikes | Self::LastState | Self::KeptState | Self::FirstState)
     }
 }
 
@@ -115,7 +117,13 @@ impl Store {
         let windows: Vec<_> = history
             .commits()
             .iter()
-            .map(|it| self.verify_window(header, &recorded(it).populations, it))
+            .map(async |it| {
+                let mut damage = self.verify_window(header, &recorded(it).populations, it).await?;
+                if it.end() < history.committed() && history.kept_states().contains(it.end()) {
+                    damage.extend(self.verify_state(header, &it.state, PartContent::KeptState).await?);
+                }
+                Result::<_>::Ok(damage)
+            })
             .collect();
         damage.extend(stream::iter(windows).buffered(WINDOWS_IN_FLIGHT).try_concat().await?);
 
@@ -127,7 +135,7 @@ impl Store {
         let state_checked =
             !superseded || damage.iter().all(|damage| damage.content != PartContent::LastState);
         damage.retain(|damage| match damage.content {
-            PartContent::Spikes => spikes(&latest, damage.end) == spikes(&history, damage.end),
+            PartContent::Spikes | PartContent::KeptState => spikes(&latest, damage.end) == spikes(&history, damage.end),
             PartContent::LastState => !superseded,
             PartContent::FirstState
             | PartContent::Inputs

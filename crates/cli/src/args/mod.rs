@@ -1,6 +1,7 @@
 //! The command line. Scripts rely on it.
 
 mod join;
+mod keep;
 mod many;
 mod replay;
 mod request;
@@ -21,6 +22,7 @@ use ranvier_statistics::Binning;
 use ranvier_store::ExpectedRun;
 
 pub use self::join::JoinArgs;
+use self::keep::KeepArgs;
 pub use self::many::{
     DesignArgs, DiffArgs, FilterArgs, ListArgs, NoteArgs, PruneArgs, SweepArgs, SweepPlacementArgs,
 };
@@ -200,6 +202,8 @@ pub struct LaunchArgs {
     /// Simulated time between commits [default: about a second of wall time, or longer for a large state or a slow store]
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub window: Option<f64>,
+    #[command(flatten)]
+    pub keep: KeepArgs,
     /// Print the summary as one JSON object, last on stdout
     // Gives scripts fields that stay the same, and no gain in speed was measured. It is off because people
     // read the text more easily. Turn it on when a program reads the output, as Python does
@@ -402,6 +406,8 @@ pub struct PlanArgs {
     /// Simulated time between commits [default: as for `run`]
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub window: Option<f64>,
+    #[command(flatten)]
+    pub keep: KeepArgs,
     /// The round trip between machines, as `ping` gives it [default: 0.2]
     #[arg(long, value_name = "MS", value_parser = positive)]
     pub round_trip: Option<f64>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use ranvier_plan::ExchangeMode;
-use ranvier_run::{DryRun, Forecast, RunEstimate};
+use ranvier_run::{DryRun, Forecast, KeepRequest, RunEstimate};
 
 use crate::args::PlanArgs;
 use crate::exit::Exit;
@@ -15,13 +15,15 @@ pub async fn plan(args: PlanArgs, command: Vec<OsString>) -> Result<Exit> {
     let source = args.model.load().await?;
     let (network, _downloads) = source.network().await?;
     let seed = args.model.seed(&source);
+    let keep = KeepRequest::from(args.keep).schedule(&network)?;
     let estimate = RunEstimate::new(
         Arc::new(network),
         &args.layout.into(),
         args.duration,
         args.window,
         args.round_trip,
-    )?;
+    )?
+    .keeping(&keep);
     match (args.dry_run, args.json) {
         (None, true) => print_json(&estimate.forecast()?)?,
         (None, false) => print_table(forecast_table(estimate.forecast()?))?,
@@ -77,7 +79,10 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
     ];
     let machines = (forecast.machines > 1)
         .then(|| ("machines", machines_in_use(forecast.working_machines, forecast.machines)));
-    rows.into_iter().chain(machines).chain(forecast.lack.map(|lack| ("but", lack)))
+    let kept = (forecast.kept_states > 0).then(|| {
+        ("kept states", format!("{}, of {} together", forecast.kept_states, size(forecast.kept_states_mib)))
+    });
+    rows.into_iter().chain(kept).chain(machines).chain(forecast.lack.map(|lack| ("but", lack)))
 }
 
 fn dry_run_table(dry_run: DryRun) -> [(&'static str, String); 4] {

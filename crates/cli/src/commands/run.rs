@@ -166,6 +166,7 @@ async fn prepare(
     let launch = Launch {
         request,
         window_ms: args.window,
+        keep: args.keep.into(),
         layout,
         replan: !args.no_replan,
         shared_memory: !args.no_shared_memory,

@@ -43,6 +43,7 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
     rows.extend(straggler.map(|(rank, machine)| ("held up by", format!("rank {rank} on {machine}"))));
     rows.extend(results_table(&status.results));
     rows.push(("epochs", status.results.epochs.to_string()));
+    rows.extend(describe_kept_states(status).map(|text| ("kept states", text)));
     if status.working_machines < status.machines_used {
         rows.push(("machines", machines_in_use(status.working_machines, status.machines_used)));
     }
@@ -57,6 +58,16 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
         rows.push(("retired", format!("{} more, of {size} together; --json lists all", older.len())));
     }
     rows
+}
+
+fn describe_kept_states(status: &StatusReport) -> Option<String> {
+    let times = match &status.kept_states_ms[..] {
+        [] => return None,
+        [first, second, _, _, _, .., last] => format!("{first}, {second}, ..., {last}"),
+        few => Vec::from_iter(few.iter().map(f64::to_string)).join(", "),
+    };
+    let (count, size) = (status.kept_states_ms.len(), ByteSize(status.kept_states_bytes));
+    Some(format!("{count}, of {size} together, at {times} ms"))
 }
 
 fn describe_retired(run: &RetiredReport) -> String {

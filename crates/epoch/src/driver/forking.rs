@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use ranvier_store::{CopyProgress, History, LogSummary, RunHeader, RunId, StateCopy, Store, StoreError};
+use ranvier_store::{CopyProgress, History, RunHeader, StateCopy, Store, StoreError};
 use tokio::time::{Instant, sleep};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
 
 /// What a launch keeps of its fork from one try to the next.
 pub(super) struct Forking {
-    run: RunId,
     copy: StateCopy,
     /// The copy that this machine is waiting for, and since when that has not grown.
     awaited: Option<(CopyProgress, Instant)>,
@@ -18,14 +17,14 @@ pub(super) struct Forking {
 }
 
 impl Forking {
-    pub fn new(run: RunId, parent: &Store, lineage: &LogSummary) -> Self {
-        Self { run, copy: StateCopy::new(run, parent, lineage), awaited: None, stalled: Vec::new() }
+    pub fn new(copy: StateCopy) -> Self {
+        Self { copy, awaited: None, stalled: Vec::new() }
     }
 
     /// Starts the copy again from nothing. What is known of the rivals stays: a live parent may go on sooner than our
     /// patience ends, so a wait that began again each time would never be over.
-    pub fn begin_again(&mut self, run: RunId, parent: &Store, lineage: &LogSummary) {
-        (self.run, self.copy) = (run, StateCopy::new(run, parent, lineage));
+    pub fn begin_again(&mut self, copy: StateCopy) {
+        self.copy = copy;
     }
 
     /// Deletes what it has copied. If that fails, it goes with the other leftovers once a run begins.
@@ -33,9 +32,9 @@ impl Forking {
         _ = store.abandon_copy(&self.copy).await;
     }
 
-    /// Whether it is of any use to this `run`, from the state that `lineage` has committed.
-    pub fn serves(&self, run: RunId, lineage: &LogSummary) -> bool {
-        self.run == run && self.copy.is_of(lineage)
+    /// Whether it is making the copy that is `wanted`.
+    pub fn serves(&self, wanted: &StateCopy) -> bool {
+        self.copy.is_like(wanted)
     }
 
     /// Copies the rest, and creates the run. It leaves both to a machine that is further along, unless that makes no

@@ -341,21 +341,21 @@ impl<'a, S> Opening<'a, S> {
         let Self { patient_store, experiment, settings, .. } = self;
         let mut forking = self.forking.lock().await;
         if let Some(state) = &state
-            && let Some(forking) = forking.as_mut().filter(|it| !it.serves(self.new_run(), &state.log))
+            && let Some(forking) = forking.as_mut().filter(|it| !it.serves(&state.copy(self.new_run())))
         {
             // The names of what was copied are not used again.
             self.take_another_identity();
             forking.abandon(store).await;
-            forking.begin_again(self.new_run(), &state.store, &state.log);
+            forking.begin_again(state.copy(self.new_run()));
         }
         let header = experiment.header(self.new_run());
         patient_store.keep_lists(header.id, &experiment.network).await?;
-        let Some(KeptState { store: parent, log, origin }) = state else {
+        let Some(state) = state else {
             return Ok(store.create_run(header).await?.run());
         };
         let is_alone = settings.machines == 1 && !settings.spare;
         let patience = if is_alone { Duration::ZERO } else { 2 * settings.timeouts.store };
-        let forking = forking.get_or_insert_with(|| Forking::new(header.id, &parent, &log));
-        Ok(forking.finish(store, RunHeader { parent: origin, ..header }, patience).await?.run())
+        let forking = forking.get_or_insert_with(|| Forking::new(state.copy(header.id)));
+        Ok(forking.finish(store, RunHeader { parent: state.origin, ..header }, patience).await?.run())
     }
 }

@@ -208,6 +208,7 @@ impl<'a> Leadership<'a> {
             handover: handover.map(|step| Handover { step, members: givers.len() }),
             until,
             window: settings.window.steps,
+            keep: settings.keep.clone(),
             members,
             metadata: EpochMetadata {
                 leader: known.heartbeat.process.clone(),

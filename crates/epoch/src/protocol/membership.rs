@@ -147,6 +147,7 @@ impl Membership {
             until,
             committed,
             window,
+            keep: epoch.keep.clone(),
             schedule,
             origin,
             keeps_spikes: epoch.workers().count() > 1 && known.settings.carrier != Carrier::Mpi,

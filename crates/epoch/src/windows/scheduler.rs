@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ranvier_model::Step;
+use ranvier_store::KeepSchedule;
 use tokio::time::Instant;
 
 use super::{
@@ -34,6 +35,7 @@ pub(crate) struct Situation {
 #[derive(Debug)]
 pub(crate) struct WindowScheduler {
     length: WindowLength,
+    keep: KeepSchedule,
     until: Step,
     schedule: Schedule,
     requests: u32,
@@ -98,6 +100,7 @@ impl WindowScheduler {
     pub fn new(length: WindowLength, until: Step, first: Schedule, earlier: Option<&Self>) -> Self {
         Self {
             length,
+            keep: KeepSchedule::default(),
             until,
             schedule: first,
             requests: 0,
@@ -111,6 +114,11 @@ impl WindowScheduler {
             hold: Hold::No,
             is_for_handover: false,
         }
+    }
+
+    /// The same for ranks that also end windows at these steps. Those saves stand in for the ones by the clock.
+    pub fn keeping(self, keep: KeepSchedule) -> Self {
+        Self { keep, ..self }
     }
 
     /// The ranks have kept a window that they `began` in an earlier epoch, so it is due no later than it was there.
@@ -159,6 +167,9 @@ impl WindowScheduler {
             self.cycle_time.add(now - requested);
         }
         self.schedule.ends.retain(|&agreed| agreed > end);
+        if self.keep.contains(end) && self.schedule.ends.is_empty() && self.schedule.request.is_none() {
+            self.window_began = Some(now);
+        }
         if let Some(began) = self.saving_began.take().filter(|_| is_telling) {
             self.saving_time.add(now - began);
         }
@@ -214,10 +225,11 @@ impl WindowScheduler {
         let Some(time) = self.length.time.filter(|_| is_store_free) else { return false };
         let time = time.max(self.least_time);
         // A window that would still be on its way to the store when the run ends only delays the last commit. And if saves
-        // are dear, the last window has to repay one like any other.
+        // are dear, the last window has to repay one like any other. The same goes for a window before a kept state.
         let least_rest =
             self.cycle_time.get().max(self.saving_time.get()).max(time.saturating_sub(WINDOW_TIME));
-        let is_nearly_over = self.until != OPEN_END && position.step_after(least_rest) >= self.until;
+        let next_save = self.keep.after(situation.committed).map_or(self.until, |kept| kept.min(self.until));
+        let is_nearly_over = self.until != OPEN_END && position.step_after(least_rest) >= next_save;
         let is_idle = self.until == OPEN_END && position.step <= situation.committed;
         situation.now - window_began >= time && !is_nearly_over && !is_idle
     }

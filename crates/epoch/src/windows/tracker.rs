@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ranvier_model::Step;
+use ranvier_store::KeepSchedule;
 use tokio::time::Instant;
 
 use super::speedometer::Speedometer;
@@ -24,6 +25,7 @@ const FIRST_ANSWER_TIME: Duration = Duration::from_millis(100);
 pub struct WindowTracker {
     until: Step,
     fixed_steps: Option<Step>,
+    keep: KeepSchedule,
     committed: Step,
     /// Where the window in progress began.
     start: Step,
@@ -55,6 +57,7 @@ impl WindowTracker {
         Self {
             until,
             fixed_steps,
+            keep: KeepSchedule::default(),
             committed,
             start,
             ended: Vec::new(),
@@ -66,6 +69,11 @@ impl WindowTracker {
             told: None,
             instructions: (until == OPEN_END).then(|| InstructionQueue::new(start)),
         }
+    }
+
+    /// The same for a rank that also ends a window at each of these steps.
+    pub fn keeping(self, keep: KeepSchedule) -> Self {
+        Self { keep, ..self }
     }
 
     /// The rank keeps neurons that have taken `step` under an `earlier` tracker.
@@ -168,9 +176,10 @@ impl WindowTracker {
         step == self.until
     }
 
-    /// Whether several windows may be committed as one. Those of a fixed length may not.
+    /// Whether several windows may be committed as one. Those of a fixed length may not, nor may any while an
+    /// earlier one with a state to keep is uncommitted.
     pub fn may_be_joined(&self) -> bool {
-        self.fixed_steps.is_none()
+        self.fixed_steps.is_none() && self.keep.within(self.committed..self.start).next().is_none()
     }
 
     /// The rank is about to hand over some of its state at this `end` of the window in progress.
@@ -190,13 +199,14 @@ impl WindowTracker {
         let fixed = self.fixed_steps.map(|steps| multiple_after(self.start, steps));
         let asked =
             self.instructions.as_ref().and_then(InstructionQueue::window_end).filter(|&end| end > self.start);
-        agreed.into_iter().chain(fixed).chain(asked).fold(self.until, Step::min)
+        agreed.into_iter().chain(fixed).chain(self.keep.after(self.start)).chain(asked).fold(self.until, Step::min)
     }
 
     fn limit(&self) -> Step {
         let by_commits =
             self.fixed_steps.map(|steps| (self.committed / steps + WINDOWS_AHEAD).saturating_mul(steps));
-        by_commits.unwrap_or(Step::MAX).min(self.schedule.limit)
+        let by_kept_states = self.keep.within(self.committed..self.until).nth(WINDOWS_AHEAD as usize - 1);
+        by_commits.into_iter().chain(by_kept_states).fold(self.schedule.limit, Step::min)
     }
 }
 

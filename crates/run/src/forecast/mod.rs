@@ -10,6 +10,7 @@ use std::time::Duration;
 use ranvier_epoch::WindowLength;
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Options, Plan, Rank};
+use ranvier_store::KeepSchedule;
 use serde::Serialize;
 
 use self::calibration::measure_work_factor;
@@ -26,6 +27,7 @@ pub struct RunEstimate {
     plan: Plan,
     steps: Step,
     window: WindowLength,
+    kept_states: usize,
 }
 
 /// What to expect of a run.
@@ -57,6 +59,10 @@ pub struct Forecast {
     pub window_ms: f64,
     /// The state that each window saves, of all ranks. Plastic weights are most of it, if there are any.
     pub state_mib: f64,
+    /// How many states the run would keep for forks and replays.
+    pub kept_states: usize,
+    /// What those would take in the store.
+    pub kept_states_mib: f64,
     /// Roughly how long the slowest rank takes to build the synapses that are always stored.
     pub build_s: f64,
     /// Roughly how long an ordinary store takes for all the state.
@@ -102,7 +108,12 @@ impl RunEstimate {
         let resources =
             Resources::new(&network, layout, window.steps.unwrap_or(Step::MAX).min(steps), steps)?;
         let plan = resources.first_plan(&network, layout, round_trip_ms);
-        Ok(Self { network, resources, plan, steps, window })
+        Ok(Self { network, resources, plan, steps, window, kept_states: 0 })
+    }
+
+    /// The same for a run that keeps its state at these steps.
+    pub fn keeping(self, keep: &KeepSchedule) -> Self {
+        Self { kept_states: keep.within(0..self.steps).count(), ..self }
     }
 
     /// Whether the run would have enough memory.
@@ -117,7 +128,7 @@ impl RunEstimate {
 
     /// Estimates the needs of all ranks, and times this machine's cores for a tenth of a second.
     pub fn forecast(&self) -> Result<Forecast, Error> {
-        let Self { network, resources, plan, steps, window } = self;
+        let Self { network, resources, plan, steps, window, kept_states } = self;
         let summary = plan.summary(network);
         let needs = resources.needs(network, plan, *steps);
         let (largest_rank, largest) = (0..).zip(&needs).max_by_key(|(_, need)| need.expected_bytes).unzip();
@@ -138,6 +149,7 @@ impl RunEstimate {
                 .min(*steps);
         let uncommitted_s =
             (step_s * f64::from(window_steps) / 2.0 + times.saving_s).min(times.stepping_s / 2.0);
+        let state_mib = total(|need| mib(need.state_bytes));
         Ok(Forecast {
             neurons: network.neuron_count(),
             synapses: synapses.round() as u64,
@@ -155,10 +167,12 @@ impl RunEstimate {
             stored_share,
             always_stored_share: share(|need| need.always_stored_synapses),
             window_ms: network.time_ms(window_steps),
-            state_mib: needs.iter().map(|need| mib(need.state_bytes)).sum(),
+            state_mib,
+            kept_states: *kept_states,
+            kept_states_mib: state_mib * *kept_states as f64,
             build_s: times.building_s,
             saving_s: times.saving_s,
-            run_s: times.building_s + times.stepping_s + times.saving_s,
+            run_s: times.building_s + (times.stepping_s + times.saving_s).max(times.saving_s * *kept_states as f64),
             recovery_s: times.recovery_s(uncommitted_s),
             memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
             mean_memory_per_rank_mib: needs.iter().map(|need| mib(need.expected_bytes)).sum::<f64>()

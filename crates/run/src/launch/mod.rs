@@ -4,6 +4,7 @@ mod checked;
 mod cluster;
 mod git;
 mod hint_socket;
+mod keep;
 mod launcher;
 mod mpi_node;
 mod provenance;
@@ -25,6 +26,7 @@ use ranvier_store::StoreError;
 
 pub use self::checked::CheckedLaunch;
 pub use self::cluster::ClusterOptions;
+pub use self::keep::KeepRequest;
 pub use self::launcher::Launcher;
 pub use self::provenance::{ProvenanceWriter, resolve_caller};
 pub use self::recompute::recompute;
@@ -48,6 +50,8 @@ pub struct Launch {
     pub request: RunRequest,
     /// The time between commits, which is rounded to the grid. By default windows follow the clock.
     pub window_ms: Option<f64>,
+    /// The times whose state stays in the store.
+    pub keep: KeepRequest,
     /// The numbers of machines, ranks and threads, and the other choices that change no spike.
     pub layout: LayoutRequest,
     /// Whether measured costs may change the plan.
@@ -153,6 +157,7 @@ impl Launch {
         let until = self.request.duration_ms.map_or(Ok(OPEN_END), |ms| end_step(network, ms))?;
         let defaults = Settings::new(until, window);
         Ok(Settings {
+            keep: self.keep.schedule(network)?,
             machines,
             min_machines: min_machines.max(1),
             spare: self.cluster.spare,

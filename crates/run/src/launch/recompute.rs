@@ -16,6 +16,7 @@ use ranvier_store::{
 };
 use tokio::runtime::Handle;
 
+use super::keep::missed_states;
 use crate::{Error, Replay, tidy};
 
 /// As [`ranvier_epoch::take_part`], with the work that the protocol leaves to its caller: computing a state again, and
@@ -56,6 +57,7 @@ pub(super) async fn take_part(
         }
     };
     if outcome.ending == Ending::Finished {
+        missed_states(&settings.keep, &outcome.log).into_iter().map(Event::Warning).for_each(&mut on_event);
         tokio::select! {
             _ = interrupts.next() => {}
             sizes = OptionFuture::from(tidying) => if let Some(sizes) = sizes {
@@ -79,14 +81,19 @@ pub async fn recompute(
     let Recomputation { store: old, step, continuation, warnings } = state;
     let [old, patient] = [&old, store].map(|store| store.with_patience(|_| ()));
     let history = old.existing_history().await?;
-    let [start_ms, time_ms] = [history.header().start(), step].map(|step| experiment.network.time_ms(step));
+    let start = match continuation {
+        Continuation::Fork => old.nearest_state(&history, step - 1).await?,
+        // The new run needs parts of its own for all earlier windows.
+        Continuation::Change => history.header().start(),
+    };
+    let [start_ms, time_ms] = [start, step].map(|step| experiment.network.time_ms(step));
     on_event(Event::Warning(format!(
         "the state of {old} at {time_ms} ms was not kept, so this machine first computes it again from {start_ms} ms"
     )));
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
     patient.probe().await?;
     let run = RunId::new(getrandom::u64().map_err(io::Error::from)?);
-    let new = NewRun { store: patient.clone(), run, replaces, old, history, step };
+    let new = NewRun { store: patient.clone(), run, replaces, old, history, start, step };
     let experiment = experiment.clone();
     let begun = aside(async move || match continuation {
         Continuation::Fork => new.fork(&experiment).await,
@@ -108,6 +115,8 @@ struct NewRun {
     replaces: Option<RunId>,
     old: Store,
     history: History,
+    /// The step from which the old run is computed again.
+    start: Step,
     step: Step,
 }
 
@@ -167,8 +176,9 @@ impl NewRun {
             let mut inputs = old.inputs_of(window).await?;
             inputs.retain(|input| input.step < *step);
             let inputs = RankOutput { inputs, ..RankOutput::default() }.encode(&experiment.network);
-            let (author, is_last) = (Author::Epoch(log.epoch_count()), window.end() >= *step);
-            let keep = |piece: Piece| if is_last { piece } else { piece.without_state() };
+            let author = Author::Epoch(log.epoch_count());
+            let has_state = window.end() >= *step || log.will_keep(window.end());
+            let keep = |piece: Piece| if has_state { piece } else { piece.without_state() };
             let share = self.save(&mut replay, window, author, keep, Some(inputs)).await?;
             // The epoch keeps its members for the record, and the first of them stands for this machine.
             let empty = |member| Share {
@@ -189,9 +199,9 @@ impl NewRun {
     }
 
     async fn replay(&self) -> Result<Replay, Error> {
-        Replay::open(&self.old, &self.history).await.map_err(|error| match error {
+        Replay::open(&self.old, &self.history, self.start).await.map_err(|error| match error {
             Error::Refused(why) => Error::Refused(format!(
-                "the state cannot be computed again on this machine: {why}. Run the model to that time in a store of its own"
+                "the state cannot be computed again on this machine: {why}. Run the model to that time in a store of its own, or with --keep-state-at"
             )),
             other => other,
         })

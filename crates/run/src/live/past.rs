@@ -105,9 +105,10 @@ impl Past {
         {
             return Ok(saved);
         }
-        let mut replay = match self.replay.take().filter(|replay| replay.step() <= step) {
+        let start = self.store.nearest_state(&self.history, step).await?;
+        let mut replay = match self.replay.take().filter(|replay| (start..=step).contains(&replay.step())) {
             Some(replay) => replay,
-            None => Replay::open(&self.store, &self.history).await?,
+            None => Replay::open(&self.store, &self.history, start).await?,
         };
         replay.skip_to(step).await?;
         let answer = replay.read_with(stage.network(), query)?;

@@ -1,5 +1,6 @@
 //! Repairing a store. Results are a function of what its log says, so lost parts can be computed again.
 
+use std::collections::BTreeSet;
 use std::iter;
 
 use ranvier_model::Step;
@@ -12,8 +13,8 @@ use ranvier_request::ModelSource;
 /// Replaces the damaged windows of `verification`, on all cores of this process, and its damaged connection lists
 /// from the files that they came from. The checkpoints of the log are made anew in any case.
 ///
-/// Old states are not kept, so it simulates from the run's start to the last damaged window, and tells
-/// `on_window` the end of each on the way. The store accepts a window only if it has the committed digest.
+/// It simulates up to each damaged window from the nearest sound state that is kept, or else from the run's start, and tells
+/// `on_window` the end of each window on the way. The store accepts a window only if it has the committed digest.
 pub async fn repair(
     store: &Store,
     verification: &Verification,
@@ -35,24 +36,35 @@ pub async fn repair(
         )));
     }
     let damage: Vec<_> = damage.iter().filter(|damage| damage.content.is_computed()).collect();
-    let Some(last_damaged) = damage.iter().map(|damage| damage.end).max() else { return Ok(()) };
+    if damage.is_empty() {
+        return Ok(());
+    }
     if has(PartContent::FirstState) {
         let fix = "run again into a new store, with --from";
         return Err(Error::Refused(format!("the state that this run was started from is damaged; {fix}")));
     }
-    let (mut latest, mut replay) = (history.clone(), Replay::open(store, history).await?);
-    for end in history.commits().iter().map(Commit::end).take_while(|&end| end <= last_damaged) {
-        if damage.iter().any(|damage| damage.end == end) {
-            let mut failure = None;
-            let pieces = replay.window_through(end).await?;
-            let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
-            let repaired = store.repair(&mut latest, end, pieces).await;
-            failure.map_or(Ok(()), Err)?;
-            repaired?;
-        } else {
+    let (mut latest, mut earlier) = (history.clone(), None::<Replay>);
+    let damaged = BTreeSet::from_iter(damage.iter().map(|damage| damage.end));
+    for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| damaged.contains(&it.end())) {
+        // A damaged state is at the end of a damaged window, so the earlier replay has passed it.
+        let start = store.nearest_state(history, window.start).await?;
+        let mut replay = match earlier.take().filter(|replay| replay.step() >= start) {
+            Some(replay) => replay,
+            None => Replay::open(store, history, start).await?,
+        };
+        let first = history.commits().partition_point(|commit| commit.end() <= replay.step());
+        for end in history.commits()[first..place].iter().map(Commit::end) {
             replay.skip_to(end).await?;
+            on_window(end);
         }
-        on_window(end);
+        let mut failure = None;
+        let pieces = replay.window_through(window.end()).await?;
+        let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
+        let repaired = store.repair(&mut latest, window.end(), pieces).await;
+        failure.map_or(Ok(()), Err)?;
+        repaired?;
+        on_window(window.end());
+        earlier = Some(replay);
     }
     if latest.records() >= LOG_CHECKPOINT_INTERVAL {
         store.checkpoint_log(&latest).await?;

@@ -41,6 +41,10 @@ pub struct StatusReport {
     pub epoch_reason: Option<String>,
     /// The members of the last epoch, then any other machines that are alive.
     pub machines: Vec<MachineStatus>,
+    /// The times whose state is kept for forks and replays.
+    pub kept_states_ms: Vec<f64>,
+    /// What those states take in the store.
+    pub kept_states_bytes: u64,
     /// The runs that have been replaced in its store, the latest first.
     pub retired: Vec<RetiredReport>,
     /// Who launched it, and its note.
@@ -125,6 +129,8 @@ impl StatusReport {
             working_ranks: epoch.map_or(0, |epoch| epoch.working_ranks().count()),
             epoch_reason: epoch.map(|epoch| epoch.metadata.reason.clone()),
             machines: seen.machines.into_iter().map(machine).collect(),
+            kept_states_ms: seen.log.kept_states().steps().map(ms).collect(),
+            kept_states_bytes: seen.log.kept_states().bytes,
             retired: Vec::new(),
             provenance: store.provenance(seen.log.run()).await?,
         })

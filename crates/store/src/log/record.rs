@@ -8,7 +8,7 @@ use ranvier_model::{
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
-use crate::{Author, EditSummary, RunId};
+use crate::{Author, EditSummary, KeepSchedule, KeptStates, RunId};
 
 /// The version of `docs/store-format.md` that this code writes. It also reads the earlier ones.
 pub const FORMAT_VERSION: u32 = 4;
@@ -228,6 +228,9 @@ pub struct EpochRecord {
     pub until: Step,
     /// If it is given, no window passes a multiple of it.
     pub window_steps: Option<Step>,
+    /// A commit that ends at one of these steps keeps its state.
+    #[serde(default, skip_serializing_if = "KeepSchedule::is_empty")]
+    pub keep: KeepSchedule,
     /// Set if the epoch takes over from running machines, and not from the last commit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub handover: Option<Handover>,
@@ -291,8 +294,11 @@ pub struct Commit {
     pub start: Step,
     /// Its spikes and samples, kept for ever.
     pub spikes: Parts,
-    /// The state at its end, kept until the next commit.
+    /// The state at its end. It is deleted after the next commit, unless it is among the `kept_states`.
     pub state: Parts,
+    /// Those of all windows from the run's start through this one.
+    #[serde(default, skip_serializing_if = "KeptStates::is_empty")]
+    pub kept_states: KeptStates,
     /// What a controller gave the run while that stood at `start` or at a later step before the window's last. They are
     /// kept for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -189,6 +189,7 @@ impl LogSummary {
             is_handed_over,
             oldest_epoch: state.shares.iter().flatten().filter_map(|part| part.epoch).min(),
             change_fingerprint,
+            kept_states: self.kept_states_with(&state),
             start,
             spikes,
             state,
@@ -290,6 +291,8 @@ impl LogSummary {
         let mut totals = self.totals.clone();
         totals += &commit.activity;
         require!(totals == commit.totals, "the totals at step {end} do not add up");
+        let kept_states = self.kept_states_with(&commit.state);
+        require!(kept_states == commit.kept_states, "the kept states at step {end} do not add up");
         require!(totals.counts.len() == self.header.populations.len(), "unknown populations are counted");
         Ok(())
     }

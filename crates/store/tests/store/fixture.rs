@@ -191,7 +191,7 @@ pub fn epoch(history: &History, machines: usize) -> EpochRecord {
         members: members.collect(),
         start: history.committed(),
         until: 6 * WINDOW,
-        window_steps: Some(WINDOW),
+        window_steps: Some(WINDOW), keep: Default::default(),
         handover: None,
         change: history.change_record(),
         change_fingerprint: history.change_fingerprint(),

@@ -26,16 +26,17 @@ pub struct KnownSpikes {
 }
 
 impl KnownSpikes {
-    /// At the start of the run, whose first `network` this is.
+    /// At the step `start`, whose state the store has, and where the run has this `network`.
     pub async fn open(
         store: &Store,
         history: &History,
+        start: Step,
         network: &Network,
         focus: &Focus,
     ) -> Result<Self, Error> {
         let wanted = [&focus.computed[..], &focus.sources].concat();
         let mut known = Self {
-            cursor: SpikeCursor::of_neurons(store, history, history.header().start(), Some(wanted)),
+            cursor: SpikeCursor::of_neurons(store, history, start, Some(wanted)),
             computed: focus.computed.clone(),
             sources: focus.sources.clone(),
             factors: Vec::new(),
@@ -44,13 +45,13 @@ impl KnownSpikes {
         };
         known.use_network(network)?;
         let with_factors = Vec::from_iter(known.factors.iter().map(|(neurons, _)| neurons.clone()));
-        let mut reader = StateReader::of_start(history, &with_factors);
+        let mut reader = StateReader::of_step(history, start, &with_factors);
         while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
             for state in reader.next(store, STATE_BYTES, &[]).await? {
                 known.load(&state.states)?;
             }
         }
-        if let Some(reader) = StateReader::of_start(history, &focus.sources) {
+        if let Some(reader) = StateReader::of_step(history, start, &focus.sources) {
             known.in_flight = reader.only_in_flight(store).await?;
             known.in_flight.retain(|spike| !holds(&focus.computed, spike.neuron));
         }

@@ -25,7 +25,7 @@ use crate::resources::{LayoutRequest, Resources, part_bytes, piece_bytes};
 /// The number of steps between two checks of whether the recorded spikes fill a piece.
 const STRIDE: Step = 100;
 
-/// One engine, on all cores, that goes through the committed steps of a run from its start.
+/// One engine, on all cores, that goes through the committed steps of a run, from its start or from a kept state.
 pub struct Replay {
     store: Store,
     history: History,
@@ -50,29 +50,31 @@ struct Stage {
     neurons: Vec<Range<NeuronId>>,
     config: Config,
     resources: Resources,
-    /// As it was before any edit, which says as well as any what is recorded.
+    /// As it was when the replay entered the stage, which says as well as any what is recorded.
     network: Arc<Network>,
     _downloads: Downloads,
 }
 
 impl Replay {
-    /// Builds the network, and loads the state that a fork began with.
-    pub async fn open(store: &Store, history: &History) -> Result<Self, Error> {
-        Self::focused(store, history, None).await
+    /// Builds the network, and loads the state at `start`, which [`Store::nearest_state`] has given.
+    pub async fn open(store: &Store, history: &History, start: Step) -> Result<Self, Error> {
+        Self::focused(store, history, start, None).await
     }
 
-    async fn focused(store: &Store, history: &History, focus: Option<Focus>) -> Result<Self, Error> {
-        let (header, start) = (history.header(), history.header().start());
-        if let Some(difference) = other_numerics(header) {
+    async fn focused(store: &Store, history: &History, start: Step, focus: Option<Focus>) -> Result<Self, Error> {
+        if let Some(difference) = other_numerics(history.header()) {
             return Err(Error::Refused(format!(
                 "{difference}; only the release that made it can compute it again"
             )));
         }
-        let stage = Stage::at(store, history, start, None, focus.as_ref()).await?;
+        // As in a replay that has come from further back, a change at `start` is made only before the next step.
+        let is_made = |change: &&ModelChange| change.step < start || change.step == history.header().start();
+        let change = history.changes().iter().rfind(is_made);
+        let stage = Stage::at(store, history, change, start, None, focus.as_ref()).await?;
         let Stage { network, seeds, neurons, config, resources, .. } = &stage;
         let (mut engine, mut in_flight) =
             (ranvier_engine::build(network.clone(), *seeds, neurons, config, start)?, Vec::new());
-        let mut reader = StateReader::of_start(history, neurons);
+        let mut reader = StateReader::of_step(history, start, neurons);
         while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
             for state in reader.next(store, part_bytes(&resources.machine), &[]).await? {
                 engine.load(&state.states).map_err(BuildError::from)?;
@@ -152,10 +154,11 @@ impl Replay {
     /// Takes in what the store says of the window that the next step is in, and gives its end.
     async fn prepare(&mut self) -> Result<Step, Error> {
         let step = self.step();
-        let is_changed = change_at(&self.history, step).is_some() && self.stage.changed_at != Some(step);
+        let change = change_at(&self.history, step);
+        let is_changed = change.is_some() && self.stage.changed_at != Some(step);
         if is_changed {
             self.stage =
-                Stage::at(&self.store, &self.history, step, Some(&self.stage), self.focus.as_ref()).await?;
+                Stage::at(&self.store, &self.history, change, step, Some(&self.stage), self.focus.as_ref()).await?;
         }
         if std::mem::take(&mut self.is_lent) || is_changed {
             self.restart(self.stage.editor.network().clone())?;
@@ -235,22 +238,29 @@ fn config_for_some(
 }
 
 impl Stage {
-    /// For the steps after `start`. The engine of an `earlier` stage holds some of the memory that this one may use.
+    /// The model of a `change`, or else the run's first, with the edits before `start`. The engine of an `earlier` stage
+    /// holds some of the memory that this one may use.
     async fn at(
         store: &Store,
         history: &History,
+        change: Option<&ModelChange>,
         start: Step,
         earlier: Option<&Self>,
         focus: Option<&Focus>,
     ) -> Result<Self, Error> {
-        let (header, change) = (history.header(), change_at(history, start));
+        let header = history.header();
+        let since = change.map_or(header.start(), |change| change.step);
         let source = ModelSource::of_run(store, header, change)?;
         let (network, _downloads) = source.network().await?;
-        let network = Network { past: store.source_stages(history, start).await?, ..network };
+        let network = Network { past: store.source_stages(history, since).await?, ..network };
         let memory_bytes = earlier.map(|earlier| earlier.resources.machine.memory_bytes);
         let (layout, end) = (LayoutRequest { memory_bytes, ..LayoutRequest::default() }, history.committed());
         let resources = Resources::new(&network, &layout, Step::MAX, end)?;
-        let editor = Editor::new(source.model, network.clone());
+        let mut editor = Editor::new(source.model, network);
+        for input in store.edits(history, since..start).await? {
+            input.apply_to(&mut editor)?;
+        }
+        let network = editor.network().clone();
         let (neurons, config, network) = match focus {
             Some(focus) => {
                 let config = config_for_some(&network, &focus.computed, &resources, end - start)?;

@@ -84,8 +84,7 @@ impl PartialReplay {
         if chosen.is_empty() {
             return Err(Error::Refused("no neuron is chosen; choose at least one to replay".into()));
         }
-        let (network, recordings) = circuit_and_recordings(store, history, request.steps.end).await?;
-        let (mut focus, mut unit) = (Focus::new(&network, &chosen, &recordings)?, String::new());
+        let (network, mut recordings) = circuit_and_recordings(store, history, request.steps.end).await?;
         let query = request.query();
         query.iter().try_for_each(|query| network.check_query(query))?;
         let interval_steps =
@@ -100,11 +99,15 @@ impl PartialReplay {
                 None if query.is_some() => request.steps.end,
                 None => 1,
             };
+        let first_sample = sample_after(request.steps.start, interval_steps).min(request.steps.end);
+        let start = store.nearest_state(history, first_sample.saturating_sub(1)).await?;
+        recordings.retain(|recording| recording.overlaps(&(start..request.steps.end)));
+        let (mut focus, mut unit) = (Focus::new(&network, &chosen, &recordings)?, String::new());
         if let ReplaySubject::Variable(name) = &request.subject {
             unit = focus.sample(&network, &chosen, name, interval_steps)?;
         }
-        let replay = Replay::focused(store, history, Some(focus.clone())).await?;
-        let known = KnownSpikes::open(store, history, &replay.stage.network, &focus).await?;
+        let replay = Replay::focused(store, history, start, Some(focus.clone())).await?;
+        let known = KnownSpikes::open(store, history, start, &replay.stage.network, &focus).await?;
         Ok(Self { replay, known, recordings, request, query, interval_steps, is_fresh: true, unit })
     }
 
@@ -143,8 +146,7 @@ impl PartialReplay {
         if std::mem::take(&mut self.is_fresh) || replay.stage.changed_at != stage {
             known.refill(&mut *replay.engine, &replay.stage.network)?;
         }
-        let next_sample =
-            (step.max(steps.start) + 1).checked_next_multiple_of(*interval_steps).unwrap_or(Step::MAX);
+        let next_sample = sample_after(step.max(steps.start), *interval_steps);
         if query.is_some() {
             until = until.min(next_sample);
         }
@@ -179,6 +181,10 @@ impl PartialReplay {
         });
         compare(network, &fired, committed)
     }
+}
+
+fn sample_after(step: Step, interval_steps: Step) -> Step {
+    step.saturating_add(1).checked_next_multiple_of(interval_steps).unwrap_or(Step::MAX)
 }
 
 /// Names the first spike that is only among those `fired` again, or only among the `committed` ones.
