@@ -11,6 +11,7 @@ import numpy as np
 from ranvier._indices import Indices, ascending_tree, from_tree, indices_tree, is_empty
 from ranvier._tree import Tree, given
 from ranvier.errors import ModelError
+from ranvier.spatial.masks import Mask
 
 Recording: TypeAlias = str | Iterable[str] | Mapping[str, int | Indices]
 """The names of variables, to record them of all neurons. Or for each name, of which neurons."""
@@ -62,6 +63,12 @@ def recorded_neurons(entry: Tree) -> Indices | None:
         return slice(None) if spikes else None
     neurons: Indices = from_tree(spikes.get("neurons", {}))
     return neurons
+
+
+def has_region(record: Tree) -> bool:
+    """Return whether anything is recorded of a region, so that a check needs the positions."""
+    parts = (it.get("neurons") for it in record.values() if isinstance(it, dict))
+    return any(isinstance(from_tree(part), Mask) for part in parts)
 
 
 def _traced(whose: int | Indices) -> object:

@@ -23,8 +23,9 @@ class ReplayableRun(OpenedRun):
     ) -> Samples:
         """Return what a recording of any variable would have held, bit for bit.
 
-        Only these neurons are computed again, from the run's start. The spikes of their sources must have
-        been recorded. It raises `DamagedStoreError` if the neurons do not fire their committed spikes.
+        Only these neurons are computed again, from the nearest kept state or else from the run's start. The
+        spikes of their sources must have been recorded from there on. It raises `DamagedStoreError` if the
+        neurons do not fire their committed spikes.
 
         Args:
             neurons: Whose.

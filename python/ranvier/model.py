@@ -17,7 +17,7 @@ from ranvier import _connecting, _native, _overrides
 from ranvier._assignments import with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
-from ranvier._recording import Recording, SignalTerms, by_variable, recording, with_recording
+from ranvier._recording import Recording, SignalTerms, by_variable, has_region, recording, with_recording
 from ranvier._saving import save_text
 from ranvier._setting import make_initial, set_values
 from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_json
@@ -419,7 +419,7 @@ class Model(Contents):
                 record |= {
                     it: record[it] | more for it, more in terms(known.variables | known.params).items()
                 }
-            [alone] = self._stand_ins([part.name], with_positions=isinstance(part._choice, Mask))
+            [alone] = self._stand_ins([part.name], with_positions=has_region(record))
             records[part.name] = self._checked_alone([{**alone, "record": record}])["populations"][0][
                 "record"
             ]

@@ -380,12 +380,16 @@ class Run(ReplayableRun):
         stop: float | None = None,
         *,
         variable: str | None = None,
+        signal: str | None = None,
     ) -> None:
         """Write the results as SONATA (`.h5`), NWB (`.nwb`) or Parquet (`.parquet`), at any size.
 
-        NWB holds the recorded variables too. A Parquet table holds the spikes, or else one `variable`.
+        NWB holds the recorded variables and all signals too. A Parquet table holds the spikes, or else one
+        `variable`. With a `signal`, such as `"rate"`, `"rate.BOLD"` or `"LFP"`, any file holds only that.
         """
-        self._write("export", path, populations, stop, {"from": start, "variable": variable})
+        self._write(
+            "export", path, populations, stop, {"from": start, "variable": variable, "signal": signal}
+        )
 
     def report(
         self,
@@ -444,9 +448,9 @@ class Run(ReplayableRun):
     @cached_property
     def _last_state(self) -> Run:
         """A run that has the state at the end of these results, which the store has passed."""
-        print(
-            f"warning: the state at {self._end:g} ms was not kept, so it is computed again", file=sys.stderr
-        )
+        if self._end not in self.status()["kept_states_ms"]:
+            message = f"warning: the state at {self._end:g} ms was not kept, so it is computed again"
+            print(message, file=sys.stderr)
         store, name = TemporaryStore(), self._name()
         request = {"model": name, "parent": name, "out": store.path, "duration_ms": self._end}
         _command.call(

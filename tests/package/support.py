@@ -43,6 +43,8 @@ def printed(*arguments: str) -> NDArray[np.float64]:
     return np.array(rows, np.float64).reshape(-1, len(header)).T
 
 
-def report_data(run: rv.Run) -> Any:
+def report_data(run: rv.Run, start: float | None = None) -> Any:
     """What the page of a report draws."""
-    return json.loads(run.report().html.partition('type="application/json">')[2].partition("</script>")[0])
+    return json.loads(
+        run.report(start=start).html.partition('type="application/json">')[2].partition("</script>")[0]
+    )

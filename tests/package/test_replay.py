@@ -44,8 +44,8 @@ def network(*, is_recorded: bool) -> rv.Model:
     return model
 
 
-def straight(model: rv.Model) -> rv.Run:
-    return rv.run(model, duration=300, ranks=3, threads=1, window=70)
+def straight(model: rv.Model, **options: Any) -> rv.Run:
+    return rv.run(model, duration=300, ranks=3, threads=1, window=70, **options)
 
 
 def steered(model: rv.Model, **options: Any) -> rv.Run:
@@ -64,8 +64,8 @@ def steered(model: rv.Model, **options: Any) -> rv.Run:
     return simulation.results
 
 
-def forked(model: rv.Model) -> rv.Run:
-    return steered(model, start_from=rv.run(network(is_recorded=False), duration=125), trial=3)
+def forked(model: rv.Model, **options: Any) -> rv.Run:
+    return steered(model, start_from=rv.run(network(is_recorded=False), duration=125), trial=3, **options)
 
 
 @pytest.mark.parametrize("make", [straight, steered, forked])
@@ -89,6 +89,24 @@ def test_a_replay_gives_the_recorded_bits(make: Any) -> None:
     last = run.replay_weights(e[:900], e[::400], projection=1)
     assert last.weights.tolist() == [run.weights(e[:900], e[::400]).weight.tolist()]
     run.verify(sample=50)
+
+
+@pytest.mark.parametrize("make", [straight, steered, forked])
+def test_so_does_one_from_a_kept_state_at_or_between_any_changes_and_edits(make: Any) -> None:
+    run = make(network(is_recorded=True), keep_state_every=12.5, keep_state_at=[117.3, 241.1])
+    e, kept = run.populations["E"], run.status()["kept_states_ms"]
+    recorded = run.weight_traces()
+    assert len(kept) > 16
+    for span in ({"start": time, "stop": time + 25} for time in kept[:-1]):
+        for name in VARIABLES:
+            np.testing.assert_array_equal(
+                run.replay(e[TRACED], name, **span).values, run.samples(name, **span).values
+            )
+        weights = run.replay_weights(e, e[TRACED], interval=25, **span)
+        np.testing.assert_array_equal(
+            weights.weights, recorded.weights[np.isin(recorded.times, weights.times)]
+        )
+        assert len(weights.times) == 1
 
 
 def command(*arguments: str) -> subprocess.CompletedProcess[str]:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from scipy.integrate import solve_ivp
 
 import ranvier as rv
+from ranvier.spatial import Circular, Random
 
 from .support import printed, report_data
 
@@ -75,6 +76,20 @@ def test_signals_are_the_sums_of_what_each_neuron_records(kind: str) -> None:
     np.testing.assert_allclose(run.lfp(delay=0, weight=1)["E"], ex + inh, rtol=1e-13)
 
 
+def test_a_region_s_signal_is_that_of_the_neurons_that_lie_in_it() -> None:
+    made = rv.Model()
+    sheet = made.add_population("E", SIZE, positions=Random(extent=(2, 2)), poisson=rv.Poisson(10000, 30))
+    patch = sheet[Circular(0.5, anchor=(0.2, -0.3))]
+    patch.record_signal("v", mean="V_m", bin=2).record_signal("count", sum="spikes", bin=30).record_lfp(bin=2)
+    sheet.record(["V_m", "I_syn_ex"])
+    run = rv.run(made, "run", 30, ranks=3, **QUIET)
+    inside = np.hypot(*(sheet.positions - (0.2, -0.3)).T) <= 0.5
+    assert 100 < inside.sum() < 180
+    np.testing.assert_allclose(run.signal("v")["E"], each_ms(by_step(run, "V_m")[:, inside]) / inside.sum())
+    np.testing.assert_allclose(run.lfp(delay=0)["E"], each_ms(by_step(run, "I_syn_ex")[:, inside]))
+    assert run.signal("count")["E"].item() == inside[run.spikes().neurons].sum() > 100
+
+
 def test_bits_and_digests_depend_on_no_layout_window_or_resume() -> None:
     whole = rv.run(model(), "whole", 60, **QUIET)
     rv.run(model(), "cut", 20.7, ranks=3, window=3.3, **QUIET)
@@ -136,7 +151,13 @@ def test_the_command_the_report_and_the_plot_show_a_signal() -> None:
     assert signal.populations == ["first", "E", "input"]
     np.testing.assert_allclose(signal.values, run.rates(bin=1).hz)
     np.testing.assert_array_equal(printed("signal", "run", "all")[1:].T, np.c_[signal.times, signal.values.T])
-    assert [it["name"] for it in report_data(run)["signals"]] == sorted([*NAMES, "all"])
+    assert [it["name"] for it in report_data(run)["signals"]] == [
+        *sorted([*NAMES, "all"]),
+        "LFP",
+        "all.BOLD",
+        "count.BOLD",
+        "rate.BOLD",
+    ]
     np.testing.assert_array_equal(rv.plot.signal(signal).lines[2].get_ydata(), signal["input"])
     assert signal.to_dataframe().shape == (20, 3)
     with pytest.raises(rv.UsageError, match='no signal "v" of "first"'):

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Plan, Rank};
-use ranvier_store::{KeepSchedule, EpochRecord, Handover, LogSummary, Record, StoreError};
+use ranvier_store::{EpochRecord, Handover, KeepSchedule, LogSummary, Record, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, name_of};

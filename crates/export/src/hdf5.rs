@@ -49,11 +49,16 @@ pub fn set_number<T: H5Type>(dataset: &H5Dataset, name: &str, number: T) -> Resu
     dataset.new_attr::<T>().shape(()).create(name)?.write_numeric(&number)
 }
 
-/// A distinct name for each population, with `_` for what HDF5 takes for a path or NWB forbids.
+/// The name with `_` for what HDF5 takes for a path or NWB forbids.
+pub fn safe_name(name: &str) -> String {
+    if name == "." { "_".into() } else { name.replace(['/', ':', '\0'], "_") }
+}
+
+/// A distinct and [safe](safe_name) name for each population.
 pub fn group_names(populations: &[PopulationInfo]) -> Vec<String> {
     let mut taken: HashSet<_> = populations.iter().map(|it| it.name.clone()).collect();
     let name_of = |PopulationInfo { name, .. }: &PopulationInfo| {
-        let mut safe = if name == "." { "_".into() } else { name.replace(['/', ':', '\0'], "_") };
+        let mut safe = safe_name(name);
         while safe != *name && !taken.insert(safe.clone()) {
             safe.push('_');
         }

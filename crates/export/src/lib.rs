@@ -9,11 +9,14 @@ mod error;
 mod hdf5;
 mod nwb;
 mod selection;
+mod signals;
 mod sonata;
 mod synapses;
 mod table;
 
 use std::path::Path;
+
+use ranvier_statistics::SignalSeries;
 
 pub use self::atomic_file::AtomicFile;
 pub use self::error::ExportError;
@@ -26,7 +29,7 @@ pub use self::synapses::SynapseWriter;
 pub enum FileFormat {
     /// A SONATA spike report: by population, then by time.
     Sonata,
-    /// Neurodata Without Borders: spikes by neuron, and all recorded variables.
+    /// Neurodata Without Borders: spikes by neuron, and all recorded variables and signals.
     Nwb,
     /// One table, by time and then by neuron.
     Parquet,
@@ -64,4 +67,21 @@ pub async fn export_samples(selection: &Selection, variable: usize, path: &Path)
     let samples = table::write_samples(selection, &output, variable).await?;
     output.publish().await?;
     Ok(samples)
+}
+
+/// Writes a [`SignalSeries::table`] of the selection.
+pub async fn export_signal(
+    selection: &Selection,
+    table: &[SignalSeries],
+    format: FileFormat,
+    path: &Path,
+) -> Result<()> {
+    let output = AtomicFile::of(path)?;
+    match format {
+        FileFormat::Sonata => signals::write_sonata(selection, &output, table)?,
+        FileFormat::Nwb => nwb::write_signal(selection, &output, table).await?,
+        FileFormat::Parquet => signals::write_parquet(selection, &output, table).await?,
+    }
+    output.publish().await?;
+    Ok(())
 }

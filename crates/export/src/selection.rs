@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step, TimeGrid};
+use ranvier_statistics::SignalSeries;
 use ranvier_store::{
     Batch, Commit, EpochRecord, History, LogSummary, ModelChange, PopulationInfo, Query, Reader,
     RecordedEvent, Store, StoreError,
@@ -128,6 +129,12 @@ impl Selection {
         let neurons = self.populations().map(|(_, population)| population.neurons.clone()).collect();
         let query = Query { steps: span.start + 1..=span.end, neurons: Some(neurons), follow: false };
         self.store.read(self.log.clone(), &query).with_commits(&self.commits)
+    }
+
+    /// Its recorded signals, without their values.
+    pub async fn signals(&self) -> Result<Vec<SignalSeries>, StoreError> {
+        let is_chosen = |index| self.populations.binary_search(&index).is_ok();
+        SignalSeries::list(&self.store, &self.log, self.span(), is_chosen).await
     }
 
     /// How many spikes it has, for each population of the model. Windows are read only if it cuts them, or if the log

@@ -6,6 +6,7 @@ use ranvier_model::Spike;
 use ranvier_store::PopulationInfo;
 use rust_hdf5::format::messages::datatype::EnumMember;
 use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
+use serde_json::Value;
 
 use crate::array_writer::ArrayWriter;
 use crate::coordinates::Coordinates;
@@ -15,12 +16,17 @@ use crate::{AtomicFile, Result, Selection, hdf5};
 const SORTINGS: [&str; 3] = ["none", "by_id", "by_time"];
 const BY_TIME: u8 = 2;
 
-pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
-    let mut file = hdf5::File::create(output)?;
+/// A file with only the attributes that all SONATA files have.
+pub fn create(output: &AtomicFile, provenance: &Value) -> Result<hdf5::File> {
+    let file = hdf5::File::create(output)?;
     file.root.set_attr_numeric("magic", &0x0a7a_u32)?;
     file.root.set_attr_array_numeric("version", &[0_u32, 1])?;
-    file.root.set_attr_string("ranvier", &selection.provenance(|_| false).to_string())?;
+    file.root.set_attr_string("ranvier", &provenance.to_string())?;
+    Ok(file)
+}
 
+pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
+    let mut file = create(output, &selection.provenance(|_| false))?;
     let populations = &selection.log().header().populations;
     let (names, counts) = (hdf5::group_names(populations), selection.spike_counts().await?);
     let report = file.root.create_group("spikes")?;

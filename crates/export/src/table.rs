@@ -25,7 +25,7 @@ const COLUMNS: &str = "
 ";
 
 /// The number of rows in a row group. A reader that filters by time can skip whole groups.
-const GROUP_ROWS: usize = 1 << 20;
+pub const GROUP_ROWS: usize = 1 << 20;
 const CHUNK_ROWS: usize = 1 << 13;
 
 pub async fn write_spikes(selection: &Selection, output: &AtomicFile) -> Result<u64> {
@@ -62,7 +62,7 @@ async fn write<E: RecordedEvent>(
         "message {name} {{ {COLUMNS} {} }}",
         String::from_iter(reals)
     ))?);
-    let mut file = SerializedFileWriter::new(output.file(), schema, Arc::new(properties(provenance)))?;
+    let mut file = SerializedFileWriter::new(output.file(), schema, Arc::new(properties(provenance, 2)))?;
     let mut events = Vec::new();
     while let Some(batch) = next_batch(&mut reader).await? {
         events.extend(batch.events);
@@ -77,12 +77,13 @@ async fn write<E: RecordedEvent>(
     Ok(file.close()?.file_metadata().num_rows() as u64)
 }
 
-fn properties(provenance: &Value) -> WriterProperties {
+/// For a table that is sorted by so many of its first columns.
+pub fn properties(provenance: &Value, sorting_columns: i32) -> WriterProperties {
     let ascending = |column_idx| SortingColumn { column_idx, descending: false, nulls_first: false };
     WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_column_dictionary_enabled("neuron".into(), false)
-        .set_sorting_columns(Some(vec![ascending(0), ascending(1)]))
+        .set_sorting_columns(Some((0..sorting_columns).map(ascending).collect()))
         .set_key_value_metadata(Some(vec![KeyValue::new("ranvier".into(), provenance.to_string())]))
         .build()
 }

@@ -1,6 +1,6 @@
-//! The signals of a few populations, over the end of the selection.
+//! The signals of a few populations, over the end of the selection, with the LFP and the BOLD signal that follow from them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use ranvier_export::Selection;
 use ranvier_model::Step;
@@ -14,24 +14,29 @@ const MOST_BINS_READ: Step = 100_000;
 
 pub async fn figures(selection: &Selection) -> Result<Vec<TraceFigure>, StoreError> {
     let (store, log) = (selection.store(), selection.log());
-    let chosen = BTreeSet::from_iter(selection.populations().map(|(index, _)| index));
-    let all = SignalSeries::list(store, log, selection.span(), |index| chosen.contains(&index)).await?;
-    let mut figures = Vec::new();
+    let (all, mut shown, mut recorded) = (selection.signals().await?, Vec::new(), BTreeMap::new());
     for named in all.chunk_by(|a, b| a.signal.name == b.signal.name).take(MOST_VARIABLES) {
         // Of a signal that has been defined anew it shows the last stretch. One axis has one unit.
         let mut latest =
             Vec::from_iter(named.chunk_by(|a, b| a.population == b.population).flat_map(<[_]>::last));
         let (name, unit) = (latest[0].signal.name.clone(), latest[0].signal.unit.clone());
         latest.retain(|series| series.signal.unit == unit);
-        let (recorded, count) = (latest.len(), latest.len().min(MOST_LINES));
-        let mut shown =
-            Vec::from_iter((0..count).map(|nth| latest[nth * (recorded - 1) / (count - 1).max(1)].clone()));
-        for SignalSeries { signal, steps, .. } in &mut shown {
-            steps.start =
-                steps.start.max(steps.end.saturating_sub(MOST_BINS_READ.saturating_mul(signal.bin_steps)));
-        }
-        SignalSeries::read(store, log, &mut shown).await?;
+        let count = latest.len().min(MOST_LINES);
+        shown.extend((0..count).map(|nth| latest[nth * (latest.len() - 1) / (count - 1).max(1)].clone()));
+        recorded.insert(name, latest.len());
+    }
+    for SignalSeries { signal, steps, .. } in &mut shown {
+        steps.start =
+            steps.start.max(steps.end.saturating_sub(MOST_BINS_READ.saturating_mul(signal.bin_steps)));
+    }
+    SignalSeries::read(store, log, &mut shown).await?;
+    let derived = SignalSeries::derived_from(&shown, log.header().time_grid());
+    shown.extend(derived.into_iter().filter(|series| !recorded.contains_key(&series.signal.name)));
 
+    let mut figures = Vec::new();
+    for shown in shown.chunk_by(|a, b| a.signal.name == b.signal.name) {
+        let (name, unit) = (shown[0].signal.name.clone(), shown[0].signal.unit.clone());
+        let recorded = recorded.get(&name).or(recorded.get(shown[0].source_name())).map_or(0, |&count| count);
         let start = shown.iter().map(|series| series.steps.start).fold(Step::MAX, Step::min);
         let end = shown.iter().map(|series| series.steps.end).fold(start, Step::max);
         let line = |series: &SignalSeries| {

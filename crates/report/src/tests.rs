@@ -20,6 +20,7 @@ fn epoch(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Epoch {
     let metadata = json!({"leader": process(0), "reason": "", "unix_ms": 0, "timeout": [8, 0]});
     let members = (0..machines).map(|id| member(id).unwrap()).collect();
     let mut epoch = Epoch {
+        keep: Default::default(),
         number: 1,
         start: 0,
         until: 1,
@@ -114,7 +115,8 @@ fn a_record_with_an_absurd_count_of_ranks_is_damaged() {
             change_fingerprint: None,
             handover: None,
             until: 1,
-            window_steps: None, keep: Default::default(),
+            window_steps: None,
+            keep: Default::default(),
             plan: json!(metadata),
         })
     };

@@ -104,7 +104,9 @@ impl Parent {
 
     /// Where the state of the parent's `log` at `step` is. `None` if it has to be computed again.
     pub(crate) async fn kept_state(&self, log: &LogSummary, step: Step) -> Result<Option<KeptState>, Error> {
-        let kept = |store: &Store, log, commit, origin| Ok(Some(KeptState { store: store.clone(), log, commit, origin }));
+        let kept = |store: &Store, log, commit, origin| {
+            Ok(Some(KeptState { store: store.clone(), log, commit, origin }))
+        };
         if step == log.header().start() {
             return kept(&self.store, LogSummary::new(log.header().clone()), None, None);
         }

@@ -34,8 +34,9 @@ pub use forecast::*;
 pub use host::{
     command_runtime, cores, ignores_signal, memory_bytes, own_command, stop_with_parent, unix_ms, user,
 };
-pub use launch::{KeepRequest, 
-    CheckedLaunch, ClusterOptions, Launch, Launcher, ProvenanceWriter, Resident, recompute, resolve_caller,
+pub use launch::{
+    CheckedLaunch, ClusterOptions, KeepRequest, Launch, Launcher, ProvenanceWriter, Resident, recompute,
+    resolve_caller,
 };
 pub use live::*;
 pub use local_ranks::{MpiNode, work};

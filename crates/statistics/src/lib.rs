@@ -5,7 +5,9 @@
 
 mod bins;
 mod correlation;
+mod derived;
 mod groups;
+mod proxies;
 mod signals;
 mod spectrum;
 mod train;
@@ -22,6 +24,7 @@ use self::correlation::Coincidences;
 pub use self::correlation::Correlations;
 use self::groups::GroupIndex;
 pub use self::groups::NeuronGroup;
+pub use self::proxies::{BalloonModel, LfpProxy};
 pub use self::signals::SignalSeries;
 pub use self::spectrum::Spectra;
 use self::spectrum::Welch;

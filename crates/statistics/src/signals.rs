@@ -1,6 +1,7 @@
 //! The signals that a run has recorded of whole populations, from the partial sums of its ranks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
 use std::ops::Range;
 
 use ranvier_model::{ExactSum, NeuronId, PopulationSignal, Sample, Step};
@@ -18,7 +19,7 @@ pub struct SignalSeries {
     /// One for each bin, once it has been [read](Self::read).
     pub values: Vec<f64>,
     /// The step after which its stretch begins.
-    since: Step,
+    pub(crate) since: Step,
 }
 
 impl SignalSeries {
@@ -62,9 +63,8 @@ impl SignalSeries {
         Ok(all)
     }
 
-    /// The signal with this `name` with its values, of the `chosen` groups of populations, or else of all. There is at
-    /// least one in each group, and all have the same bins. The inner error tells a user why that cannot be had.
-    pub async fn table(
+    /// The [`table`](Self::table) of a signal that was recorded.
+    pub(crate) async fn recorded_table(
         store: &Store,
         log: &LogSummary,
         span: Range<Step>,
@@ -105,13 +105,16 @@ impl SignalSeries {
 
     /// Gives those of a [`list`](Self::list) their values.
     pub async fn read(store: &Store, log: &LogSummary, all: &mut [Self]) -> Result<(), StoreError> {
-        let header = log.header();
-        let mut groups = BTreeMap::<_, BTreeMap<NeuronId, (&mut Self, Vec<ExactSum>)>>::new();
+        let (header, grid) = (log.header(), log.header().time_grid());
+        let mut groups = BTreeMap::<_, BTreeMap<NeuronId, (&mut Self, usize, ExactSum)>>::new();
         for series in all.iter_mut().filter(|series| !series.steps.is_empty()) {
             let (Range { start, end }, bin_steps) = (series.steps.clone(), series.signal.bin_steps);
             let group = groups.entry((series.signal.name.clone(), bin_steps, start, end)).or_default();
-            let sums = vec![ExactSum::default(); ((end - start) / bin_steps) as usize];
-            group.insert(header.populations[series.population].neurons.start, (series, sums));
+            series.values = vec![0.0; ((end - start) / bin_steps) as usize];
+            group.insert(
+                header.populations[series.population].neurons.start,
+                (series, 0, ExactSum::default()),
+            );
         }
         for ((name, bin_steps, start, end), mut group) in groups {
             let neurons = Some(group.keys().map(|&first| first..first + 1).collect());
@@ -119,13 +122,20 @@ impl SignalSeries {
             let mut reader = store.read::<Sample>(log.clone(), &query).of_signal(&name, bin_steps);
             while let Some(batch) = reader.next_batch().await? {
                 for Sample { step, neuron, value } in batch.events {
-                    let (_, sums) = group.get_mut(&neuron).expect("a reader gives what it is asked for");
-                    sums[((step - start - 1) / bin_steps) as usize] += ExactSum::of(value);
+                    let (series, open_bin, sum) =
+                        group.get_mut(&neuron).expect("a reader gives what it is asked for");
+                    // Samples come in the order of their steps, so only one bin of each series is open.
+                    let bin = ((step - start - 1) / bin_steps) as usize;
+                    if bin != *open_bin {
+                        series.values[replace(open_bin, bin)] = series.signal.value(take(sum), grid);
+                    }
+                    *sum += ExactSum::of(value);
                 }
+                // Decoding never yields by itself, so it could not be interrupted otherwise.
+                tokio::task::yield_now().await;
             }
-            for (series, sums) in group.into_values() {
-                series.values =
-                    sums.into_iter().map(|sum| series.signal.value(sum, header.time_grid())).collect();
+            for (series, open_bin, sum) in group.into_values() {
+                series.values[open_bin] = series.signal.value(sum, grid);
             }
         }
         Ok(())
@@ -134,6 +144,12 @@ impl SignalSeries {
     /// The step after which its first bin begins, and the last step of each.
     pub fn edges(&self) -> impl Iterator<Item = Step> {
         (self.steps.start..=self.steps.end).step_by(self.signal.bin_steps as usize)
+    }
+
+    /// A series without values that follows from this one.
+    pub(crate) fn renamed(&self, name: String, unit: &str, bin_steps: Step) -> Self {
+        let signal = PopulationSignal { name, unit: unit.into(), bin_steps, ..self.signal.clone() };
+        Self { signal, steps: self.steps.clone(), values: Vec::new(), ..*self }
     }
 
     fn key(&self) -> (&str, usize) {

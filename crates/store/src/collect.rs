@@ -12,8 +12,8 @@ use ranvier_model::Step;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, name_in, parse_part_name, parse_record_name,
-    part_key, target_of,
+    HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, name_in, parse_part_name,
+    parse_record_name, part_key, target_of,
 };
 use crate::{Author, Commit, EpochRecord, History, LogSummary, Parts, Result, Store};
 

@@ -254,7 +254,12 @@ impl Store {
 
     /// Turns an error about a damaged `state` of `log` into [`StoreError::Superseded`] if a later commit or a repair has
     /// replaced that state.
-    pub(crate) async fn unless_superseded(&self, log: &LogSummary, state: &Parts, error: StoreError) -> StoreError {
+    pub(crate) async fn unless_superseded(
+        &self,
+        log: &LogSummary,
+        state: &Parts,
+        error: StoreError,
+    ) -> StoreError {
         if !matches!(error, StoreError::DamagedPart { .. }) {
             return error;
         }

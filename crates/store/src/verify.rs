@@ -135,7 +135,9 @@ impl Store {
         let state_checked =
             !superseded || damage.iter().all(|damage| damage.content != PartContent::LastState);
         damage.retain(|damage| match damage.content {
-            PartContent::Spikes | PartContent::KeptState => spikes(&latest, damage.end) == spikes(&history, damage.end),
+            PartContent::Spikes | PartContent::KeptState => {
+                spikes(&latest, damage.end) == spikes(&history, damage.end)
+            }
             PartContent::LastState => !superseded,
             PartContent::FirstState
             | PartContent::Inputs

@@ -346,7 +346,7 @@ pub struct SamplesArgs {
 pub struct SignalArgs {
     #[command(flatten)]
     pub selection: SelectionArgs,
-    /// The signal's name in the populations' `record`
+    /// The signal's name in the populations' `record`, or LFP, or NAME.BOLD
     pub name: String,
 }
 
@@ -379,6 +379,9 @@ pub struct ExportArgs {
     /// Write the samples of this recorded variable in the place of the spikes; only as Parquet
     #[arg(long, value_name = "NAME")]
     pub variable: Option<String>,
+    /// Write only this signal of the populations: a recorded one, LFP, or NAME.BOLD
+    #[arg(long, value_name = "NAME", conflicts_with = "variable")]
+    pub signal: Option<String>,
 }
 
 #[derive(Debug, Args)]

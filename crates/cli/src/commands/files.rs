@@ -14,9 +14,12 @@ use crate::exit::Exit;
 use crate::output::{count, note};
 
 pub async fn export(
-    ExportArgs { write: WriteArgs { selection: args, file }, variable }: ExportArgs,
+    ExportArgs { write: WriteArgs { selection: args, file }, variable, signal }: ExportArgs,
 ) -> Result<Exit> {
     let format = FileFormat::of(&file)?;
+    if let Some(name) = signal {
+        return export_signal(&args, &name, format, &file).await;
+    }
     if let Some(variable) = variable {
         ensure!(
             format == FileFormat::Parquet,
@@ -46,6 +49,21 @@ async fn export_samples(args: &SelectionArgs, variable: &str, file: &Path) -> Re
     unless_interrupted(async {
         let samples = count(ranvier_export::export_samples(&selection, number, file).await?);
         note(format_args!("wrote {samples} samples of {variable} to {}", file.display()));
+        Ok(())
+    })
+    .await
+}
+
+async fn export_signal(args: &SelectionArgs, name: &str, format: FileFormat, file: &Path) -> Result<Exit> {
+    let selection = selection(args, false, Alike::Nothing).await?;
+    let table = super::signal::read(selection.store(), selection.log(), args, name).await?;
+    unless_interrupted(async {
+        ranvier_export::export_signal(&selection, &table, format, file).await?;
+        note(format_args!(
+            "wrote {} bins of {name} to {}",
+            count(table[0].values.len() as u64),
+            file.display()
+        ));
         Ok(())
     })
     .await

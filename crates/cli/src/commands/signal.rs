@@ -2,25 +2,34 @@
 
 use anyhow::{Result, bail};
 use ranvier_statistics::SignalSeries;
-use ranvier_store::{Store, StoreError};
+use ranvier_store::{LogSummary, Store, StoreError};
 
 use crate::output::Csv;
 use crate::{Exit, args};
 
-pub async fn signal(args::SignalArgs { selection, name }: args::SignalArgs) -> Result<Exit> {
-    let store = Store::open(&selection.store)?.expecting(selection.run_id);
-    let log = store.existing_summary().await?;
+/// The signal with this `name`, as far as it is in the `selection`.
+pub(super) async fn read(
+    store: &Store,
+    log: &LogSummary,
+    selection: &args::SelectionArgs,
+    name: &str,
+) -> Result<Vec<SignalSeries>> {
     let (header, steps) = (log.header(), selection.whole_query(log.header(), false)?.steps);
     let index_of = |name: &String| header.populations.iter().position(|it| it.name == *name);
     let chosen = Vec::from_iter(selection.population.iter().filter_map(index_of).map(|index| vec![index]));
     let span = steps.start() - 1..*steps.end();
-    let all = match SignalSeries::table(&store, &log, span, &name, &chosen).await {
+    match SignalSeries::table(store, log, span, name, &chosen).await {
         Err(StoreError::RecordingChanges(ms)) => {
             bail!("the signal {name:?} changes at {ms} ms; give --from {ms} or --to {ms}")
         }
-        all => all?.map_err(anyhow::Error::msg)?,
-    };
+        all => all?.map_err(anyhow::Error::msg),
+    }
+}
 
+pub async fn signal(args::SignalArgs { selection, name }: args::SignalArgs) -> Result<Exit> {
+    let store = Store::open(&selection.store)?.expecting(selection.run_id);
+    let log = store.existing_summary().await?;
+    let (header, all) = (log.header(), read(&store, &log, &selection, &name).await?);
     let column = |series: &SignalSeries| match &header.populations[series.population].name {
         name if name.contains([',', '"']) => format!(",\"{}\"", name.replace('"', "\"\"")),
         name => format!(",{name}"),

@@ -98,7 +98,8 @@ impl Leader {
         (self.planned_for, self.must_roll_back) = (None, false);
         let earlier = self.scheduler.as_ref();
         let mut scheduler =
-            WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier).keeping(epoch.keep.clone());
+            WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier)
+                .keeping(epoch.keep.clone());
         if epoch.metadata.recovery.is_some() {
             scheduler.continue_window(uncommitted_since);
         }

@@ -199,7 +199,12 @@ impl WindowTracker {
         let fixed = self.fixed_steps.map(|steps| multiple_after(self.start, steps));
         let asked =
             self.instructions.as_ref().and_then(InstructionQueue::window_end).filter(|&end| end > self.start);
-        agreed.into_iter().chain(fixed).chain(self.keep.after(self.start)).chain(asked).fold(self.until, Step::min)
+        agreed
+            .into_iter()
+            .chain(fixed)
+            .chain(self.keep.after(self.start))
+            .chain(asked)
+            .fold(self.until, Step::min)
     }
 
     fn limit(&self) -> Step {

@@ -9,6 +9,7 @@ mod datagrams;
 mod detection;
 mod forks;
 mod keeping_work;
+mod kept_states;
 mod large_parts;
 mod local_ranks;
 mod lopsided;

@@ -270,7 +270,7 @@ pub struct Story {
 }
 
 impl Story {
-    async fn tell(mut self, changes_model: bool) -> Coverage {
+    pub async fn tell(mut self, changes_model: bool) -> Coverage {
         let (world, timeout) = (self.world.clone(), self.settings.timeouts.store);
         let needed = self.settings.min_machines.max(world.physics.machines_for_memory);
         self.cuts_last = needed == 1 && self.rng.u8(..3) == 0;

@@ -4,12 +4,15 @@ mod traces;
 mod transpose;
 mod units;
 
+use std::collections::BTreeSet;
+
 use chrono::{DateTime, SecondsFormat, Utc};
 use ranvier_epoch::Epoch;
+use ranvier_statistics::SignalSeries;
 use rust_hdf5::H5Group;
 use uuid::Uuid;
 
-use crate::{AtomicFile, Result, Selection, hdf5};
+use crate::{AtomicFile, Result, Selection, hdf5, signals};
 
 const NWB_VERSION: &str = "2.8.0";
 
@@ -18,10 +21,24 @@ pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
     let mut file = hdf5::File::create(output)?;
     let root = &file.root;
     describe_session(root, selection, &network.name).await?;
-    traces::write(selection, &network, &root.create_group("acquisition")?).await?;
+    let acquisition = root.create_group("acquisition")?;
+    traces::write(selection, &network, &acquisition).await?;
+    let names = hdf5::group_names(&selection.log().header().populations);
+    signals::for_each(selection, |series| traces::write_signal(selection, series, &names, &acquisition))
+        .await?;
     let spikes = units::write(selection, &root.create_group("units")?, output.scratch()?).await?;
     file.close()?;
     Ok(spikes)
+}
+
+/// A file with nothing but one signal.
+pub async fn write_signal(selection: &Selection, output: &AtomicFile, table: &[SignalSeries]) -> Result<()> {
+    let mut file = hdf5::File::create(output)?;
+    describe_session(&file.root, selection, &selection.network()?.name).await?;
+    let names = hdf5::group_names(&selection.log().header().populations);
+    let acquisition = file.root.create_group("acquisition")?;
+    table.iter().try_for_each(|series| traces::write_signal(selection, series, &names, &acquisition))?;
+    Ok(file.close()?)
 }
 
 async fn describe_session(root: &H5Group, selection: &Selection, model: &str) -> Result<()> {
@@ -42,7 +59,9 @@ async fn describe_session(root: &H5Group, selection: &Selection, model: &str) ->
 
     let general = root.create_group("general")?;
     let network = header.checked_populations()?;
-    let provenance = selection.provenance(|index| !network.populations[index].traces.is_empty());
+    let with_signals = BTreeSet::from_iter(selection.signals().await?.iter().map(|it| it.population));
+    let provenance = selection
+        .provenance(|index| !network.populations[index].traces.is_empty() || with_signals.contains(&index));
     text(&general, "notes", &provenance.to_string())?;
     hdf5::set_text(
         &text(&general, "source_script", &selection.model().to_string())?,

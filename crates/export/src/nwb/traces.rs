@@ -1,10 +1,12 @@
-//! Recorded variables: for each trace of each population, a time series with a column for each neuron.
+//! Time series: one for each signal of each population, and one for each trace with a column for each neuron.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
-use ranvier_model::{Network, Sample, Trace, si_unit};
+use ranvier_model::{Network, Sample, Step, Trace, si_unit};
+use ranvier_statistics::SignalSeries;
 use rust_hdf5::{H5Dataset, H5Group};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::declare;
 use crate::array_writer::ArrayWriter;
@@ -12,13 +14,15 @@ use crate::selection::next_batch;
 use crate::{Result, Selection, hdf5};
 
 /// NWB wants SI units, and the factor that turns the numbers into them. These have a name.
-const SI_UNITS: [(&str, &str, f64); 7] = [
+const SI_UNITS: [(&str, &str, f64); 9] = [
     ("mV", "volts", 1e-3),
     ("pA", "amperes", 1e-12),
     ("nS", "siemens", 1e-9),
     ("pF", "farads", 1e-12),
     ("ms", "seconds", 1e-3),
     ("kHz", "hertz", 1e3),
+    ("Hz", "hertz", 1.0),
+    ("%", "dimensionless", 0.01),
     ("", "dimensionless", 1.0),
 ];
 
@@ -67,26 +71,62 @@ async fn write_variable(
     writer.finish(write)
 }
 
+/// `names` are the [group names](hdf5::group_names) of all populations. A value has the time at which its bin ends.
+pub fn write_signal(
+    selection: &Selection,
+    series: &SignalSeries,
+    names: &[String],
+    acquisition: &H5Group,
+) -> Result<()> {
+    let SignalSeries { population, signal, steps, values, .. } = series;
+    let group =
+        acquisition.create_group(&format!("{}.{}", hdf5::safe_name(&signal.name), names[*population]))?;
+    let description =
+        format!("{} of {}, in bins.", signal.name, selection.log().header().populations[*population].name);
+    describe(&group, &description, json!({}))?;
+    let data = lay_out_data(&group, selection, steps.clone(), signal.bin_steps, 1, &signal.unit)?;
+    Ok(data.write_raw(values)?)
+}
+
 fn lay_out(group: &H5Group, selection: &Selection, population: &str, trace: &Trace) -> Result<H5Dataset> {
-    declare(group, "core", "TimeSeries")?;
     let description = format!("{} in {population}. The comments name each column's neuron.", trace.variable);
-    group.set_attr_string("description", &description)?;
+    describe(group, &description, json!({"neurons": trace.neurons}))?;
+    let Range { start, end } = selection.span();
+    let span = start - start % trace.interval_steps..end;
+    lay_out_data(group, selection, span, trace.interval_steps, trace.neurons.len(), &trace.unit)
+}
+
+fn describe(group: &H5Group, description: &str, mut comments: Value) -> Result<()> {
+    declare(group, "core", "TimeSeries")?;
+    group.set_attr_string("description", description)?;
     // Neo takes comments that are JSON for its own, and fails unless they name a block and a segment.
     // It puts the spike trains into those called "default".
-    let comments = json!({"neurons": trace.neurons, "block": "default", "segment": "default"});
-    group.set_attr_string("comments", &comments.to_string())?;
+    for key in ["block", "segment"] {
+        comments[key] = "default".into();
+    }
+    Ok(group.set_attr_string("comments", &comments.to_string())?)
+}
 
-    let (grid, span, interval) = (selection.time_grid(), selection.span(), trace.interval_steps);
+/// For a row at the end of each whole `interval` of the `span`.
+fn lay_out_data(
+    group: &H5Group,
+    selection: &Selection,
+    span: Range<Step>,
+    interval: Step,
+    columns: usize,
+    unit: &str,
+) -> Result<H5Dataset> {
+    let grid = selection.time_grid();
     let start = hdf5::array::<f64>(group, "starting_time", &[])?;
-    start.write_raw(&[grid.seconds((span.start / interval + 1).saturating_mul(interval))])?;
+    start.write_raw(&[grid.seconds(span.start.saturating_add(interval))])?;
     hdf5::set_number(&start, "rate", 1e3 / grid.ms(interval))?;
     hdf5::set_text(&start, "unit", "seconds")?;
 
-    let samples = span.end / interval - span.start / interval;
-    let data = hdf5::array::<f64>(group, "data", &[samples.into(), trace.neurons.len() as u64])?;
-    let (conversion, unit) = match SI_UNITS.iter().find(|(ours, ..)| *ours == trace.unit) {
+    let samples = (span.end - span.start) / interval;
+    let data = hdf5::array::<f64>(group, "data", &[samples.into(), columns as u64])?;
+    let (conversion, unit) = match SI_UNITS.iter().find(|(ours, ..)| *ours == unit) {
         Some(&(_, name, factor)) => (factor, name.to_owned()),
-        None => si_unit(&trace.unit).map_err(std::io::Error::other)?,
+        None => si_unit(unit).map_err(std::io::Error::other)?,
     };
     hdf5::set_text(&data, "unit", &unit)?;
     for (name, number) in [("conversion", conversion), ("offset", 0.0), ("resolution", -1.0)] {

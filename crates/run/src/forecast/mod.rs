@@ -172,7 +172,8 @@ impl RunEstimate {
             kept_states_mib: state_mib * *kept_states as f64,
             build_s: times.building_s,
             saving_s: times.saving_s,
-            run_s: times.building_s + (times.stepping_s + times.saving_s).max(times.saving_s * *kept_states as f64),
+            run_s: times.building_s
+                + (times.stepping_s + times.saving_s).max(times.saving_s * *kept_states as f64),
             recovery_s: times.recovery_s(uncommitted_s),
             memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
             mean_memory_per_rank_mib: needs.iter().map(|need| mib(need.expected_bytes)).sum::<f64>()

@@ -45,7 +45,8 @@ pub async fn repair(
     }
     let (mut latest, mut earlier) = (history.clone(), None::<Replay>);
     let damaged = BTreeSet::from_iter(damage.iter().map(|damage| damage.end));
-    for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| damaged.contains(&it.end())) {
+    for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| damaged.contains(&it.end()))
+    {
         // A damaged state is at the end of a damaged window, so the earlier replay has passed it.
         let start = store.nearest_state(history, window.start).await?;
         let mut replay = match earlier.take().filter(|replay| replay.step() >= start) {

@@ -150,12 +150,17 @@ mod tests {
     fn any_schedule_comes_back_from_its_kept_states_and_an_interval_takes_one_entry() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..500 {
-            let (every, one_in) = (rng.bool().then(|| rng.u32(1..40)), rng.choice([2, 30, u32::MAX]).unwrap());
+            let (every, one_in) =
+                (rng.bool().then(|| rng.u32(1..40)), rng.choice([2, 30, u32::MAX]).unwrap());
             let schedule = KeepSchedule { every, at: (1..200).filter(|_| rng.u32(..one_in) == 0).collect() };
-            let is_asked = |step: &Step| schedule.at.contains(step) || every.is_some_and(|it| step % it == 0);
+            let is_asked =
+                |step: &Step| schedule.at.contains(step) || every.is_some_and(|it| step.is_multiple_of(it));
             let (expected, mut kept) = (Vec::from_iter((21..=150).filter(is_asked)), KeptStates::default());
             schedule.within(20..150).for_each(|step| kept.push(step, 3));
-            assert_eq!((Vec::from_iter(kept.steps()), kept.bytes), (expected.clone(), 3 * expected.len() as u64));
+            assert_eq!(
+                (Vec::from_iter(kept.steps()), kept.bytes),
+                (expected.clone(), 3 * expected.len() as u64)
+            );
             assert!(!schedule.at.is_empty() || kept.steps.len() <= 1);
             for step in 0..170 {
                 assert_eq!(kept.latest_through(step), expected.iter().copied().rfind(|&it| it <= step));

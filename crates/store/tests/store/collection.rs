@@ -123,6 +123,34 @@ async fn a_survivor_keeps_its_parts_through_a_change_of_leader_and_a_lost_machin
 }
 
 #[tokio::test]
+async fn kept_states_outlast_collectors_of_any_age_and_orphans_at_their_steps_do_not() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 1).await;
+    let (lost, mut past) = (history.clone(), Vec::new());
+    let keep = KeepSchedule { every: Some(2 * WINDOW), at: vec![3 * WINDOW] };
+    let record = Record::Epoch(EpochRecord { keep, ..epoch(&history, 1) });
+    assert_eq!(store.append(&mut history, record).await, Ok(Appended::Won));
+    while !history.is_finished() {
+        script.commit(&store, &mut history, 1, 1).await;
+        past.push(history.clone());
+        for stale in &past {
+            store.collect_state(stale).await.unwrap();
+            store.collect_recent(stale, &[]).await.unwrap();
+            store.collect(stale).await.unwrap();
+        }
+    }
+    // The machines of the first epoch wake up, and save the second window.
+    script.save(&store, &lost, 1).await.unwrap();
+    assert_eq!(store.collect_recent(&history, &[]).await, Ok(3));
+    assert_eq!(files(&folder.path().join("state")).len(), 4);
+    for end in [2, 3, 4, 6].map(|windows| windows * WINDOW) {
+        let reader = StateReader::of_step(&history, end, &script.everyone()).unwrap();
+        script.assert_holds(&reader.to_end(&store).await.unwrap(), end, &script.everyone());
+    }
+    assert_eq!(store.nearest_state(&history, 6 * WINDOW - 1).await, Ok(4 * WINDOW));
+}
+
+#[tokio::test]
 async fn collected_state_is_not_damage() {
     let ((_folder, store), script) = (temporary(), Script::small());
     let mut history = script.run(&store, 1).await;

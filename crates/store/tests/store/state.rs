@@ -59,7 +59,11 @@ async fn a_fork_outlives_its_parent_and_keeps_its_first_state() {
     script.commit(&child, &mut history, 2, 1).await;
     child.collect(&history).await.unwrap();
     script.assert_holds(
-        &StateReader::of_step(&history, history.header().start(), &everyone).unwrap().to_end(&child).await.unwrap(),
+        &StateReader::of_step(&history, history.header().start(), &everyone)
+            .unwrap()
+            .to_end(&child)
+            .await
+            .unwrap(),
         2 * WINDOW,
         &everyone,
     );

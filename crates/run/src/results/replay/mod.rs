@@ -61,7 +61,12 @@ impl Replay {
         Self::focused(store, history, start, None).await
     }
 
-    async fn focused(store: &Store, history: &History, start: Step, focus: Option<Focus>) -> Result<Self, Error> {
+    async fn focused(
+        store: &Store,
+        history: &History,
+        start: Step,
+        focus: Option<Focus>,
+    ) -> Result<Self, Error> {
         if let Some(difference) = other_numerics(history.header()) {
             return Err(Error::Refused(format!(
                 "{difference}; only the release that made it can compute it again"
@@ -158,7 +163,8 @@ impl Replay {
         let is_changed = change.is_some() && self.stage.changed_at != Some(step);
         if is_changed {
             self.stage =
-                Stage::at(&self.store, &self.history, change, step, Some(&self.stage), self.focus.as_ref()).await?;
+                Stage::at(&self.store, &self.history, change, step, Some(&self.stage), self.focus.as_ref())
+                    .await?;
         }
         if std::mem::take(&mut self.is_lent) || is_changed {
             self.restart(self.stage.editor.network().clone())?;
