@@ -7,6 +7,7 @@ use ranvier_plan::{Machine, Rank};
 use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, Trial};
 use serde::{Deserialize, Serialize};
 
+use crate::effort::Efforts;
 use crate::recovery::Paused;
 use crate::{Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
@@ -44,7 +45,7 @@ pub(crate) struct Heartbeat {
     /// Set during a change of leader, if its ranks have work to keep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paused: Option<Paused>,
-    /// The latest epoch that it has seen. The next fourteen fields speak of that epoch.
+    /// The latest epoch that it has seen. The fields from here to `dismissed` speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
     pub step: Option<Step>,
@@ -54,6 +55,9 @@ pub(crate) struct Heartbeat {
     pub waiting_for: Option<Rank>,
     #[serde(default)]
     pub position: Option<Position>,
+    /// The latest of each of its ranks, if a window has been long.
+    #[serde(default, skip_serializing_if = "Efforts::is_empty")]
+    pub efforts: Efforts,
     /// Its ranks have taken no step for so long that people should be told.
     #[serde(default)]
     pub is_stalled: bool,
@@ -158,6 +162,7 @@ impl Heartbeat {
             loaded_share: None,
             waiting_for: None,
             position: None,
+            efforts: Efforts::new(),
             schedule: None,
             dismissed: Vec::new(),
             is_stalled: false,
@@ -204,6 +209,7 @@ impl Heartbeat {
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
         (self.standstill, self.must_load_again, self.must_build_again) =
             (Standstill::default(), false, false);
+        self.efforts.clear();
         self.unreachable.clear();
         self.unanswered.clear();
         self.dismissed.clear();

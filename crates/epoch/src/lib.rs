@@ -21,6 +21,7 @@ mod address;
 mod cost;
 mod detector;
 mod driver;
+mod effort;
 mod epoch;
 mod heartbeat;
 mod hint;
@@ -44,6 +45,7 @@ mod windows;
 
 pub use cost::CostSoFar;
 pub use driver::take_part;
+pub use effort::Effort;
 pub use epoch::{Epoch, EpochMetadata, Member};
 pub use heartbeat::sign_off;
 pub use hint::*;

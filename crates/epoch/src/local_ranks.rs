@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::recovery::keeper_of;
-use crate::{DeadEnd, Position, Process, Reply, Schedule, Standstill, Steer, WindowTracker};
+use crate::{DeadEnd, Effort, Position, Process, Reply, Schedule, Standstill, Steer, WindowTracker};
 
 /// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.
 pub trait LocalRanks {
@@ -286,6 +286,15 @@ pub enum RankEvent {
         /// Of all its ranks.
         standstill: Standstill,
     },
+    /// What one rank has spent. It is sent a few times a second during a long window.
+    Effort {
+        /// From the assignment.
+        epoch: u64,
+        /// Whose it is.
+        rank: Rank,
+        /// Since the epoch began.
+        effort: Effort,
+    },
     /// For the controller, and not for the protocol.
     Reply(Reply),
     /// A rank cannot reach `peer`. It waits, with its other links open so that nobody blames it in turn.
@@ -343,6 +352,7 @@ impl RankEvent {
             Self::Reply(Reply { epoch, .. })
             | Self::Loaded { epoch, .. }
             | Self::Position { epoch, .. }
+            | Self::Effort { epoch, .. }
             | Self::Progress { epoch, .. }
             | Self::LinkBroken { epoch, .. }
             | Self::BuildFailed { epoch, .. }

@@ -140,6 +140,9 @@ impl<'a> Leadership<'a> {
             self.planner.plan_for(members, view.epoch, reached.map(|it| view.committed..it))
         });
         self.planner.ask(view.epoch, || leader.question(&view));
+        if known.settings.replan && !leader.needs_new_epoch() {
+            self.planner.observe_efforts(&view);
+        }
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {

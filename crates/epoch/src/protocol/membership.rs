@@ -315,6 +315,9 @@ impl Membership {
                 (known.heartbeat.waiting_for, known.heartbeat.standstill) = (waiting_for, standstill);
                 known.report(Event::Progress { step, waiting_for });
             }
+            (RankEvent::Effort { rank, effort, .. }, Some(_)) => {
+                _ = known.heartbeat.efforts.insert(rank, effort)
+            }
             (RankEvent::LinkBroken { peer, .. }, Some(current)) => {
                 let was_whole = !current.has_broken_inner_link(&known.heartbeat);
                 if known.heartbeat.unreachable.is_empty() {

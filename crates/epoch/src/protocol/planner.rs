@@ -10,14 +10,17 @@ use ranvier_plan::{Measured, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
+use crate::effort::{Efforts, measured_between};
 use crate::epoch::Epoch;
 use crate::heartbeat::Heartbeat;
-use crate::leader::surviving_place;
+use crate::leader::{LeaderView, surviving_place};
 use crate::planning::{Answer, Loss, Question};
-use crate::{Settings, Timing};
+use crate::{Effort, Settings, Timing};
 
 /// The balancer takes a core from the ranks while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
+/// Between commits it looks at stretches of at least this length. The heartbeats that tell of them are a second apart.
+const LEAST_STRETCH_S: f64 = 1.5;
 
 pub(crate) struct Planner<'a> {
     first_plan: Option<&'a Plan>,
@@ -38,6 +41,10 @@ pub(crate) struct Planner<'a> {
     rests_until: Instant,
     /// The windows since the balancer last looked, as one.
     unweighed: Option<Measured>,
+    /// The epoch that has last been measured, and the step up to which.
+    measured: (u64, Step),
+    /// Where the next stretch of that epoch begins.
+    efforts: Efforts,
 }
 
 struct OpenQuestion {
@@ -62,6 +69,8 @@ impl<'a> Planner<'a> {
             save_s: settings.window.time_of_a_save().as_secs_f64(),
             rests_until: Instant::now(),
             unweighed: None,
+            measured: (0, 0),
+            efforts: Efforts::new(),
         }
     }
 
@@ -146,7 +155,6 @@ impl<'a> Planner<'a> {
         if commit.start == epoch.start {
             // All wait for the rank that is ready last.
             self.move_s = timing.build_s();
-            self.unweighed = None;
         }
         // Neurons that have moved need their synapses stored again, and all wait for that.
         let storing_s = timing.storing_us.iter().max().map_or(0.0, |&us| us as f64 / 1e6);
@@ -156,22 +164,60 @@ impl<'a> Planner<'a> {
         if epoch.metadata.recovery.as_ref().is_some_and(|recovery| commit.start <= recovery.reached) {
             return;
         }
+        if (epoch.number, commit.start) < self.measured {
+            return;
+        }
+        self.efforts.retain(|_, effort| self.measured.0 == epoch.number && effort.step >= commit.end());
         let links =
             timing.round_trips_us.iter().map(|&(rank, peer, time_us)| ([rank, peer], time_us as f64 / 1e6));
         let (busy_s, wall_s) = busy_and_wall_s(timing, plan.ranks() as usize);
         let mut synaptic_events = timing.synaptic_events_by_rank.clone();
         synaptic_events.resize(busy_s.len(), 0);
-        let mut measured = Measured {
+        let measured = Measured {
             steps: commit.start..commit.end(),
             spikes: commit.activity.counts.clone(),
             busy_s,
             synaptic_events,
             wall_s: (wall_s - storing_s).max(0.0),
             round_trips_s: links.collect(),
-            move_s: self.move_s + self.save_s,
+            move_s: self.move_s,
         };
-        if let Some(earlier) = self.unweighed.take() {
-            measured.steps.start = earlier.steps.start;
+        self.weigh(epoch, plan, measured);
+    }
+
+    /// Does the same between commits, from what the heartbeats say. Those windows are then not looked at again.
+    pub(super) fn observe_efforts(&mut self, view: &LeaderView) {
+        let Some(epoch) = view.epoch.filter(|epoch| epoch.start <= view.committed) else { return };
+        let Some(plan) = &epoch.metadata.plan else { return };
+        let of_machines = epoch.workers_with_ranks().map(|(member, ranks)| {
+            let heartbeat = view.heartbeat(member.process.id).filter(|it| it.epoch == epoch.number)?;
+            Some(&heartbeat.efforts).filter(|efforts| efforts.len() == ranks.len())
+        });
+        let Some(of_machines) = of_machines.collect::<Option<Vec<_>>>() else { return };
+        let latest = || of_machines.iter().copied().flatten();
+        if self.measured.0 != epoch.number {
+            (self.measured, self.efforts, self.unweighed) =
+                ((epoch.number, epoch.start), Efforts::new(), None);
+        }
+        let has_begun = self.efforts.len() == latest().count();
+        let is_due = |(rank, effort): (_, &Effort)| match self.efforts.get(rank).filter(|_| has_begun) {
+            Some(old) => effort.step > old.step && effort.wall_s >= old.wall_s + LEAST_STRETCH_S,
+            None => effort.step >= self.measured.1,
+        };
+        if latest().all(is_due) {
+            let after = latest().map(|(&rank, effort)| (rank, effort.clone())).collect();
+            let before = std::mem::replace(&mut self.efforts, after);
+            if has_begun && let Some(measured) = measured_between(&before, &self.efforts, plan) {
+                self.weigh(epoch, plan, measured);
+            }
+        }
+    }
+
+    fn weigh(&mut self, epoch: &Epoch, plan: &Plan, mut measured: Measured) {
+        let (earlier_epoch, _) = std::mem::replace(&mut self.measured, (epoch.number, measured.steps.end));
+        measured.move_s += self.save_s;
+        if let Some(earlier) = self.unweighed.take().filter(|_| earlier_epoch == epoch.number) {
+            measured.steps.start = measured.steps.start.saturating_sub(earlier.steps.len() as Step);
             measured.wall_s += earlier.wall_s;
             add(&mut measured.spikes, &earlier.spikes);
             add(&mut measured.busy_s, &earlier.busy_s);

@@ -65,6 +65,11 @@ fn ordinary_model(seed: u64, areas: usize, hot_spots: usize) -> serde_json::Valu
     json!({"name": "ordinary", "dt": 0.1, "populations": populations, "projections": projections})
 }
 
+/// Every test is to pass with any noise. `tools/benchmarks/balancer_seeds.py` counts the seeds for which one does not.
+fn noise_seed() -> u64 {
+    std::env::var("RANVIER_NOISE_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
+
 pub struct World<'a> {
     pub network: &'a Network,
     pub machines: Vec<Machine>,
@@ -133,7 +138,7 @@ impl<'a> World<'a> {
             until: Step::MAX,
             elapsed_s: 0.0,
             moves: Vec::new(),
-            rng: Rng::with_seed(1),
+            rng: Rng::with_seed(noise_seed()),
             pending: None,
             phases: borders.windows(2).map(|pair| (pair[0], true_rates_hz(pair[0]..pair[1]))).collect(),
             machines,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::{Config, Engine, Tally};
-use ranvier_epoch::{Assignment, PhaseTimes, RankEvent, WindowTracker};
+use ranvier_epoch::{Assignment, Effort, PhaseTimes, RankEvent, WindowTracker};
 use ranvier_exchange::KeptSpikes;
 use ranvier_model::{NeuronId, Spike, Step};
 use ranvier_plan::{Rank, has_neuron, neurons_without};
@@ -102,6 +102,26 @@ impl Computation {
         if let Some(position) = self.windows.poll_position(self.engine.step(), self.stopwatch.now().into()) {
             context.send(Message::Event(RankEvent::Position { epoch: self.epoch, position }));
         }
+    }
+
+    /// Tells the machine what the rank has spent, if that is due. It says nothing while neurons catch up.
+    pub fn report_effort(
+        &mut self,
+        context: &RankContext,
+        round_trips: impl FnOnce() -> Vec<(Rank, Duration)>,
+    ) {
+        let Self { epoch, rank, engine, joined_tally, stopwatch, recorder, waiting: None, .. } = self else {
+            return;
+        };
+        let Some(effort) = stopwatch.poll_effort(|| engine.tally() + *joined_tally) else { return };
+        let quickest = round_trips().into_iter().min_by_key(|&(_, time)| time);
+        let effort = Effort {
+            step: engine.step(),
+            spikes: recorder.counter.counts(),
+            quickest_link: quickest.map(|(peer, time)| (peer, time.as_secs_f64())),
+            ..effort
+        };
+        context.send(Message::Event(RankEvent::Effort { epoch: *epoch, rank: *rank, effort }));
     }
 
     /// The step that it may not pass until the leader or the store lets it.

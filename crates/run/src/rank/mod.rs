@@ -11,6 +11,7 @@ mod outbox;
 mod progress;
 mod rank_progress;
 mod recorder;
+mod spike_counter;
 mod steered;
 mod stepper;
 mod stopwatch;

@@ -7,6 +7,7 @@ use ranvier_engine::{Engine, NeuronFault};
 use ranvier_model::{Network, NeuronId, Spike, Step};
 use ranvier_store::{RankOutput, SavedState};
 
+use super::spike_counter::SpikeCounter;
 use crate::host;
 use crate::resources::sample_bytes_a_step;
 
@@ -22,6 +23,7 @@ pub struct Recorder {
     memory_steps: Step,
     /// While a window is being ended: the first neuron whose state has not been given yet.
     unsaved: Option<NeuronId>,
+    pub(super) counter: SpikeCounter,
 }
 
 impl Recorder {
@@ -45,6 +47,7 @@ impl Recorder {
             in_flight,
             memory_steps: network.memory_steps(),
             unsaved: None,
+            counter: SpikeCounter::new(network),
         }
     }
 
@@ -64,6 +67,7 @@ impl Recorder {
         let until = until.min(self.limit(engine.step()));
         let before = self.spikes.len();
         engine.advance(until, &mut self.spikes)?;
+        self.counter.add(&self.spikes[before..]);
         Ok(&self.spikes[before..])
     }
 

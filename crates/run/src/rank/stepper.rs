@@ -85,6 +85,7 @@ impl<'a> Stepper<'a> {
             // The leader must not take the rank to be ready for a handover.
             if !self.computation.has_caught_up() {
                 self.computation.report_position(self.context);
+                self.computation.report_effort(self.context, || self.progress.take_round_trips());
             }
             let (step, stop) = (self.step(), self.computation.stop(self.context));
             let limit = self.limit.min(stop).min(self.computation.kept.limit());

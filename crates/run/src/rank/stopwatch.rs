@@ -6,7 +6,7 @@ use std::mem;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use ranvier_engine::Tally;
-use ranvier_epoch::PhaseTimes;
+use ranvier_epoch::{Effort, PhaseTimes};
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 
@@ -17,12 +17,18 @@ use crate::host;
 const AWAITED_PEERS: usize = 3;
 /// A shorter lap is shown as part of the span before it.
 const SHORTEST_SPAN: Duration = Duration::from_micros(2);
+/// In a window that has lasted for the first time, a rank tells of its effort at intervals of the second.
+const LONG_WINDOW: Duration = Duration::from_secs(2);
+const EFFORT_INTERVAL: Duration = Duration::from_millis(300);
 
 pub struct Stopwatch {
     build: Duration,
     last_lap: Instant,
     /// The times since they were last reported.
     laps: Laps,
+    /// Up to then: the build, all computing and exchanging, and all waiting for other ranks.
+    totals: [Duration; 3],
+    effort_due: Instant,
     /// If the rank is traced: the spans since the last were taken, and the time of the last lap since 1970.
     trace: Option<(Vec<PhaseSpan>, Duration)>,
     core: Core,
@@ -56,6 +62,8 @@ impl Stopwatch {
             build: now - began,
             last_lap: now,
             laps: Laps::default(),
+            totals: [now - began, Duration::ZERO, Duration::ZERO],
+            effort_due: now + LONG_WINDOW,
             trace: is_traced.then(|| (Vec::new(), since_1970.unwrap_or_default())),
             core: match own_cores {
                 true => Core::Own { queued: ranvier_engine::time_queued() },
@@ -115,6 +123,34 @@ impl Stopwatch {
         self.trace.as_mut().map(|(spans, _)| mem::take(spans))
     }
 
+    /// The times and events of the rank's effort, if that is due.
+    pub fn poll_effort(&mut self, tally: impl FnOnce() -> Tally) -> Option<Effort> {
+        if self.last_lap < self.effort_due {
+            return None;
+        }
+        self.effort_due = self.last_lap + EFFORT_INTERVAL;
+        let tally = tally();
+        let [building, working, waiting] = self.totals_at(&tally);
+        let busy = match self.core {
+            Core::Own { .. } => working + ranvier_engine::time_queued(),
+            Core::Shared { .. } => host::thread_cpu_time(),
+        };
+        Some(Effort {
+            busy_s: busy.as_secs_f64(),
+            wall_s: (working + waiting).as_secs_f64(),
+            building_s: building.as_secs_f64(),
+            synaptic_events: tally.synaptic_events,
+            ..Effort::default()
+        })
+    }
+
+    /// With the laps that have not been reported yet. Storing synapses counts as building.
+    fn totals_at(&self, tally: &Tally) -> [Duration; 3] {
+        let ([building, working, waiting], storing) = (self.totals, tally.storing - self.tally.storing);
+        let Laps { compute, exchange, wait, .. } = self.laps;
+        [building + storing, working + (compute + exchange).saturating_sub(storing), waiting + wait]
+    }
+
     /// What was spent since the last call, given the totals of the engine and the exchange.
     pub fn phase_times(
         &mut self,
@@ -122,6 +158,7 @@ impl Stopwatch {
         messages: u64,
         round_trips: &[(Rank, Duration)],
     ) -> PhaseTimes {
+        (self.totals, self.effort_due) = (self.totals_at(&tally), self.last_lap + LONG_WINDOW);
         let Laps { compute, exchange, wait, commit, wait_by_peer } = mem::take(&mut self.laps);
         let since = |before: &mut Duration, now: Duration| now.saturating_sub(mem::replace(before, now));
         let (running_share, queued) = match &mut self.core {
