@@ -7,3 +7,6 @@ after which the model assigned plastic weights. Spikes and state were equal.
 end it comes from a preview, with the old ones.
 
 **Fix.** The threads meet at every assignment to weights, as they did for lists. So the sample always has the old weights, as it has before a script's edit. The case is kept as a regression.
+
+**Its kind.** A second reader went through all else that can happen between a preview and its step: a sweep, a lazy synapse that catches up, an edit, and a change of the model. The threads meet at each of those on any layout.
+A modulator's spike is in the preview. A saved seed stops showing the fault once the random models change, so a plain test now shows it too, for a weight and for another variable.

@@ -55,15 +55,15 @@ def spikes_to_fire(
 
 
 def chosen_synapses(
-    model: Contents, source: Selection, target: Selection, projection: int | None
-) -> tuple[list[int] | None, _Ranges, _Ranges]:
-    """Return the numbers of the projections, the sources and the targets. `None` is all."""
+    model: Contents, source: Selection, target: Selection, projection: int | None, variable: str
+) -> tuple[list[int] | None, _Ranges, _Ranges, str]:
+    """Return the numbers of the projections, the sources, the targets and the variable. `None` is all."""
     if projection is not None and not (isinstance(projection, int | np.integer) and projection >= 0):
         raise ModelError(f"projection={projection!r} is no place in the model; count the projections from 0")
     sources, targets = (
         None if it is None else bounds(select(model._populations, it)) for it in (source, target)
     )
-    return None if projection is None else [projection], sources, targets
+    return None if projection is None else [projection], sources, targets, variable
 
 
 def plain_weights(values: Any) -> NDArray[np.float64]:

@@ -86,10 +86,12 @@ class OpenedRun:
         known = self._log.results_through(self._step_limit) or totals
         return {name: known[name] for name in totals}
 
-    def _weights(self, source: Selection, target: Selection, projection: int | None) -> _native.ChosenWeights:
+    def _weights(
+        self, source: Selection, target: Selection, projection: int | None, variable: str
+    ) -> _native.ChosenWeights:
         self._log.refresh()
         sources, targets = (bounds(select(self.populations, it)) for it in (source, target))
-        return self._log.weights(sources, targets, projection)
+        return self._log.weights(sources, targets, projection, variable)
 
     def _has_slice(self, chosen: list[Population]) -> bool:
         return any(it.size < self.populations[it.name].size for it in chosen)

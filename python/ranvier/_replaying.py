@@ -47,6 +47,7 @@ class ReplayableRun(OpenedRun):
         *,
         interval: float | None = None,
         projection: int | None = None,
+        variable: str = "w",
     ) -> WeightTraces:
         """The same for the weights of synapses that learn or are listed. Choose them as for `weights`.
 
@@ -54,7 +55,7 @@ class ReplayableRun(OpenedRun):
         """
         replay, _ = self._replay(target, start, stop, interval)
         steps, sources, targets, weights = replay.weights(
-            bounds(select(self.populations, source)), projection
+            bounds(select(self.populations, source)), projection, variable
         )
         times = self._clock.all_ms(steps)
         return WeightTraces(times, sources, targets, weights.reshape(len(steps), len(sources)))

@@ -122,7 +122,12 @@ class Simulation:
         self._fire(spikes_to_fire(self._model, neurons, times))
 
     def weights(
-        self, source: Selection = None, target: Selection = None, *, projection: int | None = None
+        self,
+        source: Selection = None,
+        target: Selection = None,
+        *,
+        projection: int | None = None,
+        variable: str = "w",
     ) -> Synapses:
         """Return the synapses that learn or are listed, with their present weights.
 
@@ -132,8 +137,9 @@ class Simulation:
             source: Only those from these neurons.
             target: Only those onto these.
             projection: Only those of the projection at this place in the model, from 0.
+            variable: A variable of their equations, which then stands in the place of the weight.
         """
-        query = _native.Query.weights(chosen_synapses(self._model, source, target, projection))
+        query = _native.Query.weights(chosen_synapses(self._model, source, target, projection, variable))
         return Synapses(*self._call(lambda session: session.get(query)).synapses(self._clock.dt))
 
     def set_weights(
@@ -143,12 +149,16 @@ class Simulation:
         target: Selection = None,
         *,
         projection: int | None = None,
+        variable: str = "w",
     ) -> None:
         """Give the synapses that `weights` would list one weight, or one each in that order.
 
         As learnt weights do, these belong to this run and its forks, and not to the model.
         """
-        chosen, numbers = chosen_synapses(self._model, source, target, projection), plain_weights(weights)
+        chosen, numbers = (
+            chosen_synapses(self._model, source, target, projection, variable),
+            plain_weights(weights),
+        )
         if numbers.ndim == 0:
             return self._change_weights(_native.Edit.set_weights(chosen, float(numbers)))
         return self._list_weights(chosen, numbers)
@@ -160,9 +170,10 @@ class Simulation:
         target: Selection = None,
         *,
         projection: int | None = None,
+        variable: str = "w",
     ) -> None:
         """Multiply those weights by one factor, or by one for each neuron of `target`, in its order."""
-        chosen = chosen_synapses(self._model, source, target, projection)
+        chosen = chosen_synapses(self._model, source, target, projection, variable)
         self._change_weights(
             _native.Edit.scale_weights(chosen, factors_by_target(self._model, target, factor))
         )

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow.parquet
 import pytest
 
 import ranvier as rv
@@ -130,6 +131,100 @@ def test_reading_and_recording_change_nothing_and_setting_does(keys: dict[str, A
         simulation.advance(0.1)
         assert np.median(simulation.weights().weight) == pytest.approx(50, abs=0.01)
     assert np.std(whole) > 0.5
+
+
+def trace_of(run: rv.Run, neuron: int, lag_ms: float, at_ms: float, tau_ms: Any = 20) -> Any:
+    """Return what is left `at_ms` of the spikes of a neuron that reach a synapse `lag_ms` late."""
+    spikes = run.spikes()
+    ages = at_ms - lag_ms - spikes.times[spikes.neurons == neuron]
+    return np.exp(-ages[ages > -1e-6] / tau_ms).sum()
+
+
+def test_any_variable_is_recorded_and_read_as_it_is_at_that_time(tmp_path: Path) -> None:
+    own = synapse(TRACES + "; own_tau : ms", initial="own_tau = tau", **ADDITIVE)
+    record = {
+        "weights": [{"variable": it, "interval": 50} for it in ("post", "w", "pre")],
+        "histogram": {"variable": "pre", "interval": 300, "min": 0, "max": 8, "bins": 16},
+    }
+    model = feedforward(synapse_model=own, params={"tau": rv.Uniform(10, 30)}, record=record)
+    run = rv.run(model, duration=300, ranks=2, threads=1)
+    (sources, targets, taus, _), lag_ms = run.weights(variable="own_tau"), 3.1
+    for name, neurons, late_ms in ("pre", sources, 0), ("post", targets, 3):
+        traces = run.weight_traces(variable=name)
+        expected = [
+            [trace_of(run, it, late_ms, ms - lag_ms, tau) for it, tau in zip(neurons, taus, strict=True)]
+            for ms in range(50, 301, 50)
+        ]
+        np.testing.assert_allclose(traces.weights, expected, rtol=1e-11)
+        np.testing.assert_array_equal(run.weights(variable=name).weight, traces.weights[-1])
+        replayed = run.replay_weights("inputs", "cells", interval=50, variable=name)
+        np.testing.assert_array_equal(replayed.weights, traces.weights)
+    np.testing.assert_array_equal(run.weight_traces().weights[-1], run.weights().weight)
+    (_, edges, counts), last = run.weight_histograms(variable="pre"), run.weights(variable="pre").weight
+    np.testing.assert_array_equal(counts, [np.histogram(last, edges)[0]])
+    run.export_weights(tmp_path / "pre.parquet", variable="pre")
+    np.testing.assert_array_equal(pyarrow.parquet.read_table(tmp_path / "pre.parquet")["pre"], last)
+    with pytest.raises(rv.ModelError, match='unknown variable of these synapses "pree"'):
+        run.weights(variable="pree")
+    with pytest.raises(rv.UsageError, match=r'record\.weights with the variable "own_tau"'):
+        run.weight_traces(variable="own_tau")
+
+
+def test_a_variable_that_is_set_holds_from_then_on() -> None:
+    own = synapse("dx/dt = -x/tau : 1; dw/dt = x*pA/ms : pA", initial="x = 0.5")
+    given, gain = np.arange(36.0) - 2, -20 * math.expm1(-1)
+    with rv.Simulation(feedforward(synapse_model=own), ranks=2, threads=1) as simulation:
+        assert list(simulation.weights(variable="x").weight) == [0.5] * 36
+        simulation.advance(50)
+        before = simulation.weights().weight
+        simulation.set_weights(2 * given, variable="x")
+        simulation.scale_weights(0.5, variable="x")
+        np.testing.assert_array_equal(simulation.weights(variable="x").weight, given)
+        np.testing.assert_array_equal(simulation.weights().weight, before)
+        results = simulation.run(20)
+    np.testing.assert_allclose(results.weights(variable="x").weight, given / math.e, rtol=1e-13)
+    np.testing.assert_allclose(results.weights().weight, before + gain * given, rtol=1e-13)
+    model = feedforward(synapse_model=own)
+    model.set(
+        "projections.0.assignments", [{"time": 50, "variable": "x", "weights": given.reshape(3, 12).tolist()}]
+    )
+    np.testing.assert_array_equal(rv.run(model, duration=70).weights().weight, results.weights().weight)
+
+
+@pytest.mark.parametrize(
+    ("model", "variable"),
+    [("stdp_synapse", "w"), (synapse(on_pre="pre += 1; weight = w*min(pre/2, 1)"), "pre")],
+)
+def test_a_current_is_sampled_before_an_assignment_wherever_windows_end(model: Any, variable: str) -> None:
+    def currents(assigned_ms: range, window_ms: float) -> Any:
+        network = feedforward(synapse_model=model)
+        network.set("populations.inputs.params.rate", 1000)
+        network.set("populations.cells.record", {"I_syn_ex": {"neurons": 3}})
+        assignments = [{"time": it, "variable": variable, "factor": 0.01} for it in assigned_ms]
+        network.set("projections.0.assignments", assignments)
+        return rv.run(network, duration=30, window=window_ms).samples("I_syn_ex").values
+
+    whole = currents(range(7, 30, 3), 30)
+    np.testing.assert_array_equal(whole, currents(range(7, 30, 3), 1))
+    assert whole.sum() < currents(range(0), 30).sum()
+
+
+def test_a_lazy_synapse_shows_its_variables_as_its_last_event_left_them() -> None:
+    run = rv.run(feedforward(synapse_model=synapse(lazy=True, on_pre="pre = 1")), duration=500)
+    assert list(run.weights(variable="pre").weight) == [1] * 36
+
+
+@pytest.mark.parametrize(
+    ("record", "message"),
+    [
+        ({"weights": {"variable": "tau"}}, "unknown variable of these synapses"),
+        ({"weights": [{"variable": "pre"}, {"variable": "pre"}]}, "has such a record already"),
+        ({"histogram": {"variable": "pre"}}, '"min" is missing'),
+    ],
+)
+def test_a_record_that_makes_no_sense_is_refused(record: dict[str, Any], message: str) -> None:
+    with pytest.raises(rv.ModelError, match=message):
+        feedforward(synapse_model=synapse(**ADDITIVE), record=record)
 
 
 @pytest.mark.parametrize("keys", [DOPAMINE, {"synapse_model": synapse(**ADDITIVE)}])

@@ -32,7 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let share = network.neuron_count() / machines;
     let (own, inherited) = (0..share, share..share + share / (machines - 1));
     let compute = |name: &str, neurons: &Range<NeuronId>| {
-        let heard = (1..=steps).map(|step| others_spikes(&network, &config.rates_hz, neurons, step));
+        let heard =
+            (1..=steps).map(|step| others_spikes(&network, &config.rates_hz, slice::from_ref(neurons), step));
         let heard = Vec::from_iter(heard);
         let build = || CpuEngine::build(Arc::clone(&network), 1, slice::from_ref(neurons), &config, 0);
         let mut engine = timed(&format!("building {name}"), build).unwrap();

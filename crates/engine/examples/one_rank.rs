@@ -1,6 +1,8 @@
 //! Times one rank of a large run by itself. All other neurons fire at random, at their expected rates.
 //!
 //! `cargo run --release --example one_rank -- MODEL FIRST_NEURON NEURONS STEPS THREADS auto|stored|drawn [best|avx2|portable]`
+//!
+//! `FIRST_NEURON` and `NEURONS` may be lists with commas. Many excitatory neurons run away without inhibitory ones that hear them.
 
 mod others;
 
@@ -19,8 +21,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("see the top of one_rank.rs".into());
     };
     let network = Arc::new(Model::load(model.as_ref())?.check()?);
-    let (first, neurons, steps): (NeuronId, u32, Step) = (first.parse()?, neurons.parse()?, steps.parse()?);
-    let owned = first..first + neurons;
+    let numbers = |list: &str| list.split(',').map(str::parse).collect::<Result<Vec<NeuronId>, _>>();
+    let owned = Vec::from_iter(
+        numbers(first)?.into_iter().zip(numbers(neurons)?).map(|(first, len)| first..first + len),
+    );
+    let steps: Step = steps.parse()?;
     let config = Config {
         threads: threads.parse()?,
         synapses: synapses.parse()?,
@@ -34,7 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let lookahead = network.projections.iter().map(|it| network.steps_to_sums(it)).min().unwrap_or(1);
 
     let launch = Instant::now();
-    let mut engine = CpuEngine::build(Arc::clone(&network), 1, &[owned], &config, 0)?;
+    let mut engine = CpuEngine::build(Arc::clone(&network), 1, &owned, &config, 0)?;
     let (build_s, mut fired) = (launch.elapsed().as_secs_f64(), Vec::new());
     let mut run = |heard: &[Vec<Spike>]| {
         for spikes in heard.chunks(lookahead as usize) {

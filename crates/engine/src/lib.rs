@@ -33,8 +33,8 @@ pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};
 pub use limits::check;
 pub use neurons::{state_bytes, values_at_start};
 pub use ordered::{
-    ARCHIVED_SPIKE_BYTES, TracedSources, awaited_ms_each, saved_bytes_each, saved_synapses,
-    usual_archive_bytes_each, weights_column,
+    ARCHIVED_SPIKE_BYTES, SavedSynapses, TracedSources, awaited_ms_each, is_column_of, saved_bytes_each,
+    usual_archive_bytes_each,
 };
 pub use ranvier_simd::Instructions;
 pub use ranvier_wiring::{KNOWN_WIRINGS, Method, synapse_digest, synapses, synapses_by, wire_as_in};

@@ -28,12 +28,12 @@ pub struct SynapseWriter<'a> {
 }
 
 impl<'a> SynapseWriter<'a> {
-    /// Begins the table in `output`.
-    pub fn new(output: &'a AtomicFile, grid: TimeGrid) -> Result<Self> {
+    /// Begins the table in `output`. The weights go into a `column` of this name.
+    pub fn new(output: &'a AtomicFile, grid: TimeGrid, column: &str) -> Result<Self> {
         let properties = WriterProperties::builder()
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
-            .set_column_dictionary_enabled("weight".into(), false);
-        let schema = Arc::new(parse_message_type(MESSAGE)?);
+            .set_column_dictionary_enabled(column.into(), false);
+        let schema = Arc::new(parse_message_type(&MESSAGE.replace("weight", column))?);
         Ok(Self {
             file: SerializedFileWriter::new(output.file(), schema, Arc::new(properties.build()))?,
             grid,

@@ -103,8 +103,8 @@ fn shape(name: &str, key: &str) -> Json {
             suggested(schema::synapse_models().into_iter().chain(library::synapse_names()))
         }
         ("projection", "record") => table("weight_records", schema::WEIGHT_RECORDS),
-        ("weight_records", "weights") => table("chosen_weights", schema::CHOSEN_WEIGHTS),
-        ("weight_records", "histogram") => table("histogram", schema::HISTOGRAM),
+        ("weight_records", "weights") => one_or_several(table("chosen_weights", schema::CHOSEN_WEIGHTS)),
+        ("weight_records", "histogram") => one_or_several(table("histogram", schema::HISTOGRAM)),
         ("projection", "mask") => table("mask", schema::MASKS),
         ("projection", "stream") => table("streams", schema::STREAMS),
         ("mask" | "slice", _) if schema::MASKS.contains(&key) => table(key, schema::mask(key)),
@@ -153,6 +153,12 @@ fn library_params(model: &str) -> Json {
         (name.to_owned(), json!({ "default": default, "allOf": [reference("value")] }))
     };
     json!({ "properties": definition["params"].as_object().into_iter().flatten().map(property).collect::<Map<_, _>>() })
+}
+
+/// A `table`, or a list of such.
+fn one_or_several(mut table: Json) -> Json {
+    table["items"] = table.clone();
+    table
 }
 
 fn reference(definition: &str) -> Json {

@@ -76,7 +76,9 @@ pub use spatial::{ByDistance, Degree, DrawEnds, SpatialRule};
 pub use state::{ElementType, NeuronStates, StateAssignment, StateColumn};
 pub use stimulus::*;
 pub use subscription::{Subscription, Territory};
-pub use synapse::{Stdp, StdpRule, SynapseEquations, SynapseModel, TraceRule, WeightBins, WeightRecord};
+pub use synapse::{
+    Stdp, StdpRule, SynapseEquations, SynapseModel, SynapseVariable, TraceRule, WeightBins, WeightRecord,
+};
 pub use time_grid::TimeGrid;
 pub use units::{in_held_unit, si_unit};
 pub use view::View;

@@ -63,7 +63,7 @@ pub(crate) const INITIAL: Keys = &["V_m"];
 pub(crate) const DRIVE: Keys = &["rate", "weight", "receptor", "start", "stop", "neurons"];
 pub(crate) const ASSIGNMENT: Keys = &["time", "variable", "value", "neurons", "this_run_only"];
 pub(crate) const WEIGHT_ASSIGNMENT: Keys =
-    &["time", "sources", "targets", "weight", "factor", "weights", "this_run_only"];
+    &["time", "sources", "targets", "variable", "weight", "factor", "weights", "this_run_only"];
 /// A value of neurons, and others for some of them.
 pub(crate) const EXCEPTIONS: Keys = &["all", "except"];
 pub(crate) const EXCEPTION: Keys = &["neurons", "value"];
@@ -105,8 +105,8 @@ pub(crate) const PROJECTION: Keys = &[
 pub(crate) const STREAMS: Keys =
     &["pairs", "weight", "delay", "U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u", "p_transmit"];
 pub(crate) const WEIGHT_RECORDS: Keys = &["weights", "histogram"];
-pub(crate) const CHOSEN_WEIGHTS: Keys = &["sources", "targets", "interval"];
-pub(crate) const HISTOGRAM: Keys = &["sources", "targets", "interval", "bins", "min", "max"];
+pub(crate) const CHOSEN_WEIGHTS: Keys = &["sources", "targets", "variable", "interval"];
+pub(crate) const HISTOGRAM: Keys = &["sources", "targets", "variable", "interval", "bins", "min", "max"];
 
 /// The `params` that every neuron model has, for the traces by which its synapses learn.
 pub(crate) const TRACE_PARAMS: Keys = &["tau_minus", "tau_minus_triplet"];

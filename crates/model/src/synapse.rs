@@ -4,6 +4,7 @@ use ranvier_equations::{CompiledSynapse, Dimension, SampledFunction, SynapseDefi
 use ranvier_plasticity::{RULES, RuleKind, RuleValues};
 use serde::{Deserialize, Serialize};
 
+use crate::error::{ModelError, Result};
 use crate::{Network, Projection, Step, Tsodyks, Value, View};
 
 /// NEST's `synapse_model`, with its parameters.
@@ -79,9 +80,34 @@ pub struct SynapseEquations {
     pub(crate) passed_dimension: Option<Dimension>,
 }
 
-/// Some synapses whose weights are sampled at regular times.
+/// What is recorded, read or set of a synapse. Any variable goes the way of the weight, and stands in its place there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SynapseVariable {
+    /// `w`, which every synapse has.
+    Weight,
+    /// An index into the [variables](CompiledSynapse::variables) of its equations.
+    Other(usize),
+}
+
+impl SynapseVariable {
+    /// The name of the weight.
+    pub const WEIGHT: &str = "w";
+
+    /// The one of a synapse's variables, which have these `names`, that has this `name`.
+    pub(crate) fn among(names: &[&str], name: &str) -> Result<Self> {
+        match names.iter().position(|&it| it == name) {
+            Some(_) if name == Self::WEIGHT => Ok(Self::Weight),
+            Some(nth) => Ok(Self::Other(nth)),
+            None => Err(ModelError::unknown("variable of these synapses", name, names)),
+        }
+    }
+}
+
+/// Some synapses of which one variable is sampled at regular times.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WeightRecord {
+    /// What is sampled.
+    pub variable: SynapseVariable,
     /// They are the synapses from these neurons of the source population...
     pub sources: View,
     /// ...onto these of the target population.
@@ -112,6 +138,15 @@ pub struct WeightBins {
     pub max: f64,
     /// How many there are.
     pub count: u32,
+}
+
+impl StdpRule {
+    pub(crate) fn variable_names(&self) -> Vec<&str> {
+        match self {
+            Self::Traces(_) => vec![SynapseVariable::WEIGHT],
+            Self::Equations(equations) => equations.compiled.variables.iter().map(String::as_str).collect(),
+        }
+    }
 }
 
 impl TraceRule {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::LARGEST;
 use crate::error::{ModelError, Result};
-use crate::{Digest, Network, NeuronValue, Projection, Step, Value, View};
+use crate::{Digest, Network, NeuronValue, Projection, Step, SynapseVariable, Value, View};
 
 /// New weights for some synapses of one [`Projection`], which learns or is a list.
 ///
@@ -19,6 +19,8 @@ pub struct WeightAssignment {
     pub sources: View,
     /// ...onto these of the target population.
     pub targets: View,
+    /// Which of their variables it sets.
+    pub variable: SynapseVariable,
     /// What they are given.
     pub weights: AssignedWeights,
 }
@@ -88,6 +90,10 @@ impl WeightAssignment {
                 format!("weights with the digest {}", each.sum::<Digest>())
             }
         };
+        let weights = match projection.variable_name(self.variable) {
+            SynapseVariable::WEIGHT => weights,
+            name => format!("{weights} as {name}"),
+        };
         let [source, target] = [projection.source, projection.target].map(|at| &network.populations[at].name);
         format!(
             "{weights} for {source}{}->{target}{} at {} ms",
@@ -106,7 +112,7 @@ impl WeightAssignment {
                  choose such a projection, or change the weight of this one as a whole",
             ));
         }
-        let (min, max) = projection.stdp().map_or((-LARGEST, LARGEST), |stdp| stdp.weight_bounds());
+        let (min, max) = projection.bounds_of(self.variable);
         let stray = match &self.weights {
             AssignedWeights::Same(weight) => Some(*weight).filter(|it| !(min..=max).contains(it)),
             AssignedWeights::Each(lists) => {
@@ -124,9 +130,12 @@ impl WeightAssignment {
             }
         };
         stray.map_or(Ok(()), |weight| {
-            let problem =
-                format!("the synapses of projections.{} cannot have the weight {weight}", projection.number);
-            Err(ModelError::invalid(problem, format!("give weights from {min} to {max}")))
+            let (number, what) = (
+                projection.number,
+                if self.variable == SynapseVariable::Weight { "weight" } else { "value" },
+            );
+            let problem = format!("the synapses of projections.{number} cannot have the {what} {weight}");
+            Err(ModelError::invalid(problem, format!("give {what}s from {min} to {max}")))
         })
     }
 }
@@ -135,6 +144,12 @@ impl Projection {
     /// Whether each of its synapses has a weight that can be read and set in a running network.
     pub fn has_own_weights(&self) -> bool {
         self.stdp().is_some() || self.rule.list().is_some() && !self.has_state()
+    }
+
+    /// The least and the greatest that an assignment can make a `variable` of its synapses.
+    fn bounds_of(&self, variable: SynapseVariable) -> (f64, f64) {
+        let bounding = self.stdp().filter(|_| variable == SynapseVariable::Weight);
+        bounding.map_or((-LARGEST, LARGEST), |stdp| stdp.weight_bounds())
     }
 
     /// Its assignments through those that come just after the step `now`.

@@ -13,7 +13,7 @@ use crate::ranges::{NeuronRanges, ranges};
 type Neurons<'py> = Option<PyReadonlyArray1<'py, u32>>;
 
 /// The numbers of projections, the sources and the targets. What is `None` leaves out none.
-type Synapses = (Option<Vec<usize>>, Option<NeuronRanges>, Option<NeuronRanges>);
+type Synapses = (Option<Vec<usize>>, Option<NeuronRanges>, Option<NeuronRanges>, Option<String>);
 
 /// The value of a parameter or a variable.
 #[derive(FromPyObject)]
@@ -141,6 +141,6 @@ fn copied<T: numpy::Element + Copy>(array: PyReadonlyArray1<T>) -> Vec<T> {
     array.as_array().to_vec()
 }
 
-fn choice((projections, sources, targets): Synapses) -> SynapseChoice {
-    SynapseChoice { projections, sources: sources.map(ranges), targets: targets.map(ranges) }
+fn choice((projections, sources, targets, variable): Synapses) -> SynapseChoice {
+    SynapseChoice { projections, sources: sources.map(ranges), targets: targets.map(ranges), variable }
 }

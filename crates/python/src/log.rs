@@ -298,8 +298,9 @@ impl Log {
         sources: NeuronRanges,
         targets: NeuronRanges,
         projection: Option<usize>,
+        variable: Option<String>,
     ) -> ChosenWeights {
-        ChosenWeights::new(self.location.clone(), self.summary(py), sources, targets, projection)
+        ChosenWeights::new(self.location.clone(), self.summary(py), sources, targets, projection, variable)
     }
 
     /// The steps and neurons of the spikes in `(after, through]`.

@@ -51,16 +51,21 @@ impl Replay {
         py: Python<'py>,
         sources: NeuronRanges,
         projection: Option<usize>,
+        variable: Option<String>,
     ) -> Result<Bound<'py, PyTuple>> {
         let (mut steps, mut ends, mut weights) = (Vec::new(), (Vec::new(), Vec::new()), Vec::new());
-        self.run(py, ReplaySubject::Weights { sources: Some(ranges(sources)), projection }, |replayed| {
-            let Some(synapses) = replayed.weights else { return };
-            if steps.is_empty() {
-                ends.extend(synapses.iter().map(|it| (it.source, it.target)));
-            }
-            steps.push(replayed.step);
-            weights.extend(synapses.iter().map(|it| it.weight));
-        })?;
+        self.run(
+            py,
+            ReplaySubject::Weights { sources: Some(ranges(sources)), projection, variable },
+            |replayed| {
+                let Some(synapses) = replayed.weights else { return };
+                if steps.is_empty() {
+                    ends.extend(synapses.iter().map(|it| (it.source, it.target)));
+                }
+                steps.push(replayed.step);
+                weights.extend(synapses.iter().map(|it| it.weight));
+            },
+        )?;
         let [source, target] = [ends.0, ends.1].map(|neurons| neurons.into_pyarray(py));
         Ok((steps.into_pyarray(py), source, target, weights.into_pyarray(py)).into_pyobject(py)?)
     }

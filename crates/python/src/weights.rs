@@ -30,12 +30,14 @@ impl ChosenWeights {
         sources: NeuronRanges,
         targets: NeuronRanges,
         projection: Option<usize>,
+        variable: Option<String>,
     ) -> Self {
         Self {
             location,
             log,
             filter: SynapseFilter {
                 projection,
+                variable,
                 sources: Some(ranges(sources)),
                 targets: Some(ranges(targets)),
             },

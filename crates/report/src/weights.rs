@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ranvier_export::Selection;
-use ranvier_model::{Network, Step, WeightRecord};
+use ranvier_model::{Network, Step, SynapseVariable, WeightRecord};
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader, WeightsError};
 use serde::Serialize;
 
@@ -32,9 +32,10 @@ impl WeightFigure {
         let mut all = BTreeMap::<usize, Self>::new();
         let is_selected =
             |index: usize| selection.populations().any(|(at, _)| at == network.projections[index].target);
-        let recorded = network.weight_records().map(|(index, ..)| index).filter(|&index| is_selected(index));
+        let of_weights = || network.weight_records().filter(|it| it.1.variable == SynapseVariable::Weight);
+        let recorded = of_weights().map(|(index, ..)| index).filter(|&index| is_selected(index));
         let chosen = Vec::from_iter(BTreeSet::from_iter(recorded).into_iter().take(MOST_PROJECTIONS));
-        let records = Vec::from_iter(network.weight_records().filter(|(index, ..)| chosen.contains(index)));
+        let records = Vec::from_iter(of_weights().filter(|(index, ..)| chosen.contains(index)));
         for &(index, record, _) in &records {
             let span =
                 affordable_end(selection, network, index, record, MOST_SAMPLES_READ / records.len() as f64);
@@ -44,7 +45,8 @@ impl WeightFigure {
             shown.name = format!("{}: {} → {}", projection.number, source.name, target.name);
             let weights = |targets| {
                 let (sources, targets) = (Some(vec![source.neurons.clone()]), Some(vec![targets]));
-                let filter = SynapseFilter { projection: Some(projection.number), sources, targets };
+                let filter =
+                    SynapseFilter { projection: Some(projection.number), sources, targets, variable: None };
                 WeightReader::new(selection.store(), selection.log(), network, filter)
             };
             if record.histogram.is_some() {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Network, NeuronId, Projection};
+use ranvier_model::{Network, NeuronId, Projection, Synapse};
 
 use crate::WeightsError;
 
@@ -15,9 +15,25 @@ pub struct SynapseFilter {
     pub sources: Option<Vec<Range<NeuronId>>>,
     /// The postsynaptic ones.
     pub targets: Option<Vec<Range<NeuronId>>>,
+    /// A variable that is read in the place of the weight. Synapses that lack it are left out.
+    pub variable: Option<String>,
+}
+
+/// The chosen neurons at both ends of a synapse.
+#[derive(Clone)]
+pub struct ChosenEnds {
+    pub sources: NeuronSet,
+    pub targets: NeuronSet,
+}
+
+impl ChosenEnds {
+    pub fn has(&self, synapse: &Synapse) -> bool {
+        self.sources.contains(synapse.source) && self.targets.contains(synapse.target)
+    }
 }
 
 /// A set of neurons, as ranges that ascend and do not touch.
+#[derive(Clone)]
 pub struct NeuronSet(pub Vec<Range<NeuronId>>);
 
 impl NeuronSet {
@@ -56,8 +72,7 @@ impl NeuronSet {
 pub fn projections(
     network: &Network,
     number: Option<usize>,
-    sources: &NeuronSet,
-    targets: &NeuronSet,
+    ChosenEnds { sources, targets }: &ChosenEnds,
 ) -> Result<Vec<usize>, WeightsError> {
     let plastic = || network.projections.iter().enumerate().filter(|(_, it)| it.stdp().is_some());
     let meets = |neurons: &NeuronSet, at: usize| neurons.first_in(&network.populations[at].neurons).is_some();

@@ -1,19 +1,21 @@
 //! The weights at the last commit, which are part of its state.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
-use ranvier_engine::{KNOWN_WIRINGS, saved_synapses, weights_column};
-use ranvier_model::{NeuronId, NeuronStates, Step, Synapse};
-use ranvier_simd::Instructions;
-use ranvier_wiring::{self as wiring, Listing, MOST_NEURONS};
-use rayon::prelude::*;
+use ranvier_engine::synapse_digest;
+use ranvier_model::{Digest, NeuronId, NeuronStates, Step, Synapse};
 
+use crate::making::stretches;
 use crate::snapshot::Snapshot;
 use crate::{WeightReader, WeightsError};
 
-/// About so many synapses are made together, and so many such batches are in memory at a time.
-const SYNAPSES_A_BATCH: f64 = 2e6;
-const BATCHES_AT_ONCE: usize = 8;
+/// About so many synapses are listed together, and so many such batches are in memory at a time.
+const SYNAPSES_A_LISTED_BATCH: f64 = 3e6;
+const LISTED_BATCHES_AT_ONCE: usize = 8;
+/// For a digest, each thread makes about so many at a time.
+const SYNAPSES_A_HASHED_BATCH: f64 = 6e6;
 /// A state this small is copied even if its run is finished, since a script may be about to run the next stage.
 const ALWAYS_COPIED_BYTES: u64 = 256 << 20;
 
@@ -28,91 +30,96 @@ impl WeightReader<'_> {
         is_finished: bool,
         mut emit: impl FnMut(usize, Vec<Synapse>) -> Result<(), E>,
     ) -> Result<Step, E> {
-        let state_bytes = self.log.state().map_or(0, |parts| parts.bytes());
-        let is_copied = !is_finished || state_bytes < ALWAYS_COPIED_BYTES;
-        let snapshot = if is_copied { Some(self.snapshot().await?) } else { None };
-        for pairs in self.pairs_by_target() {
-            for batches in self.batches(pairs).chunks(BATCHES_AT_ONCE) {
-                let states = match &snapshot {
-                    Some(snapshot) => snapshot.load(batches).map_err(WeightsError::from)?,
-                    None => {
-                        self.store.load_state(self.log, batches).await.map_err(WeightsError::from)?.states
-                    }
-                };
-                let mut merged = self.synapses(pairs[0], batches, &states)?;
-                for &index in &pairs[1..] {
-                    merged
-                        .iter_mut()
-                        .zip(self.synapses(index, batches, &states)?)
-                        .for_each(|(all, more)| all.extend(more));
-                }
-                for mut synapses in merged {
-                    synapses.retain(|synapse| self.is_chosen(synapse));
-                    // The sort is stable, and the source populations ascend.
-                    synapses.sort_by_key(|synapse| synapse.target);
-                    emit(self.network.projections[pairs[0]].number, synapses)?;
+        let (maker, (step, snapshot)) = (self.maker()?, self.snapshot(is_finished).await?);
+        let key =
+            |index: usize| (self.network.projections[index].number, self.network.projections[index].target);
+        // These are the pairs of populations of one projection of the model file that end at one population.
+        for pairs in self.projections.chunk_by(|a, b| key(a.0) == key(b.0)) {
+            for stretch in stretches(&self.batches(pairs, SYNAPSES_A_LISTED_BATCH)) {
+                let tiled = maker.tile(pairs, stretch);
+                for batches in stretch.chunks(LISTED_BATCHES_AT_ONCE) {
+                    let states = self.states(snapshot.as_ref(), batches).await?;
+                    let lists = maker.map(batches, |batch| {
+                        let lists = tiled
+                            .iter()
+                            .map(|it| Ok(maker.synapses(it, batch, (step, &states))?.by_target()));
+                        let mut lists = lists.collect::<Result<Vec<_>, WeightsError>>()?.into_iter();
+                        let mut synapses = lists.next().unwrap_or_default();
+                        synapses.extend(lists.flatten());
+                        synapses.retain(|synapse| self.ends.has(synapse));
+                        // The sort is stable, and the source populations ascend.
+                        synapses.sort_by_key(|synapse| synapse.target);
+                        Ok::<_, WeightsError>(synapses)
+                    });
+                    lists.into_iter().try_for_each(|synapses| emit(key(pairs[0].0).0, synapses?))?;
                 }
             }
         }
-        Ok(snapshot.map_or(self.log.committed(), |snapshot| snapshot.step))
+        Ok(step)
     }
 
-    async fn snapshot(&self) -> Result<Snapshot, WeightsError> {
-        let targets = Vec::from_iter(self.pairs_by_target().flat_map(|pairs| self.batches(pairs)));
-        let columns = Vec::from_iter(self.projections.iter().map(|&index| weights_column(index)));
-        Snapshot::take(self.store, self.log.clone(), &targets, &columns).await
-    }
-
-    /// For each projection of the model file and each of its target populations, the indices of its pairs of populations.
-    fn pairs_by_target(&self) -> impl Iterator<Item = &[usize]> {
-        let key =
-            |index: usize| (self.network.projections[index].number, self.network.projections[index].target);
-        self.projections.chunk_by(move |&a, &b| key(a) == key(b))
-    }
-
-    /// Cuts the chosen neurons of the population at which these `pairs` end into ranges with a batch of synapses each.
-    pub(crate) fn batches(&self, pairs: &[usize]) -> Vec<Range<NeuronId>> {
-        let projections = &self.network.projections;
-        let mut rest = self.network.populations[projections[pairs[0]].target].neurons.clone();
-        let synapses: f64 =
-            pairs.iter().map(|&index| self.network.expected_synapses(&projections[index])).sum();
-        let indegree = synapses / rest.len() as f64;
-        let most = ((SYNAPSES_A_BATCH / indegree) as u32).clamp(1, MOST_NEURONS);
-        let next = || {
-            let first = self.targets.first_in(&rest)?;
-            rest.start = self.targets.last_in(&(first..first.saturating_add(most).min(rest.end)))? + 1;
-            Some(first..rest.start)
+    /// The digest of the same synapses, and that step. As their order does not matter, each neuron's state is fetched only once.
+    pub async fn digest(&self, is_finished: bool) -> Result<(Digest, Step), WeightsError> {
+        let (maker, (step, snapshot)) = (Arc::new(self.maker()?), self.snapshot(is_finished).await?);
+        let (mut projections, target) =
+            (self.projections.clone(), |index: usize| self.network.projections[index].target);
+        projections.sort_by_key(|it| target(it.0));
+        let (mut digest, mut under_way) = (Digest::default(), None);
+        let finish = |work: Option<JoinHandle<Result<Digest, WeightsError>>>| {
+            work.map_or(Ok(Digest::default()), |it| {
+                it.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
         };
-        std::iter::from_fn(next).collect()
+        for onto_one in projections.chunk_by(|a, b| target(a.0) == target(b.0)) {
+            for stretch in stretches(&self.batches(onto_one, SYNAPSES_A_HASHED_BATCH)) {
+                let tiled = Arc::new(maker.tile(onto_one, stretch));
+                for batches in stretch.chunks(maker.threads()) {
+                    // These states are fetched while the last are hashed.
+                    let states = self.states(snapshot.as_ref(), batches).await?;
+                    let (maker, tiled, ends, batches) =
+                        (Arc::clone(&maker), Arc::clone(&tiled), self.ends.clone(), batches.to_vec());
+                    let work = thread::spawn(move || {
+                        let tasks = Vec::from_iter(
+                            tiled.iter().flat_map(|it| batches.iter().map(move |batch| (it, batch))),
+                        );
+                        let digests = maker.map(&tasks, |(projection, batch)| {
+                            let synapses = maker.synapses(projection, batch, (step, &states))?;
+                            Ok(synapses
+                                .by_source()
+                                .filter(|it| ends.has(it))
+                                .map(|it| synapse_digest(&it))
+                                .sum::<Digest>())
+                        });
+                        digests.into_iter().sum()
+                    });
+                    digest = digest + finish(under_way.replace(work))?;
+                }
+            }
+        }
+        Ok((digest + finish(under_way)?, step))
     }
 
-    /// All synapses of a projection onto each of some `batches`, with the weights in `states`, or else their initial ones.
-    pub(crate) fn synapses(
+    /// The step whose weights are read, and a copy of them if one is needed.
+    async fn snapshot(&self, is_finished: bool) -> Result<(Step, Option<Snapshot>), WeightsError> {
+        if is_finished && self.log.state().is_some_and(|parts| parts.bytes() >= ALWAYS_COPIED_BYTES) {
+            return Ok((self.log.committed(), None));
+        }
+        let targets = Vec::from_iter(
+            self.projections.iter().flat_map(|&it| self.batches(&[it], SYNAPSES_A_LISTED_BATCH)),
+        );
+        let indices = Vec::from_iter(self.projections.iter().map(|it| it.0));
+        let snapshot = Snapshot::take(self.store, self.log.clone(), &targets, &indices).await?;
+        Ok((snapshot.step, Some(snapshot)))
+    }
+
+    async fn states(
         &self,
-        index: usize,
-        batches: &[Range<NeuronId>],
-        states: &[NeuronStates],
-    ) -> Result<Vec<Vec<Synapse>>, WeightsError> {
-        let (network, header) = (self.network, self.log.header());
-        if !KNOWN_WIRINGS.contains(&header.numerics) {
-            return Err(WeightsError::Refused(format!(
-                "Ranvier {} drew other synapses from the run's seed than this release does; read its weights with that",
-                header.version
-            )));
-        }
-        let incoming = &wiring::incoming(network)[network.projections[index].target];
-        if !incoming.contains(&index) {
-            return Ok(Vec::new());
-        }
-        let (level, scale) = (Instructions::Best.level(), wiring::fixed_point_scale(network, incoming));
-        let listing =
-            |targets: &Range<_>| Listing::new(level, network, header.seed, index, targets.clone(), scale);
-        let synapses = |targets| Ok(saved_synapses(&listing(targets), states)?);
-        // A process that Python has forked would inherit the global pool without its threads, and wait for ever.
-        let threads = batches.len().min(std::thread::available_parallelism().map_or(1, usize::from));
-        match (threads > 1).then(|| rayon::ThreadPoolBuilder::new().num_threads(threads).build()) {
-            Some(Ok(pool)) => pool.install(|| batches.par_iter().map(synapses).collect()),
-            _ => batches.iter().map(synapses).collect(),
-        }
+        snapshot: Option<&Snapshot>,
+        neurons: &[Range<NeuronId>],
+    ) -> Result<Vec<NeuronStates>, WeightsError> {
+        Ok(match snapshot {
+            Some(snapshot) => snapshot.load(neurons)?,
+            None => self.store.load_state(self.log, neurons).await?.states,
+        })
     }
 }

@@ -6,14 +6,16 @@
 mod error;
 mod filter;
 mod last_commit;
+mod making;
 mod over_time;
 mod snapshot;
 
-use ranvier_model::{Network, Synapse};
+use ranvier_engine::BuildError;
+use ranvier_model::{Network, SynapseVariable};
 use ranvier_store::{LogSummary, Store};
 
 pub use self::error::WeightsError;
-use self::filter::NeuronSet;
+use self::filter::ChosenEnds;
 pub use self::filter::SynapseFilter;
 pub use self::over_time::Histograms;
 
@@ -22,10 +24,9 @@ pub struct WeightReader<'a> {
     store: &'a Store,
     log: &'a LogSummary,
     network: &'a Network,
-    /// Indices into the network's projections. There is at least one.
-    projections: Vec<usize>,
-    sources: NeuronSet,
-    targets: NeuronSet,
+    /// Indices into the network's projections, each with what is read of its synapses. There is at least one.
+    projections: Vec<(usize, SynapseVariable)>,
+    ends: ChosenEnds,
 }
 
 impl<'a> WeightReader<'a> {
@@ -36,12 +37,11 @@ impl<'a> WeightReader<'a> {
         network: &'a Network,
         filter: SynapseFilter,
     ) -> Result<Self, WeightsError> {
-        let (sources, targets) = (NeuronSet::new(filter.sources), NeuronSet::new(filter.targets));
-        let projections = filter::projections(network, filter.projection, &sources, &targets)?;
-        Ok(Self { store, log, network, projections, sources, targets })
-    }
-
-    fn is_chosen(&self, synapse: &Synapse) -> bool {
-        self.sources.contains(synapse.source) && self.targets.contains(synapse.target)
+        let [sources, targets] = [filter.sources, filter.targets].map(filter::NeuronSet::new);
+        let ends = ChosenEnds { sources, targets };
+        let indices = filter::projections(network, filter.projection, &ends)?;
+        let projections =
+            network.with_variable(&indices, filter.variable.as_deref().unwrap_or(SynapseVariable::WEIGHT));
+        Ok(Self { store, log, network, projections: projections.map_err(BuildError::from)?, ends })
     }
 }

@@ -5,11 +5,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ranvier_engine::BuildError;
-use ranvier_model::{Model, Network, Sample, Step, Synapse, WeightBins, WeightRecord};
+use ranvier_model::{Model, Network, Sample, Step, Synapse, SynapseVariable, WeightBins, WeightRecord};
 use ranvier_store::{Query, StoreError};
 
 use crate::filter::described;
+use crate::making::stretches;
 use crate::{WeightReader, WeightsError};
+
+/// Each thread makes about so many synapses at a time, to find the recorded ones among them.
+const SYNAPSES_A_BATCH: f64 = 3e6;
 
 /// How many weights lay in each bin, at each time.
 pub struct Histograms {
@@ -29,9 +33,9 @@ impl WeightReader<'_> {
         let records = self.records(&network, true)?;
         let bins = records[0].1.histogram.expect("these records are histograms");
         let mut counts = BTreeMap::new();
-        for (index, record, variable) in records {
+        for (index, record, number) in records {
             let first = self.network.populations[self.network.projections[index].source].neurons.start;
-            if !record.sources.indices().all(|source| self.sources.contains(first + source)) {
+            if !record.sources.indices().all(|source| self.ends.sources.contains(first + source)) {
                 let fix = "choose all of them here, or fewer in the record of a new run";
                 return Err(WeightsError::Refused(format!(
                     "a histogram does not tell its sources apart; {fix}"
@@ -42,7 +46,7 @@ impl WeightReader<'_> {
                 counts.entry(sample.step).or_insert_with(|| vec![0; bins.count as usize])[bin as usize] +=
                     synapses;
             };
-            self.read(&network, variable, &steps, count).await?;
+            self.read(&network, number, &steps, count).await?;
         }
         Ok(Histograms { bins, counts })
     }
@@ -55,16 +59,16 @@ impl WeightReader<'_> {
     ) -> Result<(Vec<Synapse>, BTreeMap<Step, Vec<f64>>), WeightsError> {
         let (mut synapses, mut weights) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let network = self.recording(&steps, false).await?;
-        for (index, record, variable) in self.records(&network, false)? {
+        for (index, record, number) in self.records(&network, false)? {
             let recorded = self.recorded_synapses(index, record)?;
             let mut next = recorded.iter().cycle();
             let keep = |sample: Sample| {
-                if next.next().is_some_and(|synapse| self.is_chosen(synapse)) {
+                if next.next().is_some_and(|synapse| self.ends.has(synapse)) {
                     weights.entry(sample.step).or_default().push(sample.value);
                 }
             };
-            self.read(&network, variable, &steps, keep).await?;
-            synapses.extend(recorded.into_iter().filter(|synapse| self.is_chosen(synapse)));
+            self.read(&network, number, &steps, keep).await?;
+            synapses.extend(recorded.into_iter().filter(|synapse| self.ends.has(synapse)));
         }
         // A union's records come one source population after the other.
         let mut order = Vec::from_iter(0..synapses.len());
@@ -80,8 +84,8 @@ impl WeightReader<'_> {
     pub async fn unnamed_traces(&self, steps: Range<Step>) -> Result<BTreeMap<Step, Vec<f64>>, WeightsError> {
         let mut weights = BTreeMap::<_, Vec<_>>::new();
         let network = self.recording(&steps, false).await?;
-        for (_, _, variable) in self.records(&network, false)? {
-            self.read(&network, variable, &steps, |sample| {
+        for (_, _, number) in self.records(&network, false)? {
+            self.read(&network, number, &steps, |sample| {
                 weights.entry(sample.step).or_default().push(sample.value)
             })
             .await?;
@@ -97,15 +101,22 @@ impl WeightReader<'_> {
         let is_recorded = |synapse: &Synapse| {
             record.sources.position(synapse.source - first_source).is_some()
                 && record.targets.position(synapse.target - first).is_some()
-                && self.targets.contains(synapse.target)
+                && self.ends.targets.contains(synapse.target)
         };
-        let mut recorded = Vec::new();
-        for batch in self.batches(&[index]) {
-            if !record.targets.positions(&(batch.start - first..batch.end - first)).is_empty() {
-                recorded
-                    .extend(self.synapses(index, &[batch], &[])?.into_iter().flatten().filter(is_recorded));
+        let (maker, only) = (self.maker()?, [(index, SynapseVariable::Weight)]);
+        let (mut batches, mut recorded) = (self.batches(&only, SYNAPSES_A_BATCH), Vec::new());
+        batches
+            .retain(|batch| !record.targets.positions(&(batch.start - first..batch.end - first)).is_empty());
+        for stretch in stretches(&batches) {
+            for tiled in maker.tile(&only, stretch) {
+                let lists = maker.map(stretch, |batch| {
+                    let all = maker.synapses(&tiled, batch, (0, &[]))?;
+                    Ok::<_, WeightsError>(Vec::from_iter(all.by_source().filter(is_recorded)))
+                });
+                lists.into_iter().try_for_each(|list| list.map(|list| recorded.extend(list)))?;
             }
         }
+        recorded.sort_by_key(|synapse| synapse.target);
         Ok(recorded)
     }
 
@@ -144,7 +155,8 @@ impl WeightReader<'_> {
         are_histograms: bool,
     ) -> impl Iterator<Item = NumberedRecord<'n>> {
         network.weight_records().filter(move |(index, record, _)| {
-            self.projections.contains(index) && record.histogram.is_some() == are_histograms
+            self.projections.contains(&(*index, record.variable))
+                && record.histogram.is_some() == are_histograms
         })
     }
 
@@ -157,6 +169,11 @@ impl WeightReader<'_> {
         let records: Vec<_> = self.chosen_records(network, are_histograms).collect();
         let projections = || records.iter().map(|&(index, ..)| &self.network.projections[index]);
         let key = if are_histograms { "histogram" } else { "weights" };
+        let (index, variable) = self.projections[0];
+        let key = match self.network.projections[index].variable_name(variable) {
+            SynapseVariable::WEIGHT => key.to_owned(),
+            name => format!("{key} with the variable {name:?}"),
+        };
         match projections().next() {
             None => Err(format!(
                 "none of these projections has a record.{key}; give it one, and run the model again"
@@ -173,14 +190,14 @@ impl WeightReader<'_> {
     async fn read(
         &self,
         network: &Network,
-        variable: usize,
+        number: usize,
         steps: &Range<Step>,
         mut take: impl FnMut(Sample),
     ) -> Result<(), WeightsError> {
-        let (steps, neurons) = (steps.start.saturating_add(1)..=steps.end, Some(self.targets.0.clone()));
+        let (steps, neurons) = (steps.start.saturating_add(1)..=steps.end, Some(self.ends.targets.0.clone()));
         let query = Query { steps, neurons, follow: false };
-        let name = network.sample_names().nth(variable).expect("it is the number of a record");
-        let mut reader = self.store.read(self.log.clone(), &query).of_variable(&name, variable);
+        let name = network.sample_names().nth(number).expect("it is the number of a record");
+        let mut reader = self.store.read(self.log.clone(), &query).of_variable(&name, number);
         while let Some(batch) = reader.next_batch().await? {
             batch.events.into_iter().for_each(&mut take);
         }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use ranvier_engine::is_column_of;
 use ranvier_model::{NeuronId, NeuronStates, Step};
 use ranvier_store::{LogSummary, StateReader, Store, StoreError};
 
@@ -30,17 +31,17 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// Copies the named `columns` of some `neurons` from the last commit of `log`, or from a later one.
+    /// Copies the columns of some `projections` onto some `neurons` from the last commit of `log`, or from a later one.
     pub async fn take(
         store: &Store,
         mut log: LogSummary,
         neurons: &[Range<NeuronId>],
-        columns: &[String],
+        projections: &[usize],
     ) -> Result<Self, WeightsError> {
         let (began, mut tries) = (Instant::now(), 0);
         loop {
             tries += 1;
-            match Self::try_take(store, &log, neurons, columns).await {
+            match Self::try_take(store, &log, neurons, projections).await {
                 Err(WeightsError::Store(StoreError::Superseded(_))) => store.refresh(&mut log).await?,
                 outcome => return outcome,
             };
@@ -57,14 +58,14 @@ impl Snapshot {
         store: &Store,
         log: &LogSummary,
         neurons: &[Range<NeuronId>],
-        columns: &[String],
+        projections: &[usize],
     ) -> Result<Self, WeightsError> {
         let mut snapshot = Self { step: log.committed(), file: tempfile::tempfile()?, pieces: Vec::new() };
         let Some(mut reader) = StateReader::of_last_commit(log, neurons) else { return Ok(snapshot) };
         while !reader.is_finished() {
             let states = reader.next(store, BYTES_AT_ONCE, &[]).await?.into_iter().flat_map(|it| it.states);
             for mut states in states.filter(|states| !states.is_supplement()) {
-                states.columns.retain(|column| columns.contains(&column.name));
+                states.columns.retain(|column| projections.iter().any(|&index| is_column_of(index, column)));
                 snapshot.append(&states)?;
             }
         }

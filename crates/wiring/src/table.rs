@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step};
+use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step, Synapse};
 use ranvier_simd::hints;
 
 use self::sorting::SortedRows;
@@ -136,6 +136,13 @@ impl SynapseTable {
     #[inline(always)]
     pub fn delay_steps(&self, synapse: usize) -> Step {
         self.least_delay + self.extra_delay(synapse)
+    }
+
+    /// The synapse with this `number`, which is in the row of this `source`.
+    #[inline(always)]
+    pub fn synapse(&self, source: NeuronId, number: usize, weight: f64) -> Synapse {
+        let target = self.neurons.start + self.place(number) as NeuronId;
+        Synapse { source, target, weight, delay_steps: self.delay_steps(number) }
     }
 
     /// For each synapse, its place and then its extra delay, or only its place if they all have one delay.

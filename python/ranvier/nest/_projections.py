@@ -136,9 +136,8 @@ class Projections:
 
     def choice(self, number: int, sources: Ints | None = None, targets: Ints | None = None) -> Any:
         """Name to the ranks the synapses of a projection between these nodes. `None` is all."""
-        return [number], *(
-            None if it is None else ranges(self._placement.numbers(it)) for it in (sources, targets)
-        )
+        ends = (None if it is None else ranges(self._placement.numbers(it)) for it in (sources, targets))
+        return [number], *ends, "w"
 
     def _model_keys(self, kind: Kind) -> Tree:
         """Return all that a projection says of its synapse model."""

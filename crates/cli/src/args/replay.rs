@@ -12,7 +12,8 @@ use super::values::positive;
 pub struct ReplayArgs {
     #[command(flatten)]
     pub selection: SelectionArgs,
-    /// A variable such as V_m, or `weights` for the synapses onto these neurons that learn or are listed
+    /// A variable such as V_m, or `weights` for the synapses onto these neurons that learn or are listed, or
+    /// `weights.NAME` for another variable of theirs
     pub variable: String,
     /// The time between two samples [default: every step, and for weights only the last]
     #[arg(long, value_name = "MS", value_parser = positive)]

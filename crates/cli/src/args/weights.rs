@@ -22,6 +22,9 @@ pub struct WeightsArgs {
     /// Only those of the projection at this place in the model, from 0
     #[arg(long, value_name = "N")]
     pub projection: Option<usize>,
+    /// A variable of the synapses' equations, in the place of the weight
+    #[arg(long, value_name = "NAME")]
+    pub variable: Option<String>,
     /// Write them to a Parquet file instead
     #[arg(long, value_name = "FILE")]
     pub out: Option<PathBuf>,

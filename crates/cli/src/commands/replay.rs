@@ -14,10 +14,12 @@ pub async fn replay(args: ReplayArgs) -> Result<Exit> {
     let store = Store::open(&args.selection.store)?.expecting(args.selection.run_id);
     let history = store.existing_history().await?;
     let query = args.selection.query(history.header(), false)?;
-    let (subject, columns) = if args.variable == "weights" {
+    let variable = args.variable.strip_prefix("weights.").map(str::to_owned);
+    let (subject, columns) = if args.variable == "weights" || variable.is_some() {
+        let columns = format!("step,source,target,{}", super::weights::column_of(variable.as_deref()));
         let sources = args.source.iter().map(|name| neurons(name, history.header(), false));
         let sources = Some(sources.collect::<Result<Vec<_>>>()?.concat()).filter(|all| !all.is_empty());
-        (ReplaySubject::Weights { sources, projection: args.projection }, "step,source,target,weight".into())
+        (ReplaySubject::Weights { sources, projection: args.projection, variable }, columns)
     } else {
         ensure!(
             args.source.is_empty() && args.projection.is_none(),

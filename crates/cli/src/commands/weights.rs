@@ -4,9 +4,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use ranvier_engine::synapse_digest;
 use ranvier_export::{AtomicFile, FileFormat, SynapseWriter};
-use ranvier_model::{Digest, Step, Synapse, TimeGrid};
+use ranvier_model::{Step, Synapse, SynapseVariable, TimeGrid};
 use ranvier_run::{ModelSource, is_finished};
 use ranvier_store::Store;
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
@@ -30,7 +29,9 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
         projection: args.projection,
         sources: chosen(&args.source)?,
         targets: chosen(&args.target)?,
+        variable: args.variable.clone(),
     };
+    let column = &column_of(args.variable.as_deref());
     let weights = WeightReader::new(&store, &log, &network, filter)?;
     let steps =
         grid.last_step_by(args.from.unwrap_or(0.0))..args.to.map_or(Step::MAX, |ms| grid.last_step_by(ms));
@@ -45,12 +46,12 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     if let Some(file) = &args.out {
         let latest = args.no_later_than.map_or(Step::MAX, |ms| grid.last_step_by(ms));
         return unless_interrupted(async {
-            export(&weights, is_finished, grid, latest, file).await.map(tell_commit)
+            export(&weights, is_finished, grid, latest, file, column).await.map(tell_commit)
         })
         .await;
     } else if args.traces {
         let (synapses, traces) = weights.traces(steps).await?;
-        let mut csv = Csv::new("step,source,target,weight")?;
+        let mut csv = Csv::new(&format!("step,source,target,{column}"))?;
         for (step, weights) in traces {
             synapses
                 .iter()
@@ -69,15 +70,11 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
         }
         out.flush()?;
     } else if args.digest {
-        let mut digest = Digest::default();
-        let add = |_, synapses: Vec<Synapse>| {
-            digest = digest + synapses.iter().map(synapse_digest).sum();
-            anyhow::Ok(())
-        };
-        tell_commit(weights.for_each(is_finished, add).await?);
+        let (digest, step) = weights.digest(is_finished).await?;
+        tell_commit(step);
         writeln!(io::stdout(), "{digest}")?;
     } else {
-        let mut csv = Csv::new("source,target,weight,delay")?;
+        let mut csv = Csv::new(&format!("source,target,{column},delay"))?;
         let mut row = |it: Synapse| csv.row([it.source, it.target], &[it.weight, grid.ms(it.delay_steps)]);
         let step = weights
             .for_each(is_finished, |_, synapses| anyhow::Ok(synapses.into_iter().try_for_each(&mut row)?))
@@ -88,6 +85,15 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
+/// The name of the column for a `variable` of synapses. It differs from those of the other columns.
+pub fn column_of(variable: Option<&str>) -> String {
+    match variable {
+        None | Some(SynapseVariable::WEIGHT) => "weight".to_owned(),
+        Some(name @ ("step" | "source" | "target" | "delay" | "projection")) => format!("variable_{name}"),
+        Some(name) => name.to_owned(),
+    }
+}
+
 /// Gives the step whose weights it wrote.
 async fn export(
     weights: &WeightReader<'_>,
@@ -95,13 +101,14 @@ async fn export(
     grid: TimeGrid,
     latest: Step,
     file: &Path,
+    column: &str,
 ) -> Result<Step> {
     ensure!(
         matches!(FileFormat::of(file), Ok(FileFormat::Parquet)),
         "weights are written as Parquet; end the name in .parquet"
     );
     let output = AtomicFile::of(file)?;
-    let mut writer = SynapseWriter::new(&output, grid)?;
+    let mut writer = SynapseWriter::new(&output, grid, column)?;
     let step = weights
         .for_each(is_finished, |projection, synapses| anyhow::Ok(writer.write(projection, &synapses)?))
         .await?;

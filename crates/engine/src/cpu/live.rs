@@ -149,15 +149,12 @@ impl CpuEngine {
             self.rebuild(Keep::EventsInFlight)?;
         }
         let (shared, mut answer) = (self.scheduler.read(), Vec::new());
-        for ChosenPair { projection: index, sources, targets } in &chosen {
+        for pair @ ChosenPair { projection: index, sources, targets, .. } in &chosen {
             let projection = &self.network.projections[*index];
             let (first, span) = (self.network.populations[projection.target].neurons.start, targets.span());
             for block in holding(&shared.blocks, &(first + span.start..first + span.end)) {
                 let mut state = block.state();
-                let plastic = state
-                    .ordered
-                    .iter_mut()
-                    .flat_map(|input| input.list(*index, sources, targets, self.step));
+                let plastic = state.ordered.iter_mut().flat_map(|input| input.list(pair, self.step));
                 let listed = block.projections.iter().flat_map(|wired| wired.list(*index, sources, targets));
                 answer.extend(plastic.chain(listed).map(|synapse| (projection.number as u32, synapse)));
             }

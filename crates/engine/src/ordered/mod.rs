@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ranvier_model::{
-    ModelError, Network, NeuronId, NeuronStates, Sample, Spike, StateColumn, Step, Synapse, SynapseModel,
-    View, WeightAssignment,
+    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Sample, Spike, StateColumn, Step, Synapse,
+    SynapseModel, WeightAssignment,
 };
 
 use ranvier_wiring::Listing;
@@ -27,7 +27,7 @@ pub use self::sizes::{
 };
 use self::stdp::{ReadVariable, StdpInput, StdpScratch};
 pub use self::stdp::{
-    SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SourceTraces, Synapses, saved_synapses, weights_column,
+    SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses, is_column_of,
 };
 use self::tsodyks::TsodyksInput;
 use crate::delivery::SpikeHistory;
@@ -51,9 +51,9 @@ pub trait OrderedInput: Send {
     /// Takes one more assignment for a projection, if that is its own. It is for the last step that has been taken.
     fn assign(&mut self, _projection: usize, _assignment: &WeightAssignment) {}
 
-    /// Its synapses of a projection from some `sources` onto some `targets`, with the weights that they have after the step `now` and its
-    /// assignments. Those of one pair of neurons are by delay and initial weight.
-    fn list(&mut self, _projection: usize, _sources: &View, _targets: &View, _now: Step) -> Vec<Synapse> {
+    /// Those of the `chosen` synapses that it has, with their variable as it is after the step `now` and its assignments.
+    /// Those of one pair of neurons are by delay and initial weight.
+    fn list(&mut self, _chosen: &ChosenPair, _now: Step) -> Vec<Synapse> {
         Vec::new()
     }
 

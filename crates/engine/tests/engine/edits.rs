@@ -119,10 +119,12 @@ impl Dice {
     fn synapses(&mut self, network: &Network) -> SynapseChoice {
         let own = network.projections.iter().filter(|it| it.has_own_weights() && self.one_in(2));
         let projections = Some(own.map(|it| it.number).collect());
+        let names = Vec::from_iter(network.projections.iter().flat_map(|it| it.variable_names()));
+        let variable = self.pick(&names).map(str::to_owned);
         let mut ranges = || -> Option<Vec<Range<u32>>> {
             Some(self.neurons(network.neuron_count() as usize)?.into_iter().map(|it| it..it + 1).collect())
         };
-        SynapseChoice { projections, sources: ranges(), targets: ranges() }
+        SynapseChoice { projections, sources: ranges(), targets: ranges(), variable }
     }
 
     /// One that is mostly valid after the step `now`. It may `read` the network for that.

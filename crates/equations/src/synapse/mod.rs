@@ -88,6 +88,8 @@ pub struct CompiledSynapse {
     pub post_update: Option<Routine>,
     /// Its [`Slot::Result`] is 1 if the target has an event.
     pub post_event: Option<Routine>,
+    /// An event at which nothing happens.
+    pub idle: Routine,
     /// `None` unless `w` has a derivative.
     pub drifting: Option<DriftingWeight>,
 }
@@ -120,8 +122,6 @@ pub struct DriftingWeight {
     pub show: Routine,
     /// Its result is the `w` from which that weight would follow if the synapse had been learning. That is `w` itself if it has.
     pub as_if_learning: Routine,
-    /// An event at which nothing happens.
-    pub idle: Routine,
 }
 
 impl SynapseDefinition {
@@ -223,11 +223,9 @@ impl SynapseDefinition {
             let gain = model.scope.graph.subtract(learnt[weight], start[weight]);
             let earlier =
                 if is_learning { start[weight] } else { model.scope.graph.subtract(start[weight], gain) };
-            let idle = model.updates(&advanced);
             Ok(DriftingWeight {
                 show: model.routine(origin, vec![(Slot::Result, advanced[weight])])?,
                 as_if_learning: model.routine(origin, vec![(Slot::Result, earlier)])?,
-                idle: model.routine(origin, idle)?,
             })
         });
         let fixed =
@@ -236,7 +234,9 @@ impl SynapseDefinition {
             fixed.contains(&place.part)
                 && !(place.part == DefinitionPart::Field("post_update") && name.ends_with(OF_TARGET))
         });
+        let idle = model.updates(&advanced);
         Ok(CompiledSynapse {
+            idle: model.routine(origin, idle)?,
             drifting: drifting.transpose()?,
             variables: model.variables.iter().map(|it| it.name.clone()).collect(),
             weight,

@@ -55,8 +55,10 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
         (projection["synapse_model"], projection["params"]) = (learning.rule.into(), params);
         projection["learning"] = learning.is_on.into();
         if learning.is_recorded {
-            projection["record"] = json!({
-                "weights": {"targets": {"step": 7}, "interval": 20}, "histogram": {"interval": 30, "bins": 5}});
+            let other = OF_EQUATIONS.into_iter().zip(["c", "pre", "x", "a"]).find(|it| it.0 == learning.rule);
+            let record = |variable| json!({"variable": variable, "targets": {"step": 7}, "interval": 20});
+            let records = Vec::from_iter(["w"].into_iter().chain(other.map(|it| it.1)).map(record));
+            projection["record"] = json!({"weights": records, "histogram": {"interval": 30, "bins": 5}});
         }
         let (steps, variant) = (network.delay_steps(&pairs[0]), learning.variant);
         match variant % 5 {

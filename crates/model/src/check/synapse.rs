@@ -11,8 +11,8 @@ use super::{short_term, time};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, Network, Stdp, StdpRule, Step, SynapseModel, TraceRule, Value, View, WeightBins, WeightRecord,
-    library, schema,
+    Dynamics, Network, Stdp, StdpRule, Step, SynapseModel, SynapseVariable, TraceRule, Value, View,
+    WeightBins, WeightRecord, library, schema,
 };
 
 /// Under a rule without a bound, a weight has run away once it is this many times the heaviest initial one.
@@ -213,12 +213,21 @@ fn stdp(
         );
     }
     node.optional("record", |record| record.table(schema::WEIGHT_RECORDS))?;
-    for (kind, table) in node.entries_of("record")? {
-        // The bound of a rule that has none lies far above the weights, which would all fall in the first bin.
-        let range = if is_bounded || heaviest == 0.0 { (min, max) } else { (0.0, 2.0 * heaviest) };
-        stdp.records.push(weight_record(table, (kind == "histogram").then_some(range), network, ends)?);
+    // The bound of a rule that has none lies far above the weights, which would all fall in the first bin.
+    let range = if is_bounded || heaviest == 0.0 { (min, max) } else { (0.0, 2.0 * heaviest) };
+    let key = |record: &WeightRecord| (record.histogram.is_some(), record.variable);
+    for (kind, tables) in node.entries_of("record")? {
+        for table in if tables.json.is_array() { tables.each(Ok)? } else { vec![tables] } {
+            let record =
+                weight_record(table, &stdp.rule, (kind == "histogram").then_some(range), network, ends)?;
+            if stdp.records.iter().any(|earlier| key(earlier) == key(&record)) {
+                return table
+                    .refuse("this variable has such a record already", "choose all its synapses in one");
+            }
+            stdp.records.push(record);
+        }
     }
-    stdp.records.sort_by_key(|record| record.histogram.is_some());
+    stdp.records.sort_by_key(key);
     Ok(stdp)
 }
 
@@ -245,9 +254,16 @@ fn number(node: Node, allowed: Allowed, network: &Network) -> Result<f64> {
     node.number_that(|x| holds(x) && x.abs() <= LARGEST, wanted)
 }
 
-/// It is a histogram if it has a `default_range` for its bins.
+/// The `variable` of a `table`, among those with these `names`. By default it is the weight.
+pub(super) fn variable(table: Node, names: &[&str]) -> Result<SynapseVariable> {
+    let named = |name: Node| SynapseVariable::among(names, name.text()?).map_err(|error| name.blame(error));
+    Ok(table.optional("variable", named)?.unwrap_or(SynapseVariable::Weight))
+}
+
+/// It is a histogram if it has a `default_range` for bins of weights.
 fn weight_record(
     table: Node,
+    rule: &StdpRule,
     default_range: Option<(f64, f64)>,
     network: &Network,
     [source, target]: [usize; 2],
@@ -257,10 +273,14 @@ fn weight_record(
         let whole = Whole::of(&network.populations[population]);
         Ok(table.optional(key, |it| view::view(it, whole))?.unwrap_or(View::slice(0..whole.size, 1)))
     };
+    let variable = variable(table, &rule.variable_names())?;
     let bins = |(min, max)| {
         let weight =
             |node: Node| node.number_that(|x| x.abs() <= LARGEST, &format!("a weight within ±{LARGEST:e}"));
-        let edge = |key, default| Ok(table.optional(key, weight)?.unwrap_or(default));
+        let edge = |key, default| match variable {
+            SynapseVariable::Weight => Ok(table.optional(key, weight)?.unwrap_or(default)),
+            SynapseVariable::Other(_) => weight(table.require(key)?),
+        };
         let count = table.optional("bins", |bins| bins.whole(1..=MOST_BINS))?.unwrap_or(DEFAULT_BINS) as u32;
         match (edge("min", min)?, edge("max", max)?) {
             (min, max) if min < max => Ok(WeightBins { min, max, count }),
@@ -271,6 +291,7 @@ fn weight_record(
     };
     let interval_steps = table.optional("interval", |interval| time::interval_steps(interval, network))?;
     Ok(WeightRecord {
+        variable,
         sources: part("sources", source)?,
         targets: part("targets", target)?,
         interval_steps: interval_steps.unwrap_or(network.round_to_steps(DEFAULT_RECORD_INTERVAL_MS).max(1)),

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use super::Assembly;
 use super::receptor::possible_weights;
 use super::receptor::receptor;
+use super::synapse::variable;
 use super::value::{LARGEST, by_neuron};
 use crate::error::Result;
 use crate::node::Node;
@@ -40,8 +41,9 @@ pub(super) fn assign(
                     onto.own().map(|position| lists[position as usize].clone()).collect(),
                 ),
             };
-            let own =
-                WeightAssignment { step, sources: from.view.clone(), targets: onto.view.clone(), weights };
+            let (sources, targets) = (from.view.clone(), onto.view.clone());
+            let variable = variable(entry, &pair.variable_names())?;
+            let own = WeightAssignment { step, sources, targets, variable, weights };
             own.check(pair).map_err(|error| entry.blame(error))?;
             pair.assignments.push(own);
             is_used = true;

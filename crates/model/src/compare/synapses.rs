@@ -3,7 +3,9 @@
 use ranvier_equations::SynapseDefinition;
 
 use super::{Aspect, FactList, end_text, joined, with_stream};
-use crate::{Network, Projection, StdpRule, SynapseEquations, SynapseModel, TraceRule, WeightRecord};
+use crate::{
+    Network, Projection, StdpRule, SynapseEquations, SynapseModel, SynapseVariable, TraceRule, WeightRecord,
+};
 
 impl FactList {
     /// The synapse model of one projection of the model file, which joins these `pairs` of populations.
@@ -45,13 +47,20 @@ impl FactList {
         // Each pair of populations has records of its own, with the neurons that it has of those that were chosen.
         let records = pairs.iter().filter_map(|pair| Some((pair, pair.stdp()?))).flat_map(|(pair, stdp)| {
             let [source, target] = [pair.source, pair.target].map(|index| &network.populations[index].name);
-            stdp.records.iter().map(move |WeightRecord { sources, targets, interval_steps, histogram }| {
-                let what = histogram.map_or("weights".to_owned(), |it| {
-                    format!("{} bins from {} to {}", it.count, it.min, it.max)
-                });
-                let interval_ms = network.time_ms(*interval_steps);
-                format!("{what} of {source}{sources}->{target}{targets} every {interval_ms} ms")
-            })
+            stdp.records.iter().map(
+                move |WeightRecord { variable, sources, targets, interval_steps, histogram }| {
+                    let what = histogram.map_or("weights".to_owned(), |it| {
+                        format!("{} bins from {} to {}", it.count, it.min, it.max)
+                    });
+                    let what = match pair.variable_name(*variable) {
+                        SynapseVariable::WEIGHT => what,
+                        name if histogram.is_some() => format!("{name} in {what}"),
+                        name => format!("the variable {name}"),
+                    };
+                    let interval_ms = network.time_ms(*interval_steps);
+                    format!("{what} of {source}{sources}->{target}{targets} every {interval_ms} ms")
+                },
+            )
         });
         self.add(Aspect::Recording, "record", joined(records, " and "));
     }

@@ -76,6 +76,8 @@ pub struct SynapseChoice {
     pub sources: Option<Vec<Range<NeuronId>>>,
     /// Likewise.
     pub targets: Option<Vec<Range<NeuronId>>>,
+    /// A variable that stands in the place of their weight. Those that lack it are left out.
+    pub variable: Option<String>,
 }
 
 impl Edit {

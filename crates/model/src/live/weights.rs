@@ -10,8 +10,8 @@ use super::{Edit, SynapseChoice};
 use crate::check::{LARGEST, possible_weights};
 use crate::error::{ModelError, Result};
 use crate::{
-    AssignedWeights, Dynamics, Network, NeuronId, NeuronValue, Receptor, Step, Synapse, Value, View,
-    WeightAssignment,
+    AssignedWeights, Dynamics, Network, NeuronId, NeuronValue, Receptor, Step, Synapse, SynapseVariable,
+    Value, View, WeightAssignment,
 };
 
 /// The share of one pair of populations in a [`SynapseChoice`].
@@ -22,6 +22,8 @@ pub struct ChosenPair {
     pub sources: View,
     /// Of the target population.
     pub targets: View,
+    /// What is read or set.
+    pub variable: SynapseVariable,
 }
 
 /// What an edit gives to the chosen synapses of one projection, unless it passes over those.
@@ -37,23 +39,26 @@ impl Network {
         }
         let [sources, targets] =
             [&choice.sources, &choice.targets].map(|ranges| self.parts(ranges.as_deref()));
-        let pairs = self.projections.iter().enumerate().filter(|it| !it.1.is_modulator()).filter_map(
-            |(index, projection)| {
-                choice
-                    .projections
-                    .as_ref()
-                    .is_none_or(|all| all.contains(&projection.number))
-                    .then_some(())?;
-                let (sources, targets) = (sources.get(&projection.source)?, targets.get(&projection.target)?);
-                let meets =
-                    |part: &View, own: &View| part.indices().any(|index| own.position(index).is_some());
-                let ends = self.ends(projection);
-                (meets(sources, &ends.sources.view) && meets(targets, &ends.targets.view)).then(|| {
-                    ChosenPair { projection: index, sources: sources.clone(), targets: targets.clone() }
+        let is_chosen = |&index: &usize| {
+            let projection = &self.projections[index];
+            let meets = |part: &View, own: &View| part.indices().any(|index| own.position(index).is_some());
+            let parts = sources.get(&projection.source).zip(targets.get(&projection.target));
+            !projection.is_modulator()
+                && choice.projections.as_ref().is_none_or(|all| all.contains(&projection.number))
+                && parts.is_some_and(|(sources, targets)| {
+                    let ends = self.ends(projection);
+                    meets(sources, &ends.sources.view) && meets(targets, &ends.targets.view)
                 })
-            },
-        );
-        Ok(pairs.collect())
+        };
+        let indices = Vec::from_iter((0..self.projections.len()).filter(is_chosen));
+        let pair = |(projection, variable): (usize, _)| ChosenPair {
+            projection,
+            sources: sources[&self.projections[projection].source].clone(),
+            targets: targets[&self.projections[projection].target].clone(),
+            variable,
+        };
+        let name = choice.variable.as_deref().unwrap_or(SynapseVariable::WEIGHT);
+        Ok(self.with_variable(&indices, name)?.into_iter().map(pair).collect())
     }
 
     /// By population, its neurons that lie in some `ranges`, or else all of them.
@@ -93,9 +98,10 @@ impl Network {
         let mut assignments = Vec::new();
         for chosen in self.chosen_synapses(choice)? {
             let Some(weights) = weights(&chosen) else { continue };
-            let new = WeightAssignment { step, sources: chosen.sources, targets: chosen.targets, weights };
-            new.check(&self.projections[chosen.projection])?;
-            assignments.push((chosen.projection, new));
+            let ChosenPair { projection, sources, targets, variable } = chosen;
+            let new = WeightAssignment { step, sources, targets, variable, weights };
+            new.check(&self.projections[projection])?;
+            assignments.push((projection, new));
         }
         Ok(assignments)
     }
@@ -177,7 +183,7 @@ impl Network {
 
     /// Adds the assignment of the projection with this `index` to the `model` that this network was made of.
     pub(super) fn write_assignment(&self, model: &mut Json, index: usize, assignment: &WeightAssignment) {
-        let (projection, WeightAssignment { step, sources, targets, weights }) =
+        let (projection, WeightAssignment { step, sources, targets, variable, weights }) =
             (&self.projections[index], assignment);
         let end = |population: usize, part: &View| match &self.populations[population] {
             whole if whole.neurons.len() == part.size() as usize => json!(whole.name),
@@ -189,6 +195,9 @@ impl Network {
             "targets": end(projection.target, targets),
             "this_run_only": true,
         });
+        if *variable != SynapseVariable::Weight {
+            entry["variable"] = json!(projection.variable_name(*variable));
+        }
         match weights {
             AssignedWeights::Same(weight) => entry["weight"] = json!(weight),
             AssignedWeights::Scaled(NeuronValue::Each(factors)) => entry["factor"] = json!(factors[..]),

@@ -1,9 +1,14 @@
 //! What a network's synapse models say of its projections.
 
+use std::collections::BTreeSet;
+
 use ranvier_random::{Key, Purpose};
 
 use super::{Network, Projection};
-use crate::{Stdp, StdpRule, SynapseEquations, SynapseModel, TraceRule, Tsodyks, Value, WeightRecord};
+use crate::error::{ModelError, Result};
+use crate::{
+    Stdp, StdpRule, SynapseEquations, SynapseModel, SynapseVariable, TraceRule, Tsodyks, Value, WeightRecord,
+};
 
 impl Projection {
     /// The key of its pairs, and of all values that have no stream of their own.
@@ -49,6 +54,24 @@ impl Projection {
         if let StdpRule::Equations(equations) = &self.stdp()?.rule { Some(equations) } else { None }
     }
 
+    /// The names of its synapses' variables.
+    pub fn variable_names(&self) -> Vec<&str> {
+        self.stdp().map_or(vec![SynapseVariable::WEIGHT], |stdp| stdp.rule.variable_names())
+    }
+
+    /// The variable of its synapses that has this `name`.
+    pub fn variable(&self, name: &str) -> Result<SynapseVariable> {
+        SynapseVariable::among(&self.variable_names(), name)
+    }
+
+    /// The name of one of those.
+    pub fn variable_name(&self, variable: SynapseVariable) -> &str {
+        match variable {
+            SynapseVariable::Weight => SynapseVariable::WEIGHT,
+            SynapseVariable::Other(nth) => self.variable_names()[nth],
+        }
+    }
+
     /// Whether it only brings a [modulator](SynapseModel::Modulator)'s spikes to its targets.
     pub fn is_modulator(&self) -> bool {
         self.synapse == SynapseModel::Modulator
@@ -79,6 +102,19 @@ impl Network {
         projection.is_modulator() || self.expected_synapses(projection) > 0.0
     }
 
+    /// Those of the projections with these `indices` whose synapses have a variable of this `name`, each with that variable.
+    /// It is an error if they all lack it.
+    pub fn with_variable(&self, indices: &[usize], name: &str) -> Result<Vec<(usize, SynapseVariable)>> {
+        let with = |&index: &usize| Some((index, self.projections[index].variable(name).ok()?));
+        let found = Vec::from_iter(indices.iter().filter_map(with));
+        if found.is_empty() && !indices.is_empty() {
+            let known =
+                BTreeSet::from_iter(indices.iter().flat_map(|&it| self.projections[it].variable_names()));
+            return Err(ModelError::unknown("variable of these synapses", name, &Vec::from_iter(known)));
+        }
+        Ok(found)
+    }
+
     /// Each record of weights, with the index of its projection and the number by which engines and stores know its
     /// samples. Those numbers follow the ones of the [`Network::recorded_variables`].
     pub fn weight_records(&self) -> impl Iterator<Item = (usize, &WeightRecord, usize)> {
@@ -93,10 +129,11 @@ impl Network {
     /// A name for the samples with each number. Unlike the number, it does not depend on what else is recorded.
     pub fn sample_names(&self) -> impl Iterator<Item = String> {
         let of_weights = self.weight_records().map(|(index, record, _)| {
-            format!(
-                "projections.{index}.{}",
-                if record.histogram.is_some() { "histogram" } else { "weights" }
-            )
+            let kind = if record.histogram.is_some() { "histogram" } else { "weights" };
+            match self.projections[index].variable_name(record.variable) {
+                SynapseVariable::WEIGHT => format!("projections.{index}.{kind}"),
+                name => format!("projections.{index}.{kind}.{name}"),
+            }
         });
         self.recorded_variables().into_iter().map(str::to_owned).chain(of_weights)
     }

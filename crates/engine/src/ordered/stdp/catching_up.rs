@@ -25,7 +25,7 @@ impl PlasticProjection {
     ) {
         let Rule::Equations(rule) = &self.rule else { return };
         scratch.common.rows.cover(runs.unwrap_or(std::slice::from_ref(&(0..self.synapses.weights.len()))));
-        let at = (now + self.synapses.axonal_steps).saturating_sub(self.synapses.lookahead);
+        let at = self.synapses.clock_after(now);
         self.synapses.take_event(
             rule,
             (event, at),
@@ -38,22 +38,6 @@ impl PlasticProjection {
     /// Whether its synapses catch up before their weights are read or set.
     pub(super) fn is_up_to_date_when_read(&self) -> bool {
         self.rule.equations().is_some_and(|rule| !rule.is_lazy)
-    }
-
-    /// Gives it the weights that are assigned after the step `now`.
-    pub(super) fn make_assignments(&mut self, now: Step, targets: &Targets, scratch: &mut StdpScratch) {
-        if self.assignments.next(now) != now {
-            return;
-        }
-        if self.is_up_to_date_when_read() {
-            self.visit(Event::Idle, now, None, targets, scratch);
-        }
-        let drifting = self.rule.equations().filter(|rule| rule.drifts()).map(|rule| rule.weight);
-        let weights = drifting.map_or(&mut self.synapses.weights, |number| &mut self.synapses.values[number]);
-        if let Err((neuron, counts)) = self.assignments.apply(now, &self.synapses.table, weights) {
-            let kind = crate::FaultKind::MiscountedWeights { projection: self.synapses.number, counts };
-            self.synapses.fault.get_or_insert((now + 1, neuron, kind));
-        }
     }
 }
 

@@ -34,8 +34,8 @@ mod traces;
 use std::ops::Range;
 
 use ranvier_model::{
-    ModelError, Network, NeuronId, NeuronStates, Receptor, Sample, Spike, StateColumn, Step, Synapse, View,
-    WeightAssignment,
+    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Receptor, Sample, Spike, StateColumn, Step,
+    Synapse, WeightAssignment,
 };
 use ranvier_wiring::Listing;
 
@@ -51,7 +51,7 @@ use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 pub use self::presynaptic::{SourceTraces, Synapses};
 pub use self::projection::StdpScratch;
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
-pub use self::saving::{SPIKE_BYTES, saved_synapses, weights_column};
+pub use self::saving::{SPIKE_BYTES, SavedSynapses, is_column_of};
 pub use self::target_variables::{ReadVariable, TargetVariables};
 use super::columns::ColumnNames;
 use super::pending::{self, PendingEvents};
@@ -240,12 +240,12 @@ impl OrderedInput for StdpInput {
         own.for_each(|projection| projection.assignments.add(assignment));
     }
 
-    fn list(&mut self, index: usize, sources: &View, targets: &View, now: Step) -> Vec<Synapse> {
-        self.catch_up();
-        let list = |it: &PlasticProjection| {
-            it.assignments.list(now, &it.synapses.table, &it.synapses.weights, sources, targets)
+    fn list(&mut self, chosen: &ChosenPair, now: Step) -> Vec<Synapse> {
+        let Some(nth) = self.projections.iter().position(|it| it.index == chosen.projection) else {
+            return Vec::new();
         };
-        self.projections.iter().find(|it| it.index == index).map(list).unwrap_or_default()
+        self.catch_up();
+        self.projections[nth].list(chosen, now)
     }
 
     fn follow(&mut self, step: Step, fired: &[Spike], read: &ReadVariable, scratch: &mut OrderedScratch) {
@@ -258,19 +258,7 @@ impl OrderedInput for StdpInput {
         }
         self.behind = self.projections[0].is_up_to_date_when_read().then_some(step);
         for projection in &mut self.projections {
-            for nth in 0..projection.probes.len() {
-                if self.behind.is_some() && projection.probes[nth].next(step) == step {
-                    let runs = projection.probes[nth].runs();
-                    projection.visit(Event::Read, step, Some(&runs), &self.targets.before(step + 1), scratch);
-                }
-                if step > 0 {
-                    projection.probes[nth].sample(
-                        step,
-                        &projection.synapses.table,
-                        &projection.synapses.weights,
-                    );
-                }
-            }
+            projection.sample(step, &self.targets.before(step + 1), scratch);
         }
     }
 
@@ -313,7 +301,7 @@ impl OrderedInput for StdpInput {
     fn take_samples(&mut self, samples: &mut [Vec<Sample>]) {
         let probes = self.projections.iter_mut().flat_map(|projection| &mut projection.probes);
         let filled = probes.filter(|probe| !probe.samples.is_empty());
-        filled.for_each(|probe| samples[probe.variable].append(&mut probe.samples));
+        filled.for_each(|probe| samples[probe.number].append(&mut probe.samples));
     }
 
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {

@@ -76,8 +76,8 @@ impl PlasticProjection {
             }
         };
         let records = network.weight_records().filter(|&(index, ..)| index == listing.index);
-        let probes = records.filter_map(|(_, record, variable)| {
-            WeightProbe::new(network, projection, record, variable, &synapses.table)
+        let probes = records.filter_map(|(_, record, number)| {
+            WeightProbe::new(network, projection, record, number, &synapses.table)
         });
         let frozen = rule.equations().filter(|it| it.drifts() && !stdp.is_learning);
         Ok(Self {

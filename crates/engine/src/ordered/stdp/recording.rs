@@ -1,32 +1,35 @@
-//! Weights over time. They are samples of their targets, and so reach the store in the same way as a voltage.
+//! Weights and other variables over time. They are samples of their targets, and so reach the store in the same way as a voltage.
 //!
 //! Chosen synapses give a sample each, in the order in which they are saved. A histogram gives a sample for each
 //! target and bin that has any synapses. So neither depends on how the targets are cut into blocks.
 
 use std::ops::Range;
 
-use ranvier_model::{Network, NeuronId, Projection, Sample, Step, WeightBins, WeightRecord};
+use ranvier_model::{Network, NeuronId, Projection, Sample, Step, SynapseVariable, WeightBins, WeightRecord};
 use ranvier_wiring::SynapseTable;
+
+use super::batch::Targets;
+use super::equations::Event;
+use super::projection::{PlasticProjection, StdpScratch};
+
+/// The values of at most so many synapses are worked out at a time, so that they stay in the cache.
+const MOST_AT_ONCE: usize = 4096;
 
 pub struct WeightProbe {
     /// The number by which the store knows its samples.
-    pub variable: usize,
+    pub number: usize,
     /// In order, until the engine takes them.
     pub samples: Vec<Sample>,
+    variable: SynapseVariable,
     interval: Step,
-    chosen: ChosenSynapses,
-}
-
-enum ChosenSynapses {
-    /// Their numbers, in the order of their samples.
-    OneByOne(Vec<usize>),
-    Histogram {
-        bins: WeightBins,
-        /// Their numbers.
-        runs: Vec<Range<u32>>,
-        /// By place, which of the chosen targets that is.
-        places: Vec<Option<u16>>,
-    },
+    histogram: Option<WeightBins>,
+    /// The numbers of its synapses, in groups of at most [`MOST_AT_ONCE`].
+    groups: Vec<Vec<Range<usize>>>,
+    /// Each target that has any of them, with the places of its values or of its bins among all of one step.
+    targets: Vec<(NeuronId, Range<u32>)>,
+    /// By the place of a target from the `first_place` on, the first of those.
+    starts: Vec<u32>,
+    first_place: usize,
 }
 
 impl WeightProbe {
@@ -35,7 +38,7 @@ impl WeightProbe {
         network: &Network,
         projection: &Projection,
         record: &WeightRecord,
-        variable: usize,
+        number: usize,
         table: &SynapseTable,
     ) -> Option<Self> {
         let [first_source, first_target] =
@@ -46,31 +49,41 @@ impl WeightProbe {
         // Rows are ordered by target, so only their parts between the first and the last chosen target are looked at.
         let first_place = has_target.iter().position(|&it| it)?;
         let end_place = has_target.iter().rposition(|&it| it)? + 1;
-        let runs = table
+        let rows = table
             .rows_onto(first_place..end_place)
-            .filter(|&(source, _)| record.sources.position(source - first_source).is_some())
-            .map(|(_, synapses)| synapses);
-        let mut synapses = runs.flatten().filter(|&it| has_target[table.place(it)]).peekable();
-        synapses.peek()?;
-        let chosen = match record.histogram {
-            Some(bins) => {
-                let (mut runs, mut numbers) = (Vec::<Range<u32>>::new(), 0..);
-                for synapse in synapses.map(|it| it as u32) {
-                    match runs.last_mut() {
-                        Some(run) if run.end == synapse => run.end += 1,
-                        _ => runs.push(synapse..synapse + 1),
-                    }
-                }
-                let places = has_target.iter().map(|&is_chosen| is_chosen.then(|| numbers.next()).flatten());
-                ChosenSynapses::Histogram { bins, runs, places: places.collect() }
+            .filter(|&(source, _)| record.sources.position(source - first_source).is_some());
+        let synapses = rows.flat_map(|(_, synapses)| synapses).filter(|&it| has_target[table.place(it)]);
+        let (mut groups, mut starts) = (Vec::<Vec<Range<usize>>>::new(), vec![0; end_place - first_place]);
+        for (nth, synapse) in synapses.enumerate() {
+            groups.resize_with(nth / MOST_AT_ONCE + 1, Vec::new);
+            let runs = &mut groups[nth / MOST_AT_ONCE];
+            match runs.last_mut() {
+                Some(run) if run.end == synapse => run.end += 1,
+                _ => runs.push(synapse..synapse + 1),
             }
-            None => {
-                let mut synapses = Vec::from_iter(synapses);
-                synapses.sort_by_key(|&synapse| table.place(synapse));
-                ChosenSynapses::OneByOne(synapses)
-            }
-        };
-        Some(Self { variable, samples: Vec::new(), interval: record.interval_steps, chosen })
+            starts[table.place(synapse) - first_place] += 1;
+        }
+        let (mut targets, mut end) = (Vec::new(), 0);
+        for (neuron, start) in
+            (table.neurons.start + first_place as NeuronId..).zip(&mut starts).filter(|it| *it.1 > 0)
+        {
+            let len = record.histogram.map_or(*start, |bins| bins.count);
+            (*start, end) = (end, end + len);
+            targets.push((neuron, *start..end));
+        }
+        let &WeightRecord { variable, interval_steps: interval, histogram, .. } = record;
+        let samples = Vec::new();
+        (end > 0).then_some(Self {
+            number,
+            samples,
+            variable,
+            interval,
+            histogram,
+            groups,
+            targets,
+            starts,
+            first_place,
+        })
     }
 
     /// The first step from `step` on after which it takes samples.
@@ -78,41 +91,65 @@ impl WeightProbe {
         step.checked_next_multiple_of(self.interval).unwrap_or(Step::MAX)
     }
 
-    /// The numbers of its synapses.
-    pub fn runs(&self) -> Vec<Range<usize>> {
-        match &self.chosen {
-            ChosenSynapses::OneByOne(synapses) => synapses.iter().map(|&it| it..it + 1).collect(),
-            ChosenSynapses::Histogram { runs, .. } => {
-                runs.iter().map(|run| run.start as usize..run.end as usize).collect()
+    /// Shows `visit` the value of each of its synapses after this `step`, with the index of its target in the `starts`.
+    fn visit(&self, projection: &PlasticProjection, step: Step, mut visit: impl FnMut(usize, f64)) {
+        for runs in &self.groups {
+            let values = projection.values(self.variable, step, runs.iter().cloned().flatten());
+            let mut values = values.into_iter();
+            for run in runs {
+                for (synapse, value) in run.clone().zip(&mut values) {
+                    visit(projection.synapses.table.place(synapse) - self.first_place, value);
+                }
             }
         }
     }
 
-    /// Takes its samples, if they are due after `step`.
-    pub fn sample(&mut self, step: Step, table: &SynapseTable, weights: &[f64]) {
-        if !step.is_multiple_of(self.interval) {
+    /// Takes its samples of a `projection` after this `step`.
+    fn sample(&mut self, projection: &PlasticProjection, step: Step) {
+        let len = self.targets.last().map_or(0, |(_, places)| places.end as usize);
+        let own = |places: &Range<u32>| places.start as usize..places.end as usize;
+        if let Some(bins) = self.histogram {
+            let mut counts = vec![0; len];
+            self.visit(projection, step, |nth, value| {
+                counts[(self.starts[nth] + bins.of(value)) as usize] += 1
+            });
+            for &(neuron, ref places) in &self.targets {
+                let filled = (0..).zip(&counts[own(places)]).filter(|(_, count)| **count > 0);
+                self.samples.extend(filled.map(|(bin, &count)| Sample {
+                    step,
+                    neuron,
+                    value: bins.sample(bin, count),
+                }));
+            }
+        } else {
+            let (mut values, mut next) = (vec![0.0; len], self.starts.clone());
+            self.visit(projection, step, |nth, value| {
+                values[next[nth] as usize] = value;
+                next[nth] += 1;
+            });
+            for &(neuron, ref places) in &self.targets {
+                self.samples.extend(values[own(places)].iter().map(|&value| Sample { step, neuron, value }));
+            }
+        }
+    }
+}
+
+impl PlasticProjection {
+    /// Takes the samples that are due after this `step`.
+    pub(super) fn sample(&mut self, step: Step, targets: &Targets, scratch: &mut StdpScratch) {
+        if step == 0 || self.probes.iter().all(|probe| probe.next(step) > step) {
             return;
         }
-        let sample =
-            |place: usize, value| Sample { step, neuron: table.neurons.start + place as NeuronId, value };
-        match &self.chosen {
-            ChosenSynapses::OneByOne(synapses) => {
-                self.samples.extend(synapses.iter().map(|&it| sample(table.place(it), weights[it])));
+        let mut probes = std::mem::take(&mut self.probes);
+        for probe in probes.iter_mut().filter(|probe| probe.next(step) == step) {
+            if self.is_up_to_date_when_read() {
+                probe
+                    .groups
+                    .iter()
+                    .for_each(|runs| self.visit(Event::Read, step, Some(runs), targets, scratch));
             }
-            ChosenSynapses::Histogram { bins, runs, places } => {
-                let (width, chosen) = (bins.count as usize, places.iter().flatten().count());
-                let mut counts = vec![0; chosen * width];
-                for synapse in runs.iter().flat_map(|run| run.start as usize..run.end as usize) {
-                    if let Some(nth) = places[table.place(synapse)] {
-                        counts[usize::from(nth) * width + bins.of(weights[synapse]) as usize] += 1;
-                    }
-                }
-                let chosen = places.iter().enumerate().filter_map(|(place, nth)| nth.map(|_| place));
-                for (place, counts) in chosen.zip(counts.chunks(width)) {
-                    let filled = (0..).zip(counts).filter(|(_, count)| **count > 0);
-                    self.samples.extend(filled.map(|(bin, &count)| sample(place, bins.sample(bin, count))));
-                }
-            }
+            probe.sample(self, step);
         }
+        self.probes = probes;
     }
 }

@@ -5,14 +5,13 @@
 
 use std::ops::Range;
 
-use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn, Synapse};
+use ranvier_model::{ElementType, NeuronStates, StateColumn, Step, Synapse, SynapseVariable};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::StdpInput;
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use super::projection::PlasticProjection;
-use super::synapses::initial_synapses;
 use crate::ordered::columns::{ColumnNames, list_column, missing, read_lists};
 use crate::{BuildError, StateError};
 
@@ -61,7 +60,7 @@ impl StdpInput {
         ];
         for projection in &mut self.projections {
             columns.push(projection.synapses.table.save(
-                &weights_column(projection.index),
+                &ColumnNames(projection.index).of(WEIGHTS),
                 &projection.synapses.weights,
                 places.clone(),
             ));
@@ -82,26 +81,7 @@ impl StdpInput {
     /// Takes over the saved `states`, all of whose neurons must be its targets.
     pub(super) fn load_columns(&mut self, states: &NeuronStates) -> Result<(), StateError> {
         let first = (states.neurons.start - self.neurons.start) as usize;
-        for projection in &mut self.projections {
-            load_weights(
-                ColumnNames(projection.index),
-                &projection.synapses.table,
-                &mut projection.synapses.weights,
-                states,
-            )?;
-            for (number, name) in projection.saved_names() {
-                let load = |name: &str, values: &mut [f64]| {
-                    projection.synapses.table.load(name, values, states).ok_or_else(|| missing(states, name))
-                };
-                match projection.as_if_learning.as_mut().filter(|it| it.0 == number) {
-                    Some((_, values)) => load(&name, values).and(load(
-                        &weights_column(projection.index),
-                        &mut projection.synapses.values[number],
-                    ))?,
-                    None => load(&name, &mut projection.synapses.values[number])?,
-                }
-            }
-        }
+        self.projections.iter_mut().try_for_each(|projection| projection.load(states))?;
         self.targets.variables.load(&self.prefix, first, states)?;
         let names = ARCHIVES.map(|name| format!("{}{name}", self.prefix));
         let steps = read_lists(states, &names[0], u32::from_le_bytes)?;
@@ -121,38 +101,77 @@ impl PlasticProjection {
         let own = rule.names.iter().enumerate().filter(|&(number, _)| !rule.is_weights(number));
         own.map(|(number, name)| (number, ColumnNames(self.index).of(name))).collect()
     }
-}
 
-/// The synapses of a plastic `listing` by target, source and delay, with the weights that its targets' `states` have.
-/// Targets that are not among those have their initial weights.
-pub fn saved_synapses(listing: &Listing, states: &[NeuronStates]) -> Result<Vec<Synapse>, BuildError> {
-    let (table, mut weights) = initial_synapses(listing)?;
-    let own = states.iter().filter_map(|states| states.slice(&table.neurons));
-    for states in own.filter(|states| !states.is_supplement()) {
-        load_weights(ColumnNames(listing.index), &table, &mut weights, &states)?;
-    }
-    let mut synapses = vec![Synapse { source: 0, target: 0, weight: 0.0, delay_steps: 0 }; weights.len()];
-    table.visit_saved(0..table.neurons.len(), |source, synapse, position| {
-        synapses[position] = Synapse {
-            source,
-            target: table.neurons.start + table.place(synapse) as NeuronId,
-            weight: weights[synapse],
-            delay_steps: table.delay_steps(synapse),
+    /// Takes over its synapses' values in the saved `states`, all of whose neurons must be its targets.
+    fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
+        let (names, weights) = (self.saved_names(), ColumnNames(self.index).of(WEIGHTS));
+        let Self { synapses, as_if_learning, .. } = self;
+        let load = |name: &str, values: &mut [f64]| {
+            synapses.table.load(name, values, states).ok_or_else(|| missing(states, name))
         };
-    });
-    Ok(synapses)
+        load(&weights, &mut synapses.weights)?;
+        for (number, name) in names {
+            match as_if_learning.as_mut().filter(|it| it.0 == number) {
+                Some((_, values)) => load(&name, values).and(load(&weights, &mut synapses.values[number]))?,
+                None => load(&name, &mut synapses.values[number])?,
+            }
+        }
+        Ok(())
+    }
 }
 
-/// The name of the only column that [`saved_synapses`] needs, for the projection with this `index`.
-pub fn weights_column(index: usize) -> String {
-    ColumnNames(index).of(WEIGHTS)
+/// The synapses of a plastic projection onto some neurons, with one variable as a checkpoint has it.
+pub struct SavedSynapses {
+    table: SynapseTable,
+    values: Vec<f64>,
 }
 
-fn load_weights(
-    names: ColumnNames,
-    table: &SynapseTable,
-    weights: &mut [f64],
-    states: &NeuronStates,
-) -> Result<(), StateError> {
-    table.load(&names.of(WEIGHTS), weights, states).ok_or_else(|| names.missing(WEIGHTS, states))
+impl SavedSynapses {
+    /// Those of a `listing`, whose targets have these `states` after a `step`. Targets that are not among those have their
+    /// initial values.
+    pub fn new(
+        listing: &Listing,
+        variable: SynapseVariable,
+        step: Step,
+        states: &[NeuronStates],
+    ) -> Result<Self, BuildError> {
+        let mut projection = StdpInput::new(std::slice::from_ref(listing))?.projections.remove(0);
+        let neurons = projection.synapses.table.neurons.clone();
+        let own = states.iter().filter(|it| !it.is_supplement()).filter_map(|it| it.slice(&neurons));
+        let mut own = Vec::from_iter(own);
+        own.iter_mut().for_each(|states| states.columns.retain(|column| is_column_of(listing.index, column)));
+        own.sort_by_key(|states| states.neurons.start);
+        // Each piece that is loaded costs a search in all rows.
+        own.chunk_by(NeuronStates::is_followed_by)
+            .try_for_each(|run| projection.load(&NeuronStates::join(run)))?;
+        let values = match variable {
+            SynapseVariable::Weight => projection.synapses.weights,
+            SynapseVariable::Other(_) => {
+                projection.values(variable, step, 0..projection.synapses.weights.len())
+            }
+        };
+        Ok(Self { table: projection.synapses.table, values })
+    }
+
+    /// By source, target and delay.
+    pub fn by_source(&self) -> impl Iterator<Item = Synapse> {
+        self.table
+            .rows()
+            .flat_map(move |(source, row)| row.map(move |it| self.table.synapse(source, it, self.values[it])))
+    }
+
+    /// By target, source and delay.
+    pub fn by_target(&self) -> Vec<Synapse> {
+        let mut synapses =
+            vec![Synapse { source: 0, target: 0, weight: 0.0, delay_steps: 0 }; self.values.len()];
+        self.table.visit_saved(0..self.table.neurons.len(), |source, number, position| {
+            synapses[position] = self.table.synapse(source, number, self.values[number]);
+        });
+        synapses
+    }
+}
+
+/// Whether [`SavedSynapses`] of the projection with this `index` may need a `column`.
+pub fn is_column_of(index: usize, column: &StateColumn) -> bool {
+    column.name.starts_with(&ColumnNames(index).of(""))
 }

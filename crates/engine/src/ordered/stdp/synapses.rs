@@ -53,6 +53,11 @@ impl PlasticSynapses {
         })
     }
 
+    /// The step through which they have had their events when their targets have taken the step `now`.
+    pub fn clock_after(&self, now: Step) -> Step {
+        (now + self.axonal_steps).saturating_sub(self.lookahead)
+    }
+
     /// A spike of a source that is still to come may be earlier than those of the targets' last so many steps.
     pub fn reach(&self) -> Step {
         self.lookahead + self.longest_delay

@@ -35,14 +35,21 @@ pub enum ReplaySubject {
         sources: Option<Vec<Range<NeuronId>>>,
         /// Only of the projection at this place in the model file.
         projection: Option<usize>,
+        /// Another variable of theirs, in the place of the weight.
+        variable: Option<String>,
     },
 }
 
 impl ReplayRequest {
     fn query(&self) -> Option<Query> {
-        let ReplaySubject::Weights { sources, projection } = &self.subject else { return None };
+        let ReplaySubject::Weights { sources, projection, variable } = &self.subject else { return None };
         let (projections, targets) = (projection.map(|number| vec![number]), Some(self.neurons.clone()));
-        Some(Query::Weights(SynapseChoice { projections, sources: sources.clone(), targets }))
+        Some(Query::Weights(SynapseChoice {
+            projections,
+            sources: sources.clone(),
+            targets,
+            variable: variable.clone(),
+        }))
     }
 }
 

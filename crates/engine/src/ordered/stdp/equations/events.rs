@@ -66,7 +66,7 @@ impl PlasticSynapses {
             Event::Modulator(spikes) => (rule.on_modulator.as_ref(), spikes),
             Event::Read => (drifting(0), 1),
             Event::ReadAsIfLearning => (drifting(1), 1),
-            Event::Idle => (drifting(2), 1),
+            Event::Idle => (Some(&rule.idle), 1),
         };
         let on_post = rule.on_post.as_ref().filter(|_| event != Event::Start);
         if program.or(on_post).is_none() {
@@ -118,7 +118,7 @@ impl PlasticSynapses {
         }
     }
 
-    fn column_of(&self, rule: &EquationRule, number: usize) -> &[f64] {
+    pub(super) fn column_of(&self, rule: &EquationRule, number: usize) -> &[f64] {
         if rule.is_weights(number) { &self.weights } else { &self.values[number] }
     }
 

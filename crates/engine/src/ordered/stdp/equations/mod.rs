@@ -7,6 +7,7 @@
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
 mod events;
+mod reading;
 
 use ranvier_equations::{CompiledSynapse, Slot};
 use ranvier_model::{End, NeuronId, Step, SynapseEquations};
@@ -31,8 +32,9 @@ pub struct EquationRule {
     on_pre: BoundProgram,
     on_post: Option<BoundProgram>,
     on_modulator: Option<BoundProgram>,
+    idle: BoundProgram,
     /// Those of a [weight that drifts](ranvier_equations::DriftingWeight), in the order of its fields.
-    drifting: Option<[BoundProgram; 3]>,
+    drifting: Option<[BoundProgram; 2]>,
     modulators: Vec<Modulator>,
 }
 
@@ -95,7 +97,8 @@ impl EquationRule {
             on_pre: bind(&compiled.on_pre),
             on_post: compiled.on_post.as_ref().map(bind),
             on_modulator: compiled.on_modulator.as_ref().map(bind),
-            drifting: compiled.drifting.as_ref().map(|it| [&it.show, &it.as_if_learning, &it.idle].map(bind)),
+            idle: bind(&compiled.idle),
+            drifting: compiled.drifting.as_ref().map(|it| [&it.show, &it.as_if_learning].map(bind)),
             modulators: modulators.collect(),
         };
         let own = (0..rule.names.len()).map(|number| {
