@@ -119,12 +119,13 @@ impl Dice {
     fn synapses(&mut self, network: &Network) -> SynapseChoice {
         let own = network.projections.iter().filter(|it| it.has_own_weights() && self.one_in(2));
         let projections = Some(own.map(|it| it.number).collect());
-        let names = Vec::from_iter(network.projections.iter().flat_map(|it| it.variable_names()));
-        let variable = self.pick(&names).map(str::to_owned);
         let mut ranges = || -> Option<Vec<Range<u32>>> {
             Some(self.neurons(network.neuron_count() as usize)?.into_iter().map(|it| it..it + 1).collect())
         };
-        SynapseChoice { projections, sources: ranges(), targets: ranges(), variable }
+        let choice = SynapseChoice { projections, sources: ranges(), targets: ranges(), variable: None };
+        let pairs = network.chosen_synapses(&choice).unwrap().into_iter();
+        let names = Vec::from_iter(pairs.flat_map(|it| network.projections[it.projection].variable_names()));
+        SynapseChoice { variable: self.pick(&names).map(str::to_owned), ..choice }
     }
 
     /// One that is mostly valid after the step `now`. It may `read` the network for that.
