@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Mapping, Set
+from functools import partial
 from numbers import Real
-from typing import TypeAlias
+from typing import Any, Self, TypeAlias
 
 import numpy as np
 
@@ -18,6 +19,49 @@ Recording: TypeAlias = str | Iterable[str] | Mapping[str, int | Indices]
 
 SignalTerms: TypeAlias = Callable[[Set[str]], Mapping[str, Tree]]
 """Gives what each of some signals sums, from the names of a neuron model's variables and parameters."""
+
+
+class Recordable:
+    """What a population and an assembly can record. Each member of an assembly has its own signals."""
+
+    def record(self, variables: str | Iterable[str], *, interval: float | None = None) -> Self:
+        """Record variables of these neurons, as in `E[:5].record("V_m")`, in the place of any chosen before.
+
+        Args:
+            variables: One name or several.
+            interval: The time between samples, in ms. The default is `dt`.
+        """
+        self._own_model()._record(self, variables, interval)
+        return self
+
+    def record_signal(
+        self,
+        name: str,
+        *,
+        mean: str | None = None,
+        sum: str | None = None,
+        bin: float | None = None,
+        interval: float | None = None,
+    ) -> Self:
+        """Record a [signal](signals.md) of these neurons, as in `E.record_signal("rate", mean="spikes")`.
+
+        Args:
+            name: By which `Run.signal` reads it.
+            mean: `"spikes"`, for a rate in Hz, or an expression in variables and parameters.
+            sum: The same, but not divided by the number of neurons. Spikes are then counted.
+            bin: In ms. The default is 1.
+            interval: The time between the samples whose mean a bin shows. The default is at most 1 ms.
+        """
+        self._own_model()._record(self, name, interval, signal_terms(name, mean, sum, bin))
+        return self
+
+    def record_lfp(self, *, bin: float | None = None, interval: float | None = None) -> Self:
+        """Record the two signals of synaptic currents that `Run.lfp` needs."""
+        self._own_model()._record(self, ["lfp_ex", "lfp_in"], interval, partial(lfp_terms, bin))
+        return self
+
+    def _own_model(self) -> Any:
+        raise NotImplementedError
 
 
 def recording(

@@ -7,7 +7,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import cached_property
 from itertools import accumulate, groupby
 from typing import Protocol, Self, TypeAlias
 
@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._indices import Indices, Places, as_array, as_index, ascends, chosen, follows_size, taken
-from ranvier._recording import Recording, SignalTerms, lfp_terms, signal_terms
+from ranvier._recording import Recordable, Recording, SignalTerms
 from ranvier._tree import Tree, to_json
 from ranvier.errors import UnknownNameError, UsageError
 from ranvier.spatial.masks import Mask
@@ -60,7 +60,7 @@ class _Known:
         return None if self.holds_all else as_array(self.places).astype(np.uint32)
 
 
-class Population:
+class Population(Recordable):
     """Neurons of one kind, or some of them.
 
     Index it as you would an array, to connect, stimulate, set or read only a part: `E[:50]`, `E[::10]`,
@@ -180,42 +180,6 @@ class Population:
         """
         return self._own_model()._get(self, name)
 
-    def record(self, variables: str | Iterable[str], *, interval: float | None = None) -> Self:
-        """Record variables of these neurons, as in `E[:5].record("V_m")`, in the place of any chosen before.
-
-        Args:
-            variables: One name or several.
-            interval: The time between samples, in ms. The default is `dt`.
-        """
-        self._own_model()._record(self, variables, interval)
-        return self
-
-    def record_signal(
-        self,
-        name: str,
-        *,
-        mean: str | None = None,
-        sum: str | None = None,
-        bin: float | None = None,
-        interval: float | None = None,
-    ) -> Self:
-        """Record a [signal](signals.md) of these neurons, as in `E.record_signal("rate", mean="spikes")`.
-
-        Args:
-            name: By which `Run.signal` reads it.
-            mean: `"spikes"`, for a rate in Hz, or an expression in variables and parameters.
-            sum: The same, but not divided by the number of neurons. Spikes are then counted.
-            bin: In ms. The default is 1.
-            interval: The time between the samples whose mean a bin shows. The default is at most 1 ms.
-        """
-        self._own_model()._record(self, name, interval, signal_terms(name, mean, sum, bin))
-        return self
-
-    def record_lfp(self, *, bin: float | None = None, interval: float | None = None) -> Self:
-        """Record the two signals of synaptic currents that `Run.lfp` needs."""
-        self._own_model()._record(self, ["lfp_ex", "lfp_in"], interval, partial(lfp_terms, bin))
-        return self
-
     @property
     def _everyone(self) -> range:
         """The numbers of the neurons of the whole population."""
@@ -294,7 +258,7 @@ class Population:
 
 
 @dataclass(frozen=True)
-class Assembly:
+class Assembly(Recordable):
     """A union of populations and parts, such as `E + I[:10]`. A rule takes it as it would one population.
 
     Attributes:
@@ -352,11 +316,6 @@ class Assembly:
     def get(self, name: str) -> NDArray[np.float64]:
         """Return what `Population.get` does, for each member in turn."""
         return np.concatenate([member.get(name) for member in self.members])
-
-    def record(self, variables: str | Iterable[str], *, interval: float | None = None) -> Self:
-        """Record variables of all members, as `Population.record` does of one."""
-        self._own_model()._record(self, variables, interval)
-        return self
 
     def _own_model(self) -> _Owner:
         first, *others = (member._own_model() for member in self.members)

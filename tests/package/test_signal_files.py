@@ -27,8 +27,8 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> rv.Run:
         cells = model.add_population(area, SIZE, "iaf_psc_exp", poisson=rv.Poisson(8000, weight))
         model.connect(cells, cells, rv.FixedIndegree(10), weight=-50, delay=1)
         model.set(f"populations.{area}.currents", [{"amplitude": 100, "start": 500, "stop": 1500}])
-        cells.record_signal("rate", mean="spikes", bin=2).record_lfp()
-        cells.record(["I_syn_ex", "I_syn_in"], interval=1)
+    both = model.populations[AREAS[0]] + model.populations[AREAS[1]]
+    both.record_signal("rate", mean="spikes", bin=2).record_lfp().record(["I_syn_ex", "I_syn_in"], interval=1)
     return rv.run(
         model, tmp_path_factory.mktemp("signals") / "run", END_MS, ranks=2, threads=1, progress=False
     )
