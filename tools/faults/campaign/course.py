@@ -102,6 +102,8 @@ def fork(run: Scenario) -> None:
     lab, parent, before = run.lab, run.lab.store, run.arguments
     kept = run.committed()
     step = run.random.choice([kept, run.random.randint(1, kept)])
+    if earlier := run.steps_to_keep(0, kept):
+        step = run.random.choice([step, run.random.choice(earlier)])
     lab.begin("fork_of_a_live_run", step=step)
     old, lab.live, run.earlier_logs[parent] = lab.live, {}, lab.log
     lab.use("fork")

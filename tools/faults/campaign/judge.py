@@ -4,6 +4,7 @@ import re
 import zlib
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 from signal import SIGINT, SIGKILL, SIGTERM, SIGUSR1
 
@@ -166,10 +167,33 @@ class Judge:
         store = ranvier.open(self.lab.store)
         neuron, (times, recorded) = self.run.random.choice(list(store.samples("V_m").traces().items()))
         [cell] = [it[[neuron - it.first]] for it in store.populations.values() if neuron in it.neurons]
-        again = store.replay(cell, "V_m", interval=round(times[1] - times[0], 6))
-        self.counts["replayed samples compared"] += len(recorded)
-        if not np.array_equal(again.values, recorded):
-            self.complain("B1", f"a replay of neuron {neuron} gives other voltages")
+        status, interval = store.status(), round(times[1] - times[0], 6)
+        edges = [store.start, *status["kept_states_ms"], status["committed_ms"]]
+        for start, stop in {(edges[0], edges[-1]), *pairwise(edges)}:
+            again = store.replay(cell, "V_m", start, stop, interval=interval)
+            self.counts["replayed samples compared"] += len(again.values)
+            if not np.array_equal(again.values, recorded[(start < times) & (times <= stop)]):
+                self.complain("K1", f"a replay of neuron {neuron} from {start} ms gives other voltages")
+
+    def kept_states(self) -> None:
+        """Each that was asked for is there, and a fork of one goes on as the undisturbed run does."""
+        run, store, ends = self.run, self.lab.store, self.ends[self.lab.store]
+        kept = [run.step(ms) for ms in ranvier.open(store).status()["kept_states_ms"]]
+        self.counts["kept states"] += len(kept)
+        if wrong := set(kept) ^ set(run.steps_to_keep(ends[0], ends[-1])):
+            self.complain("K1", f"the kept states differ from those asked for at the steps {sorted(wrong)}")
+        changes = [stage.end for stage in run.stages if stage.store == store]
+        steps = [step for step in kept if step not in changes]
+        for step in run.random.sample(steps, min(5, len(steps))):
+            end = min(step + 500, *(later for later in changes if later > step))
+            fork, parent = self.lab.folder / f"from-{step}", f"{store}@{run.ms(step)}"
+            run_calmly(parent, fork, "--from", parent, "--duration", run.ms(end))
+            span = ("--from", run.ms(step), "--to", run.ms(end))
+            self.counts["forks of kept states compared"] += 1
+            for verb, *rest in map(str.split, ["spikes", *run.network.outputs]):
+                ours, calm = (output_of(RANVIER, verb, it, *rest, *span) for it in (fork, self.calm[store]))
+                if ours != calm:
+                    self.complain("R6", f"a fork of the state at step {step} gives other {verb}")
 
     def signals(self, store: str) -> None:
         """Each rank adds its share to a bin, so a recovery could lose one or count it twice."""

@@ -16,7 +16,7 @@ Columns = list[NDArray[Any]]
 WHOLE_NUMBERS = ("step", "neuron", "source", "target")
 
 
-def run_calmly(model: Path, store: object, *arguments: object) -> bytes:
+def run_calmly(model: Path | str, store: object, *arguments: object) -> bytes:
     """PLANT gives this run a slightly different model, to show that the checks can fail."""
     planted = ["--set", os.environ["PLANT"]] if "PLANT" in os.environ else []
     options = ["--threads", 1, "--progress", "none", "--json"]

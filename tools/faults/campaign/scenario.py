@@ -34,6 +34,7 @@ class Settings:
     skew: bool = False
     changes: int = 0
     fork: bool = False
+    keep_every_steps: int = 0
 
 
 @dataclass
@@ -71,6 +72,11 @@ class Scenario:
     def step(self, ms: float) -> int:
         return round(ms / self.dt_ms)
 
+    def steps_to_keep(self, start: int, end: int) -> range:
+        """Those after `start` and through `end`."""
+        every = self.settings.keep_every_steps
+        return range((start // every + 1) * every, end + 1, every) if every else range(0)
+
     def committed(self) -> int:
         assert wait_for(lambda: self.lab.refresh() is not None, 60), "the store does not answer"
         return self.lab.committed()
@@ -91,6 +97,8 @@ class Scenario:
         }
         words = [self.model, *(word for option in options.items() for word in option), *self.arguments]
         words += ["--spare"] * host.startswith("spare") + ["--no-shared-memory"] * pick([0, 0, 0, 1])
+        if settings.keep_every_steps:
+            words += ["--keep-state-every", self.ms(settings.keep_every_steps)]
         return self.lab.launch(host, [*words, *settings.options.split()], self.skews_s[host])
 
     def alive(self) -> list[str]:

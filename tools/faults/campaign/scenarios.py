@@ -24,6 +24,10 @@ ONE_RUN = {
     "hidden-losses": Settings(LOSSES, "unrecorded", spares=1, options=f"{SLICES} --window 900", changes=1),
     "sheet-losses": Settings(LOSSES, "sheet", machines=5, ranks=(1, 2), fork=True),
     "heavy-losses": Settings(f"{LOSSES} full stall", "heavy", machines=5),
+    "kept": Settings(
+        f"{LOSSES} kill stop stop_all blackout repair", "rewarded", 5, changes=1, keep_every_steps=3333
+    ),
+    "kept-fork": Settings(f"{NODE} full stall", "sheet", ranks=(1, 2), fork=True, keep_every_steps=7001),
     "stops": Settings("stop stop stop_all", machines=3, ranks=(1, 2)),
     "some-stops": Settings("stop_some", ranks=(1, 2)),
     "spare-stops": Settings("stop stop_some", machines=3, spares=2, least=2, options=SLICES),
@@ -78,6 +82,7 @@ ONE_RUN = {
         f"{NODE} blackout udp stall gateway no_store repair long_pause remove", spares=1, skew=True
     ),
     "s3-losses": Settings(f"{LOSSES} stall gateway", "rewarded", options=f"{AREA} --window 1500"),
+    "s3-kept": Settings(f"{LOSSES} kill gateway repair", fork=True, keep_every_steps=5003),
     "s3-clocks": Settings("clock clock clock kill stop gateway remove", "listed", skew=True),
     "s3-stages": Settings(
         "kill kill_many pause cut stop repair stall no_store", "sheet", changes=2, fork=True
@@ -104,6 +109,7 @@ def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
     for follower in run.clients.followers:
         judge_readers.follower(judge, follower)
     judge.replays()
+    judge.kept_states()
     judge.evictions()
     judge.power_cuts()
 
