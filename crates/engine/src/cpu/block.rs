@@ -245,9 +245,6 @@ impl Block {
             let (began, mut state) = (Instant::now(), self.state());
             let is_divided = state.advances.is_multiple_of(DIVIDED_EVERY);
             let (fired_before, payloads_before) = (state.neurons.spikes.len(), state.payloads.len());
-            if scratch.state_exceeds_cache {
-                scratch.delivery.weights.prefetcher = state.neurons.prefetcher();
-            }
             let mut work = Work::default();
             (first..=last).for_each(|step| {
                 work += self.take_step(histories, step, until, &mut state, is_divided, scratch)
@@ -304,7 +301,7 @@ impl Block {
         }
 
         let (began, fired_before) = (is_divided.then(Instant::now), neurons.spikes.len());
-        neurons.step(step, &mut sums, self.scale, own_scratch, &mut delivery.weights.prefetcher);
+        neurons.step(step, &mut sums, self.scale, own_scratch);
         let work = Work {
             synaptic_events: sums.events,
             deliver,

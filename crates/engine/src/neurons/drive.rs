@@ -103,14 +103,7 @@ impl DriveSampler {
         let (first, len) = (self.neurons.start + strip.start as u32, strip.len().next_multiple_of(LANES));
         for ActiveDrive { key, counts, weights, receptor, .. } in &self.active {
             let counts = counts.draw(simd, *key, first, len, step, &mut room[..]);
-            match *weights {
-                Values::Shared(weight) => drive.add(receptor.index(weight < 0.0), counts, weight),
-                Values::Each(ref weights) => {
-                    for (at, (&weight, &count)) in weights[strip.clone()].iter().zip(counts).enumerate() {
-                        drive.of_mut(receptor.index(weight < 0.0))[at] += f64::from(count) * weight;
-                    }
-                }
-            }
+            drive.add(*receptor, weights, strip.start, 0, &counts[..strip.len()]);
         }
     }
 }
@@ -122,10 +115,13 @@ impl DriveSampler {
 pub struct DriveColumns {
     /// Each with whether it has anything.
     columns: Vec<(StripColumn<f64>, bool)>,
+    /// How many the strip has. The numbers beyond them mean nothing.
+    neurons: usize,
 }
 
 impl DriveColumns {
-    pub fn clear(&mut self, receptors: usize) {
+    pub fn clear(&mut self, receptors: usize, neurons: usize) {
+        self.neurons = neurons;
         self.columns.resize_with(self.columns.len().max(receptors), || (Aligned([0.0; STRIP]), false));
         self.columns[..receptors].iter_mut().for_each(|(_, is_used)| *is_used = false);
     }
@@ -137,7 +133,7 @@ impl DriveColumns {
     }
 
     #[inline(always)]
-    pub fn of_mut(&mut self, receptor: usize) -> &mut StripColumn<f64> {
+    fn of_mut(&mut self, receptor: usize) -> &mut StripColumn<f64> {
         let (column, is_used) = &mut self.columns[receptor];
         if !std::mem::replace(is_used, true) {
             column.fill(0.0);
@@ -145,15 +141,32 @@ impl DriveColumns {
         column
     }
 
+    /// Adds the `counts` of events of the neurons from the place `at` in the strip on. Their `weights` begin at `first`.
     #[inline(always)]
-    fn add(&mut self, receptor: usize, counts: &[u32], weight: f64) {
-        let (column, is_used) = &mut self.columns[receptor];
-        let sums = column.iter_mut().zip(counts.iter().map(|count| f64::from(count.cast_signed())));
-        match std::mem::replace(is_used, true) {
-            true => sums.for_each(|(sum, count)| *sum += count * weight),
-            false if weight > 0.0 => sums.for_each(|(sum, count)| *sum = count * weight),
+    pub fn add(&mut self, receptor: Receptor, weights: &Values, first: usize, at: usize, counts: &[u32]) {
+        let (is_whole, counts) =
+            (counts.len() == self.neurons, counts.iter().map(|count| f64::from(count.cast_signed())));
+        match (weights, receptor) {
             // No events of a negative weight make -0, which must not get into the state.
-            false => sums.for_each(|(sum, count)| *sum = 0.0 + count * weight),
+            (&Values::Shared(weight), _) if is_whole && !self.columns[receptor.index(weight < 0.0)].1 => {
+                let (column, is_used) = &mut self.columns[receptor.index(weight < 0.0)];
+                column.iter_mut().zip(counts).for_each(|(sum, count)| *sum = count.mul_add(weight, 0.0));
+                *is_used = true;
+            }
+            (Values::Each(weights), Receptor::BySign) => {
+                for ((at, count), &weight) in (at..).zip(counts).zip(&weights[first..]) {
+                    self.of_mut(receptor.index(weight < 0.0))[at] += count * weight;
+                }
+            }
+            _ => {
+                let sums = self.of_mut(receptor.index(weights.at(first) < 0.0))[at..].iter_mut().zip(counts);
+                weights.zip(
+                    first,
+                    sums,
+                    #[inline(always)]
+                    |(sum, count), weight| *sum += count * weight,
+                );
+            }
         }
     }
 }

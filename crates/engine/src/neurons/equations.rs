@@ -168,7 +168,7 @@ impl EquationNeurons {
     fn load(&self, batch: &Range<usize>, state: &Strip, input: &mut StripInput, workspace: &mut Workspace) {
         let at = batch.start % STRIP / LANES;
         dispatch!(self.level, simd => workspace.load(&self.programs.compiled.step.0, #[inline(always)] |slot, lanes| match slot {
-            Slot::State(nth) => *lanes = state.variables[nth].as_chunks().0[at],
+            Slot::State(nth) => *lanes = state[nth].as_chunks().0[at],
             Slot::Derived(nth) => *lanes = *self.derived(batch.start, nth),
             Slot::Weight(receptor) => {
                 let drive = &input.drive.of(receptor).as_chunks::<LANES>().0[at];
@@ -274,7 +274,7 @@ impl NeuronModel for EquationNeurons {
         for (at, batch) in batches(neurons).enumerate() {
             self.set_up(model_of(dynamics), routine, &batch, &mut workspace);
             for (column, register) in
-                state.variables.iter_mut().zip(registers_of(routine, Slot::State, self.variables()))
+                state.iter_mut().zip(registers_of(routine, Slot::State, self.variables()))
             {
                 column.as_chunks_mut().0[at] = workspace.registers[register].0;
             }
@@ -290,21 +290,20 @@ impl NeuronModel for EquationNeurons {
             step.begin.run(&mut workspace.registers, batch.len());
             let unfinished = self.advance(workspace, batch.len(), neuron_in);
             // What this writes for the unfinished neurons is overwritten when they finish.
-            dispatch!(self.level, _simd => for (column, &register) in state.variables.iter_mut().zip(&self.state_registers) {
+            dispatch!(self.level, _simd => for (column, &register) in state.iter_mut().zip(&self.state_registers) {
                 column.as_chunks_mut().0[at] = workspace.registers[register].0;
             });
             self.note_outcomes(batch.len(), unfinished, neuron_in, output);
         }
     }
 
-    fn finish_step(&self, state: &mut StateArrays, output: &mut StepOutput) {
+    fn finish_step(&self, _: Step, state: &mut StateArrays, output: &mut StepOutput) {
         let (step, mut room) = (self.step_programs(), [0; LANES]);
         while let neurons @ [_, ..] = output.workspace.resume(step, &mut room) {
             let unfinished = self.advance(&mut output.workspace, neurons.len(), |lane| neurons[lane]);
             for (lane, &neuron) in neurons.iter().enumerate().filter(|(lane, _)| unfinished >> lane & 1 == 0)
             {
-                for (column, &register) in
-                    state.strip(neuron as usize).variables.iter_mut().zip(&self.state_registers)
+                for (column, &register) in state.strip(neuron as usize).iter_mut().zip(&self.state_registers)
                 {
                     column[neuron as usize % STRIP] = output.workspace.registers[register].0[lane];
                 }

@@ -3,18 +3,21 @@
 //! NEST adds the input that arrives in a step to the currents after it has moved the voltage. Adding the
 //! synapses' part at the start of the next step gives the same numbers, and leaves spikes one step more to
 //! travel. The Poisson drive is added in its own step, so that a saved state holds all of the drive so far.
+//!
+//! The kernel is bound by its count of vector operations, so all that is rare is done one neuron at a time. It moves the
+//! voltages of refractory neurons too, and those are put back afterwards.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, f64x8, i64x8, mask64x8};
+use fearless_simd::{Level, f64x8, i64x8};
 use ranvier_model::{Dynamics, Iaf, Network, PscShape, Step};
 use ranvier_random::{Key, Purpose};
-use ranvier_simd::{self as simd, Aligned, LANES, dispatch};
+use ranvier_simd::{self as simd, Aligned, LANES, dispatch, hints};
 
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::propagators::{Propagators, Synaptic};
-use super::state::{STRIP, StateArrays, Strip, StripColumn};
+use super::state::{PREFETCHED_AHEAD, RefractoryNeuron, STRIP, StateArrays, Strip, StripColumn};
 use super::values;
 use crate::sums::Sums;
 
@@ -22,6 +25,11 @@ use crate::sums::Sums;
 const INITIAL_V_M: u32 = 10;
 /// The neurons in a vector of floats.
 const WIDTH: usize = 8;
+/// So many neurons share one test of whether any has reached its threshold.
+const TESTED_TOGETHER: usize = 64;
+/// With `refractory_input`, the variables after the voltage: the input that is held back, and the last step's input.
+const HELD: usize = 1;
+const LAST_JUMP: usize = 2;
 
 /// A neuron's variables are those of [`PscShape::variables`].
 pub struct IafNeurons {
@@ -42,6 +50,16 @@ enum IafParameters {
 
 type LaneValues = Aligned<[f64; WIDTH]>;
 type VectorPropagators = Propagators<LaneValues>;
+
+/// One of the propagators of the neuron at this place in the block.
+macro_rules! own {
+    ($neurons:expr, $place:expr, $($field:tt)*) => {
+        match &$neurons.parameters {
+            IafParameters::Shared(all) => all.$($field)*,
+            IafParameters::Each(each) => each[$place / WIDTH].$($field)*[$place % WIDTH],
+        }
+    };
+}
 
 impl IafNeurons {
     /// `key` is that of the population, and `neurons` are counted from its start.
@@ -64,45 +82,28 @@ impl IafNeurons {
         if iaf.are_alike() { 0 } else { size_of::<Propagators>() }
     }
 
-    /// One of the propagators of the neuron at this place in the block.
+    /// What a weight of 1 at a `receptor` adds to the variable that takes it.
     #[inline(always)]
-    fn own(
-        &self,
-        neuron: usize,
-        of_all: impl Fn(&Propagators) -> f64,
-        of_each: impl Fn(&VectorPropagators) -> &LaneValues,
-    ) -> f64 {
-        match &self.parameters {
-            IafParameters::Shared(all) => of_all(all),
-            IafParameters::Each(each) => of_each(&each[neuron / WIDTH])[neuron % WIDTH],
+    fn per_weight(&self, neuron: usize, receptor: usize) -> f64 {
+        match self.shape {
+            PscShape::Alpha => own!(self, neuron, synapses[receptor].slope_per_pa),
+            _ => 1.0,
         }
     }
 
-    /// Resets the neurons of a strip that have reached their thresholds. `crossed` has a bit for each [`LANES`]
-    /// neurons among which there are any.
-    #[inline(always)]
-    fn fire(
-        &self,
-        neurons: &Range<usize>,
-        crossed: u64,
-        state: &mut Strip,
-        step: Step,
-        fired: &mut Vec<u32>,
-    ) {
-        for first in simd::set_bits(crossed).map(|nth| nth * LANES) {
-            let has_crossed = |at: usize| {
-                let threshold_mv = self.own(neurons.start + at, |it| it.threshold_mv, |it| &it.threshold_mv);
-                state.variables[0][at] >= threshold_mv
-            };
-            let lanes = (0..LANES).map(|lane| u64::from(has_crossed(first + lane)) << lane).sum();
-            for at in simd::set_bits(lanes).map(|lane| first + lane) {
-                let neuron = neurons.start + at;
-                let refractory_steps = self.own(neuron, |it| it.refractory_steps, |it| &it.refractory_steps);
-                state.variables[0][at] = self.own(neuron, |it| it.reset_mv, |it| &it.reset_mv);
-                state.refractory_through[at] = step.saturating_add(refractory_steps as Step);
-                fired.extend((neuron < neurons.end).then_some(neuron as u32));
-            }
+    fn holds_input(&self) -> bool {
+        self.shape == PscShape::Delta { refractory_input: true }
+    }
+
+    /// Adds to `held_mv` what will be left of a refractory neuron's last input after so many more `steps`. NEST too works
+    /// that out at once, so a later change of `tau_m` does not alter it.
+    #[inline(never)]
+    fn hold_input(&self, state: &mut StateArrays, neuron: usize, steps: Step, held_mv: &mut f64) {
+        let jump_mv = state.variable(neuron, LAST_JUMP);
+        if jump_mv != 0.0 {
+            *held_mv += jump_mv * libm::pow(own!(self, neuron, leak), f64::from(steps) + 1.0);
         }
+        *state.variable_mut(neuron, HELD) = *held_mv;
     }
 }
 
@@ -111,13 +112,14 @@ impl NeuronModel for IafNeurons {
         match self.shape {
             // Nothing is ever held, so only the voltage takes up memory.
             PscShape::Delta { refractory_input: false } => 1,
+            PscShape::Delta { refractory_input: true } => LAST_JUMP + 1,
             shape => shape.variables().len(),
         }
     }
 
     fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: Strip) {
         let key = self.key.child(Purpose::Parameter, INITIAL_V_M);
-        for (voltage, neuron) in state.variables[0].iter_mut().zip(neurons) {
+        for (voltage, neuron) in state[0].iter_mut().zip(neurons) {
             *voltage = values::draw(&iaf_of(dynamics).initial_v_m_mv, key, self.first + neuron as u32);
         }
     }
@@ -146,76 +148,85 @@ impl NeuronModel for IafNeurons {
 
     fn late_input(&self, variable: usize, neuron: usize) -> Option<(usize, f64)> {
         let receptor = self.shape.late_receptor(variable)?;
-        let per_pa = self.own(
-            neuron,
-            |it| it.synapses[receptor].slope_per_pa,
-            |it| &it.synapses[receptor].slope_per_pa,
-        );
-        Some((receptor, if self.shape == PscShape::Alpha { per_pa } else { 1.0 }))
+        Some((receptor, self.per_weight(neuron, receptor)))
     }
 
     fn add_late_input(&self, variable: usize, first: usize, weights: &[f64], values: &mut [f64]) {
-        let per_weight = |neuron| self.late_input(variable, neuron).map_or(0.0, |(_, per_weight)| per_weight);
-        let pairs = values.iter_mut().zip(weights);
-        if let (PscShape::Alpha, IafParameters::Each(_)) = (self.shape, &self.parameters) {
-            pairs.zip(first..).for_each(|((value, weight), neuron)| *value += weight * per_weight(neuron));
-        } else {
-            let shared = per_weight(first);
-            dispatch!(self.level, _simd => for (value, weight) in pairs {
-                *value += weight * shared;
-            });
-        }
+        let Some((receptor, shared)) = self.late_input(variable, first) else { return };
+        let are_alike = self.shape != PscShape::Alpha || matches!(self.parameters, IafParameters::Shared(_));
+        dispatch!(self.level, _simd => for ((value, weight), neuron) in values.iter_mut().zip(weights).zip(first..) {
+            *value = weight.mul_add(if are_alike { shared } else { self.per_weight(neuron, receptor) }, *value);
+        });
     }
 
     fn begin_step(&self, state: &mut StateArrays, sums: &mut Sums, quantum: f64) {
-        for receptor in 0..2 {
-            match self.shape {
-                PscShape::Exp => sums.take_sparse(receptor, |neuron, count| {
-                    *state.variable_mut(neuron, 1 + receptor) += count as f64 * quantum;
-                }),
-                PscShape::Alpha => sums.take_sparse(receptor, |neuron, count| {
-                    let per_pa = self.own(
-                        neuron,
-                        |it| it.synapses[receptor].slope_per_pa,
-                        |it| &it.synapses[receptor].slope_per_pa,
-                    );
-                    *state.variable_mut(neuron, 1 + 2 * receptor) += count as f64 * quantum * per_pa;
-                }),
-                PscShape::Delta { .. } => {}
-            }
-        }
+        dispatch!(self.level, _simd => for variable in 1..self.variables() {
+            let Some(receptor) = self.shape.late_receptor(variable) else { continue };
+            sums.take_sparse(receptor, #[inline(always)] |neuron, count| {
+                let value = state.variable_mut(neuron, variable);
+                *value = (count as f64).mul_add(quantum * self.per_weight(neuron, receptor), *value);
+            });
+        });
     }
 
-    fn step(
-        &self,
-        neurons: Range<usize>,
-        mut state: Strip,
-        input: &mut StripInput,
-        StepOutput { fired, .. }: &mut StepOutput,
-    ) {
-        let (step, common_pa, own_currents_pa) = (input.step, input.current_pa, input.own_currents_pa);
+    fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput) {
+        let (common_pa, own_currents_pa, first) = (input.current_pa, input.own_currents_pa, neurons.start);
         dispatch!(self.level, simd => {
-            let mut kernel = Kernel { simd, shape: self.shape, neurons: neurons.clone(), state: &mut state, input };
+            let kernel = Kernel { simd, shape: self.shape, neurons, state, input, crossed: &mut output.fired };
             let common_pa = f64x8::splat(simd, common_pa);
-            let crossed = match (&self.parameters, own_currents_pa) {
+            match (&self.parameters, own_currents_pa) {
                 (IafParameters::Shared(all), None) => {
                     let all = Propagators::from_fields(#[inline(always)] |field| f64x8::splat(simd, *field(all)));
-                    let steady_mv = (all.steady_pa + common_pa) * all.mv_per_pa;
-                    kernel.step(#[inline(always)] move |_| (all, steady_mv))
+                    kernel.step::<true>(#[inline(always)] move |_| (all, common_pa));
                 }
                 (IafParameters::Shared(all), Some(own_pa)) => {
                     let all = Propagators::from_fields(#[inline(always)] |field| f64x8::splat(simd, *field(all)));
-                    kernel.step(#[inline(always)] move |at| (all, (all.steady_pa + (common_pa + load(simd, own_pa, at))) * all.mv_per_pa))
+                    kernel.step::<true>(#[inline(always)] move |at| (all, common_pa + load(simd, own_pa, at)));
                 }
-                (IafParameters::Each(each), _) => kernel.step(#[inline(always)] |at| {
-                    let own = &each[(neurons.start + at) / WIDTH];
+                (IafParameters::Each(each), _) => kernel.step::<false>(#[inline(always)] |at| {
+                    let own = &each[(first + at) / WIDTH];
                     let own = Propagators::from_fields(#[inline(always)] |field| f64x8::load_array(simd, field(own).0));
-                    let current_pa = if let Some(own_pa) = own_currents_pa { common_pa + load(simd, own_pa, at) } else { common_pa };
-                    (own, (own.steady_pa + current_pa) * own.mv_per_pa)
+                    (own, if let Some(own_pa) = own_currents_pa { common_pa + load(simd, own_pa, at) } else { common_pa })
                 }),
-            };
-            self.fire(&neurons, crossed, &mut state, step, fired);
+            }
         });
+    }
+
+    fn finish_step(&self, step: Step, state: &mut StateArrays, StepOutput { fired, .. }: &mut StepOutput) {
+        let (mut refractory, crossed, mut nth) = (std::mem::take(&mut state.refractory), fired.len(), 0);
+        while let Some(RefractoryNeuron { neuron, through, kept: [voltage_mv, held_mv] }) =
+            refractory.get_mut(nth)
+        {
+            let place = *neuron as usize;
+            if *through >= step {
+                *state.variable_mut(place, 0) = *voltage_mv;
+                if self.holds_input() {
+                    self.hold_input(state, place, *through - step, held_mv);
+                }
+                // Only an assignment or a new threshold can make it fire now.
+                if *voltage_mv < own!(self, place, threshold_mv) {
+                    nth += 1;
+                    continue;
+                }
+                fired.push(*neuron);
+            }
+            refractory.swap_remove(nth);
+        }
+        if fired.len() > crossed {
+            fired.sort_unstable();
+            fired.dedup();
+        }
+        fired.retain(|&neuron| {
+            let (place, voltage_mv) = (neuron as usize, state.variable_mut(neuron as usize, 0));
+            let fires = *voltage_mv >= own!(self, place, threshold_mv);
+            if fires {
+                *voltage_mv = own!(self, place, reset_mv);
+                let through = step.saturating_add(own!(self, place, refractory_steps) as Step);
+                refractory.push(state.as_refractory(place, through));
+            }
+            fires
+        });
+        state.refractory = refractory;
     }
 
     fn observe(&self, recordable: usize, _: usize, _: Step, variable: &dyn Fn(usize) -> f64) -> f64 {
@@ -253,149 +264,153 @@ fn vector_maker(
 
 /// One step of one strip. The spare places of the last vector are stepped too, which saves a scalar loop.
 /// The multiply-adds are fused, and so give the same bits on every CPU.
-struct Kernel<'a, 'b, 'c, S> {
+struct Kernel<'a, 'b, S> {
     simd: S,
     shape: PscShape,
     neurons: Range<usize>,
-    state: &'a mut Strip<'b>,
-    input: &'a mut StripInput<'c>,
+    state: Strip<'a>,
+    input: &'a mut StripInput<'b>,
+    /// It gets the neurons whose voltages have reached their thresholds.
+    crossed: &'a mut Vec<u32>,
 }
 
-impl<S: Simd> Kernel<'_, '_, '_, S> {
-    /// `of` gives the propagators of the vector at a place in the strip, and what its injected currents add to its
-    /// voltages. The result has a bit for each [`LANES`] neurons of which any has reached its threshold.
+impl<S: Simd> Kernel<'_, '_, S> {
+    /// `of` gives the propagators of the vector at a place in the strip, and its injected currents. The propagators of all may be `ALIKE`.
     #[inline(always)]
-    fn step(&mut self, of: impl Fn(usize) -> (Propagators<f64x8<S>>, f64x8<S>)) -> u64 {
-        let Strip { variables: [voltages, synaptic @ ..], refractory_through } = self.state else {
-            unreachable!()
-        };
-        let (simd, StripInput { step, sums, quantum, drive, .. }) = (self.simd, &mut *self.input);
-        let (step, quantum, first) = (*step, *quantum, self.neurons.start);
-        let len = self.neurons.len().next_multiple_of(LANES).min(STRIP);
+    fn step<const ALIKE: bool>(self, of: impl Fn(usize) -> (Propagators<f64x8<S>>, f64x8<S>)) {
+        let Self { simd, neurons, input: StripInput { sums, quantum, drive, .. }, crossed, .. } = self;
+        let [voltages, synaptic @ ..] = self.state else { unreachable!("each shape has a voltage") };
+        let (quantum, len) = (*quantum, neurons.len().next_multiple_of(LANES).min(STRIP));
+        let all = neurons.start..neurons.start + len;
 
-        let mut crossed = 0;
-        // The body steps the synaptic variables of a vector, and adds what they bring to the mV that it is given.
+        // The body steps the other variables of a vector, and gives its new voltages. It has what is left of the old.
         macro_rules! for_each_vector {
-            (|$at:ident, $own:ident, $mv:ident, $is_refractory:pat_param| $input_mv:expr) => {
-                for pair in 0..len / LANES {
-                    let (low, high) = simd.widen_mask32x16(
-                        simd::load(simd, &refractory_through[..], pair * LANES).simd_ge(step),
-                    );
-                    let [low, high] = simd::unrolled!(for half in [0, 1] {
-                        let ($at, is_refractory) = (pair * LANES + half * WIDTH, [low, high][half]);
-                        let (($own, $mv), $is_refractory) = (of($at), is_refractory);
-                        move_voltages(&$own, $input_mv, is_refractory, voltages, $at)
-                    });
-                    if (low | high).any_true() {
+            (|$at:ident, $own:ident, $mv:ident| $moved_mv:expr) => {
+                for first in (0..len).step_by(TESTED_TOGETHER) {
+                    let (end, mut highest) = (len.min(first + TESTED_TOGETHER), f64x8::splat(simd, f64::MIN));
+                    for pair in first / LANES..end / LANES {
+                        simd::unrolled!(for half in [0, 1] {
+                            let $at = pair % (STRIP / LANES) * LANES + half * WIDTH;
+                            let ($own, current_pa) = of($at);
+                            let steady_mv = ($own.steady_pa + current_pa)
+                                .mul_add_precise($own.mv_per_pa, $own.to_rest_mv);
+                            let $mv = fetch(simd, voltages, $at).mul_add_precise($own.leak, steady_mv);
+                            let after_mv = $own.floor_mv.max($moved_mv);
+                            store(after_mv, voltages, $at);
+                            highest =
+                                (if ALIKE { after_mv } else { after_mv - $own.threshold_mv }).max(highest);
+                        });
+                    }
+                    if highest
+                        .simd_ge(if ALIKE { of(first).0.threshold_mv } else { f64x8::splat(simd, 0.0) })
+                        .any_true()
+                    {
                         std::hint::cold_path();
-                        crossed |= 1 << pair;
+                        let mut lanes = 0;
+                        for at in (first..end).step_by(WIDTH) {
+                            lanes |= load(simd, voltages, at).simd_ge(of(at).0.threshold_mv).to_bitmask()
+                                << (at - first);
+                        }
+                        let places = simd::set_bits(lanes).map(|lane| neurons.start + first + lane);
+                        crossed.extend(places.filter(|&place| place < neurons.end).map(|place| place as u32));
                     }
                 }
             };
         }
         match (self.shape, synaptic) {
             (PscShape::Exp, [ex, inh]) => {
-                let ([mut sums_ex, mut sums_in], drive_ex, drive_in) =
-                    (sums.dense_pair(first..first + len), drive.of(0), drive.of(1));
-                for_each_vector!(|at, own, mv, _| {
-                    let [ex_pa, in_pa] = [
-                        take_any(simd, &mut sums_ex, at, quantum),
-                        take_any(simd, &mut sums_in, at, quantum),
-                    ];
-                    let mv = exponential(&own.synapses[0], ex, ex_pa, drive_ex, at, mv);
-                    exponential(&own.synapses[1], inh, in_pa, drive_in, at, mv)
+                let [sums_ex, sums_in] = sums.dense_pair(all);
+                add_dense(
+                    sums_ex,
+                    ex,
+                    #[inline(always)]
+                    |_| f64x8::splat(simd, quantum),
+                );
+                add_dense(
+                    sums_in,
+                    inh,
+                    #[inline(always)]
+                    |_| f64x8::splat(simd, quantum),
+                );
+                let (drive_ex, drive_in) = (drive.of(0), drive.of(1));
+                for_each_vector!(|at, own, mv| {
+                    let mv = exponential(&own.synapses[0], ex, drive_ex, at, mv);
+                    exponential(&own.synapses[1], inh, drive_in, at, mv)
                 });
             }
             (PscShape::Alpha, [slope_ex, ex, slope_in, inh]) => {
-                let ([mut sums_ex, mut sums_in], drive_ex, drive_in) =
-                    (sums.dense_pair(first..first + len), drive.of(0), drive.of(1));
-                for_each_vector!(|at, own, mv, _| {
-                    let [ex_pa, in_pa] = [
-                        take_any(simd, &mut sums_ex, at, quantum),
-                        take_any(simd, &mut sums_in, at, quantum),
-                    ];
-                    let mv = alpha(&own.synapses[0], slope_ex, ex, ex_pa, drive_ex, at, mv);
-                    alpha(&own.synapses[1], slope_in, inh, in_pa, drive_in, at, mv)
+                let [sums_ex, sums_in] = sums.dense_pair(all);
+                add_dense(
+                    sums_ex,
+                    slope_ex,
+                    #[inline(always)]
+                    |at| of(at).0.synapses[0].slope_per_pa * quantum,
+                );
+                add_dense(
+                    sums_in,
+                    slope_in,
+                    #[inline(always)]
+                    |at| of(at).0.synapses[1].slope_per_pa * quantum,
+                );
+                let (drive_ex, drive_in) = (drive.of(0), drive.of(1));
+                for_each_vector!(|at, own, mv| {
+                    let mv = alpha(&own.synapses[0], slope_ex, ex, drive_ex, at, mv);
+                    alpha(&own.synapses[1], slope_in, inh, drive_in, at, mv)
                 });
             }
             (PscShape::Delta { .. }, []) => {
-                let (sums, drive) = (&mut sums.of(0)[first..][..len], drive.of(0));
-                for_each_vector!(|at, own, mv, _| take(simd, sums, at)
-                    .mul_add_precise(quantum, load(simd, drive, at) + mv));
+                let (sums, drive) = (&mut sums.of(0)[all], drive.of(0));
+                for_each_vector!(
+                    |at, own, mv| mv + take(simd, sums, at).mul_add_precise(quantum, load(simd, drive, at))
+                );
             }
-            (PscShape::Delta { .. }, [held]) => {
-                let (sums, drive) = (&mut sums.of(0)[first..][..len], drive.of(0));
-                for_each_vector!(|at, own, mv, is_refractory| {
-                    let (jump_mv, held_mv) =
-                        (take(simd, sums, at) * quantum + load(simd, drive, at), load(simd, held, at));
-                    store(is_refractory.select(held_mv, f64x8::splat(simd, 0.0)), held, at);
-                    if is_refractory.any_true() {
-                        let through = &refractory_through[at..at + WIDTH];
-                        hold(
-                            jump_mv.to_array(),
-                            own.leak.to_array(),
-                            through,
-                            step,
-                            &mut held[at..at + WIDTH],
-                        );
-                    }
-                    jump_mv + held_mv + mv
+            (PscShape::Delta { .. }, [held, jumps]) => {
+                let (sums, drive) = (&mut sums.of(0)[all], drive.of(0));
+                for_each_vector!(|at, own, mv| {
+                    let jump_mv = take(simd, sums, at).mul_add_precise(quantum, load(simd, drive, at));
+                    let held_mv = load(simd, held, at);
+                    store(f64x8::splat(simd, 0.0), held, at);
+                    store(jump_mv, jumps, at);
+                    mv + (jump_mv + held_mv)
                 });
             }
             _ => unreachable!("a strip has the variables that its model asked for"),
         }
-        crossed
     }
 }
 
-/// Steps a vector of voltages, and says which have reached their threshold.
+/// Moves a receptor's `sums` into a variable, unless `begin_step` has done so, with the same arithmetic. A loop of its
+/// own is no slower than one long one, which would run out of registers.
 #[inline(always)]
-fn move_voltages<S: Simd>(
-    own: &Propagators<f64x8<S>>,
-    input_mv: f64x8<S>,
-    is_refractory: mask64x8<S>,
-    voltages: &mut StripColumn<f64>,
-    at: usize,
-) -> mask64x8<S> {
-    let before = load(input_mv.simd, voltages, at);
-    // The resting potential is taken off and put back, so that a neuron at rest stays there to the last bit.
-    let moved = own.rest_mv + (before - own.rest_mv).mul_add_precise(own.leak, input_mv);
-    // Adding 0 keeps the compiler from making this a masked store, which some CPUs take twenty times as long over.
-    let after = is_refractory.select(before + 0.0, own.floor_mv.max(moved));
-    store(after, voltages, at);
-    after.simd_ge(own.threshold_mv)
-}
-
-/// Adds to `held_mv` what will be left of each refractory neuron's jump when its period ends. NEST too works that out at
-/// once, so a later change of `tau_m` does not alter it.
-#[inline(never)]
-fn hold(
-    jumps_mv: [f64; WIDTH],
-    leaks: [f64; WIDTH],
-    refractory_through: &[Step],
-    step: Step,
-    held_mv: &mut [f64],
+fn add_dense<S: Simd>(
+    sums: Option<&mut [i64]>,
+    values: &mut StripColumn<f64>,
+    per_count: impl Fn(usize) -> f64x8<S>,
 ) {
-    for lane in (0..WIDTH).filter(|&lane| refractory_through[lane] >= step && jumps_mv[lane] != 0.0) {
-        let steps_left = f64::from(refractory_through[lane] - step) + 1.0;
-        held_mv[lane] += jumps_mv[lane] * libm::pow(leaks[lane], steps_left);
+    let pairs = sums.unwrap_or_default().as_chunks_mut::<LANES>().0;
+    for (sums, pair) in pairs.iter_mut().zip(0..STRIP / LANES) {
+        simd::unrolled!(for half in [0, 1] {
+            let at = pair * LANES + half * WIDTH;
+            let factor = per_count(at);
+            store(
+                take(factor.simd, sums, half * WIDTH).mul_add_precise(factor, load(factor.simd, values, at)),
+                values,
+                at,
+            );
+        });
     }
 }
 
-/// Steps a vector of exponential currents, and adds what they bring to the voltages to `mv`.
+/// Steps a vector of exponential currents, and adds what they bring to the voltages `mv`.
 #[inline(always)]
 fn exponential<S: Simd>(
     synapse: &Synaptic<f64x8<S>>,
     currents_pa: &mut StripColumn<f64>,
-    spikes_pa: Option<f64x8<S>>,
     drive_pa: &StripColumn<f64>,
     at: usize,
     mv: f64x8<S>,
 ) -> f64x8<S> {
-    let mut pa = load(mv.simd, currents_pa, at);
-    if let Some(spikes_pa) = spikes_pa {
-        pa += spikes_pa;
-    }
+    let pa = fetch(mv.simd, currents_pa, at);
     store(pa.mul_add_precise(synapse.decay, load(mv.simd, drive_pa, at)), currents_pa, at);
     pa.mul_add_precise(synapse.mv_per_pa, mv)
 }
@@ -406,15 +421,11 @@ fn alpha<S: Simd>(
     synapse: &Synaptic<f64x8<S>>,
     slopes: &mut StripColumn<f64>,
     currents_pa: &mut StripColumn<f64>,
-    spikes_pa: Option<f64x8<S>>,
     drive_pa: &StripColumn<f64>,
     at: usize,
     mv: f64x8<S>,
 ) -> f64x8<S> {
-    let (mut slope, pa) = (load(mv.simd, slopes, at), load(mv.simd, currents_pa, at));
-    if let Some(spikes_pa) = spikes_pa {
-        slope += spikes_pa * synapse.slope_per_pa;
-    }
+    let (slope, pa) = (fetch(mv.simd, slopes, at), fetch(mv.simd, currents_pa, at));
     store(
         slope.mul_add_precise(synapse.decay, load(mv.simd, drive_pa, at) * synapse.slope_per_pa),
         slopes,
@@ -424,10 +435,11 @@ fn alpha<S: Simd>(
     slope.mul_add_precise(synapse.mv_per_slope, pa.mul_add_precise(synapse.mv_per_pa, mv))
 }
 
-/// The weights in a vector of sums, unless `begin_step` has taken them already, with the same arithmetic.
+/// Loads a vector of a variable, and asks for the state of a later strip.
 #[inline(always)]
-fn take_any<S: Simd>(simd: S, sums: &mut Option<&mut [i64]>, at: usize, quantum: f64) -> Option<f64x8<S>> {
-    Some(take(simd, sums.as_mut()?, at) * quantum)
+fn fetch<S: Simd>(simd: S, column: &StripColumn<f64>, at: usize) -> f64x8<S> {
+    hints::prefetch(&column[..], at + PREFETCHED_AHEAD);
+    load(simd, column, at)
 }
 
 /// Gives a vector of sums as floats, and leaves zeros.

@@ -29,7 +29,6 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::{Dynamics, Network, NeuronId, Population, Seeds, Span, Spike, Step};
 use ranvier_random::Purpose;
-use ranvier_simd::hints::Prefetcher;
 use ranvier_simd::{Aligned, dispatch};
 use ranvier_wiring::FixedPointScale;
 
@@ -193,21 +192,8 @@ impl Neurons {
         &self.ids
     }
 
-    /// For the memory that a step goes through.
-    pub fn prefetcher(&self) -> Prefetcher {
-        self.state.prefetcher()
-    }
-
-    /// Takes `step` with the synaptic input in `sums`, and leaves zeros there. Meanwhile it fetches what is left
-    /// in `prefetcher`, a little faster than it goes through the neurons.
-    pub fn step(
-        &mut self,
-        step: Step,
-        sums: &mut Sums,
-        scale: FixedPointScale,
-        scratch: &mut NeuronScratch,
-        prefetcher: &mut Prefetcher,
-    ) {
+    /// Takes `step` with the synaptic input in `sums`, and leaves zeros there.
+    pub fn step(&mut self, step: Step, sums: &mut Sums, scale: FixedPointScale, scratch: &mut NeuronScratch) {
         if self.fault.is_some() {
             return (0..self.receptors).for_each(|receptor| sums.of(receptor).fill(0));
         }
@@ -219,29 +205,24 @@ impl Neurons {
                     sums.of(receptor)[place] = 0;
                 }
             }
+            self.state.renew_refractory();
         }
         let NeuronScratch { drive, counts, words, output } = scratch;
         let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));
         self.varying.enter(step);
-        let lines = match prefetcher.lines_left() {
-            0 => 0,
-            left => left.div_ceil(2 * self.ids.len().div_ceil(STRIP)) + 4,
-        };
         self.model.begin_step(&mut self.state, sums, scale.quantum());
         for strip in strips(self.ids.len()) {
-            prefetcher.fetch(lines);
-            drive.clear(self.receptors);
+            drive.clear(self.receptors, strip.len());
             if let Some(sampler) = &self.drive {
                 dispatch!(self.level, simd => sampler.sample(simd, &strip, step, counts, drive));
             }
-            prefetcher.fetch(lines);
-            self.varying.add_drives(&strip, step, words, drive);
+            self.varying.add_drives(&strip, step, words, counts, drive);
             let own_currents_pa = self.varying.currents_pa(&strip);
             let mut input =
                 StripInput { step, current_pa, own_currents_pa, sums, quantum: scale.quantum(), drive };
             self.model.step(strip.clone(), self.state.strip(strip.start), &mut input, output);
         }
-        self.model.finish_step(&mut self.state, output);
+        self.model.finish_step(step, &mut self.state, output);
         self.fault = output.fault.take().map(|(at, kind)| (step, self.ids.start + at, kind));
         self.signals.iter_mut().for_each(|signal| signal.count(step, self.indices.start, &output.fired));
         self.spikes.extend(output.fired.drain(..).map(|at| Spike { step, neuron: self.ids.start + at }));

@@ -14,7 +14,7 @@ use crate::sums::Sums;
 /// The equations of some neurons of one population.
 ///
 /// A model holds parameters only: no step borrows it mutably. All that changes in time has to live in the
-/// [`Strip`]s that it is handed, and the engine saves and restores those whole. So a model cannot have
+/// [`StateArrays`] that it is handed, and the engine saves and restores those whole. So a model cannot have
 /// state that a checkpoint would miss.
 pub trait NeuronModel: Send {
     /// How many variables each neuron has, beside the end of its refractory period.
@@ -51,11 +51,11 @@ pub trait NeuronModel: Send {
     /// May take some of a step's `sums` into the `state` ahead of the strips. One count of them stands for a `quantum`.
     fn begin_step(&self, _state: &mut StateArrays, _sums: &mut Sums, _quantum: f64) {}
 
-    /// Takes one step, and notes those of `neurons` that fire, in order. It leaves zeros in their `input.sums`.
+    /// Takes one step, and notes those of `neurons` that may fire, in order. It leaves zeros in their `input.sums`.
     fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput);
 
-    /// Does what [`Self::step`] has put off until all strips have had their turn, and keeps the spikes in order.
-    fn finish_step(&self, _state: &mut StateArrays, _output: &mut StepOutput) {}
+    /// Does what [`Self::step`] has put off until all strips have had their turn, and leaves the neurons that fire, in order.
+    fn finish_step(&self, _step: Step, _state: &mut StateArrays, _output: &mut StepOutput) {}
 
     /// The value after `step` of one of the population's recordables, for a `neuron` whose variables `variable` gives.
     fn observe(

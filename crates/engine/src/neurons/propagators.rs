@@ -5,12 +5,13 @@ use ranvier_model::{IafParams, Network};
 /// `T` is a number, or one for each of several neurons.
 #[derive(Clone, Copy)]
 pub struct Propagators<T = f64> {
-    pub rest_mv: T,
+    /// What a step adds to make up for the leak of the resting potential. A neuron at rest stays there to the last bit.
+    pub to_rest_mv: T,
     pub threshold_mv: T,
     pub reset_mv: T,
     pub floor_mv: T,
     pub refractory_steps: T,
-    /// What is left of the voltage above rest after a step.
+    /// What is left of the voltage after a step.
     pub leak: T,
     /// What a steady current adds in a step.
     pub mv_per_pa: T,
@@ -46,7 +47,7 @@ impl<T> Propagators<T> {
             };
         }
         Self {
-            rest_mv: make(|it| &it.rest_mv),
+            to_rest_mv: make(|it| &it.to_rest_mv),
             threshold_mv: make(|it| &it.threshold_mv),
             reset_mv: make(|it| &it.reset_mv),
             floor_mv: make(|it| &it.floor_mv),
@@ -104,7 +105,7 @@ impl Propagators {
         synapses: [Synaptic<f64>; 2],
     ) -> Self {
         Self {
-            rest_mv: params.e_l_mv,
+            to_rest_mv: params.e_l_mv.mul_add(-leak, params.e_l_mv),
             threshold_mv: params.v_th_mv,
             reset_mv: params.v_reset_mv,
             floor_mv: params.v_min_mv,

@@ -148,7 +148,7 @@ impl Neurons {
         let held = |variable| match self.model.late_input(variable, place) {
             Some((receptor, per_weight)) => {
                 let [weight] = arrivals.weights(receptor, place, 1);
-                self.state.variable(place, variable) + weight * per_weight
+                weight.mul_add(per_weight, self.state.variable(place, variable))
             }
             None => self.state.variable(place, variable),
         };

@@ -99,7 +99,7 @@ impl NeuronModel for GammaSource {
 
     /// A given moment falls into an interval in proportion to its length, which raises its shape by 1.
     fn initialize(&self, _: &Dynamics, neurons: Range<usize>, state: Strip) {
-        let [ages, intervals, trials] = state.variables else { return };
+        let [ages, intervals, trials] = state else { return };
         for (at, place) in neurons.enumerate() {
             intervals[at] = self.intervals(place, 1.0).quantile(self.source.uniform(place, 0, 0));
             (ages[at], trials[at]) = (intervals[at] * self.source.uniform(place, 0, 1), self.trial);
@@ -113,7 +113,7 @@ impl NeuronModel for GammaSource {
         input: &mut StripInput,
         StepOutput { fired, .. }: &mut StepOutput,
     ) {
-        let ([ages, intervals, trials], source) = (state.variables, &self.source) else { return };
+        let ([ages, intervals, trials], source) = (state, &self.source) else { return };
         // Trials that begin from one state share its past, and must not also share each neuron's next spike.
         if trials[0] != self.trial {
             for (at, place) in neurons.clone().enumerate() {
@@ -223,7 +223,7 @@ impl NeuronModel for RefractorySource {
         input: &mut StripInput,
         StepOutput { fired, .. }: &mut StepOutput,
     ) {
-        let ([dead_through], source) = (state.variables, &self.source) else { return };
+        let ([dead_through], source) = (state, &self.source) else { return };
         let (step, mut shares) = (f64::from(input.step), self.shares.borrow_mut());
         source.rates.with(&neurons, input.step, |rates_hz| {
             let dead_shares = shares.at(input.step, &source.rates);

@@ -12,13 +12,16 @@ use ranvier_model::{Current, Drive, Receptor, Span, Step};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{Aligned, LANES, dispatch, wide};
 
-use super::drive::DriveColumns;
+use super::drive::{Counts, DriveColumns};
 use super::keys::PopulationKeys;
 use super::noise::NoiseSampler;
 use super::signal::Signal;
 use super::state::{STRIP, StripColumn};
 use super::values::{Members, Values};
 use super::words::Words;
+
+/// How many different random words there are.
+const WORDS: f64 = (1u64 << 32) as f64;
 
 /// That input for one block. It holds only numbers that follow from the step: no state.
 pub struct VaryingInput {
@@ -186,6 +189,7 @@ impl VaryingInput {
         strip: &Range<usize>,
         step: Step,
         words: &mut Words<STRIP>,
+        counts: &mut Counts,
         inputs: &mut DriveColumns,
     ) {
         for (_, drive) in &self.drives {
@@ -195,24 +199,19 @@ impl VaryingInput {
                 continue;
             };
             let (first, len) = (places.start - members.places.start, places.len());
-            let (mut counts, mut chances) = (Aligned([0.0; STRIP]), Aligned([1.0; STRIP]));
             dispatch!(self.level, simd => {
-                means.zip(first, counts[..len].iter_mut(), #[inline(always)] |count, mean| *count = mean);
-                chances_of_none.zip(first, chances[..len].iter_mut(), #[inline(always)] |to, chance| *to = chance);
                 let words = words.draw(simd, drive.key, members.first_index + first as u32, len, step);
-                for (vector, words) in words.as_chunks().0.iter().enumerate() {
-                    poisson_counts(simd, words, &chances.as_chunks().0[vector], &mut counts.as_chunks_mut().0[vector]);
-                }
-                let (counts, at) = (&counts[..len], places.start - strip.start);
-                match drive.receptor {
-                    Receptor::Index(receptor) => {
-                        let inputs = inputs.of_mut(receptor)[at..].iter_mut().zip(counts);
-                        drive.weights.zip(first, inputs, #[inline(always)] |(input, count), weight| *input += count * weight);
+                if let (&Values::Shared(mean), &Values::Shared(chance)) = (means, chances_of_none) {
+                    alike_counts(words, mean, chance, &mut counts[..words.len()]);
+                } else {
+                    let mut own = [Aligned([0.0; STRIP]), Aligned([1.0; STRIP])];
+                    means.zip(first, own[0][..len].iter_mut(), #[inline(always)] |to, mean| *to = mean);
+                    chances_of_none.zip(first, own[1][..len].iter_mut(), #[inline(always)] |to, chance| *to = chance);
+                    for (nth, words) in words.as_chunks().0.iter().enumerate() {
+                        counts.as_chunks_mut().0[nth] = own_counts(simd, words, &own[0].as_chunks().0[nth], &own[1].as_chunks().0[nth]);
                     }
-                    Receptor::BySign => drive.weights.zip(first, (at..).zip(counts), |(at, count), weight| {
-                        inputs.of_mut(drive.receptor.index(weight < 0.0))[at] += count * weight;
-                    }),
                 }
+                inputs.add(drive.receptor, &drive.weights, first, places.start - strip.start, &counts[..len]);
             });
         }
     }
@@ -244,29 +243,85 @@ fn pieces<'a>(
     })
 }
 
-/// Replaces each of `means` by a Poisson count with that mean. It takes the `chances` of 0, 1, 2... events from a
-/// uniform number, until that is used up.
+/// Poisson counts with these `means`, and these `chances` of 0. A word stands for a uniform number, and its count is how
+/// many of the sums of the chances of 0, 1, 2... events lie below that.
 #[inline(always)]
-fn poisson_counts<S: Simd>(simd: S, words: &[u32; LANES], chances: &[f64; LANES], means: &mut [f64; LANES]) {
+fn own_counts<S: Simd>(
+    simd: S,
+    words: &[u32; LANES],
+    means: &[f64; LANES],
+    chances: &[f64; LANES],
+) -> [u32; LANES] {
+    /// A whole number that is added to this lies in the low bits of the sum.
+    const ZERO: f64 = (1u64 << 52) as f64;
     let mut uniforms = [0.0; LANES];
     for (uniform, &word) in uniforms.iter_mut().zip(words) {
-        *uniform = (f64::from(word) + 0.5) / 2f64.powi(32);
+        *uniform = (f64::from(word) + 0.5) / WORDS;
     }
-    let (zero, one) = (f64x8::splat(simd, 0.0), f64x8::splat(simd, 1.0));
-    let mut left = wide!(|i| f64x8::load_array(simd, uniforms.as_chunks().0[i]));
+    let uniforms = wide!(|i| f64x8::load_array(simd, uniforms.as_chunks().0[i]));
+    let means = wide!(|i| f64x8::load_array(simd, means.as_chunks().0[i]));
     let mut chances = wide!(|i| f64x8::load_array(simd, chances.as_chunks().0[i]));
-    let (mean, mut counts) = (wide!(|i| f64x8::load_array(simd, means.as_chunks().0[i])), [zero; 2]);
+    let (mut sums, mut counts) = (chances, [f64x8::splat(simd, ZERO); 2]);
     for next_count in 1u32.. {
         let factor = 1.0 / f64::from(next_count);
         let [low, high] = wide!(|i| {
-            left[i] -= chances[i];
-            chances[i] *= mean[i] * factor;
-            counts[i] += left[i].simd_gt(zero).select(one, zero);
-            left[i].simd_gt(zero)
+            let has_more = uniforms[i].simd_gt(sums[i]);
+            counts[i] += has_more.select(f64x8::splat(simd, 1.0), f64x8::splat(simd, 0.0));
+            chances[i] *= means[i] * factor;
+            sums[i] += chances[i];
+            has_more
         });
         if !(low | high).any_true() {
             break;
         }
     }
-    wide!(|i| means.as_chunks_mut().0[i] = counts[i].to_array());
+    let (counts, mut whole) = (wide!(|i| counts[i].to_array()), [0; LANES]);
+    for (whole, count) in whole.iter_mut().zip(counts.as_flattened()) {
+        *whole = count.to_bits() as u32;
+    }
+    whole
+}
+
+/// The very same `counts` where all have one `mean` and one `chance` of 0. The words then need no conversion.
+#[inline(always)]
+fn alike_counts(words: &[u32], mean: f64, mut chance: f64, counts: &mut [u32]) {
+    let (greatest, mut sum) = (words.iter().fold(0, |most, &word| word.max(most)), chance);
+    counts.fill(0);
+    for next_count in 1u32.. {
+        let least_above = (sum * WORDS - 0.5).floor() + 1.0;
+        if least_above > f64::from(greatest) {
+            break;
+        }
+        for (count, &word) in counts.iter_mut().zip(words) {
+            *count += u32::from(word >= least_above as u32);
+        }
+        chance *= mean * (1.0 / f64::from(next_count));
+        sum += chance;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of the two a neuron gets can depend on where its block ends.
+    #[test]
+    fn both_ways_give_the_same_counts_beside_each_edge() {
+        for mean in [0.0, 1e-9, 0.4, 2.3, 90.0] {
+            let none = libm::exp(-mean);
+            let (mut chance, mut sum) = (none, none);
+            for count in 1..200 {
+                let edge = (sum * WORDS) as u32;
+                let (words, mut alike) =
+                    (std::array::from_fn(|at| edge.wrapping_add(at as u32).wrapping_sub(8)), [0; LANES]);
+                alike_counts(&words, mean, none, &mut alike);
+                assert_eq!(
+                    alike,
+                    dispatch!(Level::new(), simd => own_counts(simd, &words, &[mean; _], &[none; _]))
+                );
+                chance *= mean / f64::from(count);
+                sum += chance;
+            }
+        }
+    }
 }
