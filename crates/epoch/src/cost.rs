@@ -39,7 +39,9 @@ pub(crate) struct CostMeter {
     /// Whether the windows that are committed now are this launch's work. A machine among several counts all from its first
     /// epoch on, and one that runs alone only those of its own epochs.
     pub is_counting: bool,
-    /// When the last epoch with members was seen.
+    /// Whether the launch's own ranks have begun to take steps.
+    pub has_begun: bool,
+    /// When the epoch was seen in which they did, or else the last one with members.
     epoch_began: Instant,
     /// How long each rank has computed in the epoch of the last commit, and that epoch's number.
     busy_s: (Vec<f64>, u64),
@@ -53,20 +55,22 @@ impl CostMeter {
             cost: Cost { synapses: last.synapses, busiest_over_mean, ..Cost::default() },
             standing_by: log.epoch().and_then(|it| Epoch::of(it).ok()).map_or(0, |it| it.standing_by()),
             is_counting: false,
+            has_begun: false,
             epoch_began: Instant::now(),
             busy_s: (Vec::new(), 0),
         }
     }
 
     pub fn begin_epoch(&mut self, epoch: &Epoch) {
-        (self.cost.machines_wanted, self.epoch_began) = (epoch.metadata.machines_wanted, Instant::now());
+        self.cost.machines_wanted = epoch.metadata.machines_wanted;
+        if !self.has_begun {
+            self.epoch_began = Instant::now();
+        }
     }
 
     pub fn add(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
         let (cost, since_launch_s) = (&mut self.cost, launched.elapsed().as_secs_f64());
-        if !commit.is_handed_over {
-            cost.machines = commit.spikes.shares.len() + self.standing_by;
-        }
+        cost.machines = commit.spikes.shares.len() + self.standing_by;
         cost.fewest_machines =
             if cost.steps == 0 { cost.machines } else { cost.fewest_machines.min(cost.machines) };
         if cost.steps == 0 {
@@ -86,11 +90,11 @@ impl CostMeter {
         cost.commit_s += timing.mean_s(&timing.commit_us);
 
         let (mut busy_s, (earlier_s, epoch)) = (timing.busy_s(), &self.busy_s);
-        if *epoch == commit.computing_epoch() {
+        if *epoch == commit.epoch {
             busy_s.iter_mut().zip(earlier_s).for_each(|(sum, earlier)| *sum += earlier);
         }
         cost.busiest_over_mean = largest_over_mean(&busy_s);
-        self.busy_s = (busy_s, commit.computing_epoch());
+        self.busy_s = (busy_s, commit.epoch);
     }
 }
 

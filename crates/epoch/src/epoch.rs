@@ -1,18 +1,18 @@
 //! An epoch record, with the parts that the store leaves uninterpreted.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Plan, Rank};
-use ranvier_store::{EpochRecord, Handover, KeepSchedule, LogSummary, Record, StoreError};
+use ranvier_store::{CarriedOutput, EpochRecord, Handover, KeepSchedule, LogSummary, Record, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::heartbeat::{Heartbeat, name_of};
-use crate::{DeadEnd, Listeners, Process, Recovery, Schedule, Timeouts};
+use crate::heartbeat::{Heartbeat, Saved, name_of};
+use crate::{DeadEnd, Listeners, Process, Recovery, Schedule, Timeouts, Timing};
 
 /// An epoch. One without members is a machine's claim to lead; all ranks halt until the next.
 #[derive(Clone, Debug)]
@@ -23,6 +23,8 @@ pub struct Epoch {
     pub start: Step,
     /// Set if it takes over from the epoch before it at that step, and not from a commit.
     pub handover: Option<Handover>,
+    /// The output from the last commit to the latest handover, which nobody has to give again.
+    pub carried: Option<CarriedOutput>,
     /// Its last step.
     pub until: Step,
     /// Windows end at the multiples of this, and wherever the leader's schedule says.
@@ -61,6 +63,9 @@ pub struct EpochMetadata {
     /// Set if the survivors of the epoch before may keep their work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery: Option<Recovery>,
+    /// What the [carried](Epoch::carried) output has cost, each part with the id of its machine.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub carried_costs: Vec<(u64, Timing)>,
     /// Set in an epoch without members that tells all machines of the run why it cannot go on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dead_end: Option<DeadEnd>,
@@ -164,6 +169,7 @@ impl Epoch {
             number: epoch.number,
             start: epoch.own_start(),
             handover: epoch.handover,
+            carried: epoch.carried.clone(),
             until: epoch.until,
             window: epoch.window_steps,
             keep: epoch.keep.clone(),
@@ -179,12 +185,8 @@ impl Epoch {
             name: name_of(member.process.id),
             details: serde_json::json!(member),
         });
-        let inherited = if self.metadata.recovery.is_some() {
-            let workers = BTreeSet::from_iter(self.workers().map(|member| name_of(member.process.id)));
-            log.inheritance(|name| workers.contains(name))
-        } else {
-            log.inheritance(|_| self.handover.is_some() && log.may_inherit())
-        };
+        let workers = BTreeSet::from_iter(self.workers().map(|member| name_of(member.process.id)));
+        let inherited = log.inheritance(|name| self.metadata.recovery.is_some() && workers.contains(name));
         Record::Epoch(EpochRecord {
             inherited,
             number: self.number,
@@ -194,6 +196,7 @@ impl Epoch {
             change: log.change_record(),
             change_fingerprint: log.change_fingerprint(),
             handover: self.handover,
+            carried: self.carried.clone(),
             until: self.until,
             window_steps: self.window,
             keep: self.keep.clone(),
@@ -212,6 +215,34 @@ impl Epoch {
     /// The step at which the run is finished. An epoch ends with its shortest launch, and a longer one may be down then.
     pub fn run_until(&self) -> Step {
         self.metadata.longest_until.unwrap_or(self.until)
+    }
+
+    /// About the step that the run had reached when it began. That is beyond its start in a recovery.
+    pub fn reached(&self) -> Step {
+        self.metadata.recovery.as_ref().map_or(self.start, |recovery| recovery.reached)
+    }
+
+    /// Has it carry all that the `last` epoch still does, and the `shares` so far of machines with these ids.
+    pub(crate) fn carry(&mut self, last: &Self, committed: Step, shares: &[(u64, &Saved)]) {
+        self.carried = last.carried.clone().filter(|carried| carried.end > committed);
+        let earlier = last.metadata.carried_costs.iter().filter(|_| self.carried.is_some());
+        let mut costs = BTreeMap::from_iter(earlier.cloned());
+        for &(id, Saved { share, timing }) in shares {
+            self.carried = Some(self.carried.take().unwrap_or_default().with(share));
+            let cost = costs.remove(&id).unwrap_or_default().inheriting(timing.clone());
+            costs.insert(id, cost);
+        }
+        self.metadata.carried_costs = costs.into_iter().collect();
+    }
+
+    /// What the output that it carries has cost, by its own ranks. Of a machine that works no more, only the counts are left.
+    pub(crate) fn carried_timing(&self) -> Timing {
+        let firsts =
+            BTreeMap::from_iter(self.workers_with_ranks().map(|(it, ranks)| (it.process.id, ranks.start)));
+        self.metadata.carried_costs.iter().fold(Timing::default(), |sum, (id, cost)| match firsts.get(id) {
+            Some(&first) => sum.extended(first, cost),
+            None => sum.followed_by(&cost.only_counts()),
+        })
     }
 
     /// How many ranks the members have, including those that stand by.

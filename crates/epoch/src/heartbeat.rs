@@ -86,7 +86,19 @@ pub(crate) struct Heartbeat {
     /// The machines that want to leave, and that a leader has no window to keep for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dismissed: Vec<u64>,
+    /// A leader raises this whenever the last commit before a stop has come nearer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closing_progress: Option<u64>,
+    /// Since its launch.
+    #[serde(default)]
+    pub parts_written: u64,
     pub saved: Vec<Saved>,
+    /// Its durable output of the window in progress, up to where its ranks last stood still for a handover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved_so_far: Option<Saved>,
+    /// It is to get its first neurons by a handover, and they have not all come.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_first_neurons: bool,
     /// Why its calls on the store do not succeed.
     pub store_trouble: Option<String>,
     /// Even its heartbeats take so long that a machine would pause its parts for it.
@@ -174,7 +186,11 @@ impl Heartbeat {
             standstill: Standstill::default(),
             unreachable: Vec::new(),
             unanswered: Vec::new(),
+            closing_progress: None,
+            parts_written: 0,
             saved: Vec::new(),
+            saved_so_far: None,
+            awaits_first_neurons: false,
             store_trouble: None,
             has_slow_calls: false,
             finds_no_room: false,

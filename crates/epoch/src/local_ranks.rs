@@ -139,6 +139,8 @@ pub struct Assignment {
     pub until: Step,
     /// The step that is committed. It is `start`, except in a handover.
     pub committed: Step,
+    /// The step through which the log has all output: that of the latest handover, or else `start`.
+    pub carried: Step,
     /// Windows end at the multiples of this, and wherever the schedule says.
     pub window: Option<Step>,
     /// They also end at these steps, whose state stays in the store.
@@ -236,6 +238,7 @@ impl Assignment {
             earlier,
         )
         .keeping(self.keep.clone())
+        .carrying(self.carried)
     }
 }
 
@@ -250,8 +253,10 @@ pub struct RankPiece {
     pub start: Step,
     /// The output.
     pub piece: Piece,
-    /// What the window cost the rank. It comes with the window's last piece, and only then.
+    /// What the window cost the rank. It comes with the window's last piece of an epoch, and before a handover.
     pub phase_times: Option<PhaseTimes>,
+    /// Set if this completes the output through a step at which the rank stands still for a handover. The window goes on.
+    pub awaits_handover_at: Option<Step>,
 }
 
 /// What ranks tell their machine. Events from a past epoch are ignored.

@@ -22,7 +22,9 @@ pub enum Event {
         number: u64,
         /// The step that it starts from.
         start: Step,
-        /// The last committed step. After a handover it lies before `start`, and a failure would go back to it.
+        /// The same, except in a recovery: there it is about the step at which the survivors' neurons wait.
+        reached: Step,
+        /// The last committed step. After a handover it lies before `start`.
         committed: Step,
         /// How many machines take part.
         machines: usize,

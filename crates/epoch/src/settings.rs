@@ -45,7 +45,7 @@ pub struct Settings {
     pub spare: bool,
     /// How long a machine may be silent before the run goes on without it.
     pub timeouts: Timeouts,
-    /// How long a stop request waits for the window in progress to be committed.
+    /// How long a stop request waits for the window in progress, if that comes no nearer to its commit.
     pub grace: Duration,
     /// How plans are made. The leader's options hold.
     pub plan: ranvier_plan::Options,
@@ -80,7 +80,7 @@ impl Settings {
             min_machines: 1,
             spare: false,
             timeouts: Timeouts::default(),
-            // Leaving takes a moment more, and a stop is promised to take at most 25 s.
+            // Leaving takes a moment more, and a stop is promised to give up after 25 s.
             grace: Duration::from_millis(24_500),
             plan: ranvier_plan::Options::default(),
             first_plan: None,

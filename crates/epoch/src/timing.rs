@@ -13,7 +13,7 @@ use crate::PhaseTimes;
 pub struct Timing {
     /// When the window was committed, by the leader's wall clock.
     pub unix_ms: u64,
-    /// Empty except in an epoch's first window.
+    /// Empty except in an epoch's first window. One that spans several epochs has each rank's longest build.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub build_us: Vec<u64>,
     pub update_us: Vec<u64>,
@@ -93,6 +93,11 @@ impl Timing {
         self.plus(0, &Self { awaited_us: Vec::new(), round_trips_us: Vec::new(), ..earlier })
     }
 
+    /// The same without all that is by rank.
+    pub(crate) fn only_counts(&self) -> Self {
+        Self { synaptic_events: self.synaptic_events, messages: self.messages, ..Self::default() }
+    }
+
     /// Adds some `times` of the rank at this `place` among its own.
     pub(crate) fn with_rank(self, place: Rank, times: &PhaseTimes) -> Self {
         self.plus(place, &Self::from_phase_times(place, std::slice::from_ref(times)))
@@ -101,7 +106,6 @@ impl Timing {
     /// Adds the times of the ranks from the `first` on.
     fn plus(mut self, first: Rank, next: &Self) -> Self {
         let phases = [
-            (&mut self.build_us, &next.build_us),
             (&mut self.update_us, &next.update_us),
             (&mut self.deliver_us, &next.deliver_us),
             (&mut self.exchange_us, &next.exchange_us),
@@ -114,6 +118,10 @@ impl Timing {
         for (times_us, next_us) in phases.into_iter().filter(|(_, next_us)| !next_us.is_empty()) {
             times_us.resize(times_us.len().max(first as usize + next_us.len()), 0);
             times_us[first as usize..].iter_mut().zip(next_us).for_each(|(sum, us)| *sum += us);
+        }
+        for (rank, &build_us) in (first as usize..).zip(&next.build_us) {
+            self.build_us.resize(self.build_us.len().max(rank + 1), 0);
+            self.build_us[rank] = self.build_us[rank].max(build_us);
         }
         self.checkpoint_us = self.checkpoint_us.max(next.checkpoint_us);
         self.awaited_us.extend(&next.awaited_us);

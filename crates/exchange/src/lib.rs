@@ -21,7 +21,7 @@ mod transport;
 mod wire;
 
 pub use exchange::{Exchange, ProtocolError};
-pub use kept::{Chunk, Divergence, Fired, KeptSpikes};
+pub use kept::{Chunk, Divergence, Fired, KeptSpikes, PastSpikes};
 pub use migration::Migration;
 pub use pace::{LONGEST_LEAD, Pace, PaceReport, SHORTEST_LEAD, pace_neighbours};
 pub use transport::{LinkError, MAX_FRAME_BYTES, Transport};

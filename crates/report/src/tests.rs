@@ -26,6 +26,7 @@ fn epoch(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Epoch {
         until: 1,
         window: None,
         handover: None,
+        carried: None,
         members,
         metadata: from_value(metadata).unwrap(),
     };
@@ -114,6 +115,7 @@ fn a_record_with_an_absurd_count_of_ranks_is_damaged() {
             change: None,
             change_fingerprint: None,
             handover: None,
+            carried: None,
             until: 1,
             window_steps: None,
             keep: Default::default(),

@@ -31,7 +31,9 @@ pub struct EndedEpochs {
 impl EndedEpochs {
     /// The epochs from the number `first` up to `successor`, which must be in the log.
     pub fn before(successor: &EpochRecord, first: u64) -> Self {
-        Self { numbers: first.max(1)..successor.number, last_step: successor.own_start() }
+        // What is carried becomes garbage too if a rollback comes before its commit.
+        let last_step = if successor.carried.is_some() { successor.start } else { successor.own_start() };
+        Self { numbers: first.max(1)..successor.number, last_step }
     }
 }
 

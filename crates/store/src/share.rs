@@ -112,6 +112,13 @@ impl ShareBuilder {
         full
     }
 
+    /// The share as it is now, without its state, and the parts that have yet to be written for that. It takes more pieces
+    /// afterwards.
+    pub fn so_far(&mut self) -> (Share, Vec<EncodedPart>) {
+        let last = self.pack_events().into_iter().chain(self.pack_inputs()).collect();
+        (Share { state: Vec::new(), lacks_state: true, ..self.share.clone() }, last)
+    }
+
     /// Returns the share and its last parts. The share may be announced only once all its parts are written.
     pub fn finish(mut self) -> (Share, Vec<EncodedPart>) {
         let last =

@@ -101,6 +101,7 @@ impl RunProgress {
             Event::Epoch {
                 number,
                 start,
+                reached,
                 committed,
                 machines,
                 machines_wanted,
@@ -113,6 +114,7 @@ impl RunProgress {
             } => {
                 tracker.restart(start, committed);
                 let start_ms = tracker.report.simulated_ms;
+                tracker.reach(reached, Instant::now());
                 let has_other_count = machines != tracker.report.machines_used;
                 (tracker.report.machines_used, tracker.report.machines_wanted) = (machines, machines_wanted);
                 display.show(ProgressEvent::Epoch {

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
+use nix::sys::signal::{Signal, kill};
 use proptest::prelude::*;
 use ranvier_epoch::Epoch;
 use ranvier_model::arbitrary;
@@ -22,12 +23,17 @@ struct Cluster<'a> {
 
 impl<'a> Cluster<'a> {
     fn start(lab: &'a Lab, machines: usize, options: &str) -> Self {
+        let cluster = Self::launch(lab, machines, options);
+        lab.await_commit("store");
+        cluster
+    }
+
+    fn launch(lab: &'a Lab, machines: usize, options: &str) -> Self {
         let options = format!(
             "--machines {machines} --address 127.0.0.1 --placement interleaved --no-replan --threads 1 --timeout 60 {options}"
         );
         let mut cluster = Self { lab, options, machines: Vec::new(), started: 0 };
         (0..machines).for_each(|_| cluster.add(""));
-        lab.await_commit("store");
         cluster
     }
 
@@ -53,12 +59,24 @@ impl<'a> Cluster<'a> {
         after
     }
 
+    /// Gives the epoch in which the new machine has its first neurons.
+    fn join(&mut self) -> Epoch {
+        self.add("");
+        eventually("a join", || self.last_epoch().members.len() == self.machines.len());
+        self.last_epoch()
+    }
+
     /// Ends the run once a commit has shown that all have caught up, and compares it with an undisturbed one.
     fn finish(self) {
         let (lab, reached) = (self.lab, self.last_epoch().metadata.recovery.unwrap().reached);
         let dt_ms = lab.status("store")["dt_ms"].as_f64().unwrap();
         eventually("a commit", || lab.committed_ms("store") > f64::from(reached) * dt_ms);
         (0..2).for_each(|_| lab.await_commit("store"));
+        self.compare();
+    }
+
+    fn compare(self) {
+        let lab = self.lab;
         drop(self.machines);
         for machine in 0..self.started {
             let messages = fs::read_to_string(lab.path(&format!("messages-{machine}"))).unwrap();
@@ -98,6 +116,28 @@ fn survivors_keep_their_work_through_two_losses_of_which_one_is_the_leader() {
         cluster.lose(first_is_leader);
         cluster.lose(!first_is_leader);
         cluster.finish();
+        assert_same_samples_and_weights(&lab);
+    }
+}
+
+#[test]
+fn machines_join_and_are_lost_without_any_save_or_rollback() {
+    for (lab, options) in [(crate::plasticity::lab(), ""), (crate::short_term::lab(), "--ranks 2")] {
+        let mut cluster = Cluster::launch(&lab, 3, &format!("--window {FOR_EVER_MS} {options}"));
+        eventually("an epoch", || {
+            lab.path("store/log").read_dir().is_ok_and(|it| it.count() > 1)
+                && epochs(&lab).iter().any(|it| !it.members.is_empty())
+        });
+        for is_leader in [false, true] {
+            assert!(cluster.join().carried.is_some());
+            thread::sleep(Duration::from_millis(fastrand::u64(..20).pow(2)));
+            assert!(cluster.lose(is_leader).carried.is_some());
+        }
+        assert_eq!(lab.committed_ms("store"), 0.0);
+        cluster.machines.iter().for_each(|machine| kill(machine.pid(), Signal::SIGTERM).unwrap());
+        cluster.machines.iter_mut().for_each(|machine| assert_eq!(machine.exit_code(), Some(75)));
+        assert!(lab.committed_ms("store") > 0.0);
+        cluster.compare();
         assert_same_samples_and_weights(&lab);
     }
 }
@@ -150,6 +190,20 @@ proptest! {
         // Ranks get several of these windows ahead of the commits, and are lost while the model's input is still changing.
         let mut cluster = Cluster::start(&lab, 4, &format!("--ranks {ranks} --exchange {exchange} --window 1"));
         leaders.into_iter().for_each(|is_leader| drop(cluster.lose(is_leader)));
+        cluster.finish();
+        assert_same_samples_and_weights(&lab);
+    }
+
+    #[test]
+    fn any_model_outlives_a_loss_just_after_a_join(
+        model in prop_oneof![arbitrary::model(), arbitrary::plastic_model()],
+        ranks in 1..3,
+        is_leader in any::<bool>(),
+    ) {
+        let lab = Lab::with_model(&model.to_json());
+        let mut cluster = Cluster::start(&lab, 2, &format!("--ranks {ranks} --window 100"));
+        cluster.join();
+        cluster.lose(is_leader);
         cluster.finish();
         assert_same_samples_and_weights(&lab);
     }

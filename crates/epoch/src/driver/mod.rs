@@ -229,6 +229,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 let write = calls.recent_span(CallKind::Write(number)).expect("it has just succeeded");
                 calls.cancel(|kind| kind == CallKind::Write(number));
                 membership.saver.written(number, write);
+                known.heartbeat.parts_written += 1;
             }
             Response::SecretRenewed => return Err(Error::SecretRenewed),
             Response::Tried(time_taken) => known.handle_passed_trial(time_taken),

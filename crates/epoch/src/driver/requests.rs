@@ -93,7 +93,6 @@ impl<'a> Requests<'a> {
                 Ok(Response::Loaded(reader.next(store, most_bytes, &kept).await?, Box::new(reader)))
             });
         }
-        membership.saver.defer(membership.handover_step());
         if let Some(heartbeat) = calls.recent_span(CallKind::WriteHeartbeat) {
             let is_writing = calls.count_running(|kind| matches!(kind, CallKind::Write(_))) > 0;
             membership.saver.observe(heartbeat, is_writing, Instant::now());

@@ -1,8 +1,9 @@
-//! Changing the plan of a sound epoch, at a window's end that still lies ahead, so that no work is lost.
+//! Changing the plan of a sound epoch, at a step that still lies ahead, so that no work is lost.
 
 use ranvier_model::Step;
 use ranvier_plan::Plan;
 
+use super::Succession;
 use super::view::LeaderView;
 use crate::detector::Liveness;
 use crate::epoch::Epoch;
@@ -26,7 +27,7 @@ pub(super) struct PlannedChange {
 }
 
 pub(super) enum ChangeProgress<'a> {
-    /// The ranks are on their way to the window's end.
+    /// The ranks are on their way to that step, or are saving what comes before it.
     Wait,
     /// It can no longer be done, and the ranks go on as they were.
     GiveUp,
@@ -34,7 +35,7 @@ pub(super) enum ChangeProgress<'a> {
     Abort,
     Begin {
         members: Vec<&'a Heartbeat>,
-        handover: Option<Step>,
+        succession: Succession<'a>,
     },
 }
 
@@ -95,14 +96,11 @@ impl PlannedChange {
             scheduler.release();
             return ChangeProgress::GiveUp;
         };
-        let is_committed = view.committed == end;
-        if is_handover
-            && (is_committed || view.position(running).is_some_and(|position| position.step == end))
-        {
+        if is_handover && let Some(so_far) = view.shares_so_far(running, end) {
             self.is_offered = true;
-            ChangeProgress::Begin { members, handover: Some(end) }
-        } else if is_committed {
-            ChangeProgress::Begin { members, handover: None }
+            ChangeProgress::Begin { members, succession: Succession::Handover { step: end, so_far } }
+        } else if view.committed == end {
+            ChangeProgress::Begin { members, succession: Succession::Rollback }
         } else {
             ChangeProgress::Wait
         }

@@ -3,8 +3,6 @@
 //! The ranks agree on a last window and stand still at its end. Once that is committed, the leader dismisses the
 //! machines that want to leave. So whoever is stopped a moment later has nothing left to save.
 
-use std::time::Duration;
-
 use tokio::time::Instant;
 
 use super::view::LeaderView;
@@ -58,46 +56,21 @@ impl Closing {
     /// Gives the reason for the next epoch, once this one has nothing more to commit.
     pub fn outcome(&self, view: &LeaderView, epoch: &Epoch, scheduler: &WindowScheduler) -> Option<String> {
         let is_building = |it: &Heartbeat| it.epoch == epoch.number && it.is_still_building;
-        let has_no_window = epoch.workers().any(|it| view.heartbeat(it.process.id).is_some_and(is_building));
-        let end = if has_no_window { epoch.start } else { scheduler.held_at()? };
-        (view.committed >= end).then(|| self.reason.clone())
+        let has_no_window = view.committed >= epoch.reached()
+            && epoch.workers().any(|it| view.heartbeat(it.process.id).is_some_and(is_building));
+        (has_no_window || view.committed >= scheduler.held_at()?).then(|| self.reason.clone())
     }
+}
+
+/// Counts the parts that the workers have written, and the steps that they have replayed in a recovery.
+pub(super) fn progress(view: &LeaderView, epoch: &Epoch) -> u64 {
+    let replayed = |it: &Heartbeat| it.furthest_step().unwrap_or(0).clamp(epoch.start, epoch.reached());
+    let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
+    heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum()
 }
 
 /// Whether a member that has no share in any window is gone. It may have been stopped before it had read of its epoch, and
 /// so have left without asking.
 pub(super) fn has_left_idle(view: &LeaderView, member: &Member) -> bool {
     member.stands_by && view.liveness(member.process.id) == Liveness::Gone
-}
-
-/// A handover whose new epoch has failed, as when the machine that was to join has left. The window that ends there can
-/// still be committed if all who computed it are well, or have saved it.
-#[derive(Debug)]
-pub(super) struct FailedHandover {
-    pub reason: String,
-    /// By the store's clock.
-    pub since: Duration,
-}
-
-impl FailedHandover {
-    /// Whether to wait for that commit, before the next epoch would drop the window.
-    pub fn is_worth_waiting_for(&self, view: &LeaderView, epoch: &Epoch) -> bool {
-        let is_well = |member: &Member| {
-            let is_unharmed = |it: &Heartbeat| it.restarts == member.restarts && it.store_trouble.is_none();
-            view.liveness(member.process.id) == Liveness::Alive
-                && view.heartbeat(member.process.id).is_some_and(is_unharmed)
-        };
-        let has_saved = |member: &Member| {
-            view.heartbeat(member.process.id).is_some_and(|it| {
-                it.saved
-                    .iter()
-                    .any(|saved| (saved.share.start, saved.share.end) == (view.committed, epoch.start))
-            })
-        };
-        view.committed < epoch.start
-            && view
-                .saving_epoch
-                .is_some_and(|earlier| earlier.workers().all(|it| is_well(it) || has_saved(it)))
-            && view.detector.store_time() - self.since < view.settings.grace
-    }
 }

@@ -144,7 +144,7 @@ impl FailureDiagnosis {
     /// The few whose parts have not reached the store long after everyone else's, as over a very poor link, if the
     /// run can do without them. The balancer cannot help there, since it learns only from commits.
     fn unable_to_save(&mut self, view: &LeaderView, quarantine: &Quarantine) -> Vec<u64> {
-        let Some(epoch) = view.saving_epoch else { return Vec::new() };
+        let Some(epoch) = view.epoch else { return Vec::new() };
         let (start, now) = (view.awaited_window(), view.detector.store_time());
         let has_saved = |id| view.heartbeat(id).is_some_and(|it| it.saved(epoch.number, start).is_some());
         let (saved, mut late): (Vec<_>, Vec<_>) =

@@ -18,7 +18,7 @@ use ranvier_plan::{Plan, ProposedPlan, Rank};
 use tokio::time::Instant;
 
 use self::change::{ChangeProgress, PlannedChange};
-use self::closing::{Closing, FailedHandover};
+use self::closing::Closing;
 use self::diagnosis::{Diagnosis, FailureDiagnosis};
 pub(crate) use self::lost_messages::check_for_lost_messages;
 use self::quarantine::{Eligibility, Quarantine};
@@ -35,6 +35,9 @@ use crate::{Recovery, Schedule, Settings};
 /// How long a new run waits for all of its machines: batch systems and people start them unevenly.
 const FIRST_GATHERING: Duration = Duration::from_secs(60);
 
+/// Commits can be minutes apart, so the leader also looks this often for machines that want to join.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
 /// What the leader does next.
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "a decision is acted on at once, and never stored")]
@@ -45,9 +48,7 @@ pub(crate) enum Decision<'a> {
         members: Vec<&'a Heartbeat>,
         plan: Plan,
         reason: String,
-        /// The step at which it takes over from the running epoch, if it does not start from the last commit.
-        handover: Option<Step>,
-        recovery: Option<Recovery>,
+        succession: Succession<'a>,
     },
     /// Nothing, and if that holds the run up, why.
     Wait(Option<String>),
@@ -55,6 +56,17 @@ pub(crate) enum Decision<'a> {
     AwaitPlan,
     /// The machines at hand cannot hold the model.
     TooSmall(String),
+}
+
+/// What a new epoch keeps of the work since the last commit.
+#[derive(Debug)]
+pub(crate) enum Succession<'a> {
+    /// Nothing.
+    Rollback,
+    /// The survivors' part.
+    Recovery(Recovery),
+    /// All of it. The ranks stand at this `step`, and the machines with these ids have saved their output `so_far`.
+    Handover { step: Step, so_far: Vec<(u64, &'a Saved)> },
 }
 
 /// Gives a plan for some machines, or says why they cannot hold the model, once that has been worked out. If it is
@@ -72,15 +84,18 @@ pub(crate) struct Leader {
     vacancy: Option<(String, Duration)>,
     /// The epoch is over for a reason that would hold again if anybody kept any work.
     must_roll_back: bool,
+    /// The epoch has failed with work that a recovery can save. Nobody who wants to leave may do so before that.
+    has_work_to_save: bool,
     /// The machines for which the plan that ends the vacancy is being made.
     planned_for: Option<Vec<u64>>,
     /// Set by a commit, after which it looks for a better epoch. Holds the balancer's proposal, if it made one.
     opportunity: Option<Option<ProposedPlan>>,
-    /// A better epoch, which begins once the ranks stand at a window's end.
+    /// When it last did that in this epoch, or else when the ranks had passed all earlier work.
+    looked: Option<Instant>,
+    /// A better epoch, which begins once the ranks stand still.
     change: Option<PlannedChange>,
     /// Set once the epoch is to end for a stop.
     closing: Option<Closing>,
-    failed_handover: Option<FailedHandover>,
     /// Of the latest epoch that it has led.
     scheduler: Option<WindowScheduler>,
 }
@@ -94,13 +109,13 @@ impl Leader {
     /// No work has been committed or dropped since `uncommitted_since`.
     pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings, uncommitted_since: Instant) {
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
-        (self.opportunity, self.change, self.closing, self.failed_handover) = (None, None, None, None);
-        (self.planned_for, self.must_roll_back) = (None, false);
+        (self.opportunity, self.change, self.closing, self.looked) = (None, None, None, None);
+        (self.planned_for, self.must_roll_back, self.has_work_to_save) = (None, false, false);
         let earlier = self.scheduler.as_ref();
         let mut scheduler =
             WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier)
                 .keeping(epoch.keep.clone());
-        if epoch.metadata.recovery.is_some() {
+        if epoch.metadata.recovery.is_some() || epoch.handover.is_some() {
             scheduler.continue_window(uncommitted_since);
         }
         self.scheduler = Some(scheduler);
@@ -146,7 +161,6 @@ impl Leader {
             committed: view.committed,
             position: view.position(epoch),
             delay: if is_alone { Duration::ZERO } else { view.intervals.linked_heartbeat() },
-            is_saving: view.committed < epoch.start,
             has_store_trouble: epoch.workers().map(|it| it.process.id).chain([view.me.id()]).any(has_trouble),
         });
         Some(scheduler.schedule())
@@ -156,7 +170,10 @@ impl Leader {
     pub fn dismissed(&self, view: &LeaderView) -> Vec<u64> {
         let is_settled =
             self.closing.is_none() && !self.change.as_ref().is_some_and(PlannedChange::is_offered);
-        let Some(epoch) = view.epoch.filter(|_| is_settled || self.vacancy.is_some()) else {
+        let Some(epoch) = view
+            .epoch
+            .filter(|_| if self.vacancy.is_some() { self.has_nothing_to_save() } else { is_settled })
+        else {
             return Vec::new();
         };
         let epoch = epoch.while_handing_over(view.committed);
@@ -169,6 +186,9 @@ impl Leader {
                 Ok(decision) => return decision,
                 Err(why) => self.vacancy = Some((why, view.detector.store_time())),
             }
+            let recovery = self.recovery(view, &Vec::from_iter(view.present()));
+            self.has_work_to_save =
+                self.closed(view, epoch).is_none() && recovery.is_some_and(|it| it.reached > view.committed);
         }
         self.next_epoch(view, plan_for)
     }
@@ -183,12 +203,14 @@ impl Leader {
         if view.committed >= epoch.until {
             return Err("the machines launched for a shorter run have finished".into());
         }
-        let closing = self.closing.as_ref().zip(self.scheduler.as_ref());
-        if let Some(reason) = closing.and_then(|(closing, scheduler)| closing.outcome(view, epoch, scheduler))
-        {
+        if let Some(reason) = self.closed(view, epoch) {
             return Err(reason);
         }
+        if self.is_look_due(view, epoch) {
+            self.look_for_better_epoch(None);
+        }
         if let Some(proposal) = self.opportunity.take().filter(|_| self.closing.is_none()) {
+            self.looked = Some(view.now);
             match self.improve(view, epoch, proposal.as_ref(), plan_for) {
                 Poll::Ready(change) => self.change = change,
                 Poll::Pending => self.opportunity = Some(proposal),
@@ -207,7 +229,8 @@ impl Leader {
         let finds_no_room =
             |member: &Member| view.heartbeat(member.process.id).is_some_and(|it| it.finds_no_room);
         // A rollback makes garbage of all uncommitted parts, and the next commit may need their room.
-        if epoch.metadata.recovery.as_ref().is_some_and(|recovery| view.committed < recovery.reached)
+        if epoch.metadata.recovery.is_some()
+            && view.committed < epoch.reached()
             && epoch.workers().any(finds_no_room)
         {
             self.must_roll_back = true;
@@ -224,35 +247,54 @@ impl Leader {
                 ChangeProgress::Wait => {}
                 ChangeProgress::GiveUp => self.change = None,
                 ChangeProgress::Abort => return Err("a machine dropped out of a handover".into()),
-                ChangeProgress::Begin { members, handover } => {
+                ChangeProgress::Begin { members, succession } => {
                     let (plan, reason) = (change.plan.clone(), change.reason.clone());
-                    return Ok(Decision::NewEpoch { members, plan, reason, handover, recovery: None });
+                    return Ok(Decision::NewEpoch { members, plan, reason, succession });
                 }
             }
         }
         Ok(Decision::Wait(why))
     }
 
+    /// Gives the reason for the next epoch, if this one has made its last commit for a stop.
+    fn closed(&self, view: &LeaderView, epoch: &Epoch) -> Option<String> {
+        self.closing.as_ref()?.outcome(view, epoch, self.scheduler.as_ref()?)
+    }
+
+    /// How these `members` would go on from the failed epoch, if any of them can keep its work.
+    fn recovery(&self, view: &LeaderView, members: &[&Heartbeat]) -> Option<Recovery> {
+        let schedule = self.scheduler.as_ref().map(WindowScheduler::schedule);
+        survivors::recovery(view, members, schedule).filter(|_| !self.must_roll_back)
+    }
+
+    /// Whether the epoch is over, and no later one has to save its work.
+    pub fn has_nothing_to_save(&self) -> bool {
+        self.vacancy.is_some() && !self.has_work_to_save
+    }
+
+    /// While a stop waits for its last commit: a number that grows whenever that has come nearer.
+    pub fn closing_progress(&self, view: &LeaderView) -> Option<u64> {
+        Some(closing::progress(view, view.epoch.filter(|_| self.closing.is_some())?))
+    }
+
     /// Says what holds the epoch up, if anything does, or else why it is over.
     fn judge(&mut self, view: &LeaderView, epoch: &Epoch) -> Result<Option<String>, String> {
-        let failure = match self.failed_handover.take() {
-            Some(failure) => failure,
-            None => match self.diagnosis.judge(
-                view,
-                &epoch.while_handing_over(view.committed),
-                self.closing.is_some(),
-                &mut self.quarantine,
-            ) {
-                Diagnosis::Sound => return Ok(None),
-                Diagnosis::Doubtful(why) => return Ok(Some(why)),
-                Diagnosis::Over(reason) => FailedHandover { reason, since: view.detector.store_time() },
-            },
-        };
-        if !failure.is_worth_waiting_for(view, epoch) {
-            return Err(failure.reason);
+        let epoch = epoch.while_handing_over(view.committed);
+        match self.diagnosis.judge(view, &epoch, self.closing.is_some(), &mut self.quarantine) {
+            Diagnosis::Sound => Ok(None),
+            Diagnosis::Doubtful(why) => Ok(Some(why)),
+            Diagnosis::Over(reason) => Err(reason),
         }
-        self.failed_handover = Some(failure);
-        Ok(None)
+    }
+
+    /// Whether to look for machines that want to join, although nothing has been committed. Moving a large state takes
+    /// some part of the time of a save, so that is not worth while just before the end.
+    fn is_look_due(&mut self, view: &LeaderView, epoch: &Epoch) -> bool {
+        let Some(position) = view.position(epoch).filter(|at| at.step > epoch.reached()) else {
+            return false;
+        };
+        view.now - *self.looked.get_or_insert(view.now) >= LOOK_EVERY
+            && position.step_after(view.settings.window.time_of_a_save()) < epoch.until
     }
 
     /// Whether the epoch is beyond saving.
@@ -283,7 +325,7 @@ impl Leader {
                 self.eligibility(view, id, Some(view.committed))
             }
         };
-        let mut selection = MemberSelection::of(view, self.since, eligibility);
+        let mut selection = MemberSelection::of(view, self.since, &[], eligibility);
         let is_settled = !selection.undecided.iter().any(|heartbeat| view.is_member(heartbeat.id()));
         let joining: Vec<_> =
             selection.chosen.iter().filter(|heartbeat| !view.is_member(heartbeat.id())).collect();
@@ -309,14 +351,20 @@ impl Leader {
     }
 
     fn next_epoch<'a>(&mut self, view: &LeaderView<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
-        let Some((reason, since)) = self.vacancy.clone().filter(|_| !view.me.leaving) else {
+        let Some((reason, since)) =
+            self.vacancy.clone().filter(|_| !view.me.leaving || self.has_work_to_save)
+        else {
             return Decision::Wait(None);
         };
         let Settings { machines, lost_machines, min_machines, .. } = *view.settings;
         let machines = machines.saturating_sub(lost_machines);
-        let mut selection = MemberSelection::of(view, self.since, |id| self.eligibility(view, id, None));
+        let last =
+            view.epoch.filter(|_| self.has_work_to_save).map(|it| it.while_handing_over(view.committed));
+        let detained = Vec::from_iter(last.iter().flat_map(|last| last.ids()));
+        let mut selection =
+            MemberSelection::of(view, self.since, &detained, |id| self.eligibility(view, id, None));
         // Among many machines, some are always a little late. Following each such change, no plan would ever be in time.
-        self.planned_for.take_if(|ids| !selection.hold_to(view, ids));
+        self.planned_for.take_if(|ids| !selection.hold_to(view, ids, &detained));
         let present = selection.chosen.len();
 
         let before = view.epoch.map_or(0, |epoch| epoch.ids().count());
@@ -343,21 +391,15 @@ impl Leader {
             return Decision::Wait(Some(format!("for machines to start: {started} of {machines} are here")));
         }
         let missing = missing(view, &selection);
-        if present < min_machines.max(1) {
+        // An epoch that only saves the work for a stop may have fewer.
+        let only_saves = selection.chosen.iter().chain([&view.me]).any(|heartbeat| heartbeat.leaving);
+        self.has_work_to_save &= present > 0;
+        if present == 0 || present < min_machines && !only_saves {
             return Decision::Wait(Some(format!(
                 "for machines: {present} here, {min_machines} needed{missing}"
             )));
         }
-        let (schedule, may_keep) =
-            (self.scheduler.as_ref().map(WindowScheduler::schedule), !self.must_roll_back);
-        let recovery =
-            |members: &[&Heartbeat]| survivors::recovery(view, members, schedule).filter(|_| may_keep);
-        // Those who have to give up a handover can at least keep the synapses that they have built.
-        let has_failed_handover =
-            has_survivor && view.epoch.is_some_and(|epoch| view.committed < epoch.start);
-        let reached = recovery(&selection.chosen)
-            .map(|it| it.reached)
-            .or(has_failed_handover.then_some(view.committed));
+        let reached = self.recovery(view, &selection.chosen).map(|it| it.reached);
         let mut plan = plan_with_reserve(&mut selection, plan_for, reached);
         // The side that a partition left at work may be too small, and the other large enough by itself.
         let side = self.quarantine.other_side(&selection.chosen).filter(|side| side.len() >= min_machines);
@@ -370,11 +412,15 @@ impl Leader {
         let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };
         match plan {
             Ok(plan) => {
-                let recovery = recovery(&selection.chosen);
-                Decision::NewEpoch { members: selection.chosen, plan, reason, handover: None, recovery }
+                let succession =
+                    self.recovery(view, &selection.chosen).map_or(Succession::Rollback, Succession::Recovery);
+                Decision::NewEpoch { members: selection.chosen, plan, reason, succession }
             }
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
-            Err(lack) => Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}"))),
+            Err(lack) => {
+                self.has_work_to_save = false;
+                Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}")))
+            }
         }
     }
 

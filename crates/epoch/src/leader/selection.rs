@@ -19,8 +19,14 @@ pub(super) struct MemberSelection<'a> {
 }
 
 impl<'a> MemberSelection<'a> {
-    /// A heartbeat may be a leftover, so a machine counts as alive only once it has seen epoch `since`.
-    pub fn of(view: &LeaderView<'a>, since: u64, eligibility: impl Fn(u64) -> Eligibility) -> Self {
+    /// A heartbeat may be a leftover, so a machine counts as alive only once it has seen epoch `since`. Of those that want to
+    /// leave, it takes only the ones that are `detained`.
+    pub fn of(
+        view: &LeaderView<'a>,
+        since: u64,
+        detained: &[u64],
+        eligibility: impl Fn(u64) -> Eligibility,
+    ) -> Self {
         let mut selection = Self::default();
         let mut last_resorts = Vec::new();
         let others = view.detector.heartbeats().filter(|heartbeat| {
@@ -31,7 +37,8 @@ impl<'a> MemberSelection<'a> {
         });
         for heartbeat in others.chain([view.me]) {
             let liveness = view.liveness(heartbeat.id());
-            if heartbeat.leaving || heartbeat.until <= view.committed || liveness >= Liveness::Silent {
+            let leaves = heartbeat.leaving && !detained.contains(&heartbeat.id());
+            if leaves || heartbeat.until <= view.committed || liveness >= Liveness::Silent {
                 continue;
             }
             let ready =
@@ -66,9 +73,10 @@ impl<'a> MemberSelection<'a> {
 
     /// Chooses the machines with these `ids` and no others, and tells whether it did. Their silence is no obstacle, since
     /// the epoch will show whether it lasts. Only what they say themselves is.
-    pub fn hold_to(&mut self, view: &LeaderView<'a>, ids: &[u64]) -> bool {
+    pub fn hold_to(&mut self, view: &LeaderView<'a>, ids: &[u64], detained: &[u64]) -> bool {
         let is_willing = |heartbeat: &&Heartbeat| {
-            !heartbeat.leaving && heartbeat.listeners.is_some() && heartbeat.until > view.committed
+            let stays = !heartbeat.leaving || detained.contains(&heartbeat.id());
+            stays && heartbeat.listeners.is_some() && heartbeat.until > view.committed
         };
         let Some(held) = ids.iter().map(|&id| view.heartbeat(id).filter(is_willing)).collect() else {
             return false;

@@ -5,12 +5,14 @@ use ranvier_plan::Carrier;
 
 use super::view::LeaderView;
 use crate::epoch::Epoch;
-use crate::heartbeat::Heartbeat;
+use crate::heartbeat::{Heartbeat, MachineRole};
 use crate::{Recovery, Schedule};
 
-/// The place in the `last` epoch of a machine that still has the ranks which it had there.
+/// The place in the `last` epoch of a machine that still has the ranks which it had there. One that was about to get its
+/// first neurons has none, or it would have to replay all of those by itself.
 pub(crate) fn surviving_place(last: &Epoch, machine: &Heartbeat) -> Option<usize> {
-    last.place_of(machine.id()).filter(|&place| last.members[place].restarts == machine.restarts)
+    let place = last.place_of(machine.id()).filter(|_| !machine.awaits_first_neurons);
+    place.filter(|&place| last.members[place].restarts == machine.restarts)
 }
 
 /// `None` if none of these `members` can keep any work. `schedule` is the last that this leader has made. The result has
@@ -20,18 +22,29 @@ pub(super) fn recovery(
     members: &[&Heartbeat],
     schedule: Option<&Schedule>,
 ) -> Option<Recovery> {
-    // Until a handover is committed, its last window is owed by the neurons' earlier owners.
-    let last = view.epoch.filter(|last| (last.start..last.until).contains(&view.committed))?;
+    let last = view.epoch.filter(|last| view.committed < last.until)?;
+    // No window can end within the output that is carried.
+    let carried = last.carried.as_ref().map_or(0, |carried| carried.end);
+    let has_same_windows = (view.settings.window.steps, &view.settings.keep) == (last.window, &last.keep)
+        && members.iter().chain([&view.me]).all(|it| it.until > carried);
+    if carried > view.committed && !has_same_windows {
+        return None;
+    }
     let has_worked =
         |it: &&&Heartbeat| surviving_place(last, it).is_some_and(|at| !last.members[at].stands_by);
     let survivors = || members.iter().filter(has_worked);
-    let has_kept_spikes = last.workers().count() > 1 && view.settings.carrier != Carrier::Mpi;
-    survivors().next().filter(|_| has_kept_spikes)?;
+    let has_kept_spikes = view.me.role != MachineRole::Standalone && view.settings.carrier != Carrier::Mpi;
+    // Those who have just given all their neurons away still owe a stop those steps.
+    let with_givers = last.while_handing_over(view.committed);
+    let owes_steps = carried > view.committed && members.iter().any(|it| with_givers.involves(it.id()));
+    if !has_kept_spikes || !owes_steps && survivors().next().is_none() {
+        return None;
+    }
 
     let paused = || survivors().filter_map(|it| it.paused.as_ref()).filter(|it| it.epoch == last.number);
     let running = survivors().filter(|it| it.epoch == last.number).filter_map(|it| it.furthest_step());
-    let earlier = last.metadata.recovery.as_ref().map(|earlier| earlier.reached);
-    let reached = running.chain(paused().map(|it| it.step)).chain(earlier).fold(view.committed, Step::max);
+    let reached =
+        running.chain(paused().map(|it| it.step)).chain([last.reached()]).fold(view.committed, Step::max);
     let mut ends = match schedule.filter(|schedule| schedule.epoch == last.number) {
         Some(schedule) => schedule.ends.clone(),
         None => paused().flat_map(|it| it.ends.iter().copied()).collect(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
+use ranvier_store::Author;
 use tokio::time::Instant;
 
 use crate::detector::{FailureDetector, Liveness, StoreAccess};
@@ -25,8 +26,6 @@ pub(crate) struct LeaderView<'a> {
     pub committed: Step,
     /// The last epoch that had members.
     pub epoch: Option<&'a Epoch>,
-    /// The one whose members save the next window. That is the same, or in a handover the one before.
-    pub saving_epoch: Option<&'a Epoch>,
     pub launched: Instant,
     pub now: Instant,
 }
@@ -84,6 +83,16 @@ impl<'a> LeaderView<'a> {
         Some(shares)
     }
 
+    /// Every worker's id with its output from the last commit through `step`, once all have saved theirs.
+    pub(super) fn shares_so_far(&self, epoch: &Epoch, step: Step) -> Option<Vec<(u64, &'a Saved)>> {
+        let wanted = (Author::Epoch(epoch.number), self.committed, step);
+        let so_far = |id| {
+            let saved = self.heartbeat(id)?.saved_so_far.as_ref()?;
+            ((saved.share.author, saved.share.start, saved.share.end) == wanted).then_some((id, saved))
+        };
+        epoch.workers().filter(|_| self.committed != step).map(|member| so_far(member.process.id)).collect()
+    }
+
     /// Where the window begins whose shares the next commit is waiting for.
     pub(super) fn awaited_window(&self) -> Step {
         let end =
@@ -92,7 +101,7 @@ impl<'a> LeaderView<'a> {
     }
 
     fn shares_after(&self, start: Step) -> Option<Vec<(Rank, &'a Saved)>> {
-        let epoch = self.saving_epoch?;
+        let epoch = self.epoch?;
         let saved = |(member, ranks): (&Member, Range<Rank>)| {
             Some((ranks.start, self.heartbeat(member.process.id)?.saved(epoch.number, start)?))
         };

@@ -2,21 +2,19 @@
 
 use std::ops::Range;
 
-use ranvier_model::{NeuronId, Step};
-use ranvier_plan::neurons_without;
+use ranvier_model::NeuronId;
+use ranvier_plan::{neurons_among, neurons_without};
 
 use crate::Epoch;
 
 /// For each of a machine's ranks.
 type Neurons = Vec<Vec<Range<NeuronId>>>;
 
-/// What the ranks have done in an unbroken row of epochs, in which they have only gained neurons.
+/// What the ranks have done in an unbroken row of epochs, in which they have only gained neurons. A handover begins a new row.
 pub(super) struct KeptWork {
     /// The numbers of those epochs.
     first: u64,
     latest: u64,
-    /// The start of the first. If that was a handover, other ranks have computed the steps before it.
-    start: Step,
     /// In the latest.
     owned: Neurons,
     /// Those that the ranks are known to have built and loaded.
@@ -28,16 +26,21 @@ impl KeptWork {
     pub fn new(earlier: Option<Self>, epoch: &Epoch, owned: Neurons) -> Self {
         let goes_on = |earlier: &Self| {
             epoch.metadata.recovery.as_ref().is_some_and(|recovery| recovery.follows == earlier.latest)
-                && earlier.start <= epoch.start
                 && earlier.owned.iter().zip(&owned).all(|(had, has)| neurons_without(had, has).is_empty())
         };
         let latest = epoch.number;
-        match earlier.filter(goes_on) {
-            Some(earlier) => Self { latest, owned, ..earlier },
-            None => {
-                Self { first: latest, latest, start: epoch.start, held: vec![Vec::new(); owned.len()], owned }
+        let held = match earlier {
+            Some(earlier) if goes_on(&earlier) => return Self { latest, owned, ..earlier },
+            Some(earlier) if epoch.handover.is_some() && earlier.latest + 1 == latest => {
+                earlier.held.iter().zip(&owned).map(|(had, has)| neurons_among(had, has)).collect()
             }
-        }
+            _ => vec![Vec::new(); owned.len()],
+        };
+        Self { first: latest, latest, held, owned }
+    }
+
+    pub fn holds_no_neurons(&self) -> bool {
+        self.held.iter().all(Vec::is_empty)
     }
 
     /// How many epochs before the latest the row began.

@@ -133,7 +133,6 @@ impl<'a> Knowledge<'a> {
     /// What a leader decides on.
     pub(super) fn view(&self) -> LeaderView<'_> {
         let (committed, epoch) = (self.log.committed, self.log.epoch.as_ref());
-        let is_handing_over = epoch.is_some_and(|epoch| committed < epoch.start);
         LeaderView {
             settings: self.settings,
             intervals: self.intervals(),
@@ -142,7 +141,6 @@ impl<'a> Knowledge<'a> {
             access: &self.access,
             committed,
             epoch,
-            saving_epoch: if is_handing_over { self.log.earlier_epoch.as_ref() } else { epoch },
             launched: self.launched,
             now: Instant::now(),
         }

@@ -11,7 +11,7 @@ use super::knowledge::Knowledge;
 use super::planner::Planner;
 use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
-use crate::leader::{Decision, Leader, check_for_lost_messages};
+use crate::leader::{Decision, Leader, Succession, check_for_lost_messages};
 use crate::planning::Answer;
 use crate::{DeadEnd, Epoch, EpochMetadata, Error, Member, OPEN_END, Recovery, Timing, recovery};
 
@@ -26,8 +26,8 @@ pub(crate) struct Leadership<'a> {
 /// What is next offered to the log.
 pub(crate) enum NextRecord {
     Epoch(Box<Epoch>),
-    /// Each working member's share, after the first of its ranks.
-    Commit(Vec<(Rank, Saved)>),
+    /// Each working member's share, after the first of its ranks, and what the output that the log carries has cost.
+    Commit(Vec<(Rank, Saved)>, Box<Timing>),
 }
 
 impl NextRecord {
@@ -38,8 +38,8 @@ impl NextRecord {
                 epoch.metadata.unix_ms = unix_ms;
                 Ok(epoch.record(log))
             }
-            Self::Commit(saved) => {
-                let start = Timing { unix_ms, ..Timing::default() };
+            Self::Commit(saved, carried) => {
+                let start = Timing { unix_ms, ..*carried };
                 let timing =
                     saved.iter().fold(start, |timing, (first, it)| timing.extended(*first, &it.timing));
                 let shares: Vec<_> = saved.into_iter().map(|(_, saved)| saved.share).collect();
@@ -69,11 +69,9 @@ impl<'a> Leadership<'a> {
     pub(super) fn handle_commit(&mut self, known: &Knowledge, commit: &Commit, timing: &Timing) {
         let (Some(leader), Some(epoch)) = (&mut self.leader, &known.log.epoch) else { return };
         leader.committed(commit.end(), Duration::from_micros(timing.checkpoint_us), Instant::now());
-        if !commit.is_handed_over {
-            leader.look_for_better_epoch(None);
-            if known.settings.replan {
-                self.planner.observe(epoch, commit, timing);
-            }
+        leader.look_for_better_epoch(None);
+        if known.settings.replan {
+            self.planner.observe(epoch, commit, timing);
         }
     }
 
@@ -92,6 +90,11 @@ impl<'a> Leadership<'a> {
         self.leader.as_ref().map_or_else(|| vacancy(known).is_some(), Leader::needs_new_epoch)
     }
 
+    /// The same, unless this machine leads and is about to have the epoch's work recovered.
+    pub(super) fn has_nothing_to_save(&self, known: &Knowledge) -> bool {
+        self.leader.as_ref().map_or_else(|| vacancy(known).is_some(), Leader::has_nothing_to_save)
+    }
+
     /// Puts the leader's latest schedule into its heartbeat, and whom it lets go.
     pub(super) fn publish_schedule(&mut self, known: &mut Knowledge) {
         let schedule = self.leader.as_mut().and_then(|leader| leader.schedule(&known.view()));
@@ -99,6 +102,8 @@ impl<'a> Leadership<'a> {
             known.news.is_unwritten |= known.log.workers().any(|member| member.process.id != known.id());
             known.heartbeat.schedule = schedule.cloned();
         }
+        known.heartbeat.closing_progress =
+            self.leader.as_ref().and_then(|leader| leader.closing_progress(&known.view()));
         let dismissed =
             self.leader.as_ref().map(|leader| leader.dismissed(&known.view())).unwrap_or_default();
         if dismissed != known.heartbeat.dismissed {
@@ -121,7 +126,7 @@ impl<'a> Leadership<'a> {
                 return Ok(None);
             };
             if !known.is_standalone() {
-                return Ok(Some(self.epoch(known, &[], None, reason, None, None)));
+                return Ok(Some(self.epoch(known, &[], None, reason, Succession::Rollback)));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
             candidate = Some(Leader::new(0, reason, known.detector.store_time()));
@@ -146,9 +151,13 @@ impl<'a> Leadership<'a> {
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {
-            Decision::Commit(saved) => (Some(NextRecord::Commit(saved)), None),
-            Decision::NewEpoch { members, plan, reason, handover, recovery } => {
-                (Some(self.epoch(known, &members, Some(plan), reason, handover, recovery)), None)
+            Decision::Commit(saved) => {
+                let carrying = view.epoch.filter(|_| known.log.summary.carried().is_some());
+                let carried = carrying.map(Epoch::carried_timing).unwrap_or_default();
+                (Some(NextRecord::Commit(saved, carried.into())), None)
+            }
+            Decision::NewEpoch { members, plan, reason, succession } => {
+                (Some(self.epoch(known, &members, Some(plan), reason, succession)), None)
             }
             Decision::Wait(why) => (None, why),
             Decision::AwaitPlan => {
@@ -169,7 +178,7 @@ impl<'a> Leadership<'a> {
 
     /// The epoch that tells the other machines of a `dead_end`. Like any claim to lead, it needs nobody's consent.
     pub fn last_word(&self, known: &Knowledge, dead_end: &DeadEnd) -> NextRecord {
-        let mut record = self.epoch(known, &[], None, dead_end.to_string(), None, None);
+        let mut record = self.epoch(known, &[], None, dead_end.to_string(), Succession::Rollback);
         if let NextRecord::Epoch(epoch) = &mut record {
             epoch.metadata.dead_end = Some(dead_end.clone());
         }
@@ -183,9 +192,9 @@ impl<'a> Leadership<'a> {
         members: &[&Heartbeat],
         plan: Option<Plan>,
         reason: String,
-        handover: Option<Step>,
-        recovery: Option<Recovery>,
+        succession: Succession,
     ) -> NextRecord {
+        let handover = if let Succession::Handover { step, .. } = succession { Some(step) } else { None };
         let Knowledge { settings, log, .. } = known;
         let until = members.iter().map(|heartbeat| heartbeat.until).fold(settings.until, Ord::min);
         let longest = longest_until(known, members);
@@ -209,6 +218,7 @@ impl<'a> Leadership<'a> {
             number: log.latest_epoch + 1,
             start,
             handover: handover.map(|step| Handover { step, members: givers.len() }),
+            carried: None,
             until,
             window: settings.window.steps,
             keep: settings.keep.clone(),
@@ -222,15 +232,21 @@ impl<'a> Leadership<'a> {
                 machines_wanted: settings.machines,
                 plan,
                 relieved,
-                recovery,
+                recovery: None,
+                carried_costs: Vec::new(),
                 dead_end: None,
                 longest_until: (longest > until).then_some(longest),
                 controller: settings.controller,
             },
         };
-        if let Some((recovery, last)) = epoch.metadata.recovery.take().zip(log.epoch.as_ref()) {
-            let copies = recovery::copies(known.network, last, &epoch);
-            epoch.metadata.recovery = Some(Recovery { copies, ..recovery });
+        match (succession, &log.epoch) {
+            (Succession::Handover { so_far, .. }, Some(last)) => epoch.carry(last, log.committed, &so_far),
+            (Succession::Recovery(recovery), Some(last)) => {
+                let copies = recovery::copies(known.network, last, &epoch);
+                epoch.metadata.recovery = Some(Recovery { copies, ..recovery });
+                epoch.carry(last, log.committed, &[]);
+            }
+            _ => {}
         }
         NextRecord::Epoch(Box::new(epoch))
     }

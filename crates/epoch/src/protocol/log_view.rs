@@ -72,7 +72,7 @@ impl LogView {
     pub(super) fn enter(&mut self, latest: &Epoch) -> Result<(), StoreError> {
         if let Some(record) = self.summary.epoch_with_members().filter(|it| it.number > self.latest_epoch) {
             let epoch = if latest.members.is_empty() { Epoch::of(record)? } else { latest.clone() };
-            if epoch.metadata.recovery.is_none() {
+            if epoch.metadata.recovery.is_none() && epoch.handover.is_none() {
                 self.uncommitted_since = Instant::now();
             }
             self.meter.begin_epoch(self.epoch.insert(epoch));

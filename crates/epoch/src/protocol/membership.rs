@@ -65,17 +65,14 @@ impl Membership {
         self.current.is_some()
     }
 
-    /// Begins this machine's part in `epoch`. All that belongs to earlier ones is dropped, unless a handover or a recovery
-    /// goes on with it.
+    /// Begins this machine's part in `epoch`. All that belongs to earlier ones is dropped, unless a recovery goes on
+    /// with it. What a handover needs of it is in the log.
     pub(super) fn enter(&mut self, known: &mut Knowledge, epoch: &Epoch) {
         if epoch.members.is_empty() && self.work.is_some() {
             return self.pause(known, epoch);
         }
         let (last, work) = (self.current.take().map(|last| last.epoch), self.work.take());
-        // A machine that was cut off may have missed epochs, and what it has computed meanwhile is void.
-        let hands_over =
-            epoch.handover.is_some() && last.as_ref().is_some_and(|last| last.number + 1 == epoch.number);
-        known.heartbeat.paused = None;
+        (known.heartbeat.paused, known.heartbeat.awaits_first_neurons) = (None, false);
         known.heartbeat.enter(epoch.number);
         let (me, committed) = ((known.id(), known.heartbeat.restarts), known.log.committed);
         let with_givers = epoch.while_handing_over(committed).into_owned();
@@ -83,9 +80,7 @@ impl Membership {
             .working_places()
             .find(|&it| (with_givers.members[it].process.id, with_givers.members[it].restarts) == me);
         let Some((place, plan)) = place.zip(with_givers.metadata.plan.clone()) else {
-            if !hands_over {
-                self.roll_back(known);
-            }
+            self.roll_back(known);
             if last.is_some() || work.is_some() {
                 known.command(Command::Halt);
             }
@@ -97,7 +92,8 @@ impl Membership {
         let work =
             KeptWork::new(work, epoch, ranks.clone().map(|rank| plan.owned(known.network, rank)).collect());
         let (kept_epochs, neurons) = (work.earlier_epochs(), work.to_load());
-        if !hands_over && kept_epochs == 0 {
+        known.heartbeat.awaits_first_neurons = epoch.handover.is_some() && work.holds_no_neurons();
+        if kept_epochs == 0 {
             self.roll_back(known);
         }
         match epoch.working_places().position(|working| working == place) {
@@ -146,14 +142,22 @@ impl Membership {
             start,
             until,
             committed,
+            carried: epoch.carried.as_ref().map_or(start, |carried| carried.end),
             window,
             keep: epoch.keep.clone(),
             schedule,
             origin,
-            keeps_spikes: epoch.workers().count() > 1 && known.settings.carrier != Carrier::Mpi,
+            keeps_spikes: !known.is_standalone() && known.settings.carrier != Carrier::Mpi,
             kept_epochs,
             copies: epoch.metadata.recovery.as_ref().map(|it| it.copies.clone()).unwrap_or_default(),
         })));
+    }
+
+    /// Begins an `epoch` that is over already, if the ranks have worked in the one before.
+    pub(super) fn pass(&mut self, known: &mut Knowledge, epoch: &Epoch) {
+        if self.current.as_ref().is_some_and(|current| current.epoch.number + 1 == epoch.number) {
+            self.enter(known, epoch);
+        }
     }
 
     /// Has the ranks wait for the epoch that follows a new leader's `claim`. Saving goes on meanwhile.
@@ -172,7 +176,7 @@ impl Membership {
         self.work = None;
         known.actions.push(Action::CancelTransfers);
         self.saver.roll_back(known.log.committed);
-        known.heartbeat.saved.clear();
+        (known.heartbeat.saved, known.heartbeat.saved_so_far) = (Vec::new(), None);
         known.news.saved.clear();
     }
 
@@ -197,17 +201,15 @@ impl Membership {
         }
     }
 
-    /// The step at which the ranks stand still for their next plan, if they do. Saving that state waits for the plan.
-    pub fn handover_step(&self) -> Option<Step> {
-        let schedule = &self.current.as_ref()?.schedule;
-        schedule.awaits_handover.then_some(schedule.limit)
-    }
-
     /// Tells the leader, through the heartbeat, which windows are durable and whether the ranks stand still.
     pub fn publish_progress(&mut self, known: &mut Knowledge) {
         known.heartbeat.has_slow_calls = self.saver.has_slow_calls();
         known.heartbeat.saved.extend(self.saver.take_saved());
         known.heartbeat.saved.sort_by_key(|saved| saved.share.end);
+        if let Some(so_far) = self.saver.take_saved_so_far() {
+            known.heartbeat.saved_so_far = Some(so_far);
+            known.news.is_unwritten |= !known.leads();
+        }
         // A machine that has run far ahead need not hurry to say so.
         let mut next_two = known.heartbeat.saved.iter().take(2);
         known.news.is_unwritten |=
@@ -236,12 +238,13 @@ impl Membership {
     /// Forgets what a commit has made needless, and tells the ranks of it.
     pub(super) fn handle_commit(&mut self, known: &mut Knowledge, commit: &Commit) {
         known.heartbeat.saved.retain(|saved| saved.share.end > commit.end());
-        self.saver.committed(commit.start, commit.computing_epoch());
+        known.heartbeat.saved_so_far.take_if(|saved| saved.share.start < commit.end());
+        self.saver.committed(commit.start);
         if self.is_member() || known.stands_by() {
             self.rank_failures = 0;
         }
         let Some(current) = &self.current else { return };
-        self.has_committed_with_others |= commit.spikes.shares.len() > 1 && !commit.is_handed_over;
+        self.has_committed_with_others |= commit.spikes.shares.len() > 1;
         if current.only_hands_over() && commit.end() > current.epoch.start {
             self.current = None;
             known.heartbeat.enter(known.heartbeat.epoch);
@@ -293,7 +296,7 @@ impl Membership {
             (RankEvent::Refused { machine }, _) => known.detector.note_refusal(machine),
             (RankEvent::DeadEnd(dead_end), _) => return Err(Error::DeadEnd(dead_end)),
             (RankEvent::Fatal { reason }, _) => return Err(Error::LocalRanks(reason)),
-            // After a handover, the last window of the epoch before is still to be saved.
+            // A recovery goes on with the windows of earlier epochs.
             (RankEvent::Piece(piece), current) => {
                 if let Some((end, current)) = self.saver.push(*piece).zip(current) {
                     current.note_step(known, end);
@@ -307,6 +310,7 @@ impl Membership {
                 let limit = Some(current.schedule.limit).filter(|&limit| limit < current.epoch.until);
                 let delay = 3 * known.intervals().linked_heartbeat() / 2;
                 let earlier = known.heartbeat.position.replace(position);
+                (known.heartbeat.awaits_first_neurons, known.log.meter.has_begun) = (false, true);
                 self.work.iter_mut().filter(|_| earlier.is_none()).for_each(KeptWork::note_begun);
                 known.news.is_unwritten |= position.is_urgent(earlier, limit, delay) && !known.leads();
             }

@@ -43,8 +43,10 @@ pub(crate) struct Protocol<'a> {
     pub leadership: Leadership<'a>,
     pub maintenance: Maintenance,
     rate_limit: Option<RateLimit>,
-    /// When to leave at the latest, once it has been asked to stop.
+    /// When to leave, once it has been asked to stop, unless the last commit comes nearer by then.
     pub stop_deadline: Option<Instant>,
+    /// The most that a leader has said of that, after the number of its epoch.
+    closing_progress: Option<(u64, u64)>,
 }
 
 impl<'a> Protocol<'a> {
@@ -55,6 +57,7 @@ impl<'a> Protocol<'a> {
             maintenance: Maintenance::new(&known.log.summary),
             rate_limit,
             stop_deadline: None,
+            closing_progress: None,
             known,
         }
     }
@@ -64,7 +67,7 @@ impl<'a> Protocol<'a> {
         let mut window = self.known.log.summary.epoch().and_then(|epoch| epoch.window_steps);
         self.known.log.summary = log.clone();
         // An epoch of a thousand machines takes a while to interpret, so the last one is kept for below.
-        let mut interpreted = None;
+        let mut interpreted: Option<Epoch> = None;
         for record in records {
             match record {
                 Record::Commit(commit) => {
@@ -80,6 +83,10 @@ impl<'a> Protocol<'a> {
                     self.maintenance.epoch_began(&record);
                     let epoch = Epoch::of(&record)?;
                     self.heed_dead_end(&epoch)?;
+                    // The ranks can keep their work in what follows a handover only if they have been told of that.
+                    if let Some(passed) = interpreted.as_ref().filter(|it| it.handover.is_some()) {
+                        self.membership.pass(&mut self.known, passed);
+                    }
                     self.known.log.pass_epoch(&epoch, interpreted.take());
                     let is_member = epoch.members.iter().any(|member| member.process.id == self.known.id());
                     let goes_on_counting = self.known.log.meter.is_counting && !self.known.is_standalone();
@@ -146,6 +153,7 @@ impl<'a> Protocol<'a> {
                 run: known.log.summary.run(),
                 number: epoch.number,
                 start: epoch.start,
+                reached: epoch.reached(),
                 committed: known.log.committed,
                 machines: epoch.members.len(),
                 machines_wanted: epoch.metadata.machines_wanted,
@@ -167,6 +175,7 @@ impl<'a> Protocol<'a> {
         self.leadership.publish_schedule(&mut self.known);
         self.membership.follow_schedule(&mut self.known);
         self.membership.publish_building(&mut self.known);
+        self.extend_stop();
         if self.may_stop() {
             return true;
         }

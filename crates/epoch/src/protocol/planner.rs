@@ -36,8 +36,6 @@ pub(crate) struct Planner<'a> {
     refused: BTreeMap<Vec<u64>, String>,
     /// What the last change of epoch cost.
     move_s: f64,
-    /// Each such change needs a save. All of its time counts, since a loss meanwhile rolls every machine back.
-    save_s: f64,
     rests_until: Instant,
     /// The windows since the balancer last looked, as one.
     unweighed: Option<Measured>,
@@ -66,7 +64,6 @@ impl<'a> Planner<'a> {
             plans_follow: None,
             refused: BTreeMap::new(),
             move_s: 0.0,
-            save_s: settings.window.time_of_a_save().as_secs_f64(),
             rests_until: Instant::now(),
             unweighed: None,
             measured: (0, 0),
@@ -152,7 +149,7 @@ impl<'a> Planner<'a> {
 
     /// Takes in a window, and asks for a plan that would repay the move and fits in memory.
     pub(super) fn observe(&mut self, epoch: &Epoch, commit: &Commit, timing: &Timing) {
-        if commit.start == epoch.start {
+        if commit.start <= epoch.start {
             // All wait for the rank that is ready last.
             self.move_s = timing.build_s();
         }
@@ -160,8 +157,10 @@ impl<'a> Planner<'a> {
         let storing_s = timing.storing_us.iter().max().map_or(0.0, |&us| us as f64 / 1e6);
         self.move_s += storing_s;
         let Some(plan) = &epoch.metadata.plan else { return };
-        // Such a window was computed under two plans, and has the wait for a lost machine.
-        if epoch.metadata.recovery.as_ref().is_some_and(|recovery| commit.start <= recovery.reached) {
+        // Such a window was computed under two plans, or has the wait for a lost machine.
+        if commit.start < epoch.start
+            || epoch.metadata.recovery.as_ref().is_some_and(|recovery| commit.start <= recovery.reached)
+        {
             return;
         }
         if (epoch.number, commit.start) < self.measured {
@@ -187,7 +186,7 @@ impl<'a> Planner<'a> {
 
     /// Does the same between commits, from what the heartbeats say. Those windows are then not looked at again.
     pub(super) fn observe_efforts(&mut self, view: &LeaderView) {
-        let Some(epoch) = view.epoch.filter(|epoch| epoch.start <= view.committed) else { return };
+        let Some(epoch) = view.epoch else { return };
         let Some(plan) = &epoch.metadata.plan else { return };
         let of_machines = epoch.workers_with_ranks().map(|(member, ranks)| {
             let heartbeat = view.heartbeat(member.process.id).filter(|it| it.epoch == epoch.number)?;
@@ -215,7 +214,6 @@ impl<'a> Planner<'a> {
 
     fn weigh(&mut self, epoch: &Epoch, plan: &Plan, mut measured: Measured) {
         let (earlier_epoch, _) = std::mem::replace(&mut self.measured, (epoch.number, measured.steps.end));
-        measured.move_s += self.save_s;
         if let Some(earlier) = self.unweighed.take().filter(|_| earlier_epoch == epoch.number) {
             measured.steps.start = measured.steps.start.saturating_sub(earlier.steps.len() as Step);
             measured.wall_s += earlier.wall_s;

@@ -19,13 +19,13 @@ const MOST_WRITES: usize = 32;
 pub(crate) struct Saver {
     run: RunId,
     limit: UploadLimit,
-    /// The step whose state waits for now.
-    deferred: Option<Step>,
     kept_state_bytes: u64,
-    /// By epoch. There are several after a handover or a recovery.
+    /// By epoch. There are several after a recovery.
     roles: BTreeMap<u64, Role>,
     /// By their starts.
     windows: BTreeMap<Step, Window>,
+    /// The window in progress up to a handover, until its parts are written.
+    so_far: Option<Saved>,
     /// Each with the start of its window, by a number that is never used again.
     unwritten: BTreeMap<u64, (Step, EncodedPart)>,
     next_number: u64,
@@ -48,7 +48,9 @@ struct OpenWindow {
     builder: ShareBuilder,
     /// The costs of the ranks that have finished it, by their places in the machine.
     finished: BTreeMap<Rank, PhaseTimes>,
-    /// What it has cost in earlier epochs.
+    /// The steps at which ranks have stood still for a handover, by their places too.
+    paused: BTreeMap<Rank, Step>,
+    /// What it has cost in earlier epochs, and before those steps.
     inherited: Timing,
 }
 
@@ -65,7 +67,7 @@ impl Saver {
         let (roles, windows, unwritten, kept) = Default::default();
         let mut limit = UploadLimit::new(part_bytes, timeouts.store);
         limit.most_parts = parts_in_flight;
-        Self { run, limit, deferred: None, kept_state_bytes, roles, windows, unwritten, next_number: 0, kept }
+        Self { run, limit, so_far: None, kept_state_bytes, roles, windows, unwritten, next_number: 0, kept }
     }
 
     /// From now on it takes the pieces of these ranks in this epoch, for one of so many `shares`.
@@ -91,21 +93,19 @@ impl Saver {
                 }
             };
             self.queue(start, Vec::from_iter(builder.pass_to(Author::Epoch(epoch), share)));
-            let open = OpenWindow { builder, finished: BTreeMap::new(), inherited };
+            let open = OpenWindow { builder, finished: BTreeMap::new(), paused: BTreeMap::new(), inherited };
             self.windows.insert(start, Window::Open(open.into()));
         }
     }
 
     /// Forgets all that comes after the `committed` step.
     pub fn roll_back(&mut self, committed: Step) {
-        (self.roles, self.windows, self.unwritten) = Default::default();
+        (self.roles, self.windows, self.so_far, self.unwritten) = Default::default();
         self.kept.retain(|&(start, _)| start < committed);
     }
 
-    /// The window after `start` is committed, with the shares of this `epoch`. So no rollback needs an earlier state, and
-    /// no more pieces come for an earlier epoch.
-    pub fn committed(&mut self, start: Step, epoch: u64) {
-        self.roles.retain(|_, role| role.epoch >= epoch);
+    /// The window after `start` is committed, so no rollback needs an earlier state.
+    pub fn committed(&mut self, start: Step) {
         self.kept.retain(|&(kept, _)| kept >= start);
     }
 
@@ -115,13 +115,7 @@ impl Saver {
 
     /// Parts are made only shortly before they are written, so that they have the size that suits the store by then.
     pub fn has_room(&self) -> bool {
-        let (bytes, most_bytes) = (self.unwritten_bytes(), self.limit.most_bytes());
-        bytes < if self.deferred.is_some() { most_bytes } else { most_bytes.min(2 * self.limit.bytes()) }
-    }
-
-    /// Has the state at this step wait, unless that keeps the ranks from getting there.
-    pub fn defer(&mut self, step: Option<Step>) {
-        self.deferred = step;
+        self.unwritten_bytes() < self.limit.most_bytes().min(2 * self.limit.bytes())
     }
 
     /// Takes note of when a recent small call on the store began and ended, and of whether a part `is_on_its_way`.
@@ -137,7 +131,8 @@ impl Saver {
     }
 
     /// Gives the end of the piece's window, if all ranks have now finished it.
-    pub fn push(&mut self, RankPiece { epoch, rank, start, piece, phase_times }: RankPiece) -> Option<Step> {
+    pub fn push(&mut self, piece: RankPiece) -> Option<Step> {
+        let RankPiece { epoch, rank, start, piece, phase_times, awaits_handover_at } = piece;
         let Role { epoch: author, share, ranks } = self.roles.get(&epoch)?.clone();
         let (part_bytes, is_inherited) = (self.limit.part_bytes(), author != epoch);
         let mut open = match self.windows.remove(&start) {
@@ -145,6 +140,7 @@ impl Saver {
             _ => Box::new(OpenWindow {
                 builder: ShareBuilder::new(self.run, Author::Epoch(author), share, start, part_bytes),
                 finished: BTreeMap::new(),
+                paused: BTreeMap::new(),
                 inherited: Timing::default(),
             }),
         };
@@ -152,11 +148,19 @@ impl Saver {
         // Each epoch's first rank saves all inputs since its start.
         self.queue(start, open.builder.push(if is_inherited { piece.without_inputs() } else { piece }));
         match phase_times {
-            Some(times) if is_inherited => {
+            Some(times) if is_inherited || awaits_handover_at.is_some() => {
                 open.inherited = open.inherited.with_rank(rank - ranks.start, &times)
             }
             Some(times) => _ = open.finished.insert(rank - ranks.start, times),
             None => {}
+        }
+        if let Some(step) = awaits_handover_at.filter(|_| !is_inherited) {
+            open.paused.insert(rank - ranks.start, step);
+            if open.paused.values().filter(|&&paused| paused == step).count() == ranks.len() {
+                let (share, last_parts) = open.builder.so_far();
+                self.queue(start, last_parts);
+                self.so_far = Some(Saved { share, timing: open.inherited.clone() });
+            }
         }
         if open.finished.len() < ranks.len() {
             self.windows.insert(start, Window::Open(open));
@@ -177,11 +181,8 @@ impl Saver {
 
     /// Those of them that should be on their way.
     pub fn to_write(&self) -> impl Iterator<Item = (u64, &EncodedPart)> {
-        let deferred = self.deferred.filter(|_| self.has_room());
-        let parts =
-            self.unwritten().filter(move |(_, part)| !(part.is_state() && Some(part.step()) == deferred));
         let mut bytes_before = 0;
-        parts.take(if self.is_paused() { 0 } else { MOST_WRITES }).take_while(move |(_, part)| {
+        self.unwritten().take(if self.is_paused() { 0 } else { MOST_WRITES }).take_while(move |(_, part)| {
             // A part goes if the greater half of it fits, and the first always.
             let has_room = bytes_before == 0 || bytes_before + part.bytes() / 2 <= self.limit.bytes();
             bytes_before += part.bytes();
@@ -208,6 +209,11 @@ impl Saver {
         saved
             .filter_map(|(_, it)| if let Window::Finished(saved) = it { Some(*saved) } else { None })
             .collect()
+    }
+
+    /// The same for the output before a handover.
+    pub fn take_saved_so_far(&mut self) -> Option<Saved> {
+        self.so_far.take_if(|_| self.unwritten.is_empty())
     }
 
     fn unwritten_bytes(&self) -> u64 {

@@ -11,20 +11,33 @@ impl Protocol<'_> {
         (known.heartbeat.leaving, known.news.is_unwritten) = (true, true);
     }
 
+    /// A large state takes longer to save than the grace, which therefore begins anew with each sign of progress.
+    pub(super) fn extend_stop(&mut self) {
+        let known = &self.known;
+        let leader = known.log.leader().and_then(|leader| known.view().heartbeat(leader.id));
+        let earlier = self.closing_progress;
+        self.closing_progress = earlier.max(leader.and_then(|it| Some((it.epoch, it.closing_progress?))));
+        if earlier.is_some() && earlier < self.closing_progress {
+            self.stop_deadline
+                .iter_mut()
+                .for_each(|deadline| *deadline = Instant::now() + known.settings.grace);
+        }
+    }
+
     /// Whether it was asked to stop, and no window waits for it any more, or can be committed in time.
     pub(super) fn may_stop(&self) -> bool {
         let (Some(deadline), known) = (self.stop_deadline, &self.known) else { return false };
         let (me, view) = (known.id(), known.view());
         let takes_part = known.leads() || self.membership.is_member() || known.stands_by();
         let has_nothing_to_save = known.heartbeat.is_still_building
-            && view.epoch.is_some_and(|epoch| view.committed >= epoch.start);
+            && view.epoch.is_some_and(|epoch| view.committed >= epoch.reached());
         let leader = known.log.leader().and_then(|leader| view.heartbeat(leader.id));
         let is_dismissed =
             leader.is_some_and(|it| it.epoch == known.log.latest_epoch && it.dismissed.contains(&me));
         !takes_part
             || has_nothing_to_save
             || is_dismissed
-            || self.leadership.is_epoch_over(known)
+            || self.leadership.has_nothing_to_save(known)
             || Instant::now() >= deadline
     }
 }

@@ -114,7 +114,7 @@ impl<M: EditedModel> Steering<M> {
         // This kind of sort merges the runs that are in order already.
         spikes.sort();
         if since > step.max(self.committed) {
-            // If the handover there fails, no window may end by itself before the next instruction.
+            // The spikes before that handover have to be read from a commit.
             self.give(Instruction::ending_window(self.step));
         }
         self.stop_waiting();

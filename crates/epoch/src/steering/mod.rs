@@ -129,11 +129,20 @@ pub async fn close_open_run(store: &Store, step: Step) -> Result<(), StoreError>
             plan: None,
             relieved: Vec::new(),
             recovery: None,
+            carried_costs: Vec::new(),
             longest_until: None,
             ..last.metadata
         };
-        let end =
-            Epoch { number, start: step, handover: None, until: step, members: Vec::new(), metadata, ..last };
+        let end = Epoch {
+            number,
+            start: step,
+            handover: None,
+            carried: None,
+            until: step,
+            members: Vec::new(),
+            metadata,
+            ..last
+        };
         let record = end.record(&log);
         if store.append(&mut log, record).await? == Appended::Lost {
             store.refresh(&mut log).await?;

@@ -48,7 +48,7 @@ const RATE_LIMIT_WINDOW_MS: f64 = 500.0;
 /// than a store takes to answer.
 pub const WINDOWS_AHEAD: Step = 16;
 
-/// What ends a window, apart from the end of the run and a change of plan.
+/// What ends a window, apart from the end of the run and a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WindowLength {
     /// Every multiple of so many steps.
@@ -111,8 +111,8 @@ pub struct Schedule {
     pub limit: Step,
     /// The number of the request for proposals that is open, if one is.
     pub request: Option<u32>,
-    /// The ranks will stand still at `limit` until the log names their next plan. Saving the state of that window
-    /// should wait for this, so that the record does not queue behind it.
+    /// The ranks will stand still at `limit` until the log names their next plan. No window ends there, but they hand over
+    /// their output so far, for that record to carry.
     pub awaits_handover: bool,
     /// A machine wants to leave, so the epoch ends with the next agreed end. There is no use in proposing a step ahead.
     #[serde(default)]
@@ -128,6 +128,9 @@ pub struct Position {
     pub steps_per_s: f64,
     /// The latest proposal, if all of them have answered the same request.
     pub proposal: Option<Proposal>,
+    /// Whether one of them needs a commit soon, to make room for the spikes that it keeps.
+    #[serde(default)]
+    pub is_short_of_room: bool,
 }
 
 /// An offer to end the window at this step or a later one.
@@ -151,6 +154,7 @@ impl Position {
             step: self.step.min(other.step),
             steps_per_s: self.steps_per_s.min(other.steps_per_s),
             proposal: proposals.map(|(a, b)| Proposal { step: a.step.max(b.step), ..a }),
+            is_short_of_room: self.is_short_of_room || other.is_short_of_room,
         }
     }
 
@@ -163,7 +167,7 @@ impl Position {
         nears_limit || self.proposal != earlier.proposal
     }
 
-    fn step_after(&self, time: Duration) -> Step {
+    pub(crate) fn step_after(&self, time: Duration) -> Step {
         self.step.saturating_add(steps_in(time, self.steps_per_s))
     }
 }

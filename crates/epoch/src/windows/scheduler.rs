@@ -25,8 +25,6 @@ pub(crate) struct Situation {
     pub position: Option<Position>,
     /// How long news takes between the leader and the ranks of other machines, if it waits for a regular heartbeat.
     pub delay: Duration,
-    /// The last window of the epoch before is still on its way to the store.
-    pub is_saving: bool,
     /// The calls of some machine on the store are failing.
     pub has_store_trouble: bool,
 }
@@ -39,9 +37,12 @@ pub(crate) struct WindowScheduler {
     until: Step,
     schedule: Schedule,
     requests: u32,
-    /// When the last request was made or, before the first, when the ranks had begun.
+    /// When a window's end was last asked for or, before the first, when the ranks had begun.
     window_began: Option<Instant>,
-    /// When that request was closed.
+    /// When the last request of any kind was made.
+    requested: Option<Instant>,
+    last_commit: Option<Instant>,
+    /// When the last request was closed.
     agreed: Option<Instant>,
     /// When all ranks were seen to have reached the end that is now being saved.
     saving_began: Option<Instant>,
@@ -77,7 +78,7 @@ impl UsualTime {
     }
 }
 
-/// Whether the ranks are to stand still at a window's end, for a change of plan or for a stop.
+/// Whether the ranks are to stand still, for a change of plan or for a stop. A window ends there, except for a handover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Hold {
     No,
@@ -105,6 +106,8 @@ impl WindowScheduler {
             schedule: first,
             requests: 0,
             window_began: None,
+            requested: None,
+            last_commit: None,
             agreed: None,
             saving_began: None,
             saving_time: earlier.map(|earlier| earlier.saving_time).unwrap_or_default(),
@@ -130,7 +133,7 @@ impl WindowScheduler {
         &self.schedule
     }
 
-    /// Has the ranks end a window at the step `earliest`, or as soon after it as they can, and stand still there.
+    /// Has the ranks stand still at the step `earliest`, or as soon after it as they can.
     pub fn hold(&mut self, earliest: Step, for_handover: bool) {
         if self.hold == Hold::No {
             (self.hold, self.is_for_handover) = (Hold::Wanted { earliest }, for_handover);
@@ -140,7 +143,7 @@ impl WindowScheduler {
     /// Has the ranks end the window in progress, and stand still there for good. This replaces any other hold.
     pub fn close(&mut self, now: Instant) {
         (self.schedule.is_last, self.schedule.awaits_handover) = (true, false);
-        self.hold = Hold::Requested { earliest: 0 };
+        (self.hold, self.is_for_handover) = (Hold::Requested { earliest: 0 }, false);
         self.request(now);
     }
 
@@ -162,6 +165,7 @@ impl WindowScheduler {
 
     /// A window was committed, for which the ranks stood still for at most `stall`.
     pub fn committed(&mut self, end: Step, stall: Duration, now: Instant) {
+        self.last_commit = Some(now);
         let is_telling = !std::mem::take(&mut self.had_store_trouble);
         if let Some(requested) = self.window_began.filter(|_| is_telling && self.schedule.ends == [end]) {
             self.cycle_time.add(now - requested);
@@ -186,10 +190,10 @@ impl WindowScheduler {
         self.had_store_trouble |= situation.has_store_trouble;
         let Some(position) = situation.position else { return };
         let window_began = *self.window_began.get_or_insert(situation.now);
-        if situation.is_saving || self.schedule.ends.first().is_some_and(|&end| position.step >= end) {
+        if self.schedule.ends.first().is_some_and(|&end| position.step >= end) {
             self.saving_began.get_or_insert(situation.now);
         }
-        let is_overdue = self.is_overdue(situation, position, window_began);
+        let is_overdue = self.is_overdue(situation, position);
         match (self.schedule.request, position.proposal) {
             (Some(request), Some(proposal)) if proposal.request == request => {
                 self.agree(proposal.step, situation)
@@ -197,7 +201,8 @@ impl WindowScheduler {
             (Some(_), _) => {}
             (None, _) => match self.hold {
                 Hold::Wanted { earliest }
-                    if position.step_after(WINDOW_TIME + situation.delay) >= earliest =>
+                    if position.step_after(WINDOW_TIME + situation.delay) >= earliest
+                        && (!self.is_for_handover || !self.is_saving(situation, position)) =>
                 {
                     self.hold = Hold::Requested { earliest };
                     self.request(situation.now);
@@ -217,13 +222,33 @@ impl WindowScheduler {
 
     fn request(&mut self, now: Instant) {
         self.requests += 1;
-        (self.schedule.request, self.window_began) = (Some(self.requests), Some(now));
+        (self.schedule.request, self.requested) = (Some(self.requests), Some(now));
+        if !self.asks_for_handover() {
+            self.window_began = Some(now);
+        }
+    }
+
+    fn asks_for_handover(&self) -> bool {
+        self.is_for_handover && matches!(self.hold, Hold::Requested { .. })
+    }
+
+    /// A handover comes after the commit of every window that has ended, and the ranks need not stand still for those. But they
+    /// may be ahead of fixed ends for ever, so those do not count just after a commit.
+    fn is_saving(&self, &Situation { now, committed, .. }: &Situation, position: Position) -> bool {
+        let fixed = self.length.steps.map(|steps| multiple_after(committed, steps));
+        let has_passed_end =
+            fixed.into_iter().chain(self.keep.after(committed)).any(|end| end <= position.step);
+        !self.schedule.ends.is_empty()
+            || has_passed_end && self.last_commit.is_none_or(|at| now - at > WINDOW_TIME)
     }
 
     fn is_due(&self, situation: &Situation, position: Position, window_began: Instant) -> bool {
-        let is_store_free = self.schedule.ends.is_empty() && !situation.is_saving;
+        let is_store_free = self.schedule.ends.is_empty();
         let Some(time) = self.length.time.filter(|_| is_store_free) else { return false };
-        let time = time.max(self.least_time);
+        // Just after a commit, the ranks' word on their room is out of date.
+        let is_pressing = position.is_short_of_room
+            && self.last_commit.is_none_or(|at| situation.now - at > WINDOW_TIME + 2 * situation.delay);
+        let time = if is_pressing { time.min(WINDOW_TIME) } else { time.max(self.least_time) };
         // A window that would still be on its way to the store when the run ends only delays the last commit. And if saves
         // are dear, the last window has to repay one like any other. The same goes for a window before a kept state.
         let least_rest =
@@ -236,9 +261,10 @@ impl WindowScheduler {
 
     /// Whether the agreed end should have come by now, and is still as far away. It was proposed at a speed that no
     /// longer holds.
-    fn is_overdue(&self, situation: &Situation, position: Position, requested: Instant) -> bool {
-        let Some((time, &end)) = self.length.time.zip(self.schedule.ends.last()) else { return false };
-        let Some(agreed) = self.agreed else { return false };
+    fn is_overdue(&self, situation: &Situation, position: Position) -> bool {
+        let end = self.held_at().or(self.schedule.ends.last().copied());
+        let Some((time, end)) = self.length.time.zip(end) else { return false };
+        let Some((requested, agreed)) = self.requested.zip(self.agreed) else { return false };
         let patience =
             time + situation.delay + PATIENCE_OVER_ANSWER * agreed.saturating_duration_since(requested);
         situation.now - agreed >= patience && position.step_after(patience) < end
@@ -247,24 +273,26 @@ impl WindowScheduler {
     fn agree(&mut self, proposed: Step, situation: &Situation) {
         let proposed =
             if let Hold::Requested { earliest, .. } = self.hold { proposed.max(earliest) } else { proposed };
+        let is_for_handover = self.asks_for_handover();
         let end = match self.length {
-            WindowLength { steps: Some(steps), time: None, .. } if self.until != OPEN_END => {
+            WindowLength { steps: Some(steps), time: None, .. }
+                if self.until != OPEN_END && !is_for_handover =>
+            {
                 multiple_after(proposed - 1, steps)
             }
             _ => proposed,
         }
         .min(self.until);
-        let Schedule { ends, request, limit, awaits_handover, is_last, .. } = &mut self.schedule;
+        let Schedule { ends, request, limit, awaits_handover, .. } = &mut self.schedule;
         (*request, self.agreed) = (None, Some(situation.now));
         // Ranks that have slowed down may propose less than is agreed already. None of them has got there.
         ends.retain(|&agreed| agreed <= end);
         let is_needed = ends.is_empty() || matches!(self.hold, Hold::Requested { .. });
-        if is_needed && end > situation.committed && ends.last() < Some(&end) {
+        if is_needed && !is_for_handover && end > situation.committed && ends.last() < Some(&end) {
             ends.push(end);
         }
         if let Hold::Requested { earliest } = self.hold {
-            (self.hold, *limit, *awaits_handover) =
-                (Hold::At { earliest }, end, self.is_for_handover && !*is_last);
+            (self.hold, *limit, *awaits_handover) = (Hold::At { earliest }, end, is_for_handover);
         }
     }
 }
@@ -281,9 +309,8 @@ mod tests {
             scheduler.update(&Situation {
                 now,
                 committed: 0,
-                position: Some(Position { step, steps_per_s: 10.0, proposal }),
+                position: Some(Position { step, steps_per_s: 10.0, proposal, is_short_of_room: false }),
                 delay: Duration::ZERO,
-                is_saving: false,
                 has_store_trouble: false,
             });
         }
@@ -316,9 +343,8 @@ mod tests {
         let situation = |now, step, proposal| Situation {
             now,
             committed: step,
-            position: Some(Position { step, steps_per_s: 1.0, proposal }),
+            position: Some(Position { step, steps_per_s: 1.0, proposal, is_short_of_room: false }),
             delay: Duration::ZERO,
-            is_saving: false,
             has_store_trouble: false,
         };
         let (mut now, mut times_s) = (Instant::now(), Vec::new());

@@ -33,6 +33,10 @@ pub struct WindowTracker {
     ended: Vec<Step>,
     /// The step that the neurons of such an epoch have reached. No other window can end before it.
     reached: Step,
+    /// The log carries all output through this step.
+    carried: Step,
+    /// Where it has last handed over its output for a handover.
+    paused_at: Option<Step>,
     schedule: Schedule,
     /// The latest, and when it was made.
     proposal: Option<(Proposal, Instant)>,
@@ -40,6 +44,8 @@ pub struct WindowTracker {
     answer_times: [Duration; 2],
     speedometer: Speedometer,
     told: Option<Position>,
+    /// See [`Position::is_short_of_room`].
+    pub is_short_of_room: bool,
     /// What the controller permits and asks for, if the run is open-ended.
     pub instructions: Option<InstructionQueue>,
 }
@@ -59,14 +65,17 @@ impl WindowTracker {
             fixed_steps,
             keep: KeepSchedule::default(),
             committed,
-            start,
+            start: committed,
             ended: Vec::new(),
             reached: start,
+            carried: start,
+            paused_at: None,
             schedule,
             proposal: None,
             answer_times: earlier.map_or([Duration::MAX; 2], |earlier| earlier.answer_times),
             speedometer: Speedometer::new(start),
             told: None,
+            is_short_of_room: false,
             instructions: (until == OPEN_END).then(|| InstructionQueue::new(start)),
         }
     }
@@ -76,10 +85,27 @@ impl WindowTracker {
         Self { keep, ..self }
     }
 
+    /// The same in an epoch that carries all output through `step`.
+    pub fn carrying(self, step: Step) -> Self {
+        Self { carried: step, reached: self.reached.max(step), ..self }
+    }
+
+    /// The output through this step is in the log already. A rank that takes such steps again drops theirs, and so has to
+    /// stop here for a moment.
+    pub fn carried(&self) -> Step {
+        self.carried
+    }
+
+    /// Says once that a rank which has taken `step` has to hand over its output so far, since a handover follows.
+    pub fn pauses_at(&mut self, step: Step) -> bool {
+        let is_there = self.schedule.awaits_handover && step == self.schedule.limit;
+        is_there && step > self.start && !self.ends_at(step) && self.paused_at.replace(step) != Some(step)
+    }
+
     /// The rank keeps neurons that have taken `step` under an `earlier` tracker.
     pub fn keep_work(&mut self, earlier: &Self, step: Step) {
         self.ended = earlier.ended.iter().copied().filter(|&end| end > self.start).collect();
-        self.reached = earlier.reached.max(step);
+        self.reached = self.reached.max(earlier.reached).max(step);
     }
 
     /// Whether a rank that has taken `step` is about to cut its windows otherwise than it has for the neurons that it kept.
@@ -133,7 +159,12 @@ impl WindowTracker {
     pub fn poll_position(&mut self, step: Step, now: Instant) -> Option<Position> {
         let has_new_speed = self.speedometer.tick(step, step < self.stop(), now);
         let proposal = self.proposal.map(|(proposal, _)| proposal);
-        let position = Position { step, steps_per_s: self.speedometer.latest(step), proposal };
+        let position = Position {
+            step,
+            steps_per_s: self.speedometer.latest(step),
+            proposal,
+            is_short_of_room: self.is_short_of_room,
+        };
         let is_due = self.told.is_none_or(|told| {
             let has_reached_limit = step >= self.schedule.limit && told.step != step;
             // A steered rank may stand still too soon for a new speed, and has a window to commit all the same.

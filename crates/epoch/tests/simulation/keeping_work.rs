@@ -2,12 +2,12 @@
 
 use std::rc::Rc;
 
-use ranvier_epoch::{Event, Settings, WindowLength};
+use ranvier_epoch::{Epoch, Event, Interrupt, Settings, WindowLength};
 use ranvier_model::Step;
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
-use crate::recovery::{CLUSTER, SECOND, running, settings};
+use crate::recovery::{CLUSTER, SECOND, next_epoch, running, settings};
 use crate::world::{Physics, World, scenario_with};
 
 const UNTIL: Step = 4000;
@@ -83,6 +83,94 @@ fn nor_does_any_other_when_a_second_machine_is_lost_at_any_moment_of_the_recover
     }
 }
 
+/// Four machines work for a while, and a fifth joins them long before the next commit. Gives all five.
+async fn after_a_late_join(world: &Rc<World>) -> Vec<Rc<Machine>> {
+    let settings = Settings { window: WindowLength::fixed(UNTIL), ..with_windows_of(0, 4) };
+    let mut machines = Vec::from_iter((0..4).map(|_| world.launch(&settings)));
+    world.within(600 * SECOND, || world.auditor.furthest.get() > UNTIL / 3).await;
+    machines.push(world.launch(&settings));
+    await_epochs(world, 2).await;
+    assert!(world.epochs().await[1].carried.is_some() && world.committed() == 0);
+    machines
+}
+
+/// All that a machine's neurons can have done, in a run that has yet to commit.
+async fn lose_all_of(world: &World, machine: &Machine) -> u64 {
+    machine.reached.set((0, world.auditor.furthest.get()));
+    machine.end(Fate::Vanished);
+    at_stake(world, machine).await
+}
+
+#[test]
+fn a_handover_saves_no_state_and_a_loss_after_it_costs_only_the_lost_neurons() {
+    for (seed, victim) in (1..=4).flat_map(|seed| (0..5).map(move |victim| (seed, victim))) {
+        scenario_with(seed, LONG, async |world| {
+            let machines = after_a_late_join(world).await;
+            sleep(5 * SECOND).await;
+            let lost = lose_all_of(world, &machines[victim]).await;
+            world.settle().await;
+            assert!((1..=lost).contains(&wasted(world)), "{} for {lost}", wasted(world));
+            assert_eq!(world.history().await.commits().len(), 1);
+        });
+    }
+}
+
+#[test]
+fn losses_in_the_middle_of_a_handover_and_of_its_recovery_cost_at_most_the_moving_neurons_besides() {
+    for (victim, delay) in (0..5).flat_map(|victim| (0..12).map(move |delay| (victim, delay))) {
+        scenario_with(delay.into(), LONG, async |world| {
+            let machines = after_a_late_join(world).await;
+            let [old, new] = &world.epochs().await[..] else { unreachable!() };
+            let plan = |epoch: &Epoch| epoch.metadata.plan.clone().unwrap();
+            let places =
+                old.members.iter().map(|was| new.members.iter().position(|it| it.process == was.process));
+            let moves = plan(new).transfers(&world.experiment.network, &plan(old), &Vec::from_iter(places));
+            let moving = moves.into_iter().flat_map(|it| it.neurons).flatten().count() as u64;
+
+            sleep(delay * LONG.tick / 2).await;
+            let mut lost = moving * u64::from(new.start) + lose_all_of(world, &machines[victim]).await;
+            if delay % 2 == 1 {
+                next_epoch(world).await;
+                sleep(delay * SECOND / 4).await;
+                let last = world.epochs().await.pop().unwrap();
+                let second = last.workers().nth(delay as usize % 3).unwrap().process.pid;
+                lost += lose_all_of(world, &machines[second as usize]).await;
+            }
+            world.settle().await;
+            assert!(wasted(world) <= lost, "{} for {lost}", wasted(world));
+            assert!(world.epochs().await.pop().unwrap().carried.is_some(), "all went back");
+        });
+    }
+}
+
+#[test]
+fn a_loss_during_a_stop_is_recovered_before_the_others_leave() {
+    scenario_with(1, LONG, async |world| {
+        let machines = after_a_late_join(world).await;
+        sleep(5 * SECOND).await;
+        world.medium.disk().weather.part_time = 3 * SECOND;
+        let (reached, leader) = (world.auditor.furthest.get(), world.epochs().await[1].metadata.leader.pid);
+        machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+        sleep(6 * SECOND).await;
+        machines[(leader as usize + 1) % 5].end(Fate::Vanished);
+        world.settle().await;
+        assert!((reached..UNTIL).contains(&world.committed()));
+    });
+}
+
+#[test]
+fn a_window_ends_early_if_the_kept_spikes_would_pass_their_bound() {
+    scenario_with(1, LONG, async |world| {
+        world.kept_spike_bytes.set(60_000);
+        let machines = Vec::from_iter((0..4).map(|_| world.launch(&with_windows_of(3600, 4))));
+        world.within(600 * SECOND, || world.auditor.furthest.get() > 7 * UNTIL / 8).await;
+        assert!(world.committed() > 0);
+        let lost = lose(world, &machines[1]).await;
+        world.settle().await;
+        assert!(wasted(world) <= lost && world.history().await.commits().len() < 20);
+    });
+}
+
 /// Each machine is lost in turn, and another comes in its place. Gives how often the run has committed meanwhile.
 async fn commits_under_losses(world: &Rc<World>, settings: &Settings, losses: usize) -> usize {
     running(world, settings).await;
@@ -129,7 +217,8 @@ fn a_share_that_is_saved_stays_so_through_two_losses() {
 fn machines_without_room_for_their_spikes_go_back_to_the_last_commit_and_say_so() {
     scenario_with(1, LONG, async |world| {
         world.kept_spike_bytes.set(1000);
-        let machines = running(world, &with_windows_of(30, 4)).await;
+        let machines =
+            running(world, &Settings { window: WindowLength::fixed(900), ..with_windows_of(30, 4) }).await;
         sleep(20 * SECOND).await;
         let lost = lose(world, &machines[1]).await;
         world.settle().await;

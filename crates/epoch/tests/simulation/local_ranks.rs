@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ranvier_epoch::{
     Assignment, Command, DeadEnd, Listeners, OPEN_END, Origin, PhaseTimes, Position, RankEvent,
 };
-use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Migration, pace_neighbours};
+use ranvier_exchange::{Exchange, KeptSpikes, Migration, pace_neighbours};
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use ranvier_store::{RankOutput, SavedState};
@@ -82,6 +82,8 @@ impl RunningRanks {
                 waiting: None,
                 kept: KeptSpikes::new(network.memory_steps(), world.chunk_steps.get()),
                 copies: Vec::new(),
+                pasts: is_handover.then(Vec::new),
+                unmoved: None,
                 rank,
                 neurons: Neurons::new(network, &owned, *start),
                 owned,
@@ -110,27 +112,27 @@ impl RunningRanks {
             };
             if !is_handover {
                 // A rank that had not begun has only what it kept from the epochs before.
-                let begun = before.and_then(|it| if it.has_begun { Some(it.into()) } else { it.waiting });
+                let begun = before
+                    .and_then(|it| if it.has_begun { Some(it.into()) } else { it.waiting.or(it.unmoved) });
                 worker.recover(world, machine, &assignment, begun);
                 return worker;
             }
-            let Some((mut before, earlier)) =
-                before.filter(|it| it.neurons.step == *start).zip(earlier.as_ref())
-            else {
+            let Some(mut before) = before.filter(|it| it.has_begun && it.neurons.step == *start) else {
                 // As with real ranks, this is one that has replaced those that had the neurons.
                 worker.is_broken = moves.had_neurons;
                 return worker;
             };
-            if before.windows.start() < *start {
-                earlier.end_window(world, machine, &mut before, *start);
-            }
             worker.load(&before.state_of(world, &worker.owned.clone()));
+            worker.pasts = Some(before.kept.past_of(&[&worker.owned]));
             for (receiver, neurons) in moves.outgoing {
+                let past = before.kept.past_of(&[&neurons]).remove(0);
                 let mut state = before.state_of(world, &neurons);
                 state.in_flight.retain(|_| world.bug != Some(Bug::ForgetTail));
-                let frames = Migration::frames(postcard::to_stdvec(&state).unwrap().into());
+                let frames = Migration::frames(postcard::to_stdvec(&(state, past)).unwrap().into());
                 worker.leaving.extend(frames.map(|frame| (receiver, frame)));
             }
+            (before.epoch, before.rank, before.windows) = (worker.epoch, rank, worker.windows.clone());
+            worker.unmoved = Some(before.into());
             worker
         };
         Self {
@@ -192,9 +194,12 @@ impl RunningRanks {
                 if !worker.migration.awaits(frame.from) {
                     worker.exchange.handle(frame.from, &frame.bytes).unwrap();
                 } else if let Some(message) = worker.migration.handle(frame.from, &frame.bytes) {
-                    match self.assignment.origin {
-                        Origin::Handover { .. } => worker.load(&postcard::from_bytes(&message).unwrap()),
-                        _ => worker.copies.extend(postcard::from_bytes::<Vec<Chunk>>(&message).unwrap()),
+                    if let Some(pasts) = &mut worker.pasts {
+                        let (state, past) = postcard::from_bytes(&message).unwrap();
+                        pasts.push(past);
+                        worker.load(&state);
+                    } else {
+                        worker.copies.push(postcard::from_bytes(&message).unwrap());
                     }
                 }
             }
@@ -251,6 +256,7 @@ impl RunningRanks {
             });
         }
         worker.kept.forget_before(worker.windows.committed());
+        worker.windows.is_short_of_room = worker.kept.is_short_of_room();
         worker.kept.publish_ahead(&mut worker.exchange);
         worker.hear_others();
         let is_impatient = world.bug == Some(Bug::StepOnPartialInput) && worker.idle_ticks > 21;
@@ -274,6 +280,7 @@ impl RunningRanks {
             worker.join_the_waiting(world, machine);
             worker.follow_instructions(world, self.assignment.epoch);
             let step = worker.neurons.step;
+            worker.flush_for_handover(world, machine);
             if !worker.has_caught_up() {
                 worker.position = worker.windows.poll_position(step, Instant::now()).or(worker.position);
             }
@@ -309,7 +316,9 @@ impl RunningRanks {
                     .extend(of_waiting.iter().filter(|spike| spike.step > step).chain(&fired));
                 worker.fired.extend(fired);
                 worker.idle_ticks = 0;
-                if is_one_short {
+                if step < worker.windows.carried() && world.bug != Some(Bug::RepeatCarriedOutput) {
+                    worker.take_spikes();
+                } else if is_one_short {
                     self.end_window(
                         world,
                         machine,
@@ -338,8 +347,10 @@ impl RunningRanks {
             machine.state_needed_from.set((self.assignment.epoch, start));
         }
         let phase_times = PhaseTimes {
-            build_s: if start == self.assignment.start { world.physics.build.as_secs_f64() } else { 0.0 },
-            update_s: f64::from(end - start) * neurons as f64 * machine.neuron_step_s.get(),
+            build_s: if start <= self.assignment.start { world.physics.build.as_secs_f64() } else { 0.0 },
+            update_s: f64::from(end - start.max(self.assignment.start))
+                * neurons as f64
+                * machine.neuron_step_s.get(),
             synapses: neurons as u64,
             ..PhaseTimes::default()
         };

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ranvier_epoch::{Assignment, PhaseTimes, Position, RankEvent, RankPiece, Reply, WindowTracker};
-use ranvier_exchange::{Chunk, Exchange, Fired, KeptSpikes, Migration};
+use ranvier_exchange::{Chunk, Exchange, Fired, KeptSpikes, Migration, PastSpikes};
 use ranvier_model::{NeuronId, Spike, Step};
-use ranvier_plan::{Rank, neurons_without};
+use ranvier_plan::{Rank, has_neuron, neurons_among, neurons_without};
 use ranvier_store::{RankOutput, SavedState};
 use tokio::time::Instant;
 
@@ -26,7 +26,11 @@ pub struct SimulatedRank {
     pub waiting: Option<Box<SimulatedRank>>,
     pub kept: KeptSpikes,
     /// Of the spikes of the neurons that it inherits.
-    pub copies: Vec<Chunk>,
+    pub copies: Vec<Vec<Chunk>>,
+    /// In a handover, the kept spikes of its neurons.
+    pub pasts: Option<Vec<PastSpikes>>,
+    /// The rank as it was before a handover, until it has begun.
+    pub unmoved: Option<Box<SimulatedRank>>,
     pub exchange: Exchange,
     pub migration: Migration,
     /// The frames with the neurons that it hands over, until they are sent.
@@ -71,8 +75,27 @@ impl SimulatedRank {
         output: &RankOutput,
         phase_times: Option<PhaseTimes>,
     ) {
+        machine.hand_over(RankPiece { phase_times, ..self.piece(world, output) });
+    }
+
+    fn piece(&self, world: &World, output: &RankOutput) -> RankPiece {
         let (start, piece) = (self.windows.start(), output.encode(&world.experiment.network));
-        machine.hand_over(RankPiece { epoch: self.epoch, rank: self.rank, start, piece, phase_times });
+        RankPiece {
+            epoch: self.epoch,
+            rank: self.rank,
+            start,
+            piece,
+            phase_times: None,
+            awaits_handover_at: None,
+        }
+    }
+
+    pub fn flush_for_handover(&mut self, world: &World, machine: &Machine) {
+        if self.waiting.is_none() && self.windows.pauses_at(self.neurons.step) {
+            let (output, phase_times) = (self.take_spikes(), Some(PhaseTimes::default()));
+            let awaits_handover_at = Some(output.step);
+            machine.hand_over(RankPiece { phase_times, awaits_handover_at, ..self.piece(world, &output) });
+        }
     }
 
     pub fn flush(&mut self, world: &World, machine: &Machine, phase_times: Option<PhaseTimes>) {
@@ -98,6 +121,12 @@ impl SimulatedRank {
                 return machine.report(RankEvent::CannotKeep { epoch, reason: "spikes were dropped".into() });
             }
             waiting.flush(world, machine, Some(PhaseTimes::default()));
+            if !neurons_without(&waiting.owned, &self.owned).is_empty() {
+                waiting.owned = neurons_among(&waiting.owned, &self.owned);
+                waiting.neurons.states.retain(|&neuron, _| has_neuron(&self.owned, neuron));
+                waiting.fired.retain(|spike| has_neuron(&self.owned, spike.neuron));
+                waiting.kept.retain(&waiting.owned);
+            }
             self.windows.keep_work(&waiting.windows, waiting.neurons.step);
         }
         self.owned =
@@ -108,7 +137,7 @@ impl SimulatedRank {
             self.waiting.as_ref().map_or(&self.kept, |waiting| &waiting.kept).copies_for(&heirs, start);
         for (heir, copies) in assignment.heirs(self.rank).zip(copies) {
             if heir == self.rank {
-                self.copies = copies;
+                self.copies.push(copies);
             } else {
                 let frames = Migration::frames(postcard::to_stdvec(&copies).unwrap().into());
                 self.leaving.extend(frames.map(|frame| (heir, frame)));
@@ -124,8 +153,12 @@ impl SimulatedRank {
         let mut waiting = Vec::from_iter(waiting.map(|it| (it.neurons.step, &it.owned[..])));
         waiting.reverse();
         let in_flight = Fired { spikes: self.fired.clone(), payloads: Vec::new() };
-        kept.begin(&mut self.exchange, (&self.owned, &in_flight), &self.copies, &waiting, most_bytes);
-        self.kept = kept;
+        let own = (&self.owned[..], &in_flight);
+        match self.pasts.take() {
+            Some(pasts) => kept.take_over(&mut self.exchange, own, pasts, most_bytes),
+            None => kept.begin(&mut self.exchange, own, &self.copies, &waiting, most_bytes),
+        }
+        (self.kept, self.unmoved) = (kept, None);
     }
 
     pub fn join_the_waiting(&mut self, world: &World, machine: &Machine) {

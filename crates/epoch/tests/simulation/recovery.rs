@@ -428,7 +428,7 @@ fn a_killed_process_is_given_up_sooner_because_its_links_break() {
 }
 
 /// The time until an epoch with members has begun.
-async fn next_epoch(world: &World) -> Duration {
+pub async fn next_epoch(world: &World) -> Duration {
     let (began, epochs) = (world.now(), sizes(world).await.len());
     while sizes(world).await.len() == epochs {
         assert!(world.now() - began < 600 * SECOND, "no new epoch");

@@ -83,18 +83,24 @@ pub const CHANGE_OUTCOMES: [&str; 5] = [
     "the old model was launched after a change",
 ];
 
-/// What the schedules that follow the clock must reach.
-pub const LOG_FEATURES: [&str; 10] = [
+/// What the schedules that follow the clock must reach. The last needs [`RARE_COMMITS`].
+pub const LOG_FEATURES: [&str; 16] = [
     "a share in several parts",
     "a handover",
     "a handover to fewer machines",
     "a fault before the handed-over window was committed",
-    "a fault after that, before the new plan committed",
+    "a fault before the new plan committed, with nothing to carry",
     "a recovery with copies of the lost spikes",
     "a recovery under a new leader",
     "a fault during a recovery",
     "a save that outlived its epoch",
     "a handover that followed a recovery",
+    "a recovery that carried the output of a handover to its commit",
+    "a second fault while output was carried",
+    "a change of leader while output was carried",
+    "a rollback that dropped carried output",
+    "a rollback for a machine that could not keep its work",
+    "a handover while output was carried",
 ];
 
 fn log_features(history: &History) -> Vec<&'static str> {
@@ -103,6 +109,10 @@ fn log_features(history: &History) -> Vec<&'static str> {
     let next_start = |epoch: &EpochRecord| history.epochs().get(epoch.number as usize).map(|next| next.start);
     let recovery = |epoch: &EpochRecord| Epoch::of(epoch).unwrap().metadata.recovery;
     let recoveries = Vec::from_iter(history.epochs().iter().filter_map(|it| Some((it, recovery(it)?))));
+    let carrying = || recoveries.iter().filter(|(epoch, _)| epoch.carried.is_some());
+    let working = Vec::from_iter(history.epochs().iter().filter(|epoch| !epoch.members.is_empty()));
+    let pairs = working.windows(2).filter(|pair| pair[0].carried.is_some() && pair[0].start == pair[1].start);
+    let after_carrying = pairs.map(|pair| pair[1]);
     let reached = [
         shares.any(|parts| parts.len() > 1),
         handovers.clone().next().is_some(),
@@ -120,6 +130,12 @@ fn log_features(history: &History) -> Vec<&'static str> {
         handovers
             .clone()
             .any(|(next, _)| recoveries.iter().any(|(epoch, _)| epoch.number + 1 == next.number)),
+        carrying().any(|(epoch, _)| history.commits().iter().any(|commit| commit.epoch == epoch.number)),
+        carrying().any(|(_, second)| carrying().any(|(first, _)| first.number == second.follows)),
+        carrying().any(|(epoch, recovery)| recovery.follows + 1 < epoch.number),
+        after_carrying.clone().any(|next| next.carried.is_none()),
+        working.iter().any(|epoch| Epoch::of(epoch).unwrap().metadata.reason.contains("could not keep")),
+        after_carrying.clone().any(|next| next.handover.is_some()),
     ];
     LOG_FEATURES
         .into_iter()
@@ -149,6 +165,9 @@ pub const REPLACEMENTS: u64 = 3_000_000_000;
 /// In the schedules of this seed and higher ones, no ring of spikes keeps the ranks together, their speeds vary, and
 /// the run lasts for several leads. Those of even seeds have windows that follow the clock.
 pub const DRIFT: u64 = 7_000_000_000;
+
+/// From this seed on the runs are as long, but a ring joins their neurons, and a window lasts through many faults and joins.
+pub const RARE_COMMITS: u64 = 20_000_000_000;
 
 /// How long all other schedules are.
 const USUAL_STEPS: Range<Step> = 60..120;
@@ -220,23 +239,40 @@ pub fn play_story<T>(
     } else if (SHORT_WINDOWS..BY_CLOCK).contains(&seed) {
         settings.window = WindowLength::fixed(rng.u32(2..=3));
     }
-    simulate_with(if drifts { loose_experiment } else { experiment }, seed, physics, bug, async |world| {
-        world.trace(format!("{physics:?}\n{settings:?}"));
-        world.chunk_steps.set([1, 4, 16][seed as usize % 3]);
-        if seed.is_multiple_of(7) {
-            world.kept_spike_bytes.set(600);
-        }
-        let mut earlier_run = None;
-        if drifts {
-            world.spawn(vary_speeds(world.clone(), rng.fork(), 10 * settings.timeouts.store));
-        } else if seed >= REPLACEMENTS {
-            earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
-        }
-        let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());
-        let story =
-            Story { world: world.clone(), rng, settings, changed: None, reader, remedies, cuts_last: false };
-        tell(story, earlier_run).await
-    })
+    if seed >= RARE_COMMITS {
+        settings.window = WindowLength::fixed(physics.until / rng.u32(1..=4));
+    }
+    simulate_with(
+        if drifts && seed < RARE_COMMITS { loose_experiment } else { experiment },
+        seed,
+        physics,
+        bug,
+        async |world| {
+            world.trace(format!("{physics:?}\n{settings:?}"));
+            world.chunk_steps.set([1, 4, 16][seed as usize % 3]);
+            if seed.is_multiple_of(7) {
+                world.kept_spike_bytes.set(600);
+            }
+            let mut earlier_run = None;
+            if drifts {
+                world.spawn(vary_speeds(world.clone(), rng.fork(), 10 * settings.timeouts.store));
+            } else if seed >= REPLACEMENTS {
+                earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
+            }
+            let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());
+            let story = Story {
+                world: world.clone(),
+                rng,
+                settings,
+                changed: None,
+                reader,
+                remedies,
+                cuts_last: false,
+                moves_before_faults: seed >= RARE_COMMITS,
+            };
+            tell(story, earlier_run).await
+        },
+    )
 }
 
 fn change_outcome(machine: &Machine) -> Option<&'static str> {
@@ -267,6 +303,8 @@ pub struct Story {
     pub remedies: Vec<JoinHandle<Option<()>>>,
     /// Whether partitions never heal.
     cuts_last: bool,
+    /// Whether a machine joins before each fault.
+    moves_before_faults: bool,
 }
 
 impl Story {
@@ -298,6 +336,11 @@ impl Story {
         for done in 0..strikes {
             if Some(done) == strikes_before_change {
                 self.change_model(first_until).await;
+            }
+            if self.moves_before_faults && world.committed() < self.settings.until {
+                let attempts = world.medium.disk().handover_attempts;
+                self.strike(Fault::AddMachine);
+                world.within(4 * timeout, || world.medium.disk().handover_attempts > attempts).await;
             }
             sleep(timeout.mul_f64(1.5 * self.rng.f64().powi(2))).await;
             if world.committed() < self.settings.until {

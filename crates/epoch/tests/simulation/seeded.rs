@@ -9,8 +9,8 @@ use strum::VariantArray;
 use crate::auditor::Promise;
 use crate::replacement::REPLACEMENT_OUTCOMES;
 use crate::schedule::{
-    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, DRIFT, Fault, LOG_FEATURES, REPLACEMENTS, SHORT_WINDOWS, play,
-    play_on,
+    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, DRIFT, Fault, LOG_FEATURES, RARE_COMMITS, REPLACEMENTS,
+    SHORT_WINDOWS, play, play_on,
 };
 use crate::world::Bug;
 
@@ -51,7 +51,7 @@ fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
 
 #[test]
 fn so_do_schedules_with_windows_by_the_clock_and_neurons_on_the_move() {
-    play_all(seeds(BY_CLOCK, 5_000), &LOG_FEATURES);
+    play_all(seeds(BY_CLOCK, 5_000), &LOG_FEATURES[..LOG_FEATURES.len() - 1]);
 }
 
 #[test]
@@ -71,7 +71,12 @@ fn so_do_schedules_that_replace_a_run_whose_processes_go_on() {
 
 #[test]
 fn so_do_schedules_whose_ranks_no_spikes_keep_together() {
-    play_all(seeds(DRIFT, 1_000), &LOG_FEATURES);
+    play_all(seeds(DRIFT, 1_000), &LOG_FEATURES[..LOG_FEATURES.len() - 1]);
+}
+
+#[test]
+fn so_do_schedules_whose_neurons_move_and_are_lost_long_before_a_commit() {
+    play_all(seeds(RARE_COMMITS, 1_000), &LOG_FEATURES);
 }
 
 /// In each of these, the quickest plan leaves a machine without neurons.
@@ -205,6 +210,11 @@ fn handing_neurons_over_without_their_spikes_in_flight_is_caught() {
 #[test]
 fn joining_neurons_without_the_spikes_on_their_way_is_caught() {
     assert_caught_by_clock(Bug::ForgetAtJoin, &[Promise::WholeInput]);
+}
+
+#[test]
+fn giving_the_output_from_before_a_handover_twice_is_caught() {
+    assert_caught_by_clock(Bug::RepeatCarriedOutput, &[Promise::SameSpikes]);
 }
 
 #[test]

@@ -228,7 +228,18 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         let is_doomed = world.dead_end.get().is_some_and(|step| step <= physics.until);
         assert_eq!(world.committed() < physics.until, is_doomed);
 
-        let longest = stops.iter().map(Stop::took).max().unwrap_or_default();
+        // A recovery for a stop is progress, and gives it more time. Nothing but that may, since the store is quick here.
+        let epochs = world.epochs().await;
+        let was_rescued = |stop: &Stop| {
+            let is_recovery =
+                |it: &Epoch| it.number > stop.epoch && it.start < stop.step && it.metadata.recovery.is_some();
+            let is_saved = || stop.machine.outcome().log.committed() >= stop.step;
+            (settings.grace..2 * settings.grace).contains(&stop.took())
+                && epochs.iter().any(is_recovery)
+                && is_saved()
+        };
+        let longest =
+            stops.iter().filter(|stop| !was_rescued(stop)).map(Stop::took).max().unwrap_or_default();
         // Signing off gets a few seconds of its own.
         let may_wait = has_loss || shut_out.is_some();
         let allowed = if may_wait { settings.grace + 5 * SECOND } else { settings.grace - SECOND };
@@ -320,6 +331,33 @@ fn a_stop_takes_at_most_25_s_even_if_the_store_never_answers() {
             machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
             sleep(25 * SECOND).await;
             assert!(machines.iter().all(|machine| machine.outcome().ending == Ending::Stopped));
+        });
+    }
+}
+
+#[test]
+fn a_stop_waits_for_a_save_of_minutes_as_long_as_that_makes_progress() {
+    for (count, slow, gets_stuck) in [(1, 0, false), (3, 0, false), (3, 2, false), (1, 0, true), (3, 2, true)]
+    {
+        scenario(CLUSTER, async |world| {
+            let window = WindowLength { steps: None, time: Some(5 * SECOND) };
+            let machines = running(
+                world,
+                &Settings { window, part_bytes: 1 << 18, parts_in_flight: 2, ..settings(count) },
+            )
+            .await;
+            world.ballast_bytes.set(count << 18);
+            world.medium.disk().weather.narrow_links.insert(machines[slow].process.id, (count << 14) as u32);
+            let stops = Vec::from_iter(machines.iter().map(|machine| Stop::of(world, machine)));
+            sleep(60 * SECOND).await;
+            assert_eq!(world.alive().len(), count);
+            if gets_stuck {
+                world.medium.disk().weather = Weather { is_away: true, ..Weather::default() };
+                assert!(world.within(25 * SECOND, || world.alive().is_empty()).await);
+            } else {
+                world.settle().await;
+                assert!(stops.iter().all(|stop| stop.machine.outcome().log.committed() >= stop.step));
+            }
         });
     }
 }

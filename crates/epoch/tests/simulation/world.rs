@@ -41,6 +41,8 @@ pub enum Bug {
     ForgetTail,
     /// Neurons that have caught up do not hear again what is on its way when they join the others.
     ForgetAtJoin,
+    /// Inherited neurons give their output from before a handover once more.
+    RepeatCarriedOutput,
     /// The ranks of a launch that changes the model go on with the old one.
     KeepOldModel,
     /// All runs in a place give their objects the same names.

@@ -85,13 +85,36 @@ impl Chunk {
         (after, through): (Step, Step),
     ) -> impl Iterator<Item = Option<Self>> {
         let (after, through) = (after.max(self.after), through.min(self.through));
+        let sets = sets.map(move |set| if after < through { set } else { &[] });
+        self.split(sets, (after, through), after)
+    }
+
+    /// For each of some sets of neurons, all that it has of them through a `step`, with any spikes that were in flight.
+    pub(super) fn parts_through<'a>(
+        &'a self,
+        sets: impl Iterator<Item = &'a [Range<NeuronId>]>,
+        step: Step,
+    ) -> impl Iterator<Item = Option<Self>> {
+        let sets = sets.map(move |set| if self.after <= step { set } else { &[] });
+        self.split(sets, (self.after, self.through.min(step)), 0)
+    }
+
+    /// Chunks for the steps `(after, through]`, without the spikes up to the step `skipped`.
+    fn split<'a>(
+        &'a self,
+        sets: impl Iterator<Item = &'a [Range<NeuronId>]>,
+        (after, through): (Step, Step),
+        skipped: Step,
+    ) -> impl Iterator<Item = Option<Self>> {
         let all = std::cell::LazyCell::new(|| self.fired());
         sets.map(move |set| {
-            let neurons =
-                Some(neurons_among(&self.neurons, set)).filter(|it| after < through && !it.is_empty())?;
+            let neurons = Some(neurons_among(&self.neurons, set)).filter(|it| !it.is_empty())?;
+            if (after, through, count(&neurons)) == (self.after, self.through, count(&self.neurons)) {
+                return Some(self.clone());
+            }
             let mut part = Fired::default();
             part.add(&all.spikes, &all.payloads, |spike| {
-                has_neuron(&neurons, spike.neuron) && after < spike.step && spike.step <= through
+                has_neuron(&neurons, spike.neuron) && skipped < spike.step && spike.step <= through
             });
             Some(Self::new(neurons.into(), (after, through), &part))
         })

@@ -14,6 +14,8 @@
 //! Each rank has a *keeper* on another machine, which gets a copy of its spikes and passes that on to the heirs. As far
 //! as a rank knows the spikes of all its neurons, nobody has to wait for its steps. Without a copy the heirs only take
 //! longer, so no rank needs to know what any other has.
+//!
+//! In a handover the kept spikes move with their neurons, so a later loss is no different from any other.
 
 mod chunk;
 #[cfg(test)]
@@ -24,7 +26,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_model::{NeuronId, Payload, Spike, Step};
-use ranvier_plan::{has_neuron, neurons_among};
+use ranvier_plan::{has_neuron, neurons_among, neurons_without};
+use serde::{Deserialize, Serialize};
 
 pub use self::chunk::{Chunk, Fired};
 use self::chunk::{Playback, count, whole_through};
@@ -39,6 +42,14 @@ const CHUNK_SPIKES: usize = 1 << 15;
 pub struct Divergence {
     after: Step,
     through: Step,
+}
+
+/// The kept spikes of some neurons, as they go into the epoch after a handover.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct PastSpikes {
+    chunks: Vec<Chunk>,
+    /// They have all that an epoch needs which starts at this step or later.
+    whole_from: Step,
 }
 
 /// Stands between a rank's engine and its [`Exchange`], and outlives both. It does no I/O.
@@ -92,6 +103,11 @@ impl KeptSpikes {
         self.most_bytes > 0 && self.whole_from <= committed
     }
 
+    /// Whether half of its room is taken. The rest has to last until the next window is committed.
+    pub fn is_short_of_room(&self) -> bool {
+        self.bytes > self.most_bytes / 2
+    }
+
     /// What its copies have of the neurons of each of some `heirs`, since the `committed` step.
     pub fn copies_for(&self, heirs: &[Vec<Range<NeuronId>>], committed: Step) -> Vec<Vec<Chunk>> {
         let mut all = vec![Vec::new(); heirs.len()];
@@ -102,22 +118,70 @@ impl KeptSpikes {
         all
     }
 
+    /// What each of some `sets` of its neurons has fired. All of them must have taken the same step.
+    pub fn past_of(&mut self, sets: &[&[Range<NeuronId>]]) -> Vec<PastSpikes> {
+        let last = self.close_chunk();
+        self.own.extend(last);
+        let empty = |_| PastSpikes { chunks: Vec::new(), whole_from: self.whole_from };
+        let mut all = Vec::from_iter(sets.iter().map(empty));
+        for chunk in &self.own {
+            let parts = chunk.parts_through(sets.iter().copied(), self.step);
+            all.iter_mut().zip(parts).for_each(|(past, part)| past.chunks.extend(part));
+        }
+        all
+    }
+
+    /// Forgets all but these `neurons`, before the next epoch begins.
+    pub fn retain(&mut self, neurons: &[Range<NeuronId>]) {
+        self.own = self.past_of(&[neurons]).remove(0).chunks;
+    }
+
+    /// Like [`begin`](Self::begin), for the epoch after a handover. The `neurons` have come with these `pasts`.
+    pub fn take_over(
+        &mut self,
+        exchange: &mut Exchange,
+        (neurons, in_flight): (&[Range<NeuronId>], &Fired),
+        pasts: Vec<PastSpikes>,
+        most_bytes: usize,
+    ) {
+        let start = exchange.start();
+        *self = Self {
+            most_bytes,
+            whole_from: pasts.iter().map(|past| past.whole_from).fold(0, Step::max),
+            neurons: neurons.into(),
+            step: start,
+            open_after: start,
+            known: start,
+            published: start,
+            ..Self::new(self.memory_steps, self.chunk_steps)
+        };
+        let in_flight = in_flight.clone().extract(|it| start - it.step < self.memory_steps);
+        exchange.attach(&in_flight.payloads);
+        exchange.publish(start, &in_flight.spikes);
+        pasts.into_iter().flat_map(|past| past.chunks).for_each(|chunk| self.keep(chunk, exchange));
+    }
+
     /// Begins the epoch of a new `exchange`, and publishes all of the rank's spikes that are in flight at its start.
     ///
-    /// The engine has these `neurons`, which have fired the spikes `in_flight`, and of which keepers have sent `copies`.
+    /// The engine has these `neurons`, which have fired the spikes `in_flight`, and of which each keeper has sent its `copies`.
     /// The rank's other neurons are `waiting` at some steps, the earliest last. From now on it keeps `most_bytes`.
     pub fn begin(
         &mut self,
         exchange: &mut Exchange,
         (neurons, in_flight): (&[Range<NeuronId>], &Fired),
-        copies: &[Chunk],
+        copies: &[Vec<Chunk>],
         waiting: &[(Step, &[Range<NeuronId>])],
         most_bytes: usize,
     ) {
         let last = self.close_chunk();
         self.own.extend(last);
         let start = exchange.start();
-        self.own.extend(copies.iter().filter_map(|copy| copy.part(neurons, (start, Step::MAX))));
+        // A keeper that never began the last epoch has the copies of the one before, so two may have the same neurons.
+        let mut lacking = neurons.to_vec();
+        for of_keeper in copies {
+            self.own.extend(of_keeper.iter().filter_map(|copy| copy.part(&lacking, (start, Step::MAX))));
+            lacking = of_keeper.iter().fold(lacking, |rest, copy| neurons_without(&rest, &copy.neurons));
+        }
         let all = count(neurons) + waiting.iter().map(|(_, neurons)| count(neurons)).sum::<i64>();
         let known = whole_through(&self.own, all, start);
         // Beyond that step, whatever is computed is also kept, so no chunk may have it already.

@@ -12,7 +12,7 @@ const NEURONS: Range<NeuronId> = 0..100_000;
 const MEMORY_STEPS: Step = 3;
 
 /// A rank without channels, whose keeper is rank 1 and whose ward is rank 0.
-fn rank(neurons: &Range<NeuronId>, copies: &[Chunk], most_bytes: usize) -> (KeptSpikes, Exchange) {
+fn rank(neurons: &Range<NeuronId>, copies: &[Vec<Chunk>], most_bytes: usize) -> (KeptSpikes, Exchange) {
     let model = Model::from_toml("populations = [{name = 'A', size = 100_000, model = 'iaf_psc_exp'}]");
     let exchange = Exchange::new(&model.unwrap().check().unwrap(), Routes::default(), 0);
     let (mut kept, mut exchange) = (KeptSpikes::new(MEMORY_STEPS, 2), exchange.keeping_copies(Some(1), &[0]));
@@ -49,7 +49,8 @@ fn an_heir_knows_its_part_of_a_burst_and_notices_if_that_comes_out_otherwise() {
     assert!(keeper.bytes > 2 * MAX_FRAME_BYTES);
 
     let inherited = 500..700;
-    let mut heir = rank(&inherited, &keeper.copies_for(&[vec![inherited.clone()]], 0)[0], usize::MAX);
+    let from_two_keepers = keeper.copies_for(&[vec![500..600, 600..650], vec![inherited.clone()]], 0);
+    let mut heir = rank(&inherited, &from_two_keepers, usize::MAX);
     assert_eq!(heir.0.known, 3, "so many spikes end a chunk at once");
     assert!(heir.0.to_publish.clone().take_through(1) == all_fire(500..700, 1));
     assert_eq!(take_step(&mut heir, 1, &all_fire(500..700, 1)), Ok(()));

@@ -168,6 +168,7 @@ impl NewRun {
                     start: window.start,
                     until: record.until.min(*step),
                     handover: None,
+                    carried: None,
                     change: log.change_record(),
                     ..record.clone()
                 };

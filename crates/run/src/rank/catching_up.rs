@@ -6,14 +6,23 @@ use std::{iter, mem};
 
 use ranvier_engine::{BuildError, Config, Tally};
 use ranvier_epoch::Assignment;
-use ranvier_exchange::{Chunk, Exchange, Fired};
+use ranvier_exchange::{Chunk, Exchange, Fired, PastSpikes};
 use ranvier_model::{NeuronId, Step};
+use ranvier_plan::neurons_among;
 
 use super::computation::{Computation, LinkCounts};
 use super::context::{Interruption, RankContext};
 use super::recorder::Recorder;
 use crate::control::{Phase, Setup};
 use crate::resources::{kept_spike_bytes, piece_bytes};
+
+/// What a rank is told of its neurons' spikes when an epoch begins.
+pub enum KnownSpikes {
+    /// From each keeper, those that the inherited neurons are going to fire.
+    Copies(Vec<Vec<Chunk>>),
+    /// From each owner before a handover, those since the last commit.
+    Pasts(Vec<PastSpikes>),
+}
 
 /// The `config` of an engine with all of a rank's `neurons`, for one that has only a `part` of them for so many `steps`.
 pub fn config_for_part(config: &Config, part: &[Range<NeuronId>], neurons: usize, steps: Step) -> Config {
@@ -52,13 +61,13 @@ impl Computation {
         self.with_waiting().fold(Tally::default(), |sum, it| sum + it.engine.tally() + it.joined_tally)
     }
 
-    /// Publishes the spikes in flight at the epoch's start. Keepers have sent these `copies` of the inherited neurons' spikes.
+    /// Publishes the spikes in flight at the epoch's start.
     pub fn begin_exchange(
         &mut self,
         context: &RankContext,
         assignment: &Assignment,
         exchange: &mut Exchange,
-        copies: &[Chunk],
+        known: KnownSpikes,
     ) {
         let in_flight =
             Fired { spikes: self.recorder.in_flight().to_vec(), payloads: self.engine.payloads_in_flight() };
@@ -67,7 +76,27 @@ impl Computation {
         waiting.reverse();
         let most_bytes =
             if assignment.keeps_spikes { kept_spike_bytes(&context.setup.resources.machine) } else { 0 };
-        self.kept.begin(exchange, (&self.neurons, &in_flight), copies, &waiting, most_bytes);
+        let own = (&self.neurons[..], &in_flight);
+        match known {
+            KnownSpikes::Copies(copies) => self.kept.begin(exchange, own, &copies, &waiting, most_bytes),
+            KnownSpikes::Pasts(pasts) => self.kept.take_over(exchange, own, pasts, most_bytes),
+        }
+    }
+
+    /// Drops any neurons that are not `owned`. It has such only if a loss has cut a handover short.
+    pub fn retain(&mut self, context: &RankContext, owned: &[Range<NeuronId>]) -> Result<(), BuildError> {
+        let staying = neurons_among(&self.neurons, owned);
+        if count(&staying) < count(&self.neurons) {
+            let (Setup { network, seeds, resources, .. }, step) = (&context.setup, self.engine.step());
+            self.engine.restart(self.engine.network(), *seeds, &staying, &self.config, step, true)?;
+            let in_flight = self.recorder.in_flight_of(step, &staying).in_flight;
+            let piece_bytes = piece_bytes(&resources.machine);
+            self.recorder =
+                Recorder::start(network, &mut *self.engine, staying.clone(), in_flight, piece_bytes);
+            self.kept.retain(&staying);
+            self.neurons = staying;
+        }
+        Ok(())
     }
 
     /// Whether it has reached neurons that wait. It takes no further step until they have joined it.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::{Config, Engine, Tally};
-use ranvier_epoch::{Assignment, Effort, PhaseTimes, RankEvent, WindowTracker};
+use ranvier_epoch::{Assignment, Effort, Origin, PhaseTimes, RankEvent, WindowTracker};
 use ranvier_exchange::KeptSpikes;
 use ranvier_model::{NeuronId, Spike, Step};
 use ranvier_plan::{Rank, has_neuron, neurons_without};
@@ -99,6 +99,7 @@ impl Computation {
 
     /// Tells the machine where the rank stands, if that is due.
     pub fn report_position(&mut self, context: &RankContext) {
+        self.windows.is_short_of_room = self.kept.is_short_of_room();
         if let Some(position) = self.windows.poll_position(self.engine.step(), self.stopwatch.now().into()) {
             context.send(Message::Event(RankEvent::Position { epoch: self.epoch, position }));
         }
@@ -126,12 +127,34 @@ impl Computation {
 
     /// The step that it may not pass until the leader or the store lets it.
     pub fn stop(&self, context: &RankContext) -> Step {
-        if context.outbox.held_bytes() < self.outbox_bytes { self.windows.stop() } else { self.engine.step() }
+        let (step, carried) = (self.engine.step(), self.windows.carried());
+        if context.outbox.held_bytes() >= self.outbox_bytes {
+            step
+        } else if step < carried {
+            self.windows.stop().min(carried)
+        } else {
+            self.windows.stop()
+        }
     }
 
-    /// Hands over the spikes and samples so far, if they fill a piece.
+    /// If the `assignment` takes over from its epoch, it belongs to that one from now on, even if the neurons never get to move.
+    /// The machine has dropped any state that it has begun to save.
+    pub fn pass_to(&mut self, assignment: &Assignment) {
+        let follows = (self.epoch + 1, self.engine.step()) == (assignment.epoch, assignment.start);
+        if follows && matches!(assignment.origin, Origin::Handover { .. }) {
+            (self.epoch, self.rank) = (assignment.epoch, assignment.ranks.start);
+            (self.windows, self.saving_since) = (assignment.tracker(Some(&self.windows)), None);
+        }
+    }
+
+    /// Hands over the spikes and samples so far if they fill a piece, or drops them if the log has them.
     pub fn stream(&mut self, context: &RankContext) {
-        if let Some(output) = self.recorder.take_if_full(&mut *self.engine) {
+        let step = self.engine.step();
+        if step <= self.windows.carried() {
+            self.recorder.take_events(&mut *self.engine);
+            self.windows.instructions.iter_mut().for_each(|queue| _ = queue.take_inputs(step));
+            self.stopwatch.skip_events(self.tally());
+        } else if let Some(output) = self.recorder.take_if_full(&mut *self.engine) {
             self.hand_over(context, output, None);
             self.lap(Phase::Commit);
         }
@@ -143,6 +166,17 @@ impl Computation {
             let output = self.recorder.take_events(&mut *self.engine);
             let phase_times = is_last.then(|| self.stopwatch.phase_times(self.tally(), 0, &[]));
             self.hand_over(context, output, phase_times);
+        }
+    }
+
+    /// Does the same once, if it stands still for a handover.
+    pub fn flush_for_handover(&mut self, context: &RankContext, messages_sent: impl FnOnce() -> u64) {
+        let step = self.engine.step();
+        if self.waiting.is_none() && self.windows.pauses_at(step) {
+            let output = self.recorder.take_events(&mut *self.engine);
+            let phase_times = Some(self.stopwatch.phase_times(self.tally(), messages_sent(), &[]));
+            let unencoded = self.unencoded(context, output);
+            context.outbox.push(Unencoded { phase_times, awaits_handover_at: Some(step), ..unencoded });
         }
     }
 
@@ -202,19 +236,24 @@ impl Computation {
         self.stopwatch.lap(phase, self.engine.step())
     }
 
-    fn hand_over(&mut self, context: &RankContext, mut output: RankOutput, phase_times: Option<PhaseTimes>) {
+    fn hand_over(&mut self, context: &RankContext, output: RankOutput, phase_times: Option<PhaseTimes>) {
+        context.outbox.push(Unencoded { phase_times, ..self.unencoded(context, output) });
+    }
+
+    fn unencoded(&mut self, context: &RankContext, mut output: RankOutput) -> Unencoded {
         if let Some(queue) = &mut self.windows.instructions {
             output.inputs = queue.take_inputs(output.step);
         }
         let Self { epoch, rank, .. } = *self;
-        context.outbox.push(Unencoded {
+        Unencoded {
             network: context.setup.network.clone(),
             epoch,
             rank,
             start: self.windows.start(),
             output,
-            phase_times,
-        });
+            phase_times: None,
+            awaits_handover_at: None,
+        }
     }
 }
 

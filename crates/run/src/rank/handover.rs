@@ -1,22 +1,23 @@
 //! A rank's part in a planned change: the neurons that get another owner go straight to it. In a recovery, the copies
 //! of lost neurons' spikes take the same way to their heirs.
 
-use std::thread;
+use std::ops::Range;
 use std::time::Duration;
+use std::{mem, thread};
 
 use bytes::Bytes;
 use ranvier_epoch::{Assignment, Moves};
-use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Migration, Transport};
-use ranvier_model::Network;
+use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Migration, PastSpikes, Transport};
+use ranvier_model::{Network, NeuronId};
 use ranvier_plan::Rank;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::computation::{Computation, LinkCounts};
-use super::context::{Interruption, RankContext};
+use super::computation::Computation;
+use super::context::Interruption;
 use super::rank_progress::RankProgress;
 
-/// How often a rank looks whether its engine is built, or its outbox has room.
+/// How often a rank looks whether its engine is built.
 const POLL: Duration = Duration::from_millis(1);
 
 pub struct NeuronTransfer {
@@ -56,38 +57,35 @@ impl NeuronTransfer {
         self.frames.iter().map(|&(receiver, _)| receiver).chain(self.moves.senders.iter().copied())
     }
 
-    /// Ends the `earlier` epoch's last window, if that is still to do, and packs the neurons that leave.
-    pub fn leave(&mut self, context: &RankContext, earlier: &mut Computation) -> Result<(), Interruption> {
-        while earlier.windows.start() < earlier.engine.step() {
-            context.watch.check_in();
-            if context.messages.is_closed() {
-                return Err(Interruption::Dismissed);
-            } else if !earlier.end_window(context, LinkCounts::default) {
-                thread::sleep(POLL);
-            }
+    /// Packs the neurons that leave the `earlier` computation, each lot with its kept spikes. Gives the kept spikes of those that
+    /// are still `owned`.
+    pub fn leave(&mut self, earlier: &mut Computation, owned: &[Range<NeuronId>]) -> PastSpikes {
+        let outgoing = mem::take(&mut self.moves.outgoing);
+        let sets = Vec::from_iter(outgoing.iter().map(|(_, neurons)| &neurons[..]).chain([owned]));
+        let mut pasts = earlier.kept.past_of(&sets);
+        let staying = pasts.pop().expect("each set has one");
+        for ((receiver, neurons), past) in outgoing.iter().zip(pasts) {
+            self.pack(*receiver, &(earlier.recorder.state_of(&mut *earlier.engine, neurons), past));
         }
-        for (receiver, neurons) in std::mem::take(&mut self.moves.outgoing) {
-            self.pack(receiver, &earlier.recorder.state_of(&mut *earlier.engine, &neurons));
-        }
-        Ok(())
+        staying
     }
 
     /// Sends the neurons that leave and receives those that come, while another thread runs `build`. Spikes from
-    /// peers that are quicker go into the `exchange`.
+    /// peers that are quicker go into the `exchange`. A later call only serves the links.
     ///
     /// `meanwhile` is called now and then, with whether the build is done and whose neurons are awaited.
-    pub fn migrate<T: Send, M: DeserializeOwned>(
-        self,
+    pub fn migrate<M: DeserializeOwned>(
+        &mut self,
         transport: &mut dyn Transport,
         exchange: &mut Exchange,
         progress: &RankProgress,
-        build: impl FnOnce() -> T + Send,
+        build: impl FnOnce() + Send,
         mut meanwhile: impl FnMut(bool, Option<Rank>) -> Result<(), Interruption>,
-    ) -> Result<(T, Vec<M>), Interruption> {
-        let Self { moves, frames } = self;
+    ) -> Result<Vec<M>, Interruption> {
+        let (frames, senders) = (mem::take(&mut self.frames), mem::take(&mut self.moves.senders));
         transport.send_all(&frames).map_err(|error| Interruption::LinkBroken(error.peer))?;
         drop(frames);
-        let (mut migration, mut arrived) = (Migration::new(moves.senders), Vec::new());
+        let (mut migration, mut arrived) = (Migration::new(senders), Vec::new());
         thread::scope(|scope| {
             let building = thread::Builder::new().name("build".to_owned()).spawn_scoped(scope, build);
             let building =
@@ -110,7 +108,8 @@ impl NeuronTransfer {
                     return Err(Interruption::LinkBroken(peer));
                 }
             }
-            Ok((building.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), arrived))
+            building.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            Ok(arrived)
         })
     }
 }

@@ -1,5 +1,6 @@
 //! One rank: a thread that simulates, a thread that encodes its output, and a handle that sends the heartbeats of both.
 
+mod building;
 mod catching_up;
 mod computation;
 mod context;

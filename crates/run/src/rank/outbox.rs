@@ -26,6 +26,7 @@ pub struct Unencoded {
     pub start: Step,
     pub output: RankOutput,
     pub phase_times: Option<PhaseTimes>,
+    pub awaits_handover_at: Option<Step>,
 }
 
 /// The end that the rank's loop fills. It never blocks: the loop looks at how much is [`held`](Self::held_bytes).
@@ -92,7 +93,9 @@ impl Outbox {
 }
 
 impl PieceEncoder {
-    fn encode(&self, Unencoded { network, epoch, rank, start, output, mut phase_times }: Unencoded) {
+    fn encode(&self, unencoded: Unencoded) {
+        let Unencoded { network, epoch, rank, start, output, mut phase_times, awaits_handover_at } =
+            unencoded;
         let (step, mut unencoded_bytes, mut unreturned_bytes) = (output.step, output.bytes(), 0);
         let mut outputs = split(output, self.piece_bytes).into_iter();
         while let Some(output) = outputs.next() {
@@ -111,7 +114,7 @@ impl PieceEncoder {
             self.shared.encoded_bytes.fetch_add(piece.bytes(), Relaxed);
             self.shared.unencoded_bytes.fetch_sub(freed_bytes, Relaxed);
             let phase_times = phase_times.take_if(|_| is_last);
-            self.encoded.send(RankPiece { epoch, rank, start, piece, phase_times }).ok();
+            self.encoded.send(RankPiece { epoch, rank, start, piece, phase_times, awaits_handover_at }).ok();
             self.watch.check_in();
             // Encoding makes state no smaller. It waits here, where it can still be dropped, and is in the cache when it is sent.
             while !is_last && !self.encoded.is_closed() && self.is_ahead() {
@@ -191,7 +194,15 @@ mod tests {
                 (vec![NeuronStates { neurons: 0..1000, columns }], vec![Spike { step, neuron: 7 }]);
             let output = RankOutput { step, states, spikes, ..RankOutput::default() };
             let (network, phase_times) = (network.clone(), Some(PhaseTimes::default()));
-            outbox.push(Unencoded { network, epoch, rank: 0, start: step - 10, output, phase_times });
+            outbox.push(Unencoded {
+                network,
+                epoch,
+                rank: 0,
+                start: step - 10,
+                output,
+                phase_times,
+                awaits_handover_at: None,
+            });
         }
         outbox.drop_state_before(2, 30);
         for lacks_state in [false, true, false] {

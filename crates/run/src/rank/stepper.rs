@@ -82,6 +82,7 @@ impl<'a> Stepper<'a> {
             self.receive(Duration::ZERO, Phase::Exchange)?;
             self.catch_up()?;
             let lacking = self.follow_instructions()?;
+            self.computation.flush_for_handover(self.context, || lock(self.exchange).messages_sent());
             // The leader must not take the rank to be ready for a handover.
             if !self.computation.has_caught_up() {
                 self.computation.report_position(self.context);

@@ -118,6 +118,11 @@ impl Stopwatch {
         skipped
     }
 
+    /// The synaptic events in this `tally` have been counted by another rank.
+    pub fn skip_events(&mut self, tally: Tally) {
+        self.tally.synaptic_events = tally.synaptic_events;
+    }
+
     /// The spans since the last call, if the rank is traced.
     pub fn take_spans(&mut self) -> Option<Vec<PhaseSpan>> {
         self.trace.as_mut().map(|(spans, _)| mem::take(spans))

@@ -18,8 +18,7 @@ pub struct EarlierMember {
 
 impl LogSummary {
     /// [`EpochRecord::inherited`](crate::EpochRecord::inherited) for the next epoch, in which the machines that `keep` their
-    /// shares are known by their names. The uncommitted parts of all others become garbage with that record. In a handover all
-    /// keep theirs.
+    /// shares are known by their names. The uncommitted parts of all others become garbage with that record.
     pub fn inheritance(&self, keeps: impl Fn(&str) -> bool) -> Vec<EarlierMember> {
         let Some(last) = self.epoch_with_members() else { return Vec::new() };
         let own = last.members.iter().enumerate();
@@ -29,7 +28,7 @@ impl LogSummary {
 
     /// Whether a later commit may name a part of an epoch before the last one with members.
     pub fn may_inherit(&self) -> bool {
-        self.earlier_members().next().is_some()
+        self.earlier_members().next().is_some() || self.carried().is_some()
     }
 
     /// Whether a later commit of another epoch may name the part of this `epoch` that has this `name`.
@@ -38,7 +37,9 @@ impl LogSummary {
         let is_undecided =
             epoch < self.epoch_count() && self.epoch_with_members().is_some_and(|it| it.number == epoch);
         let member = parse_part_member(name);
-        is_undecided || self.earlier_members().any(|it| it.epoch == epoch && Some(it.member) == member)
+        is_undecided
+            || self.earlier_members().any(|it| it.epoch == epoch && Some(it.member) == member)
+            || self.carried().is_some_and(|carried| carried.names().any(|it| it == (epoch, name)))
     }
 
     /// Whether the next `commit` names only such parts of earlier epochs as no collector may have deleted.

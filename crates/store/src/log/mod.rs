@@ -1,6 +1,7 @@
 //! The commit log: its records, what they fold into, and how they are read, found and appended.
 
 mod access;
+mod carried;
 mod chain;
 mod change;
 mod checkpoint;
@@ -18,6 +19,7 @@ mod search;
 mod summary;
 
 pub use access::Appended;
+pub use carried::CarriedOutput;
 pub use checkpoint::LOG_CHECKPOINT_INTERVAL;
 pub(crate) use checkpoint::Restored;
 pub use history::History;

@@ -234,6 +234,9 @@ pub struct EpochRecord {
     /// Set if the epoch takes over from running machines, and not from the last commit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub handover: Option<Handover>,
+    /// What earlier epochs have saved of its first window. Its own shares of that window begin where this ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried: Option<super::CarriedOutput>,
     /// The places in earlier epochs whose parts its commits may still name: see
     /// [`LogSummary::inheritance`](crate::LogSummary::inheritance).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -249,8 +252,8 @@ pub struct EpochRecord {
     pub plan: Value,
 }
 
-/// Where an epoch takes over from the one before it. The windows up to there are still committed from the shares of
-/// that earlier epoch, so a planned change throws no work away.
+/// Where an epoch takes over from the one before it. Any uncommitted output up to there is [carried](EpochRecord::carried).
+/// Before format 4 a window ended there instead, and was committed from the shares of the earlier epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handover {
     /// The last step that the earlier epoch computed.

@@ -172,7 +172,11 @@ impl LogSummary {
 
     /// The commit of the next window, from the share of each member, in their order.
     pub fn next_commit(&self, shares: &[Share], timing: Value) -> Result<Commit, LogViolation> {
-        let (spikes, state, activity) = gather(shares, self.committed())?;
+        let mut shares = shares.to_vec();
+        if let Some((carried, first)) = self.carried().zip(shares.first_mut()) {
+            *first = carried.ahead_of(first);
+        }
+        let (spikes, state, activity) = gather(&shares, self.committed())?;
         let mut totals = self.totals.clone();
         totals += &activity;
         let (epoch, start, is_handed_over) =
@@ -201,9 +205,10 @@ impl LogSummary {
         Ok(commit)
     }
 
-    /// The latest epoch's handover, while the windows up to it are not all committed.
+    /// The latest epoch's handover, while the epoch before still has windows to commit. That ended with format 3.
     pub fn handover(&self) -> Option<Handover> {
-        self.epoch()?.handover.filter(|handover| handover.step > self.committed())
+        let epoch = self.epoch().filter(|epoch| epoch.carried.is_none())?;
+        epoch.handover.filter(|handover| handover.step > self.committed())
     }
 
     pub(super) fn is_repair(&self, record: u64) -> bool {
@@ -239,6 +244,13 @@ impl LogSummary {
             self.fits_change(epoch.change_fingerprint),
             "epoch {number} follows another change of the model"
         );
+        if let Some(carried) = &epoch.carried {
+            let is_kept = |(author, name)| author == latest || self.may_inherit_part(author, name);
+            require!(
+                start < carried.end && carried.end <= until && carried.names().all(is_kept),
+                "epoch {number} carries output that is garbage"
+            );
+        }
         let Some(Handover { step, members }) = epoch.handover else { return Ok(()) };
         let earlier = self.epoch().filter(|earlier| !earlier.members.is_empty() && self.handover().is_none());
         let earlier = earlier.filter(|earlier| earlier.change == epoch.change);
@@ -272,7 +284,11 @@ impl LogSummary {
         };
         let next_multiple = |steps: Step| (start / steps + 1).saturating_mul(steps);
         let latest = epoch.window_steps.map_or(until, next_multiple).min(until);
-        require!(start < end && end <= latest, "the window after step {start} cannot end at {end}");
+        let earliest = self.carried().map_or(start, |carried| carried.end);
+        require!(
+            start < end && (earliest..=latest).contains(&end),
+            "the window after step {start} cannot end at {end}"
+        );
         require!(
             commit.computing_epoch() == computing_epoch,
             "the window after step {start} names the wrong epoch"

@@ -194,6 +194,7 @@ pub fn epoch(history: &History, machines: usize) -> EpochRecord {
         window_steps: Some(WINDOW),
         keep: Default::default(),
         handover: None,
+        carried: None,
         change: history.change_record(),
         change_fingerprint: history.change_fingerprint(),
         plan: Value::Null,
