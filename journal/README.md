@@ -141,6 +141,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A report is a few numbers and a script that draws them](one-page-report.md)
 - [A replay is a rank whose peers are the store](replaying-neurons.md)
 - [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
+- [Machines in lock step](lock-step.md)
 - [The rate limit looks back over short windows](rate-limit.md)
 
 **A lab's many runs**

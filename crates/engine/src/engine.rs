@@ -85,6 +85,11 @@ pub trait Engine: Send {
     /// Says whether there was any. Call it while waiting for spikes.
     fn prepare(&mut self) -> bool;
 
+    /// Lets its threads go on through a `step`, also between calls, so that they need not meet at the end of each
+    /// [`advance`](Self::advance). It must have received all spikes for that. Until it has been advanced that far,
+    /// it may only be given spikes, be advanced, and have its payloads taken.
+    fn allow(&mut self, step: Step);
+
     /// Takes the steps through `until` and appends their spikes, in order.
     /// It must have received all others' spikes that can affect those steps.
     ///

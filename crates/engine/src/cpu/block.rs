@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
-use ranvier_model::{Network, NeuronId, NeuronStates, Payload, Step};
+use ranvier_model::{NeuronId, NeuronStates, Payload, Step};
 use ranvier_wiring::FixedPointScale;
 
+use super::output::BlockOutput;
 use super::progress::Progress;
 use crate::delivery::{
     self, BlockProjection, Inputs, InputsContext, PartialInput, Preparation, STEPS_AHEAD, SpikeHistory,
@@ -19,7 +20,7 @@ use crate::lock::lock;
 use crate::neurons::{self, Arrivals, Neurons, SignalScratch};
 use crate::ordered::{OrderedInput, OrderedScratch, RecentSpikes, SourceTraces};
 use crate::short_term::SourceFactors;
-use crate::{NeuronFault, StateError};
+use crate::{FaultKind, StateError};
 
 /// Reading the clock within every step would cost a small block much of its time. So how its time divides between
 /// the neurons and their input is taken from one advance in so many. A prime is out of step with any batches.
@@ -46,6 +47,7 @@ pub struct Block {
     stride: Step,
     progress: CachePadded<Progress>,
     state: CachePadded<Mutex<BlockState>>,
+    fired: CachePadded<Mutex<BlockOutput>>,
     /// The input of step `s` is gathered at `s % STEPS_AHEAD`.
     coming: Vec<CachePadded<ComingStep>>,
 }
@@ -55,8 +57,8 @@ pub struct BlockState {
     pub neurons: Neurons,
     pub ordered: Vec<Box<dyn OrderedInput>>,
     pub factors: Option<SourceFactors>,
-    /// Those of its spikes, until the engine takes them.
-    pub payloads: Vec<Payload>,
+    /// Those of its spikes, while it advances.
+    payloads: Vec<Payload>,
     /// Since the engine last took it.
     pub work: Work,
     /// Whether the samples of its last step wait for the input of the next. They never do where the threads meet.
@@ -92,13 +94,6 @@ pub struct ThreadScratch {
     /// Whether a block's state has left the cache by the time that the thread comes back to it. If so, it is
     /// fetched while the block's input is added up.
     pub state_exceeds_cache: bool,
-}
-
-/// What came of advancing a block.
-pub struct Advanced {
-    pub step: Step,
-    /// Whether its spikes were the last that some step of its population lacked.
-    pub completed_a_step: bool,
 }
 
 impl Work {
@@ -148,10 +143,9 @@ impl BlockState {
     }
 
     /// The first step of any of its neurons that had no valid result.
-    pub fn fault(&self, network: &Network) -> Option<NeuronFault> {
-        let of_inputs =
-            self.ordered.iter().filter_map(|input| Some(NeuronFault::new(network, input.fault()?)));
-        of_inputs.chain(self.neurons.fault(network)).min_by_key(|fault| fault.step)
+    fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
+        let of_inputs = self.ordered.iter().filter_map(|input| input.fault());
+        of_inputs.chain(self.neurons.fault()).min_by_key(|fault| fault.0)
     }
 
     pub fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
@@ -184,6 +178,7 @@ impl Block {
             stride,
             progress,
             state,
+            fired: CachePadded::default(),
             coming,
         }
     }
@@ -197,7 +192,7 @@ impl Block {
             self.history_of.clone_from(context.history_of);
         }
         self.stride = self.inputs.lookahead().map_or(0, |steps| steps.min(STEPS_AHEAD));
-        self.progress = Progress::at(context.step).into();
+        (self.progress, self.fired) = (Progress::at(context.step).into(), CachePadded::default());
         let coming = |place: Step| {
             let step = context.step + 1 + place.wrapping_sub(context.step + 1) % STEPS_AHEAD;
             ComingStep {
@@ -211,6 +206,15 @@ impl Block {
 
     pub fn state(&self) -> MutexGuard<'_, BlockState> {
         lock(&self.state)
+    }
+
+    pub fn fired(&self) -> MutexGuard<'_, BlockOutput> {
+        lock(&self.fired)
+    }
+
+    /// The last step whose spikes are among those that it has [`fired`](Self::fired).
+    pub fn fired_through(&self) -> Step {
+        self.progress.fired_through()
     }
 
     /// The last step that it has taken.
@@ -229,31 +233,39 @@ impl Block {
         step < until && !self.progress.is_advancing() && step < self.inputs.horizon(histories)
     }
 
-    /// Takes all steps through `until` that the known spikes allow. `None` if there are none, or if another
-    /// thread is taking them.
+    /// Takes all steps through `until` that the known spikes allow. `false` if there are none, or if another
+    /// thread is taking them. Its inputs may work ahead as far as the next `meeting`.
     pub fn advance(
         &self,
         histories: &[SpikeHistory],
         until: Step,
+        meeting: impl Fn() -> Step,
         scratch: &mut ThreadScratch,
-    ) -> Option<Advanced> {
+    ) -> bool {
         if !self.is_ready(histories, until) || !self.progress.try_begin() {
-            return None;
+            return false;
         }
         let (first, last) = (self.step() + 1, until.min(self.inputs.horizon(histories)));
-        let advanced = (first <= last).then(|| {
+        if first <= last {
+            let meeting = meeting();
             let (began, mut state) = (Instant::now(), self.state());
             let is_divided = state.advances.is_multiple_of(DIVIDED_EVERY);
-            let (fired_before, payloads_before) = (state.neurons.spikes.len(), state.payloads.len());
             let mut work = Work::default();
             (first..=last).for_each(|step| {
-                work += self.take_step(histories, step, until, &mut state, is_divided, scratch)
+                work += self.take_step(histories, step, meeting, &mut state, is_divided, scratch)
             });
+            let fault = state.fault();
             let BlockState { neurons, payloads, work: total, advances, sampled, .. } = &mut *state;
-            let completed_a_step = self.output.is_some_and(|(history, writer)| {
-                histories[history].payloads.insert(&payloads[payloads_before..]);
-                histories[history].write_block(writer, &neurons.spikes[fired_before..], first..=last)
-            });
+            if let Some((history, writer)) = self.output {
+                histories[history].payloads.insert(payloads);
+                histories[history].write_block(writer, &neurons.spikes, first..=last);
+            }
+            if !neurons.spikes.is_empty() || fault.is_some() {
+                let mut fired = self.fired();
+                fired.spikes.append(&mut neurons.spikes);
+                fired.payloads.append(payloads);
+                fired.fault = fault;
+            }
 
             let busy = work.deliver + began.elapsed();
             if is_divided {
@@ -265,10 +277,9 @@ impl Block {
             let (events, size) = (work.synaptic_events / u64::from(last + 1 - first), self.ids.len() as u64);
             self.progress.is_large.store(events + size / 2 >= LARGE_STEP_EVENTS, Relaxed);
             self.progress.has_many_events.store(2 * events > size, Relaxed);
-            Advanced { step: last, completed_a_step }
-        });
+        }
         self.progress.end();
-        advanced
+        first <= last
     }
 
     /// Gives the step's events, the time that went into preparing it, and that of the neurons if it `is_divided`.

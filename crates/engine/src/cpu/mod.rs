@@ -5,6 +5,7 @@ mod block;
 mod builder;
 mod contention;
 mod live;
+mod output;
 mod parker;
 mod progress;
 mod saving;
@@ -23,13 +24,13 @@ use std::time::{Duration, Instant};
 use ranvier_model::{
     Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, Spike, Step,
 };
-use ranvier_simd::hints::Prefetcher;
 
 use self::adapt::Measurements;
 use self::block::{Block, Work};
 use self::builder::{Builder, Keep, in_parallel};
 use self::contention::CoreClock;
 pub use self::contention::time_queued;
+use self::output::collect;
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, SourcePopulations};
 use crate::layout::EngineLayout;
@@ -51,6 +52,11 @@ pub struct CpuEngine {
     threads: Vec<JoinHandle<()>>,
     measured: Measurements,
     step: Step,
+    /// The last step that its caller has allowed, and the one at which its threads next come to rest.
+    allowed: Step,
+    meeting: Step,
+    /// The step and the time at which they last set out from rest.
+    set_out: (Step, Instant),
     /// The step at which it was given its neurons.
     start: Step,
     /// The next step after which a list of its own is given new weights.
@@ -88,6 +94,9 @@ impl CpuEngine {
             threads,
             measured,
             step,
+            allowed: step,
+            meeting: step,
+            set_out: (step, Instant::now()),
             start: step,
             next_assignment: Step::MAX,
             next_forgetting: step,
@@ -177,14 +186,29 @@ impl CpuEngine {
         }
     }
 
-    /// Takes the steps through `until`, which is at most [`LONGEST_ADVANCE`] away.
-    fn meet_at(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
-        let (now, shared) = (std::mem::replace(&mut self.step, until), self.scheduler.read());
-        self.sources.permit(&shared.histories, now, until);
-        self.scheduler.advance(&shared, until, &mut self.own_worker);
-        let traces = &self.builder.traces;
-        traces.settle(until);
-        if until == traces.next_sweep(now) {
+    /// Takes the steps through `until` or the next meeting, whichever is first.
+    fn take_steps(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
+        let (now, shared) = (self.step, self.scheduler.read());
+        let next_duty = self.next_assignment.min(self.builder.traces.next_sweep(now));
+        self.meeting =
+            until.max(self.allowed).min(next_duty).min(self.set_out.0.saturating_add(LONGEST_ADVANCE));
+        self.step = until.min(self.meeting);
+        self.sources.permit(&shared.histories, now, self.meeting);
+        self.scheduler.advance(&shared, self.step, self.meeting, &mut self.own_worker);
+        collect(
+            &self.network,
+            shared.blocks.iter().map(Block::fired).collect(),
+            now..self.step,
+            fired,
+            &mut self.payloads,
+        )
+        .inspect_err(|_| self.scheduler.advance(&shared, self.meeting, self.meeting, &mut self.own_worker))
+    }
+
+    /// Has the targets of plastic synapses forget old spikes, if that is due at this meeting.
+    fn sweep(&self) {
+        let (until, traces, shared) = (self.step, &self.builder.traces, self.scheduler.read());
+        if until == traces.next_sweep(self.set_out.0) {
             let forget = |block: &Block| {
                 block.state().ordered.iter_mut().for_each(|input| input.forget(until, traces))
             };
@@ -195,7 +219,6 @@ impl CpuEngine {
                 forget,
             );
         }
-        collect(&self.network, &shared.blocks, now..until, fired, &mut self.payloads)
     }
 }
 
@@ -217,7 +240,7 @@ impl Engine for CpuEngine {
         self.samples = vec![Vec::new(); network.sample_names().count() + network.signal_kinds().len()];
         self.payloads.clear();
         self.has_room_for_copy = false;
-        (self.step, self.start, self.next_forgetting) = (step, step, step);
+        [self.step, self.allowed, self.meeting, self.start, self.next_forgetting] = [step; 5];
         self.take_work();
 
         let old = std::mem::replace(&mut self.network, network);
@@ -287,18 +310,29 @@ impl Engine for CpuEngine {
         self.scheduler.prepare(&mut self.own_worker)
     }
 
+    fn allow(&mut self, step: Step) {
+        self.allowed = self.allowed.max(step);
+    }
+
     fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
         if self.step == self.start && self.step < until {
             self.check_loaded().expect("the caller has loaded every neuron");
         }
         self.scheduler.is_called.store(true, Relaxed);
         while self.step < until {
-            let meeting = until.min(self.next_assignment).min(self.builder.traces.next_sweep(self.step));
-            let (began, steps) = (Instant::now(), LONGEST_ADVANCE.min(meeting - self.step));
+            if self.step == self.meeting {
+                self.set_out = (self.step, Instant::now());
+            }
             // A thread that is left alone has to find out by itself when the machine is free again.
             let clock = self.measured.is_held_to_one_thread().then(CoreClock::start);
-            self.meet_at(self.step + steps, fired)?;
+            self.take_steps(until, fired)?;
             clock.into_iter().for_each(|clock| self.scheduler.contention.add(clock));
+            if self.step < self.meeting {
+                return Ok(());
+            }
+            let (began, steps) = (self.set_out.1, self.step - self.set_out.0);
+            self.builder.traces.settle(self.step);
+            self.sweep();
             if self.step % (4 * LONGEST_ADVANCE) < steps {
                 self.gather_signals();
             }
@@ -362,41 +396,6 @@ impl Drop for CpuEngine {
         self.scheduler.stop();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
-}
-
-/// Moves the spikes and payloads that the `blocks` have of the steps after `steps.start`, through `steps.end`.
-/// A counting sort by step puts the spikes in order, since the blocks are in the order of their neurons.
-fn collect(
-    network: &Network,
-    blocks: &[Block],
-    steps: Range<Step>,
-    fired: &mut Vec<Spike>,
-    payloads: &mut Vec<Payload>,
-) -> Result<(), NeuronFault> {
-    let mut blocks: Vec<_> = blocks.iter().map(Block::state).collect();
-    if let Some(first) = blocks.iter().filter_map(|block| block.fault(network)).min_by_key(|fault| fault.step)
-    {
-        return Err(first);
-    }
-    let (mut places, nth) = (vec![0; steps.len()], |spike: &Spike| (spike.step - steps.start - 1) as usize);
-    for spikes in blocks.iter().map(|block| &block.neurons.spikes) {
-        // They are in another core's cache, and all threads wait. Asked for together, they come together.
-        Prefetcher::new(spikes, &[0u8; 0]).fetch(usize::MAX);
-        spikes.iter().for_each(|spike| places[nth(spike)] += 1);
-    }
-    let mut end = fired.len();
-    for place in &mut places {
-        end += std::mem::replace(place, end);
-    }
-    fired.resize(end, Spike { step: 0, neuron: 0 });
-    for block in &mut blocks {
-        for spike in block.neurons.spikes.drain(..) {
-            fired[places[nth(&spike)]] = spike;
-            places[nth(&spike)] += 1;
-        }
-        payloads.append(&mut block.payloads);
-    }
-    Ok(())
 }
 
 /// The `blocks` that have some of these `neurons`.

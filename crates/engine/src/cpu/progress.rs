@@ -10,6 +10,8 @@ use crate::sync::{AtomicBool, AtomicU32};
 #[derive(Default)]
 pub struct Progress {
     step: AtomicU32,
+    /// The step at which a thread last let go of it.
+    fired_through: AtomicU32,
     is_advancing: AtomicBool,
     pub is_large: AtomicBool,
     /// Whether its last steps had an event for every other neuron. With fewer, adding them up early saves less than
@@ -19,12 +21,17 @@ pub struct Progress {
 
 impl Progress {
     pub fn at(step: Step) -> Self {
-        Self { step: step.into(), ..Self::default() }
+        Self { step: step.into(), fired_through: step.into(), ..Self::default() }
     }
 
     #[inline]
     pub fn step(&self) -> Step {
         self.step.load(Acquire)
+    }
+
+    #[inline]
+    pub fn fired_through(&self) -> Step {
+        self.fired_through.load(Acquire)
     }
 
     #[inline]
@@ -45,6 +52,7 @@ impl Progress {
 
     #[inline]
     pub fn end(&self) {
+        self.fired_through.store(self.step.load(Relaxed), Release);
         self.is_advancing.store(false, Release);
     }
 }

@@ -4,7 +4,7 @@
 //! parts of a network that are joined only by long delays drift apart by as much. Each thread has a share of the
 //! blocks, which keeps them in its cache. It looks for work in this order:
 //!
-//! 1. advance a block of its own;
+//! 1. advance a block of its own, first to the step that the caller waits for and then beyond;
 //! 2. prepare the coming steps of its own blocks, from the older spikes;
 //! 3. steal a block that its owner has not got round to, or prepare steps of a large block of another thread.
 //!
@@ -12,7 +12,8 @@
 //! cache by then, so the shares follow hot spots and slow cores within a few steps. A general thread pool would take
 //! longer to hand out a task than a small network takes over a step.
 
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::cell::Cell;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
@@ -50,9 +51,9 @@ pub struct Shared {
 #[derive(Default)]
 pub struct Scheduler {
     shared: RwLock<Shared>,
-    /// The step that all blocks are to reach, and how many have yet to.
-    until: CachePadded<AtomicU32>,
-    unfinished: CachePadded<AtomicUsize>,
+    /// The step that the caller waits for, and the one at which the blocks next meet. That is no earlier.
+    until: AtomicU32,
+    meeting: AtomicU32,
     /// Whether the engine's caller is inside a call that takes steps, or is likely to be back at once.
     pub is_called: AtomicBool,
     /// How many threads may work. The others wait in `surplus`.
@@ -90,6 +91,7 @@ impl Scheduler {
         self.generation.fetch_add(1, Release);
         let shared = self.shared.write().expect(PANICKED);
         self.until.store(0, Release);
+        self.meeting.store(0, Release);
         self.generation.fetch_add(1, Release);
         self.is_being_changed.store(false, Release);
         shared
@@ -104,14 +106,19 @@ impl Scheduler {
         }
     }
 
-    /// Has all blocks advance to `until`, with the calling thread as one of the workers.
-    pub fn advance(&self, shared: &Shared, until: Step, worker: &mut Worker) {
+    /// Has all blocks advance to `until`, with the calling thread as one of the workers. The other threads go on to the `meeting`.
+    pub fn advance(&self, shared: &Shared, until: Step, meeting: Step, worker: &mut Worker) {
         let mut turn = self.turn(shared, worker);
-        self.unfinished.store(shared.blocks.len(), Release);
+        self.meeting.store(meeting, Release);
         self.until.store(until, Release);
         self.parker.wake_all();
         let is_stopped = || self.stopped.load(Acquire);
-        let is_over = || self.unfinished.load(Acquire) == 0 || is_stopped();
+        let behind = Cell::new(&shared.blocks[..]);
+        let is_over = || {
+            let done = behind.get().iter().take_while(|block| block.fired_through() >= until).count();
+            behind.update(|blocks| &blocks[done..]);
+            behind.get().is_empty() || is_stopped()
+        };
         while !turn.work(is_over) {
             self.parker.park_unless(|| is_over() || self.has_work(shared));
         }
@@ -186,6 +193,7 @@ impl<'a> Turn<'a> {
             // Preparing moves sums in and out of the cache. Where blocks are large, taking a whole one is cheaper.
             let steals_first = self.worker.own.first().is_none_or(|&at| self.blocks[at].is_large());
             let has_worked = self.advance_own()
+                || self.go_ahead()
                 || steals_first && self.steal(None)
                 || self.may_prepare() && self.prepare(false);
             if !has_worked && !self.idle(&is_over) {
@@ -207,7 +215,7 @@ impl<'a> Turn<'a> {
         let (mut nth, mut has_worked) = (0, false);
         while let Some(&at) = self.worker.own.get(nth) {
             if self.is_own(at) {
-                has_worked |= self.advance(at);
+                has_worked |= self.advance(at, self.until());
                 nth += 1;
             } else {
                 self.worker.own.remove(nth);
@@ -234,23 +242,32 @@ impl<'a> Turn<'a> {
             .filter(move |&at| blocks[at].owner.load(Relaxed) != number)
     }
 
-    fn advance(&mut self, at: usize) -> bool {
-        let until = self.until();
-        let Some(advanced) = self.blocks[at].advance(self.histories, until, &mut self.worker.scratch) else {
-            return false;
-        };
-        let all_have_finished = advanced.step == until && self.scheduler.unfinished.fetch_sub(1, AcqRel) == 1;
-        if advanced.completed_a_step || all_have_finished {
+    /// How far it may take its own blocks. The caller has to be back in time to send the spikes.
+    fn furthest(&self) -> Step {
+        if self.worker.number == 0 { self.until() } else { self.scheduler.meeting.load(Acquire) }
+    }
+
+    /// Takes one of its own blocks beyond the step that the caller waits for.
+    fn go_ahead(&mut self) -> bool {
+        let furthest = self.furthest();
+        furthest > self.until()
+            && (0..self.worker.own.len()).any(|nth| self.advance(self.worker.own[nth], furthest))
+    }
+
+    fn advance(&mut self, at: usize, until: Step) -> bool {
+        let meeting = || self.scheduler.meeting.load(Acquire);
+        let has_worked = self.blocks[at].advance(self.histories, until, meeting, &mut self.worker.scratch);
+        if has_worked {
             self.scheduler.parker.wake_all();
         }
-        true
+        has_worked
     }
 
     /// Advances one of the others' blocks, and keeps it. A small one is left to its owner unless it is `overdue`.
     fn steal(&mut self, overdue: Option<usize>) -> bool {
         let is_wanted = |&at: &usize| self.blocks[at].is_large() && self.is_ready(at);
         let Some(at) = overdue.or_else(|| self.others().find(is_wanted)) else { return false };
-        let has_worked = self.advance(at);
+        let has_worked = self.advance(at, self.until());
         if has_worked {
             self.blocks[at].owner.store(self.worker.number, Relaxed);
             if !self.worker.own.contains(&at) {
@@ -288,7 +305,10 @@ impl<'a> Turn<'a> {
         while began.elapsed() < sleep_after() {
             let last_look = Instant::now();
             while last_look.elapsed() < STEAL_AFTER {
-                if is_over() || self.worker.own.iter().any(|&at| self.is_ready(at)) {
+                let furthest = self.furthest();
+                if is_over()
+                    || self.worker.own.iter().any(|&at| self.blocks[at].is_ready(self.histories, furthest))
+                {
                     return true;
                 }
                 (0..4).for_each(|_| std::hint::spin_loop());

@@ -61,6 +61,37 @@ proptest! {
         });
         prop_assert!(changed == run_pair(&network, |_| ()));
     }
+
+    #[test]
+    fn threads_that_go_on_between_calls_change_no_bit(model in arbitrary::model(), aheads in vec(0..12u32, 1..9)) {
+        let network = Arc::new(model.check().unwrap());
+        let lookahead = network.projections.iter().map(|it| network.lookahead_steps(it)).min().unwrap_or(Step::MAX);
+        let ahead = run_pair(&network, |engine| {
+            let steps = aheads[engine.step as usize % aheads.len()].min(lookahead);
+            engine.allow((engine.step + steps).min(400));
+        });
+        prop_assert!(ahead == run_pair(&network, |_| ()));
+
+        let alone = |aheads: &[Step]| {
+            let (all, config) = (0..network.neuron_count(), Config { threads: 3, ..Config::default() });
+            let mut engine = CpuEngine::build(Arc::clone(&network), 7, &[all], &config, 0).unwrap();
+            // So small a network would else be left to one thread.
+            engine.measured.useful_threads = 3;
+            engine.reshare();
+            engine.start_threads().unwrap();
+            let mut spikes = Vec::new();
+            for (step, ahead) in (1..=400).zip(aheads.iter().cycle()) {
+                engine.allow((step + ahead * ahead).min(400));
+                engine.advance(step, &mut spikes).unwrap();
+                assert!(spikes.last().is_none_or(|spike| spike.step <= step));
+            }
+            // The clock decides whether blocks are split.
+            let neurons = engine.save_from(0, usize::MAX).0.into_iter().flat_map(|it| it.split(1));
+            let values = Vec::from_iter(neurons.flat_map(|it| it.columns).map(|it| it.values));
+            (spikes, engine.take_samples(), values)
+        };
+        prop_assert!(alone(&aheads) == alone(&[0]));
+    }
 }
 
 #[test]

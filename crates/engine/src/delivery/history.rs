@@ -125,8 +125,8 @@ impl SpikeHistory {
         sources.map(move |source| Spike { step, neuron: self.first_neuron + source })
     }
 
-    /// Adds the spikes of a block's next `steps`, in order. Says whether that completes any.
-    pub fn write_block(&self, block: usize, mut spikes: &[Spike], steps: RangeInclusive<Step>) -> bool {
+    /// Adds the spikes of a block's next `steps`, in order.
+    pub fn write_block(&self, block: usize, mut spikes: &[Spike], steps: RangeInclusive<Step>) {
         let (last, through) = (steps.start() - 1, *steps.end());
         let mut writer = self.of_blocks[block].writer(self.complete().max(self.start), last);
         for step in steps {
@@ -137,7 +137,9 @@ impl SpikeHistory {
         }
         // Of blocks that finish at the same moment, at least one sees that all have.
         self.progress[block].store(through, SeqCst);
-        self.least_progress() > last && self.merge(&mut lock(&self.remote))
+        if self.least_progress() > last {
+            self.merge(&mut lock(&self.remote));
+        }
     }
 
     /// Adds other ranks' spikes of one step.
@@ -162,12 +164,12 @@ impl SpikeHistory {
         self.progress.iter().map(|progress| progress.load(SeqCst)).min().unwrap_or(Step::MAX)
     }
 
-    /// Makes the steps readable whose spikes are all there, and says whether there were any.
-    fn merge(&self, remote: &mut Remote) -> bool {
+    /// Makes the steps readable whose spikes are all there.
+    fn merge(&self, remote: &mut Remote) {
         let (last, through) =
             (remote.merged_through, self.least_progress().min(remote.through).min(remote.window.end));
         if through <= last {
-            return false;
+            return;
         }
         // The rings are in other cores' caches. Asked for together, they come together.
         self.of_blocks.iter().for_each(|ring| ring.prefetch(last));
@@ -186,6 +188,5 @@ impl SpikeHistory {
         }
         remote.merged_through = through;
         self.head.complete.store(through, Release);
-        true
     }
 }

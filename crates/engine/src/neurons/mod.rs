@@ -52,8 +52,8 @@ pub use self::summing::{SignalScratch, SignalSums};
 use self::values::Members;
 use self::varying::VaryingInput;
 use self::words::Words;
+use crate::FaultKind;
 use crate::sums::Sums;
-use crate::{FaultKind, NeuronFault};
 
 /// How often variables that have all but decayed are set to 0.
 const FLUSH_EVERY: Step = 256;
@@ -179,8 +179,8 @@ impl Neurons {
     }
 
     /// What has stopped them, if anything.
-    pub fn fault(&self, network: &Network) -> Option<NeuronFault> {
-        Some(NeuronFault::new(network, self.fault.clone()?))
+    pub fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
+        self.fault.clone()
     }
 
     /// Stops them, unless something has done so already.

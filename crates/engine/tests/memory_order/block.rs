@@ -23,11 +23,6 @@ pub struct ThreadScratch {
     pub state_exceeds_cache: bool,
 }
 
-pub struct Advanced {
-    pub step: Step,
-    pub completed_a_step: bool,
-}
-
 /// The spikes of the block with this `number` in a `step`.
 pub fn fired(number: usize, step: Step) -> Vec<Spike> {
     crate::spikes(step, number as NeuronId * NEURONS..(number as NeuronId + 1) * NEURONS)
@@ -40,6 +35,10 @@ impl Block {
 
     pub fn step(&self) -> Step {
         self.progress.step()
+    }
+
+    pub fn fired_through(&self) -> Step {
+        self.progress.fired_through()
     }
 
     pub fn is_large(&self) -> bool {
@@ -56,23 +55,23 @@ impl Block {
         &self,
         histories: &[SpikeHistory],
         until: Step,
+        meeting: impl Fn() -> Step,
         _: &mut ThreadScratch,
-    ) -> Option<Advanced> {
+    ) -> bool {
         if !self.is_ready(histories, until) || !self.progress.try_begin() {
-            return None;
+            return false;
         }
         let (history, step) = (&histories[0], self.step() + 1);
-        let advanced = (step <= until.min(history.complete() + 1)).then(|| {
+        let is_due = step <= until.min(history.complete() + 1);
+        if is_due {
+            assert!(step <= meeting());
             assert_eq!(self.taken.swap(step, Relaxed), step - 1, "a step is taken twice");
             assert_eq!(Vec::from_iter(history.spikes_of(step - 1)), crate::spikes(step - 1, 0..2 * NEURONS));
             self.progress.reach(step);
-            Advanced {
-                step,
-                completed_a_step: history.write_block(self.number, &fired(self.number, step), step..=step),
-            }
-        });
+            history.write_block(self.number, &fired(self.number, step), step..=step);
+        }
         self.progress.end();
-        advanced
+        is_due
     }
 
     pub fn prepare(&self, _: &[SpikeHistory], _: bool, _: bool, _: &mut ThreadScratch) -> bool {

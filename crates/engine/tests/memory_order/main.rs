@@ -64,9 +64,12 @@ fn a_block_reuses_a_slot_only_after_the_merge_has_read_it() {
 /// Loom finds no fault if any other of the scheduler's orderings is weakened. Two preemptions would take half a minute.
 #[test]
 fn the_scheduler_needs_the_orderings_that_claim_a_block_and_end_a_round() {
-    let scenario = two_threads_take_each_step_once_while_the_rings_wrap;
-    let needed = ["is_advancing.", "unfinished.load", "unfinished.fetch_sub"];
-    assert_eq!(ranvier_loom::check_lines(1, &[scenario], &needed), 4);
+    let scenarios = [
+        || two_threads_take_each_step_once_while_the_rings_wrap(|until| until),
+        || two_threads_take_each_step_once_while_the_rings_wrap(|_| 3),
+    ];
+    let needed = ["is_advancing.", "fired_through."];
+    assert_eq!(ranvier_loom::check_lines(1, &scenarios, &needed), 4);
 }
 
 /// For so many `blocks`, each at most two steps ahead. Other ranks have no more spikes through `declared`.
@@ -90,7 +93,7 @@ fn write(
 ) -> thread::JoinHandle<()> {
     let history = history.clone();
     thread::spawn(move || {
-        steps.for_each(|step| _ = history.write_block(block, &spikes(step, neurons.clone()), step..=step))
+        steps.for_each(|step| history.write_block(block, &spikes(step, neurons.clone()), step..=step))
     })
 }
 
@@ -160,12 +163,12 @@ fn a_thread_on_its_way_to_sleep_misses_no_work() {
 }
 
 /// The history has room for two steps, so the third overwrites the first, which the blocks read in the second.
-fn two_threads_take_each_step_once_while_the_rings_wrap() {
+fn two_threads_take_each_step_once_while_the_rings_wrap(meeting: fn(Step) -> Step) {
     let scheduler = Rc::new(Scheduler::default());
     let mut history = SpikeHistory::new(0, 0, 3);
     history.set_writers(2, 0, 2);
     history.declare(Step::MAX, Some(0..3));
-    (0..2).for_each(|number| _ = history.write_block(number, &block::fired(number, 1), 1..=1));
+    (0..2).for_each(|number| history.write_block(number, &block::fired(number, 1), 1..=1));
     let mut shared = scheduler.write();
     (shared.blocks, shared.histories) =
         (Vec::from_iter((0..2).map(|number| Block::at(1, number))), vec![history]);
@@ -177,8 +180,8 @@ fn two_threads_take_each_step_once_while_the_rings_wrap() {
     for until in 2..=3 {
         let shared = scheduler.read();
         shared.histories[0].declare(Step::MAX, Some(until - 2..until));
-        scheduler.advance(&shared, until, &mut worker);
-        assert!(shared.blocks.iter().all(|block| block.step() == until));
+        scheduler.advance(&shared, until, meeting(until), &mut worker);
+        assert!(shared.blocks.iter().all(|block| (until..=meeting(until)).contains(&block.step())));
     }
     scheduler.stop();
     other.join().unwrap();

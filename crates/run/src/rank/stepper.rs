@@ -22,6 +22,8 @@ use crate::resources::piece_bytes;
 const FORWARDING_STRIDE: Duration = Duration::from_millis(1);
 /// How long the engine may keep any other rank from looking for commands.
 const LONGEST_STRIDE: Duration = Duration::from_millis(40);
+/// How far the engine's threads may go beyond the batch that the rank waits for. It cannot stop before they have got there.
+const MOST_STEPS_AHEAD: Step = 32;
 /// While a rank prepares, it looks this often whether the spikes have come. Its other threads may be waiting.
 const LOOK_EVERY: Duration = Duration::from_micros(50);
 
@@ -151,11 +153,49 @@ impl<'a> Stepper<'a> {
         Ok(is_lacking)
     }
 
+    /// Takes a stride, or as much of it as the spikes allow that come meanwhile. The engine's threads meet only at its end.
     fn advance(&mut self, stop: Step) -> Result<(), Interruption> {
+        let (first, began) = (self.step(), self.computation.stopwatch.now());
+        let mut last =
+            stop.min(first.saturating_add(self.stride)).min(self.computation.recorder.limit(first));
+        // The spikes of neurons that wait are given batch by batch.
+        let ahead = if self.computation.waiting.is_some() { 0 } else { MOST_STEPS_AHEAD };
+        let (mut bytes, mut links) = (0, Ok(()));
+        let load = loop {
+            let exchange = lock(self.exchange);
+            let until = last.min(self.horizon).min(exchange.next_send()).min(exchange.pace().next_report());
+            drop(exchange);
+            let allowed = last.min(self.horizon).min(until.saturating_add(ahead));
+            self.computation.engine.allow(allowed);
+            bytes += self.take_batch(until)?;
+            let took = self.computation.stepped_at - began;
+            let load = took.div_duration_f64(self.stride_time).max(bytes as f64 / self.piece_bytes as f64);
+            links = links.and_then(|()| Ok(self.progress.transmit()?));
+            if until == allowed {
+                break load;
+            }
+            links = links.and_then(|()| self.receive(Duration::ZERO, Phase::Exchange));
+            // The engine has to come to rest even if a link has broken, since its work may be kept.
+            if load > 1.0 || links.is_err() {
+                last = allowed;
+            }
+        };
+        links?;
+
+        let steps = self.step() - first;
+        if load > 1.0 {
+            // Two steps is the usual lookahead, and threads meet once for both.
+            self.stride = ((f64::from(steps) / load) as Step).min(self.stride / 2).max(2);
+        } else if load < 0.5 && steps == self.stride {
+            self.stride = self.stride.saturating_mul(2);
+        }
+        self.computation.stream(self.context);
+        Ok(())
+    }
+
+    /// Takes the steps through `until`, and publishes their spikes. Gives the size of those.
+    fn take_batch(&mut self, until: Step) -> Result<usize, Interruption> {
         let step = self.step();
-        let exchange = lock(self.exchange);
-        let limit = self.horizon.min(exchange.next_send()).min(exchange.pace().next_report()).min(stop);
-        drop(exchange);
         // After a fault nothing is sent and nothing is handed over, so neither a peer nor the store gets past it.
         let Computation {
             engine,
@@ -168,19 +208,17 @@ impl<'a> Stepper<'a> {
             rank,
             ..
         } = &mut *self.computation;
-        let until = limit.min(step.saturating_add(self.stride)).min(recorder.limit(step));
         let of_waiting = kept.of_waiting(until);
         if !of_waiting.spikes.is_empty() {
             engine.receive_payloads(&of_waiting.payloads);
             engine.receive(&of_waiting.spikes);
         }
         let fired = recorder.advance(&mut **engine, until)?;
-        let load = stopwatch.lap(Phase::Advance, until).div_duration_f64(self.stride_time);
+        stopwatch.lap(Phase::Advance, until);
         *stepped_at = stopwatch.now();
 
         engine.take_payloads(&mut self.payloads);
-        let load =
-            load.max((size_of_val(fired) + size_of_val(&self.payloads[..])) as f64 / self.piece_bytes as f64);
+        let bytes = size_of_val(fired) + size_of_val(&self.payloads[..]);
         let mut exchange = lock(self.exchange);
         exchange.spend(*stepped_at - mem::replace(&mut self.free_since, *stepped_at));
         kept.publish(&mut exchange, until, fired, &self.payloads).map_err(|divergence| {
@@ -191,7 +229,6 @@ impl<'a> Stepper<'a> {
         self.limit = exchange.pace().limit();
         drop(exchange);
         self.payloads.clear();
-        self.progress.transmit()?;
         if windows.instructions.as_ref().is_some_and(InstructionQueue::wants_spikes) {
             let all = of_waiting.spikes.iter().filter(|spike| spike.step > step).chain(fired);
             spikes_for_reply.extend(all.filter(|spike| is_recorded(&self.context.setup.network, spike)));
@@ -199,14 +236,7 @@ impl<'a> Stepper<'a> {
 
         self.context.rank_progress.reach(until);
         self.computation.steps_so_far = self.computation.steps_so_far.saturating_add(until - step);
-        if load > 1.0 {
-            // Two steps is the usual lookahead, and threads meet once for both.
-            self.stride = ((f64::from(until - step) / load) as Step).min(self.stride / 2).max(2);
-        } else if load < 0.5 && until - step == self.stride {
-            self.stride = self.stride.saturating_mul(2);
-        }
-        self.computation.stream(self.context);
-        Ok(())
+        Ok(bytes)
     }
 
     /// Hands over more of the window's end. Returns `false` if the outbox had no room.
