@@ -140,6 +140,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)
 - [A report is a few numbers and a script that draws them](one-page-report.md)
 - [A replay is a rank whose peers are the store](replaying-neurons.md)
+- [A kept state is a commit's state that is not collected](kept-states.md)
 - [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
 - [Machines in lock step](lock-step.md)
 - [The rate limit looks back over short windows](rate-limit.md)
