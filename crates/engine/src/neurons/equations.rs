@@ -333,6 +333,10 @@ impl NeuronModel for EquationNeurons {
         if value.is_nan() { f64::NAN } else { value }
     }
 
+    fn is_plain_variable(&self, recordable: usize) -> bool {
+        recordable < self.programs.compiled.variables.len()
+    }
+
     fn observe_strip(
         &self,
         recordable: usize,
@@ -343,7 +347,7 @@ impl NeuronModel for EquationNeurons {
         values: &mut [f64],
     ) {
         let Programs { compiled, observations, .. } = &*self.programs;
-        if recordable < compiled.variables.len() {
+        if self.is_plain_variable(recordable) {
             return values.copy_from_slice(&variables[recordable][..values.len()]);
         }
         let routine = &compiled.recordables[recordable].routine;

@@ -159,6 +159,11 @@ impl NeuronModel for IafNeurons {
         });
     }
 
+    fn is_plain_variable(&self, recordable: usize) -> bool {
+        let is_slope = self.shape == PscShape::Alpha && self.shape.late_receptor(recordable).is_some();
+        recordable < self.variables() && !is_slope
+    }
+
     fn begin_step(&self, state: &mut StateArrays, sums: &mut Sums, quantum: f64) {
         dispatch!(self.level, _simd => for variable in 1..self.variables() {
             let Some(receptor) = self.shape.late_receptor(variable) else { continue };

@@ -48,6 +48,11 @@ pub trait NeuronModel: Send {
     /// Adds what the `weights` of such spikes bring to the `values` of a `variable`, for the neurons from `first` on.
     fn add_late_input(&self, _variable: usize, _first: usize, _weights: &[f64], _values: &mut [f64]) {}
 
+    /// Whether a `recordable` is the variable with that number, plus the plain weights of any late input.
+    fn is_plain_variable(&self, _recordable: usize) -> bool {
+        false
+    }
+
     /// May take some of a step's `sums` into the `state` ahead of the strips. One count of them stands for a `quantum`.
     fn begin_step(&self, _state: &mut StateArrays, _sums: &mut Sums, _quantum: f64) {}
 

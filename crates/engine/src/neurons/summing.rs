@@ -143,12 +143,28 @@ impl Neurons {
     ) -> Option<ExactSum> {
         let (SampledExpression { formula, names, .. }, mut sum) = (probe.due(step)?, ExactSum::default());
         columns.resize(columns.len().max(1 + operands.len()), Aligned([0.0; STRIP]));
-        let is_one_name = *names == [formula.text()];
+        let within_abs = formula.text().strip_prefix("abs(").and_then(|rest| rest.strip_suffix(')'));
+        let is_one_name = *names == [within_abs.unwrap_or(formula.text())];
+        let adder = Adder {
+            level: self.level,
+            limit: signal.largest_term(),
+            takes_sizes: is_one_name && within_abs.is_some(),
+        };
         let (results, columns) = columns.split_first_mut()?;
         for strip in strips(self.ids.len()) {
             let first = self.indices.start + strip.start as u32;
             let positions = signal.neurons.positions(&(first..first + strip.len() as u32));
             if positions.is_empty() {
+                continue;
+            }
+            // The usual signals are summed where their variable lies, since copies would take longer than the sum.
+            if let [SignalOperand::Recordable(variable)] = operands[..]
+                && is_one_name
+                && positions.len() == strip.len()
+                && self.model.is_plain_variable(variable)
+                && let Some(late) = self.late_counts(variable, strip.start, arrivals)
+            {
+                sum += adder.add_up(&self.state.columns(strip.start)[variable], strip.len(), late);
                 continue;
             }
             for (operand, column) in operands.iter().zip(&mut *columns) {
@@ -174,38 +190,88 @@ impl Neurons {
                     terms[at] = terms[(signal.neurons.index(position) - first) as usize];
                 }
             }
-            terms[positions.len()..].fill(0.0);
-            let vectors = &terms.as_chunks().0[..positions.len().div_ceil(8)];
-            sum += add_up(self.level, vectors, signal.largest_term());
+            sum += adder.add_up(terms, positions.len(), LateCounts::NONE);
         }
         Some(sum)
     }
+
+    /// What the `arrivals` add to a `variable` of the neurons from `first` on. `None` if they are in several parts.
+    fn late_counts<'a>(
+        &self,
+        variable: usize,
+        first: usize,
+        arrivals: Arrivals<'a>,
+    ) -> Option<LateCounts<'a>> {
+        match (self.model.late_input(variable, first), arrivals.sums) {
+            (None, _) | (_, []) => Some(LateCounts::NONE),
+            (Some((receptor, _)), [sums]) => Some(LateCounts {
+                vectors: sums.get(receptor)[first..].as_chunks().0,
+                quantum: arrivals.quantum,
+            }),
+            _ => None,
+        }
+    }
 }
 
-/// Rounds each of at most [`STRIP`] numbers to a multiple of 2⁻⁶⁴, and adds those that are smaller than `limit`.
-///
-/// Each is split into a multiple of 2⁻¹⁶ and a rest, both of which fit the 52 bits of a float's fraction.
-fn add_up(level: Level, vectors: &[[f64; 8]], limit: f64) -> ExactSum {
-    const LOW_BITS: u32 = 48;
-    // Adding one of these rounds a number to its multiples, and leaves their count in the low bits of the sum.
-    const LOW_ROUNDER: f64 = (3u64 << 51) as f64 / (1u128 << ExactSum::FRACTION_BITS) as f64;
-    const HIGH_ROUNDER: f64 = LOW_ROUNDER * (1u64 << LOW_BITS) as f64;
-    dispatch!(level, simd => {
-        let (mut high, mut low, zero) = (i64x8::splat(simd, 0), i64x8::splat(simd, 0), f64x8::splat(simd, 0.0));
-        let mut all_fit = zero.simd_eq(zero);
-        for &vector in vectors {
-            let terms = f64x8::load_array(simd, vector);
-            let fits = terms.abs().simd_lt(limit);
-            let terms = fits.select(terms, zero);
-            let rounded = terms + HIGH_ROUNDER;
-            let rest = terms - (rounded - HIGH_ROUNDER) + LOW_ROUNDER;
-            high += rounded.bitcast::<i64x8<_>>() - HIGH_ROUNDER.to_bits() as i64;
-            low += rest.bitcast::<i64x8<_>>() - LOW_ROUNDER.to_bits() as i64;
-            all_fit &= fits;
-        }
-        let [high, low] = [high.to_array(), low.to_array()].map(|lanes| i128::from(lanes.iter().sum::<i64>()));
-        ExactSum { quanta: (high << LOW_BITS) + low, is_nan: !all_fit.all_true() }
-    })
+/// Input that is still to be added to some terms, in counts of a `quantum`. There may be no `vectors`.
+#[derive(Clone, Copy)]
+struct LateCounts<'a> {
+    vectors: &'a [[i64; 8]],
+    quantum: f64,
+}
+
+impl LateCounts<'_> {
+    const NONE: Self = Self { vectors: &[], quantum: 1.0 };
+}
+
+#[derive(Clone, Copy)]
+struct Adder {
+    level: Level,
+    /// A term that is not smaller than this is left out, and makes the sum NaN.
+    limit: f64,
+    /// Whether it adds the absolute values.
+    takes_sizes: bool,
+}
+
+impl Adder {
+    /// Rounds each of the first `count` terms to a multiple of 2⁻⁶⁴, and adds them.
+    ///
+    /// Each is split into a multiple of 2⁻¹⁶ and a rest, both of which fit the 52 bits of a float's fraction.
+    fn add_up(self, terms: &StripColumn<f64>, count: usize, late: LateCounts) -> ExactSum {
+        const LOW_BITS: u32 = 48;
+        // Adding one of these rounds a number to its multiples, and leaves their count in the low bits of the sum.
+        const LOW_ROUNDER: f64 = (3u64 << 51) as f64 / (1u128 << ExactSum::FRACTION_BITS) as f64;
+        const HIGH_ROUNDER: f64 = LOW_ROUNDER * (1u64 << LOW_BITS) as f64;
+        let vectors = &terms.as_chunks::<8>().0[..count.div_ceil(8)];
+        dispatch!(self.level, simd => {
+            let Self { limit, takes_sizes, .. } = self;
+            let LateCounts { vectors: counts, quantum } = late;
+            // The sums begin so far below 0 that the rounders' own bits cancel.
+            let start = |rounder: f64| (rounder.to_bits() as i64).wrapping_mul(-(vectors.len() as i64));
+            let (mut high, mut low) = (i64x8::splat(simd, start(HIGH_ROUNDER)), i64x8::splat(simd, start(LOW_ROUNDER)));
+            let zero = f64x8::splat(simd, 0.0);
+            let mut all_fit = zero.simd_eq(zero);
+            for (nth, &vector) in vectors.iter().enumerate() {
+                let mut terms = f64x8::load_array(simd, vector);
+                if let Some(&counts) = counts.get(nth) {
+                    terms += i64x8::load_array(simd, counts).to_float::<f64x8<_>>() * quantum;
+                }
+                if nth == count / 8 {
+                    let lanes = f64x8::load_array(simd, [0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0]);
+                    terms = lanes.simd_lt((count % 8) as f64).select(terms, zero);
+                }
+                let sizes = terms.abs();
+                let fits = sizes.simd_lt(limit);
+                let terms = fits.select(if takes_sizes { sizes } else { terms }, zero);
+                let rounded = terms + HIGH_ROUNDER;
+                high += rounded.bitcast::<i64x8<_>>();
+                low += (terms - (rounded - HIGH_ROUNDER) + LOW_ROUNDER).bitcast::<i64x8<_>>();
+                all_fit &= fits;
+            }
+            let [high, low] = [high.to_array(), low.to_array()].map(|lanes| i128::from(lanes.iter().sum::<i64>()));
+            ExactSum { quanta: (high << LOW_BITS) + low, is_nan: !all_fit.all_true() }
+        })
+    }
 }
 
 #[cfg(test)]
@@ -218,14 +284,16 @@ mod tests {
     proptest! {
         #[test]
         fn numbers_of_any_size_add_up_as_in_whole_quanta(
-            numbers in proptest::collection::vec((-1.0..1.0, -70..=36), STRIP),
+            numbers in proptest::collection::vec((-1.0..1.0, -70..=36), 1..=STRIP),
         ) {
             let numbers = Vec::from_iter(numbers.into_iter().map(|(x, power): (f64, i32)| x * 2f64.powi(power)));
+            let column = Aligned(std::array::from_fn(|at| numbers.get(at).copied().unwrap_or(f64::NAN)));
             let (fitting, others): (Vec<f64>, Vec<_>) = numbers.iter().partition(|x| x.abs() < ExactSum::LARGEST_TERM);
             let quanta = fitting.iter().map(|x| (x * 2f64.powi(64)).round_ties_even() as i128).sum();
             let expected = ExactSum { quanta, is_nan: !others.is_empty() };
             for instructions in [Instructions::Best, Instructions::Avx2, Instructions::Portable] {
-                prop_assert_eq!(add_up(instructions.level(), numbers.as_chunks().0, ExactSum::LARGEST_TERM), expected);
+                let adder = Adder { level: instructions.level(), limit: ExactSum::LARGEST_TERM, takes_sizes: false };
+                prop_assert_eq!(adder.add_up(&column, numbers.len(), LateCounts::NONE), expected);
             }
             let mut joined = ExactSum::default();
             expected.parts().for_each(|part| joined += ExactSum::of(part));
