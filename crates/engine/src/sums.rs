@@ -64,10 +64,10 @@ impl Sums {
         let sums: &mut [i64] =
             &mut bytemuck::cast_slice_mut(&mut self.lines)[receptor * self.stride..][..self.stride];
         if let ((added, true), Some(mask)) = (&self.added[receptor], sums.len().checked_sub(1)) {
-            added
-                .iter()
-                .map(|&entry| entry as usize & mask)
-                .for_each(|at| take(at, std::mem::take(&mut sums[at])));
+            for &entry in added {
+                let at = entry as usize & mask;
+                take(at, std::mem::take(&mut sums[at]));
+            }
         }
     }
 

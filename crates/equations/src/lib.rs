@@ -41,7 +41,7 @@ pub mod math {
     /// Gives 0 in place of a subnormal number.
     #[inline(always)]
     pub fn exp<V: Vector>(x: V) -> V {
-        crate::machine::math::exp::<false, V>(x)
+        crate::machine::math::exp(x)
     }
 
     /// Subnormal numbers count as 0.

@@ -45,7 +45,8 @@ pub fn neuron_ns(population: &Population) -> f64 {
     let model_ns = match &population.dynamics {
         Dynamics::Equations(model) => {
             let step = &model.compiled.step;
-            let substep = step.substep().map_or(0.0, |(program, _)| program.cost());
+            // Most neurons need no substep. The others take several, in vectors that are far from full.
+            let substep = step.substep().map_or(0.0, |(program, _)| program.cost() / 4.0);
             INSTRUCTION_NS * (step.begin().cost() + substep + step.end().cost())
         }
         Dynamics::Iaf(iaf) if !iaf.are_alike() => NEURON_NS,

@@ -150,7 +150,9 @@ impl DriveColumns {
             // No events of a negative weight make -0, which must not get into the state.
             (&Values::Shared(weight), _) if is_whole && !self.columns[receptor.index(weight < 0.0)].1 => {
                 let (column, is_used) = &mut self.columns[receptor.index(weight < 0.0)];
-                column.iter_mut().zip(counts).for_each(|(sum, count)| *sum = count.mul_add(weight, 0.0));
+                for (sum, count) in column.iter_mut().zip(counts) {
+                    *sum = count.mul_add(weight, 0.0);
+                }
                 *is_used = true;
             }
             (Values::Each(weights), Receptor::BySign) => {

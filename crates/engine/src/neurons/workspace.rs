@@ -71,11 +71,11 @@ impl Workspace {
         let mut unfinished = 0;
         if let Some((ref substep, register)) = step.substep {
             loop {
-                substep.run(&mut self.registers, lanes);
                 unfinished = nonzero_lanes(level, &self.registers[register], lanes);
                 if unfinished == 0 || (2 * unfinished.count_ones() as usize <= lanes && lanes > FEW_LANES) {
                     break;
                 }
+                substep.run(&mut self.registers, lanes);
             }
             for lane in set_bits(unfinished) {
                 self.set_aside.push(neuron_in(lane));

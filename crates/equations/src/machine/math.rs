@@ -1,12 +1,12 @@
 //! Elementary functions, made of additions, multiplications and operations on bits. Those of a system's library differ
 //! between systems in the last bit, and cannot work on vectors.
 //!
-//! Each reduces its argument to a small range, and sums a Taylor series there. A `FUSED` one is as accurate and a third
+//! Each reduces its argument to a small range, and sums a series there. A `FUSED` one is as accurate and a third
 //! quicker, but has other last bits. The plain ones also decide the synapses of spatial models, which stores do not hold.
 
 use std::f64::consts::{FRAC_1_PI, FRAC_1_SQRT_2, FRAC_PI_2, LOG2_E};
 
-use ranvier_jit::Binary::{AddBits, And, Xor};
+use ranvier_jit::Binary::{AddBits, And, Greater, Lesser, Xor};
 use ranvier_jit::Unary::{Floor, ShiftLeft, ShiftRight, Sqrt};
 use ranvier_jit::{Term, Vector};
 
@@ -52,9 +52,37 @@ macro_rules! horner {
 
 /// Gives 0 in place of a subnormal number.
 #[inline(always)]
-pub fn exp<const FUSED: bool, V: Vector>(x: V) -> V {
-    let (scale, excess) = split_exp::<FUSED, V>(x);
-    saturate(x, if FUSED { excess.fused(scale, scale) } else { (excess + 1.0) * scale }, 0.0)
+pub fn exp<V: Vector>(x: V) -> V {
+    let (scale, excess) = split_exp::<false, V>(x);
+    saturate(x, (excess + 1.0) * scale, 0.0)
+}
+
+/// The `exp` of solvers. Their stages wait for each other, so few of its operations do.
+#[inline(always)]
+pub fn fused_exp<V: Vector>(x: V) -> V {
+    /// The polynomial that equals `(exp(r) - 1 - r) / r²` at Chebyshev's nodes within half of ln 2, from its lowest power up.
+    const SERIES: [f64; 10] = [
+        0.5000000000000001,
+        0.16666666666666669,
+        0.041666666666624136,
+        0.008333333333330063,
+        0.001388888891720967,
+        0.00019841269863050506,
+        2.4801521302241082e-05,
+        2.7557268464831627e-06,
+        2.7620085455018414e-07,
+        2.510038319586702e-08,
+    ];
+    // At these ends the scale is 0 and infinity. A NaN passes.
+    let x = x.constant(710.0).binary(Lesser, x.constant(-709.0).binary(Greater, x));
+    let rounded = x.fused(LOG2_E, ROUNDER + 1023.0);
+    let (doublings, scale) = (rounded - (ROUNDER + 1023.0), rounded.unary(ShiftLeft(52)));
+    let r = doublings.fused(-LN_2[1], doublings.fused(-LN_2[0], x));
+    let (square, [c0, c1, c2, c3, c4, c5, c6, c7, c8, c9]) = (r * r, SERIES);
+    let low = r.fused(c3, c2).fused(square, r.fused(c1, c0));
+    let middle = r.fused(c7, c6).fused(square, r.fused(c5, c4));
+    let series = r.fused(c9, c8).fused(square * square, middle).fused(square * square, low);
+    (series.fused(square, r) + 1.0) * scale
 }
 
 #[inline(always)]
@@ -124,7 +152,7 @@ pub fn power<V: Vector>(base: V, exponent: V) -> V {
 
     let is_whole = size.unary(Floor).equals(size);
     let is_even = (size * 0.5).unary(Floor).equals(size * 0.5);
-    let general = exp::<false, V>(log::<false, V>(is_whole.select(base.magnitude(), base)) * exponent);
+    let general = exp(log::<false, V>(is_whole.select(base.magnitude(), base)) * exponent);
     let general = base.at_least(0.0).select(general, is_even.select(general, -general));
     is_whole.select(size.at_most(f64::from(HIGHEST_WHOLE_POWER)).select(product, general), general)
 }

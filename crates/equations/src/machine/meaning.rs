@@ -14,7 +14,7 @@ macro_rules! with_formula {
             Operation::Abs => $each!(a => a.magnitude()),
             Operation::Sqrt => $each!(a => a.unary(Unary::Sqrt)),
             Operation::Floor => $each!(a => a.unary(Unary::Floor)),
-            Operation::Exp => $each!(a => math::exp::<false, _>(a)),
+            Operation::Exp => $each!(a => math::exp(a)),
             Operation::Expm1 => $each!(a => math::expm1::<false, _>(a)),
             Operation::Exprel => $each!(a => a.equals(0.0).select(1.0, math::expm1::<false, _>(a) / a)),
             Operation::Log => $each!(a => math::log::<false, _>(a)),
@@ -38,7 +38,7 @@ macro_rules! with_formula {
             Operation::MultiplySubtract => $each!(a, b, c => c - a * b),
             Operation::SubtractMultiply => $each!(a, b, c => (a - b) * c),
             Operation::FusedMultiplyAdd => $each!(a, b, c => a.fused(b, c)),
-            Operation::FusedExp => $each!(a => math::exp::<true, _>(a)),
+            Operation::FusedExp => $each!(a => math::fused_exp(a)),
             Operation::FusedInverseExprel => $each!(a => a.equals(0.0).select(1.0, a / math::expm1::<true, _>(a))),
             Operation::FusedLog => $each!(a => math::log::<true, _>(a)),
             $($others)*

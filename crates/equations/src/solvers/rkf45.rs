@@ -5,9 +5,10 @@
 
 use super::Odes;
 use super::runge_kutta::{Tableau, advanced};
+use super::synaptic::SynapticVariables;
 use crate::graph::{Graph, Id};
 use crate::machine::Slot;
-use crate::system::Tolerance;
+use crate::system::{System, Tolerance};
 
 const FEHLBERG: Tableau = Tableau {
     stages: &[
@@ -51,13 +52,10 @@ pub fn attempt(graph: &mut Graph, odes: &Odes, tolerance: Tolerance, elapsed: Id
 
     let step_begins = graph.slot(Slot::Time);
     let [begins, ends] = [elapsed, reached].map(|offset| graph.add(step_begins, offset));
-    let slopes = FEHLBERG.slopes(graph, odes, begins, length);
+    let slopes = FEHLBERG.slopes(graph, odes, begins, length, &SynapticVariables::default());
     let values = advanced(graph, &odes.values(), length, FEHLBERG.weights, &slopes);
     let final_slopes = odes.slopes(graph, ends, &values);
-    let errors = (0..values.len()).map(|at| {
-        let (terms, zero) = (slopes.iter().zip(ERROR_WEIGHTS), graph.constant(0.0));
-        let difference =
-            terms.fold(zero, |sum, (slopes, weight)| graph.fused_multiply_add(slopes[at], weight, sum));
+    let errors = differences(graph, &slopes).into_iter().enumerate().map(|(at, difference)| {
         let size = graph.abs(difference);
         let allowed = allowed_error(graph, tolerance, odes.dt_ms, length, values[at], final_slopes[at]);
         graph.divide_roughly(size, allowed)
@@ -77,6 +75,34 @@ pub fn attempt(graph: &mut Graph, odes: &Odes, tolerance: Tolerance, elapsed: Id
     let has_result = graph.is_finite(total);
     let is_hopeless = graph.select(has_result, 0.0, is_instant);
     Attempt { is_accepted, is_hopeless, values, elapsed: reached, next_length }
+}
+
+/// Tries the whole step, if the `wanted` length is no shorter. Most steps of most neurons end with that.
+///
+/// It takes half of the operations of an [`attempt`], and accepts only what that would: errors that are allowed whatever
+/// the final slopes. The next length is then a step or more, and how much more makes no difference. If it does not accept,
+/// it changes nothing.
+pub fn attempt_whole_step(graph: &mut Graph, system: &System, odes: &Odes, wanted: Id) -> Attempt {
+    let (time, length, zero) = (graph.slot(Slot::Time), graph.constant(odes.dt_ms), graph.constant(0.0));
+    let synaptic = SynapticVariables::of(graph, system, odes);
+    let slopes = FEHLBERG.slopes(graph, odes, time, length, &synaptic);
+    let [values, differences] =
+        [advanced(graph, &odes.values(), length, FEHLBERG.weights, &slopes), differences(graph, &slopes)]
+            .map(|expressions| synaptic.collect_terms(graph, expressions));
+    let mut is_accepted = graph.less_or_equal(length, wanted);
+    for (&value, difference) in values.iter().zip(differences) {
+        let allowed = allowed_error(graph, system.tolerance, odes.dt_ms, length, value, zero);
+        let (size, most) = (graph.abs(difference), graph.multiply(allowed, 1.0 / odes.dt_ms));
+        let is_small = graph.less(size, most);
+        is_accepted = graph.select(is_small, is_accepted, 0.0);
+    }
+    Attempt { is_accepted, is_hopeless: zero, values, elapsed: length, next_length: wanted }
+}
+
+/// For each variable, the difference between the results of the two orders, over the substep's length.
+fn differences(graph: &mut Graph, slopes: &[Vec<Id>]) -> Vec<Id> {
+    let (zeros, one) = (vec![graph.constant(0.0); slopes[0].len()], graph.constant(1.0));
+    advanced(graph, &zeros, one, &ERROR_WEIGHTS, slopes)
 }
 
 /// The error that a variable may have after a substep of this `length`, which gives it this `value` and `slope`.

@@ -1,6 +1,7 @@
 //! Explicit Runge-Kutta methods, from their Butcher tableaus.
 
 use super::Odes;
+use super::synaptic::SynapticVariables;
 use crate::graph::{Graph, Id};
 use crate::machine::Slot;
 
@@ -26,15 +27,23 @@ impl Tableau {
     /// The values after one whole step.
     pub fn step(&self, graph: &mut Graph, odes: &Odes) -> Vec<Id> {
         let (time, length) = (graph.slot(Slot::Time), graph.constant(odes.dt_ms));
-        let slopes = self.slopes(graph, odes, time, length);
+        let slopes = self.slopes(graph, odes, time, length, &SynapticVariables::default());
         advanced(graph, &odes.values(), length, self.weights, &slopes)
     }
 
     /// The slopes of all variables at each stage of a step that begins at `time`.
-    pub fn slopes(&self, graph: &mut Graph, odes: &Odes, time: Id, length: Id) -> Vec<Vec<Id>> {
+    pub fn slopes(
+        &self,
+        graph: &mut Graph,
+        odes: &Odes,
+        time: Id,
+        length: Id,
+        synaptic: &SynapticVariables,
+    ) -> Vec<Vec<Id>> {
         let mut slopes = Vec::new();
         for weights in self.stages {
             let values = advanced(graph, &odes.values(), length, weights, &slopes);
+            let values = synaptic.collect_terms(graph, values);
             let time = graph.multiply_add(length, weights.iter().sum::<f64>(), time);
             slopes.push(odes.slopes(graph, time, &values));
         }

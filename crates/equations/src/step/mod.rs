@@ -9,9 +9,9 @@ use self::neuron::SymbolicNeuron;
 use crate::codegen::SlotUpdates;
 use crate::definition::{Definition, SolverMethod};
 use crate::error::{Result, TextLocation};
-use crate::graph::{Graph, Id};
+use crate::graph::{Graph, Id, Substitution};
 use crate::machine::{Program, Routine, Slot};
-use crate::solvers::{self, Odes};
+use crate::solvers::{self, Attempt, Odes};
 use crate::system::{Refractory, System};
 
 /// A neuron that needs more tries than this in one step is given up.
@@ -27,7 +27,7 @@ pub const PROGRAMS: usize = 4;
 pub struct StepRoutine(pub Routine);
 
 impl StepRoutine {
-    /// The program that comes first.
+    /// The program that comes first. With the adaptive method it is all the solving that most neurons need.
     pub fn begin(&self) -> &Program {
         &self.0.programs[0]
     }
@@ -114,8 +114,22 @@ pub fn programs(
         let length_slot = Slot::State(system.variables.len() + hidden.len());
         hidden.push(("solver.substep_ms", system.dt_ms));
         begin = locals.at_start(graph);
-        substep = adaptive_substep(graph, system, &odes, &locals, length_slot, definition);
-        shared::solve_apart(graph, system, &odes, &locals, [&mut begin, &mut substep]);
+        let [elapsed, wanted] = [locals.elapsed, length_slot].map(|slot| graph.slot(slot));
+        let tried = solvers::attempt(graph, &odes, system.tolerance, elapsed, wanted);
+        substep = adaptive_substep(graph, system, &odes, &locals, (tried, length_slot), definition);
+        if odes.equations.iter().any(|ode| system.variables[ode.variable].is_shared) {
+            shared::solve_apart(graph, system, &odes, &locals, [&mut begin, &mut substep]);
+        } else {
+            let mut at_start =
+                Substitution::from_iter(begin.iter().map(|&(slot, value)| (graph.slot(slot), value)));
+            at_start.extend(system.variables.iter().map(|variable| (variable.previous, variable.value)));
+            let tried = solvers::attempt_whole_step(graph, system, &odes, wanted);
+            let (slots, values): (Vec<_>, Vec<_>) =
+                adaptive_substep(graph, system, &odes, &locals, (tried, length_slot), definition)
+                    .into_iter()
+                    .unzip();
+            begin = slots.into_iter().zip(graph.substitute_all(&values, &at_start)).collect();
+        }
         SymbolicNeuron::new(graph, system)
     } else if takes_sums {
         // Nothing is repeated, so the whole step is one program.
@@ -214,13 +228,12 @@ fn adaptive_substep(
     system: &System,
     odes: &Odes,
     locals: &SubstepLocals,
-    length_slot: Slot,
+    (tried, length_slot): (Attempt, Slot),
     definition: &Definition,
 ) -> SlotUpdates {
     let [elapsed, tries, spikes, length, is_unfinished] =
         [locals.elapsed, locals.tries, locals.spikes, length_slot, Slot::Unfinished]
             .map(|slot| graph.slot(slot));
-    let tried = solvers::attempt(graph, odes, system.tolerance, elapsed, length);
     let mut neuron = SymbolicNeuron::new(graph, system);
     let [is_accepted, is_hopeless, reached, next_length] =
         [tried.is_accepted, tried.is_hopeless, tried.elapsed, tried.next_length]

@@ -10,7 +10,7 @@ use crate::machine::Slot;
 use crate::solvers::{self, Odes};
 use crate::system::{System, Tolerance};
 
-/// Adds the copies to the programs that `begin` a step and that take a `substep`, if any equation is shared.
+/// Adds the copies to the programs that `begin` a step and that take a `substep`. Some equation must be shared.
 pub fn solve_apart(
     graph: &mut Graph,
     system: &System,
@@ -20,9 +20,6 @@ pub fn solve_apart(
 ) {
     let equations = odes.equations.iter().filter(|ode| system.variables[ode.variable].is_shared);
     let shared = Odes { equations: equations.copied().collect(), ..*odes };
-    if shared.equations.is_empty() {
-        return;
-    }
     let local = |nth| Slot::Local(own.first_unused + nth);
     let (elapsed_slot, length_slot) = (local(0), local(1));
     let copies = Vec::from_iter(shared.equations.iter().zip((2..).map(local)));

@@ -139,7 +139,7 @@ fn substeps_shrink_to_meet_the_tolerance_and_grow_again() {
         neuron.run(500);
         neuron.tries = 0;
         neuron.run(10);
-        assert_eq!(neuron.tries, 10);
+        assert_eq!(neuron.tries, 0, "the try with which a step begins is enough again");
         first
     });
     assert!(10 < tries[0] && 5 * tries[0] < tries[1], "{tries:?}");
