@@ -355,6 +355,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [`plan` miscounted the synapses between two sheets that meet at a corner](synapses-between-two-corners.md)
 - [The plan left out the spikes of a rank that is ahead](the-plan-left-out-the-spikes-of-a-rank-that-is-ahead.md)
 - [Python did not show the warnings of a launch](warnings-of-a-launch-in-python.md)
+- [After a region was recorded, Python refused to record anything else of its population](a-recorded-region-blocked-later-recordings.md)
 
 ## Tests that failed now and then
 

@@ -26,7 +26,10 @@ def record_key(log: list[Entry], number: int) -> str:
 
 
 def part_keys(kind: str, parts: Entry) -> list[str]:
-    return [f"{kind}/{parts['author']}/{part['name']}" for share in parts["shares"] for part in share]
+    """A part that has outlived its epoch lies in that epoch's folder."""
+    listed = [part for share in parts["shares"] for part in share]
+    folders = [f"epoch-{part['epoch']}" if "epoch" in part else parts["author"] for part in listed]
+    return [f"{kind}/{folder}/{part['name']}" for folder, part in zip(folders, listed, strict=True)]
 
 
 def workers(epoch: Entry) -> list[str]:

@@ -1,6 +1,7 @@
 """Losses at the moments at which a recovery is most delicate. The survivors are to keep their work (G2)."""
 
 import time
+from functools import partial
 from signal import SIGKILL, SIGTERM
 
 from tools.faults.record import Entry
@@ -12,18 +13,37 @@ from .scenario import Scenario
 def lose_one(run: Scenario) -> None:
     """In a calm run, any one machine is lost. Nobody may go back to the last commit for that."""
     lab, host = run.lab, run.random.choice([run.worker(), run.lab.leader()])
-    # Neurons that have moved are safe only once that is committed.
     is_calm = wait_for(lambda: _is_settled(run), 40)
     time.sleep(run.random.uniform(0, 2))
     is_calm = is_calm and _is_settled(run) and host in lab.working() and len(lab.working()) > 1
     fault, epoch = _lose(run, "lose_one", host)
     if commit := run.await_commit(60, since=fault["t"]):
         fault["commit_s"] = commit["t"] - fault["t"]
-    told = [it for host in run.alive() for it in lab.live[host].events if it["t"] > fault["t"]]
-    rollbacks = [it["text"] for it in told if "goes back to the last commit" in it.get("text", "")]
-    lab.counts["calm losses judged"] += bool(is_calm)
-    if not commit or (is_calm and (rollbacks or "recovery" not in epoch.get("plan", {}))):
-        lab.complain("G2", f"no recovery after the loss of {host} alone: {rollbacks}", fault["t"])
+    else:
+        lab.complain("G2", f"no commit after the loss of {host} alone", fault["t"])
+    if is_calm:
+        _insist_on_recovery(run, fault, epoch)
+
+
+def lose_around_a_move(run: Scenario) -> None:
+    """A machine joins, and any one is lost while neurons move or soon after. Nothing is saved between."""
+    lab, draw, joiner = run.lab, run.random, run.worker()
+    is_calm = wait_for(lambda: _is_settled(run), 40)
+    _lose(run, "loss_before_a_move", joiner)
+    for _ in range(draw.randint(2, 5)):
+        known = len(lab.log)
+        run.relaunch()
+        if not wait_for(partial(_has_handover, run, known), 45, 0.002):
+            lab.complain("G8", f"{joiner} has not joined after 45 s")
+            return
+        time.sleep(draw.choice([0, 0.02, 0.2, 2]) * draw.random())
+        joiner = draw.choice([joiner, lab.leader(), draw.choice(lab.working())])
+        is_calm = is_calm and joiner in lab.working()
+        fault, epoch = _lose(run, "loss_after_a_move", joiner)
+        time.sleep(draw.choice([0, 3]))
+        if is_calm:
+            _insist_on_recovery(run, fault, epoch)
+    run.must_go_on("G2", fault, 90)
 
 
 def lose_while_saving(run: Scenario) -> None:
@@ -81,6 +101,19 @@ def lose_two(run: Scenario) -> None:
         fault = run.lab.begin("lose_two", run.random.sample(working, 2))
         run.kill(fault["hosts"])
         run.must_go_on("G2", fault, 60)
+
+
+def _insist_on_recovery(run: Scenario, fault: Entry, epoch: Entry) -> None:
+    lab = run.lab
+    told = [it for host in run.alive() for it in lab.live[host].events if it["t"] > fault["t"]]
+    rollbacks = [it["text"] for it in told if "goes back to the last commit" in it.get("text", "")]
+    lab.counts[f"judged: {fault['name']}"] += 1
+    if rollbacks or "recovery" not in epoch.get("plan", {}):
+        lab.complain("G2", f"no recovery after {fault['name']} of {fault['hosts']}: {rollbacks}", fault["t"])
+
+
+def _has_handover(run: Scenario, first_record: int) -> bool:
+    return any("handover" in record for record in run.lab.log[first_record:])
 
 
 def _is_settled(run: Scenario) -> bool:

@@ -24,6 +24,14 @@ ONE_RUN = {
     "hidden-losses": Settings(LOSSES, "unrecorded", spares=1, options=f"{SLICES} --window 900", changes=1),
     "sheet-losses": Settings(LOSSES, "sheet", machines=5, ranks=(1, 2), fork=True),
     "heavy-losses": Settings(f"{LOSSES} full stall", "heavy", machines=5),
+    "moves": Settings("lose_around_a_move", "rewarded", ranks=(1, 2), options=f"{SLICES} --window 2500"),
+    "hidden-moves": Settings(
+        "lose_around_a_move lose_around_a_move kill stop blackout",
+        "unrecorded",
+        options=f"{AREA} --window 2000",
+        keep_every_steps=33333,
+    ),
+    "slow-stops": Settings("slow_stop", "heavy", machines=3, memories=("160MiB",)),
     "kept": Settings(
         f"{LOSSES} kill stop stop_all blackout repair", "rewarded", 5, changes=1, keep_every_steps=3333
     ),
@@ -82,6 +90,9 @@ ONE_RUN = {
         f"{NODE} blackout udp stall gateway no_store repair long_pause remove", spares=1, skew=True
     ),
     "s3-losses": Settings(f"{LOSSES} stall gateway", "rewarded", options=f"{AREA} --window 1500"),
+    "s3-moves": Settings(
+        "lose_around_a_move kill stall gateway", "rewarded", options=f"{SLICES} --window 2000"
+    ),
     "s3-kept": Settings(f"{LOSSES} kill gateway repair", fork=True, keep_every_steps=5003),
     "s3-clocks": Settings("clock clock clock kill stop gateway remove", "listed", skew=True),
     "s3-stages": Settings(

@@ -39,7 +39,7 @@ def is_window_doomed(run: Scenario) -> bool:
 
 
 def ask_to_stop(
-    run: Scenario, hosts: list[str], moment: str, gap_s: float = 0, lagging: bool = False
+    run: Scenario, hosts: list[str], moment: str, gap_s: float = 0, lagging: bool = False, limit_s: int = 27
 ) -> None:
     lab, is_doomed = run.lab, is_window_doomed(run)
     launches = [lab.live[host] for host in hosts]
@@ -58,8 +58,8 @@ def ask_to_stop(
             launch.signal(SIGCONT)
         time.sleep(run.random.uniform(0, gap_s))
     for launch in launches:
-        if not launch.wait(launch.signals[-1][0] + 27 - now() if launch.signals else 0):
-            lab.complain("S4", f"{launch.host} is still there 27 s after its signal")
+        if not launch.wait(launch.signals[-1][0] + limit_s - now() if launch.signals else 0):
+            lab.complain("S4", f"{launch.host} is still there {limit_s} s after its signal")
             run.kill([launch.host])
 
 
@@ -83,6 +83,22 @@ def stop_some(run: Scenario) -> None:
     lagging = run.random.random() < 0.3
     run.lab.begin("stop_some", hosts, moment=moment, gap_s=gap_s, lagging=lagging)
     ask_to_stop(run, hosts, moment, gap_s, lagging)
+
+
+def slow_stop(run: Scenario) -> None:
+    """Each part takes seconds to write, so the last save takes more than 25 s. A stop must wait for it."""
+    for _ in range(3):
+        run.await_commit(30)
+    hosts = run.shuffled(run.alive()) if run.random.random() < 0.5 else [run.worker()]
+    slow = run.random.choice([run.hosts, [run.worker()]])
+    fault = run.lab.begin("stop_with_a_slow_save", hosts, slow=slow)
+    for host in slow:
+        run.lab.dials.set(host, delays=1000, longest_ms=15000, calls=["create"], only_parts=True)
+    time.sleep(2)
+    ask_to_stop(run, hosts, "slow save", limit_s=150)
+    run.lab.counts["stops of over 25 s"] += now() - fault["t"] > 27
+    for host in slow:
+        run.lab.dials.set(host)
 
 
 def early_stop(run: Scenario) -> None:
