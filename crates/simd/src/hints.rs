@@ -65,25 +65,47 @@ impl Prefetcher {
         (self.current.len() + self.later.len()) / CACHE_LINE
     }
 
-    /// Asks for the next so many cache lines to be brought to the second-level cache.
+    /// Asks for the next so many cache lines.
     #[inline(always)]
     pub fn fetch(&mut self, lines: usize) {
-        for _ in 0..lines {
-            if self.current.is_empty() {
-                if self.later.is_empty() {
-                    return;
-                }
-                self.current = std::mem::take(&mut self.later);
-            }
-            #[cfg(target_arch = "x86_64")]
-            #[expect(unsafe_code, reason = "the standard library has no safe prefetch yet")]
-            // SAFETY: as for `prefetch`.
-            unsafe {
-                use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-                _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(self.current.start));
-            }
-            self.current.start += CACHE_LINE;
+        let lines = lines.min(self.lines_left());
+        let mut stretch = self.take(lines);
+        (0..lines).for_each(|_| stretch.fetch_one());
+    }
+
+    /// Hands over the next so many cache lines, for a loop that has no time to look for their end.
+    #[inline(always)]
+    pub fn take(&mut self, lines: usize) -> Stretch {
+        if self.current.is_empty() {
+            self.current = std::mem::take(&mut self.later);
         }
+        if self.current.is_empty() {
+            return Stretch { next: std::ptr::from_mut(self).addr(), stride: 0 };
+        }
+        let next = self.current.start;
+        self.current.start = self.current.end.min(next + lines * CACHE_LINE);
+        Stretch { next, stride: CACHE_LINE }
+    }
+}
+
+/// Consecutive cache lines. If there are none to fetch, it stays at one that is in the cache.
+pub struct Stretch {
+    next: usize,
+    stride: usize,
+}
+
+impl Stretch {
+    /// Asks for the next to be brought to the second-level cache.
+    #[inline(always)]
+    pub fn fetch_one(&mut self) {
+        #[cfg(target_arch = "x86_64")]
+        #[expect(unsafe_code, reason = "the standard library has no safe prefetch yet")]
+        // SAFETY: as for `prefetch`.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(self.next));
+        }
+        self.next += self.stride;
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod dispatch;
 pub mod hints;
+mod spreader;
 
 use std::ops::{Deref, DerefMut};
 use std::str::FromStr;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 #[doc(hidden)]
 pub use self::dispatch::once;
+pub use self::spreader::Spreader;
 
 /// Kernels work on this many items at a time.
 pub const LANES: usize = 16;
@@ -255,6 +257,21 @@ impl Table {
 #[inline(always)]
 pub fn lane_numbers<S: Simd>(simd: S) -> u32x16<S> {
     u32x16::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15])
+}
+
+/// A mask of the first so many lanes, which may be more than a vector has.
+#[inline(always)]
+pub fn first_lanes<S: Simd>(simd: S, count: usize) -> mask32x16<S> {
+    lane_numbers(simd).cast_signed().simd_lt(count as i32)
+}
+
+/// Each lane plus all before it.
+#[inline(always)]
+pub fn running_sums<S: Simd>(mut vector: u32x16<S>) -> u32x16<S> {
+    vector += vector.shift_elements_right::<1>(0);
+    vector += vector.shift_elements_right::<2>(0);
+    vector += vector.shift_elements_right::<4>(0);
+    vector + vector.shift_elements_right::<8>(0)
 }
 
 /// The vector that starts at `items[at]`.

@@ -11,15 +11,18 @@
 //!             single delays  the rest
 //! ```
 
+use std::convert::identity;
 use std::ops::RangeInclusive;
 
 use fearless_simd::i32x16;
 use fearless_simd::prelude::*;
-use ranvier_model::{Network, Projection, Step, Value};
+use ranvier_model::{Network, Projection, Step};
 use ranvier_random::{Draws, InverseCdf};
-use ranvier_simd as simd;
+use ranvier_simd::{self as simd, LANES};
 
+use crate::batch::SynapseBatch;
 use crate::constants::{BREAK_EVEN_ROW, LEAST_MEAN_BAND, MOST_SINGLE_DELAYS};
+use crate::old::Numerics;
 
 /// The bands of one projection.
 #[derive(Clone)]
@@ -83,42 +86,41 @@ impl Bands {
 }
 
 /// Draws delays in steps, from those of a distribution that lie in some range.
-pub struct DelaySampler {
-    inverse_cdf: InverseCdf,
-    steps: RangeInclusive<i32>,
-}
+pub struct DelaySampler(InverseCdf);
 
 impl DelaySampler {
-    /// Draws only those of `delay_ms` that round to one of `steps`.
-    pub fn new(delay_ms: Value, dt_ms: f64, steps: RangeInclusive<Step>) -> Self {
+    /// Draws only those of a projection's delays that round to one of `steps`.
+    pub fn new(network: &Network, projection: &Projection, steps: RangeInclusive<Step>) -> Self {
+        let (delay_ms, dt_ms) = (projection.delay_ms, network.dt_ms);
         // A distribution may begin at a half step, and so steeply that even a rounding error would cut off much.
         let floor_ms = (f64::from(*steps.start()) - 0.5) * dt_ms;
         let begins_below = delay_ms.quantile(0.0) < floor_ms - 1e-9 * dt_ms;
         let delay_ms = if begins_below { delay_ms.above(floor_ms) } else { delay_ms };
-        Self {
-            inverse_cdf: InverseCdf::new(&delay_ms, dt_ms),
-            steps: *steps.start() as i32..=*steps.end() as i32,
-        }
+        let inverse_cdf = (Numerics::of(projection).inverse_cdf)(&delay_ms, dt_ms, None);
+        Self(inverse_cdf.within([*steps.start(), *steps.end()].map(i64::from)))
     }
 
     /// The delay that a random word stands for.
     pub fn draw(&self, word: u32) -> Step {
-        let steps = (self.inverse_cdf.draw(word) + self.half_up()) as i32;
-        steps.clamp(*self.steps.start(), *self.steps.end()) as Step
+        (self.0.draw(word) + self.half_up()) as Step
     }
 
-    /// Adds [`Self::draw`] of each of the first `len` words of `draws` to one of `steps`.
+    /// Adds [`Self::draw`] of each synapse's second word to its step.
     #[inline(always)]
-    pub fn add_each<S: Simd>(&self, simd: S, draws: &mut Draws, len: usize, steps: &mut [Step]) {
-        let (half_up, shortest, longest) = (self.half_up(), *self.steps.start(), *self.steps.end());
-        self.inverse_cdf.draw_each(
+    pub(crate) fn add_each<S: Simd>(&self, simd: S, draws: &mut Draws, batch: &mut SynapseBatch) {
+        let (half_up, words) = (self.half_up(), &batch.words[1].as_chunks().0[..batch.len.div_ceil(LANES)]);
+        self.0.draw_each(
             simd,
             draws,
-            len,
+            (words, identity),
+            batch.steps.as_chunks_mut::<LANES>().0,
             #[inline(always)]
-            |at, draws| {
-                let delays = (draws + half_up).to_int::<i32x16<S>>().max(shortest).min(longest);
-                simd::store(simd::load(simd, steps, at) + delays.cast_unsigned(), steps, at);
+            |steps, drawn| {
+                simd::store(
+                    simd::load(simd, steps, 0) + (drawn + half_up).to_int::<i32x16<S>>().cast_unsigned(),
+                    steps,
+                    0,
+                );
             },
         );
     }
@@ -126,6 +128,6 @@ impl DelaySampler {
     /// Added before the fraction is cut off, this rounds to the nearest step.
     #[inline(always)]
     fn half_up(&self) -> f32 {
-        self.inverse_cdf.origin as f32 + 0.5
+        self.0.origin as f32 + 0.5
     }
 }

@@ -1,10 +1,10 @@
 //! Rows and synapses in columns, in batches that stay in the first-level cache from kernel to kernel.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{mask32x16, u32x16};
+use fearless_simd::{Level, mask32x16};
 use ranvier_model::Step;
-use ranvier_random::Draws;
-use ranvier_simd::{self as simd, Aligned, LANES};
+use ranvier_random::{Draws, Key};
+use ranvier_simd::{self as simd, Aligned, LANES, dispatch};
 
 /// The most rows or synapses in a batch.
 pub const BATCH: usize = Draws::ROOM;
@@ -14,6 +14,44 @@ pub type BatchColumn = Aligned<[u32; BATCH + 2 * LANES]>;
 
 pub fn column() -> BatchColumn {
     Aligned([0; _])
+}
+
+/// Where the vectors start that cover so many items of a column.
+#[inline(always)]
+pub fn vectors(len: usize) -> impl Iterator<Item = usize> {
+    (0..len.div_ceil(LANES).min(BATCH / LANES)).map(|nth| nth * LANES)
+}
+
+/// Writes the two words of each of so many counters.
+pub fn mix_words(
+    level: Level,
+    key: Key,
+    counters: [&BatchColumn; 2],
+    words: [&mut BatchColumn; 2],
+    len: usize,
+) {
+    let ([rows, places], [firsts, seconds]) = (counters, words);
+    dispatch!(level, simd => {
+        let (key, rows, places, firsts, seconds) = (key, &rows[..], &places[..], &mut firsts[..], &mut seconds[..]);
+        for at in vectors(len) {
+            let [first, second] = key.mixed([simd::load(simd, rows, at), simd::load(simd, places, at)]);
+            simd::store(first, firsts, at);
+            simd::store(second, seconds, at);
+        }
+    });
+}
+
+/// Which columns of a [`SynapseBatch`] are wanted. Each has those before it too.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Detail {
+    /// The targets in the entries. Their other bits may be anything.
+    Targets,
+    /// The whole entries.
+    Entries,
+    /// The steps.
+    Events,
+    /// The sources and the numbers.
+    Synapses,
 }
 
 /// Rows of one tile.
@@ -44,6 +82,8 @@ pub struct SynapseBatch {
     pub steps: BatchColumn,
     /// Its target and weight: see `entry.rs`.
     pub entries: BatchColumn,
+    /// Its random words, while it is being drawn. The second gives its delay.
+    pub(crate) words: [BatchColumn; 2],
     /// How many synapses are in use.
     pub len: usize,
 }
@@ -84,61 +124,16 @@ impl RowBatch {
         self.steps[places.clone()].fill(step);
         self.len = places.end;
     }
-
-    /// About how many synapses a row has, to judge by the first.
-    #[inline(always)]
-    pub fn typical_length(&self) -> u32 {
-        let first = &self.lengths[..self.len.min(LANES)];
-        first.iter().map(|&length| length.min(BATCH as u32)).sum::<u32>() / first.len().max(1) as u32
-    }
 }
 
 impl Default for SynapseBatch {
     fn default() -> Self {
-        Self { sources: column(), numbers: column(), steps: column(), entries: column(), len: 0 }
+        let [sources, numbers, steps, entries] = [column(); _];
+        Self { sources, numbers, steps, entries, words: [column(); _], len: 0 }
     }
-}
-
-/// How far a batch of rows has been turned into synapses: a row, and how many of its synapses are done.
-#[derive(Default)]
-pub struct RowCursor {
-    pub row: usize,
-    pub done: u32,
 }
 
 impl SynapseBatch {
-    /// Fills the batch with the sources, numbers and steps of the synapses of `rows` from `cursor` on.
-    ///
-    /// Most rows should fit in so many `VECTORS`. Always writing those spares the branch predictor their lengths.
-    #[inline(always)]
-    pub fn expand<S: Simd, const VECTORS: usize>(
-        &mut self,
-        simd: S,
-        rows: &RowBatch,
-        cursor: &mut RowCursor,
-    ) {
-        let (RowCursor { mut row, mut done }, mut len) = (std::mem::take(cursor), 0);
-        let end = rows.len.min(BATCH);
-        while row < end && len < BATCH {
-            let (sources, steps) =
-                (u32x16::splat(simd, rows.sources[row]), u32x16::splat(simd, rows.steps[row]));
-            let numbers = simd::lane_numbers(simd) + (rows.firsts[row] + done);
-            for vector in 0..VECTORS {
-                let at = vector * LANES;
-                simd::store(sources, &mut self.sources[..], len + at);
-                simd::store(steps, &mut self.steps[..], len + at);
-                simd::store(numbers + at as u32, &mut self.numbers[..], len + at);
-            }
-            let (left, room) = ((rows.lengths[row] - done) as usize, (VECTORS * LANES).min(BATCH - len));
-            if left <= room {
-                (row, done, len) = (row + 1, 0, len + left);
-            } else {
-                (done, len) = (done + room as u32, len + room);
-            }
-        }
-        (self.len, *cursor) = (len, RowCursor { row, done });
-    }
-
     /// The synapse at a place, with its step as its delay.
     #[inline]
     pub fn synapse(&self, at: usize) -> TileSynapse {
@@ -150,16 +145,31 @@ impl SynapseBatch {
         }
     }
 
-    /// Keeps the synapses that `wanted` picks from each vector of them. It is told where the vector starts.
+    /// Keeps some `detail` of the synapses that `wanted` picks from each vector of them. It is told where the vector starts.
     #[inline(always)]
-    pub fn retain<S: Simd>(&mut self, simd: S, wanted: impl Fn(&Self, usize) -> mask32x16<S>) {
-        let mut kept = 0;
-        for at in (0..self.len).step_by(LANES) {
-            let keep = wanted(self, at) & simd::lane_numbers(simd).simd_lt((self.len - at) as u32);
-            for column in [&mut self.sources, &mut self.numbers, &mut self.steps, &mut self.entries] {
-                simd::store_kept(simd::load(simd, &column[..], at), keep, &mut column[..], kept);
+    pub fn retain<S: Simd>(
+        &mut self,
+        simd: S,
+        detail: Detail,
+        wanted: impl Fn(&Self, usize) -> mask32x16<S>,
+    ) {
+        let (mut kept, len) = (0, self.len);
+        for at in vectors(len) {
+            let keep = wanted(self, at) & simd::first_lanes(simd, len - at);
+            macro_rules! keep {
+                ($column:expr) => {
+                    simd::store_kept(simd::load(simd, &$column[..], at), keep, &mut $column[..], kept % BATCH)
+                };
             }
-            kept += keep.to_bitmask().count_ones() as usize;
+            if detail == Detail::Synapses {
+                keep!(self.sources);
+                keep!(self.numbers);
+            }
+            if detail >= Detail::Events {
+                keep!(self.steps);
+                keep!(self.words[1]);
+            }
+            kept += keep!(self.entries);
         }
         self.len = kept;
     }

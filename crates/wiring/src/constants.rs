@@ -19,7 +19,7 @@ pub const LEAST_MEAN_ROW: f64 = 32.0;
 pub const WANTED_MEAN_ROW: f64 = 256.0;
 pub const CHEAP_WIDTH: f64 = 256.0;
 /// ...and, if the delays are cut into bands, this many in the average band.
-pub const WANTED_MEAN_BAND: f64 = 4.0;
+pub const WANTED_MEAN_BAND: f64 = 8.0;
 
 /// With fewer synapses in its average band, a projection gains too little from bands.
 pub const LEAST_MEAN_BAND: f64 = 2.0;

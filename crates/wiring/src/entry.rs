@@ -8,19 +8,20 @@
 
 use fearless_simd::Level;
 use ranvier_model::Projection;
-use ranvier_random::{Draws, Value};
+use ranvier_random::{Draws, InverseCdf, Lanes, Value};
 use ranvier_simd::{self as simd, LANES, dispatch};
 
 use crate::constants::MOST_NEURONS;
-use crate::old::inverse_cdf_of;
 use crate::scale::FixedPointScale;
+use crate::tails::weight_inverse_cdf;
 
 /// The bits of an entry that are its target.
 pub const TARGET_MASK: u32 = MOST_NEURONS - 1;
 
 /// The target's bits are replaced by a half, so that each weight stands for the middle of its share.
-pub(crate) fn middle_of_share(entry: u32) -> u32 {
-    (entry & !TARGET_MASK) | (MOST_NEURONS / 2)
+#[inline(always)]
+pub(crate) fn middle_of_share<W: Lanes>(entry: W) -> W {
+    (entry & entry.each(!TARGET_MASK)) | entry.each(MOST_NEURONS / 2)
 }
 
 /// The weights of a formula, as floats of a sign, 5 bits of exponent and 13 of fraction.
@@ -81,7 +82,7 @@ impl ComputedWeights {
 
 /// Gives the weight of an entry, as a count on a `scale`. An engine's kernels have to give the same.
 pub fn weight_counts(projection: &Projection, scale: FixedPointScale) -> impl Fn(u32) -> i64 + use<> {
-    let (weight, inverse_cdf) = (projection.weight, inverse_cdf_of(projection, scale));
+    let (weight, inverse_cdf) = (projection.weight, weight_inverse_cdf(projection, scale));
     let counts_a_unit = ComputedWeights::of(projection).map(|weights| weights.counts_a_unit(scale));
     move |entry| match (weight, counts_a_unit) {
         (_, Some(counts_a_unit)) => ComputedWeights::count(entry, counts_a_unit),
@@ -98,27 +99,31 @@ pub(crate) fn weights_of_entries(
     scale: FixedPointScale,
 ) -> impl FnMut(&mut Vec<u32>, &mut Vec<f64>) + use<> {
     let is_drawn = matches!(projection.weight, Value::Drawn(_)) && ComputedWeights::of(projection).is_none();
-    let (inverse_cdf, count_of) = (inverse_cdf_of(projection, scale), weight_counts(projection, scale));
-    let mut draws = Draws::default();
+    let (inverse_cdf, count_of) = (weight_inverse_cdf(projection, scale), weight_counts(projection, scale));
+    let (mut draws, mut counts) = (Draws::default(), [0; Draws::ROOM]);
     move |entries, weights| {
         weights.clear();
         let Some(level) = level.filter(|_| is_drawn) else {
             return weights.extend(entries.iter().map(|&entry| count_of(entry) as f64 * scale.quantum()));
         };
         entries.resize(entries.len().next_multiple_of(LANES), 0);
-        // No count has more bits than a float can hold, so the sum is exact.
-        let (origin, quantum) = (inverse_cdf.origin as f64, scale.quantum());
-        dispatch!(level, simd => for entries in entries.chunks(Draws::ROOM) {
-            for at in (0..entries.len()).step_by(LANES) {
-                draws.set(at, (simd::load(simd, entries, at) & !TARGET_MASK) | middle_of_share(0));
-            }
-            inverse_cdf.draw_each(simd, &mut draws, entries.len(), #[inline(always)] |_, drawn| {
-                let mut vector = [0.0; LANES];
-                for (weight, drawn) in vector.iter_mut().zip(<[f32; LANES]>::from(drawn)) {
-                    *weight = (origin + f64::from(drawn.round_ties_even())) * quantum;
-                }
-                weights.extend_from_slice(&vector);
-            });
-        });
+        for entries in entries.chunks(Draws::ROOM) {
+            draw_counts(level, &inverse_cdf, entries.as_chunks().0, &mut draws, &mut counts);
+            weights.extend(counts[..entries.len()].iter().map(|&count| count as f64 * scale.quantum()));
+        }
     }
+}
+
+/// Writes the drawn weights of some vectors of `entries` to `counts`.
+pub fn draw_counts(
+    level: Level,
+    inverse_cdf: &InverseCdf,
+    entries: &[[u32; LANES]],
+    draws: &mut Draws,
+    counts: &mut [i64; Draws::ROOM],
+) {
+    let (origin, counts) = (inverse_cdf.origin, counts.as_chunks_mut().0);
+    dispatch!(level, simd => inverse_cdf.draw_each(simd, draws, (entries, middle_of_share), counts, #[inline(always)] move |counts, drawn| {
+        simd::store_rounded(drawn, origin, counts);
+    }));
 }

@@ -26,10 +26,10 @@ mod tails;
 mod value_keys;
 
 pub use bands::{Bands, DelaySampler};
-pub use batch::{BATCH, RowBatch, SynapseBatch, TileSynapse};
+pub use batch::{BATCH, Detail, RowBatch, SynapseBatch, TileSynapse};
 pub use constants::{MOST_NEURONS, MOST_SYNAPSES};
 pub use drawn::{Executor, Request, RowLengths, TargetRule, Task, Tile, TileScratch, Tiling, in_turn, tiles};
-pub use entry::{ComputedWeights, TARGET_MASK};
+pub use entry::{ComputedWeights, TARGET_MASK, draw_counts};
 pub use listed::listed_synapses;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};
 pub use old::{KNOWN_WIRINGS, wire_as_in};

@@ -8,8 +8,7 @@ use ranvier_random::Purpose;
 use crate::FixedPointScale;
 use crate::bands::DelaySampler;
 use crate::entry::middle_of_share;
-use crate::old::inverse_cdf_of;
-use crate::tails::has_long_tail;
+use crate::tails::{has_long_tail, weight_inverse_cdf};
 use crate::value_keys::ValueKeys;
 
 /// The synapses onto `targets` of the projection with this `index`, which has this `list`, in no order.
@@ -27,10 +26,11 @@ pub fn listed_synapses(
     let projection = &network.projections[index];
     let mut synapses = list.read(network, projection, targets)?;
     let is_drawn = |value: Value, has_column: bool| !has_column && !matches!(value, Value::Constant(_));
-    let weights = is_drawn(projection.weight, list.has_weights).then(|| inverse_cdf_of(projection, scale));
-    let is_by_share = has_long_tail(&projection.weight) && !crate::old::has_short_tails(projection);
+    let weights =
+        is_drawn(projection.weight, list.has_weights).then(|| weight_inverse_cdf(projection, scale));
+    let is_by_share = has_long_tail(projection);
     let delays = is_drawn(projection.delay_ms, list.has_delays)
-        .then(|| DelaySampler::new(projection.delay_ms, network.dt_ms, network.delay_steps(projection)));
+        .then(|| DelaySampler::new(network, projection, network.delay_steps(projection)));
     if weights.is_none() && delays.is_none() {
         return Ok(synapses);
     }

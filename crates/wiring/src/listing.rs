@@ -224,23 +224,20 @@ impl<'a> Listing<'a> {
         scratch: &mut TileScratch,
         [sources, delays, entries]: &mut [Vec<u32>; 3],
     ) {
-        let one_by_one: Vec<_> = if matches!(self.method, Method::Definition) || tile.tiling().is_old {
-            let within = |synapse: TileSynapse| {
-                let target = tile.targets.start + (synapse.entry & TARGET_MASK);
-                wanted.contains(&target).then(|| TileSynapse {
-                    entry: synapse.entry & !TARGET_MASK | (target - wanted.start),
-                    ..synapse
-                })
+        let one_by_one: Vec<_> =
+            if matches!(self.method, Method::Definition) || !tile.tiling().numerics.has_kernels {
+                some.clone()
+                    .flat_map(|source| tile.defined_synapses(source))
+                    .filter_map(|it| tile.onto(wanted, it))
+                    .collect()
+            } else {
+                tile.generate_all(some.clone(), wanted, scratch, &mut |batch| {
+                    sources.extend_from_slice(&batch.sources[..batch.len]);
+                    delays.extend_from_slice(&batch.steps[..batch.len]);
+                    entries.extend_from_slice(&batch.entries[..batch.len]);
+                });
+                tile.replacements_of(some.clone(), wanted).collect()
             };
-            some.clone().flat_map(|source| tile.defined_synapses(source)).filter_map(within).collect()
-        } else {
-            tile.generate_all(some.clone(), wanted, scratch, &mut |batch| {
-                sources.extend_from_slice(&batch.sources[..batch.len]);
-                delays.extend_from_slice(&batch.steps[..batch.len]);
-                entries.extend_from_slice(&batch.entries[..batch.len]);
-            });
-            tile.replacements_of(some.clone(), wanted).collect()
-        };
         for synapse in one_by_one {
             sources.push(synapse.source);
             delays.push(synapse.delay);

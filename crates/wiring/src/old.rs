@@ -1,21 +1,19 @@
-//! The synapses that earlier numerics drew, for reading their runs.
+//! The synapses that earlier numerics drew, for reading their runs. All that differs is here, in scalar code.
 //!
-//! Numerics 6 drew its synapses with Threefry, permuted a tile's targets with Feistel networks, and cut dense projections into
-//! narrower tiles. All that differs is here, in scalar code.
+//! Numerics 6 drew its synapses with Threefry, permuted a tile's targets with Feistel networks, took all quantiles from
+//! tables, and cut dense projections into narrower tiles.
 //!
 //! Numerics 5 differs from that only in wide lognormal weights, whose outermost shares had their middles as weights, as all others have.
 //! The numerics before it had another generator, and no synapses that learn.
 
 use std::ops::RangeInclusive;
 
-use fearless_simd::prelude::*;
-use fearless_simd::u32x16;
-use ranvier_model::{Network, Projection};
-use ranvier_random::{FeistelPermutation, InverseCdf, Key};
-use ranvier_simd::LANES;
+use fearless_simd::Level;
+use ranvier_model::{Network, Projection, Value};
+use ranvier_random::{FeistelPermutation, InverseCdf, Key, Shuffle};
 
-use crate::scale::FixedPointScale;
-use crate::tails::weight_inverse_cdf;
+use crate::batch::{BatchColumn, mix_words};
+use crate::constants::{CHEAP_WIDTH, MOST_DEALT_SINGLY, NARROWEST_TILE, WANTED_MEAN_BAND};
 
 /// The numerics versions whose synapses [`wire_as_in`] can give.
 pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=7;
@@ -26,44 +24,66 @@ pub fn wire_as_in(numerics: u32, network: &mut Network) {
     network.projections.iter_mut().for_each(|projection| projection.old_numerics = old);
 }
 
-pub(crate) fn has_short_tails(projection: &Projection) -> bool {
-    projection.old_numerics == Some(5)
+/// The parts of the definition of synapses in which the versions differ.
+pub struct Numerics {
+    /// Whether the vector kernels of tiles make its synapses. Else their scalar definition does.
+    pub has_kernels: bool,
+    /// The two random words of a counter.
+    pub words: fn(Key, [u32; 2]) -> [u32; 2],
+    /// The same for so many counters in columns.
+    pub words_of_each: fn(Level, Key, [&BatchColumn; 2], [&mut BatchColumn; 2], usize),
+    /// The target at a place, if each of so many targets comes so many times in the order that a key picks.
+    pub shuffled_target: fn([u32; 2], [u32; 2], u32) -> u32,
+    /// Whether two synapses share a counter under all rules, and not only where their words are their targets too.
+    pub always_pairs: bool,
+    pub inverse_cdf: fn(&Value, f64, Option<[f64; 4]>) -> InverseCdf,
+    /// Whether the outermost shares of a wide lognormal have their means as weights.
+    pub has_long_tails: bool,
+    // These are as in `constants.rs`.
+    pub cheap_width: f64,
+    pub wanted_mean_band: f64,
+    pub most_dealt_singly: u32,
 }
 
-/// The two words of a counter, in a projection that may be old.
-#[inline(always)]
-pub(crate) fn words(is_old: bool, key: Key, counter: [u32; 2]) -> [u32; 2] {
-    if is_old { key.words(counter) } else { key.mixed(counter) }
-}
+const CURRENT: Numerics = Numerics {
+    has_kernels: true,
+    words: Key::mixed,
+    words_of_each: mix_words,
+    shuffled_target: |[targets, times], key, place| Shuffle::new(targets, times).at(key, place) % targets,
+    always_pairs: false,
+    inverse_cdf: InverseCdf::with_tail,
+    has_long_tails: true,
+    cheap_width: CHEAP_WIDTH,
+    wanted_mean_band: WANTED_MEAN_BAND,
+    most_dealt_singly: MOST_DEALT_SINGLY,
+};
 
-/// The same for a vector of counters. The thresholds of a spatial rule have no scalar definition, so its kernels call this.
-#[inline(always)]
-pub(crate) fn words_of_each<S: Simd>(
-    is_old: bool,
-    key: Key,
-    [rows, places]: [u32x16<S>; 2],
-) -> [u32x16<S>; 2] {
-    #[cold]
-    #[inline(never)]
-    fn one_by_one(key: Key, rows: [u32; LANES], places: [u32; LANES]) -> [[u32; LANES]; 2] {
-        [0, 1].map(|nth| std::array::from_fn(|lane| key.words([rows[lane], places[lane]])[nth]))
-    }
-    if is_old {
-        let [first, second] = one_by_one(key, rows.to_array(), places.to_array());
-        return [u32x16::load_array(rows.simd, first), u32x16::load_array(rows.simd, second)];
-    }
-    key.mixed([rows, places])
-}
+const SIXTH: Numerics = Numerics {
+    has_kernels: false,
+    words: Key::words,
+    words_of_each: |_, key, [rows, places], [firsts, seconds], len| {
+        (0..len).for_each(|at| [firsts[at], seconds[at]] = key.words([rows[at], places[at]]))
+    },
+    shuffled_target: |[targets, times], key, place| {
+        FeistelPermutation::new(targets * times).at(key, place) / times
+    },
+    always_pairs: true,
+    inverse_cdf: |value, unit, tail| InverseCdf::by_table(value, unit, tail, false),
+    has_long_tails: true,
+    cheap_width: NARROWEST_TILE,
+    wanted_mean_band: 4.0,
+    most_dealt_singly: 0,
+};
 
-/// The target that comes at a `place`, if each of so many `targets` comes so many `times` in the order that `key` picks.
-pub(crate) fn shuffled_target(targets: u32, times: u32, key: [u32; 2], place: u32) -> u32 {
-    FeistelPermutation::new(targets * times).at(key, place) / times
-}
+const FIFTH: Numerics = Numerics { has_long_tails: false, ..SIXTH };
 
-/// As [`weight_inverse_cdf`], for a projection that may be wired as in an old run.
-pub(crate) fn inverse_cdf_of(projection: &Projection, scale: FixedPointScale) -> InverseCdf {
-    match has_short_tails(projection) {
-        true => InverseCdf::new(&projection.weight, scale.quantum()),
-        false => weight_inverse_cdf(&projection.weight, scale),
+impl Numerics {
+    /// Those that a projection is wired by.
+    pub fn of(projection: &Projection) -> &'static Self {
+        match projection.old_numerics {
+            None => &CURRENT,
+            Some(5) => &FIFTH,
+            Some(_) => &SIXTH,
+        }
     }
 }

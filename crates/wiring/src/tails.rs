@@ -3,9 +3,11 @@
 //! The random bits of an entry choose one of 2¹⁹ equal shares of the distribution, whose middle is the weight. In a wide
 //! lognormal, the outermost shares have their means well beyond their middles. So there the means are the weights.
 
+use ranvier_model::Projection;
 use ranvier_random::{Distribution, Family, InverseCdf, Value};
 
 use crate::constants::MOST_NEURONS;
+use crate::old::Numerics;
 use crate::scale::FixedPointScale;
 
 /// The least probability that the random bits of an entry can tell apart.
@@ -17,17 +19,21 @@ const WIDEST_SHORT_TAIL: f64 = 1.5;
 const NEGLIGIBLE_LOSS: f64 = 1e-4;
 
 /// Turns the middles of shares into counts on a `scale`.
-pub fn weight_inverse_cdf(weight: &Value, scale: FixedPointScale) -> InverseCdf {
+pub fn weight_inverse_cdf(projection: &Projection, scale: FixedPointScale) -> InverseCdf {
+    let tail = has_long_tail(projection).then(|| outermost_means(&projection.weight));
+    (Numerics::of(projection).inverse_cdf)(&projection.weight, scale.quantum(), tail)
+}
+
+fn outermost_means(weight: &Value) -> [f64; 4] {
     let is_negative = matches!(weight, Value::Drawn(Distribution { negative: true, .. }));
     let from_far_end = |p: f64| weight.quantile(if is_negative { p } else { 1.0 - p });
-    let means =
-        || [0.0, 1.0, 2.0, 3.0].map(|nth| integral(from_far_end, nth * SHARE, (nth + 1.0) * SHARE) / SHARE);
-    InverseCdf::with_tail(weight, scale.quantum(), has_long_tail(weight).then(means))
+    [0.0, 1.0, 2.0, 3.0].map(|nth| integral(from_far_end, nth * SHARE, (nth + 1.0) * SHARE) / SHARE)
 }
 
 /// Whether the middles of its shares would give too low a mean.
-pub fn has_long_tail(weight: &Value) -> bool {
-    matches!(weight, Value::Drawn(Distribution { family: Family::Lognormal { std, .. }, .. }) if *std > WIDEST_SHORT_TAIL)
+pub fn has_long_tail(projection @ Projection { weight, .. }: &Projection) -> bool {
+    Numerics::of(projection).has_long_tails
+        && matches!(weight, Value::Drawn(Distribution { family: Family::Lognormal { std, .. }, .. }) if *std > WIDEST_SHORT_TAIL)
         && share_lost_in_tails(weight) > NEGLIGIBLE_LOSS
 }
 
@@ -65,7 +71,11 @@ mod tests {
             let weight = Value::Drawn(Distribution { negative, offset, ..Distribution::of(family) });
             let (least, most) = weight.extremes();
             let scale = FixedPointScale::new([(1.0, most.max(-least))].into_iter());
-            let inverse_cdf = weight_inverse_cdf(&weight, scale);
+            let inverse_cdf = InverseCdf::with_tail(
+                &weight,
+                scale.quantum(),
+                Some(outermost_means(&weight)).filter(|_| std > WIDEST_SHORT_TAIL),
+            );
             let entries = (0..=u32::MAX).step_by(MOST_NEURONS as usize);
             let counts: f64 =
                 entries.map(|entry| inverse_cdf.draw_whole(middle_of_share(entry)) as f64).sum();

@@ -85,6 +85,14 @@ impl DelayBuffer {
         (1 << self.chunk_bits) - 1
     }
 
+    /// Asks for the memory in which the buckets of some `steps` go on. Writes would wait for it one after the other.
+    pub fn prefetch_ends(&self, steps: &[Step]) {
+        for &step in steps {
+            let line = self.ends[self.bucket_of(step)] / LANES;
+            (line..line + 2).for_each(|line| hints::prefetch(&self.lines, line));
+        }
+    }
+
     /// Puts each event in the bucket of its step. An event is one entry, or in some buffers always two.
     pub fn push_each<T: Pod>(&mut self, entries: &[T], steps: &[Step]) {
         let (mut done, chunk_mask) = (0, self.chunk_mask());
@@ -150,6 +158,11 @@ impl DelayBuffer {
         let before =
             self.ends[bucket].checked_sub(1).map_or(NO_CHUNK, |last| (last >> self.chunk_bits) as u32);
         self.first_free = std::mem::replace(&mut self.links[chunk], before);
+        // A write that waits for memory holds up all later ones.
+        (0..2).for_each(|line| {
+            hints::prefetch(&self.lines, ((self.first_free as usize) << self.chunk_bits) / LANES + line)
+        });
+        hints::prefetch(&self.links, self.first_free as usize);
         bytemuck::cast_slice_mut(&mut self.lines[first / LANES].0)[0] = entry;
         self.ends[bucket] = first + size_of::<T>() / size_of::<u32>();
         self.chunk_counts[bucket] += 1;
@@ -211,25 +224,28 @@ fn push_while_room<T: Pod>(
     let (Some(mask), width) = (ends.len().checked_sub(1), size_of::<T>() / size_of::<u32>()) else {
         return 0;
     };
-    let mut is_refused = |(&event, &step): (&T, &Step)| {
+    let mut is_refused = |(nth, (&event, &step)): (usize, (&T, &Step))| {
         let end = &mut ends[step as usize & mask];
         let at = *end;
         if at & chunk_mask == 0 {
             return true;
         }
         *end += width;
-        // Large buffers are far from the cache. Asked for half a line early, a bucket's next line comes in time.
-        hints::prefetch(store, (at + LANES / 2) / width);
+        // Large buffers are far from the cache. Nearly every line has an event that asks for the next.
+        if nth % 4 == 0 {
+            hints::prefetch(store, (at + LANES) / width);
+        }
         store[at / width] = event;
         false
     };
     let (eights, rest) = events.as_chunks::<8>();
     for (nth, (events, steps)) in eights.iter().zip(steps.as_chunks::<8>().0).enumerate() {
-        if let Some(at) = events.iter().zip(steps).position(&mut is_refused) {
+        if let Some(at) = events.iter().zip(steps).enumerate().position(&mut is_refused) {
             return 8 * nth + at;
         }
     }
-    8 * eights.len() + rest.iter().zip(&steps[8 * eights.len()..]).position(is_refused).unwrap_or(rest.len())
+    8 * eights.len()
+        + rest.iter().zip(&steps[8 * eights.len()..]).enumerate().position(is_refused).unwrap_or(rest.len())
 }
 
 #[cfg(test)]

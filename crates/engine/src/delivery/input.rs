@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use ranvier_model::{End, Receptor, Step};
 use ranvier_simd::hints::CacheLines;
-use ranvier_wiring::{self as wiring, BATCH, Patch, Request, RowBatch, SpatialScratch, SynapseBatch, Tile};
+use ranvier_wiring::{
+    self as wiring, BATCH, Detail, Patch, Request, RowBatch, SpatialScratch, SynapseBatch, Tile,
+};
 
 use super::DeliveryScratch;
 use super::history::SpikeHistory;
@@ -127,13 +129,7 @@ impl DirectInput {
             return;
         }
         let mut add = |batch: &mut SynapseBatch| {
-            self.weights.add(
-                level,
-                Entries { room: &batch.entries[..], len: batch.len, next: &[] },
-                self.receptor,
-                sums,
-                weight_scratch,
-            )
+            self.weights.add(level, Entries::of(batch), self.receptor, sums, weight_scratch)
         };
         while spikes.len() > 0 {
             let rows = &mut scratch.rows;
@@ -142,11 +138,17 @@ impl DirectInput {
             match &self.rows {
                 Rows::Procedural(block) => {
                     block.prefetch(&rows.sources[..rows.len]);
-                    let has_weights = !matches!(*self.weights, Weights::Constant(_));
+                    let detail = if let Weights::Constant(_) = *self.weights {
+                        Detail::Targets
+                    } else {
+                        Detail::Entries
+                    };
                     for tile in &*block.tiles {
-                        tile.generate_entries(&block.targets, has_weights, scratch, &mut |batch| {
-                            block.pass_on(batch, &mut add)
-                        });
+                        tile.generate(
+                            Request { block: &block.targets, is_rest: false, detail },
+                            scratch,
+                            &mut |batch| block.pass_on(batch, &mut add),
+                        );
                     }
                 }
                 Rows::Spatial(patch) => draw_near(patch, &scratch.rows, spatial, &mut add),
@@ -208,8 +210,7 @@ impl Rows {
     ) {
         match self {
             Self::Procedural(block) => {
-                let request =
-                    Request { block: &block.targets, is_rest, whole_groups: false, has_weights: true };
+                let request = Request { block: &block.targets, is_rest, detail: Detail::Events };
                 block.prefetch(&scratch.rows.sources[..scratch.rows.len]);
                 for tile in &*block.tiles {
                     if is_rest {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use fearless_simd::prelude::*;
 use ranvier_model::{Receptor, Step};
 use ranvier_simd::{self as simd, dispatch};
-use ranvier_wiring::SynapseBatch;
+use ranvier_wiring::{Detail, SynapseBatch};
 
 use super::delay_buffer::DelayBuffer;
 use super::input::BufferedInput;
@@ -155,12 +155,16 @@ impl InputQueue {
                 self.add_up(block, buffer, bucket, early_sums, weights);
             }
         };
+        for (input, &after) in self.inputs.iter().zip(&*buffered_through) {
+            if let Some((_, spikes)) = input.due(histories, after, step).filter(|it| it.1.len() > 0) {
+                spikes.prefetch();
+                input.memory.prefetch();
+            }
+        }
         *horizon = Step::MAX;
         for (input, after) in self.inputs.iter().zip(buffered_through) {
             let (through, mut spikes) = input.due(histories, *after, step).unwrap_or((*after, Spikes::NONE));
-            if spikes.len() > 0 {
-                input.memory.prefetch();
-            }
+            let mut is_first = true;
             let has_past = *after + input.lookahead < block.start;
             if let Some(scaling) = &input.scaling {
                 let (history, scaled) = (&histories[input.history], scaled.get_or_insert_default());
@@ -181,6 +185,9 @@ impl InputQueue {
                         if has_past {
                             drop_past(block, batch);
                         }
+                        if std::mem::take(&mut is_first) {
+                            buffer.prefetch_ends(&batch.steps[..batch.len]);
+                        }
                         buffer.push_each(&batch.entries[..batch.len], &batch.steps[..]);
                         add_up_overfull(buffer, weights);
                     }),
@@ -195,6 +202,6 @@ impl InputQueue {
 /// Drops the events that had arrived before the buffer was made.
 fn drop_past(block: &BlockShape, batch: &mut SynapseBatch) {
     dispatch!(block.level, simd => {
-        batch.retain(simd, #[inline(always)] |batch, at| simd::load(simd, &batch.steps[..], at).simd_gt(block.start));
+        batch.retain(simd, Detail::Events, #[inline(always)] |batch, at| simd::load(simd, &batch.steps[..], at).simd_gt(block.start));
     });
 }

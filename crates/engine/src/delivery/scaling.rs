@@ -137,11 +137,7 @@ impl Scaling {
         mut consume: impl FnMut(&[i64], &[Step]),
     ) {
         let ScalingScratch { rows, weights, counters, factors, scaled, steps, .. } = scratch;
-        let lines = self.weights.lines(
-            level,
-            Entries { room: &batch.entries[..], len: batch.len, next: &[] },
-            weights,
-        );
+        let lines = self.weights.lines(level, Entries::of(batch), weights);
         let draws =
             self.failures.as_ref().map(|it| (it.draw(level, batch, lines, rows, counters), it.threshold));
         factors.resize(BATCH, 0.0);

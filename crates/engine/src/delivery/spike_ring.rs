@@ -52,8 +52,7 @@ impl SpikeRing {
 
     /// Asks for the memory that the spikes after `step` begin in.
     pub fn prefetch(&self, step: Step) {
-        let ring = self.ring();
-        hints::prefetch(ring, self.count_through(step).load(Relaxed) as usize & (ring.len() - 1));
+        self.between(step, step).prefetch();
     }
 
     /// Begins to append to the steps after `last`. Spikes through `expired` may be overwritten.
@@ -118,6 +117,11 @@ impl Spikes<'_> {
     #[inline]
     pub fn len(&self) -> usize {
         (self.places.end - self.places.start) as usize
+    }
+
+    /// Asks for the memory that they begin in.
+    pub fn prefetch(&self) {
+        hints::prefetch(self.ring, self.places.start as usize & self.ring.len().wrapping_sub(1));
     }
 
     pub fn sources(self) -> impl ExactSizeIterator<Item = u32> {

@@ -9,22 +9,20 @@
 //! The weights of a list come from no distribution. There an entry is the number of a line in a table.
 //! An event whose weight has been scaled for its spike is such a line itself, in two consecutive entries.
 
-use std::ops::Range;
-
 use fearless_simd::Level;
 use ranvier_model::{Projection, Receptor, Value};
 use ranvier_random::{Draws, InverseCdf};
 use ranvier_simd::hints::{self, Prefetcher};
-use ranvier_simd::{self as simd, Aligned, LANES, dispatch};
+use ranvier_simd::{Aligned, LANES, dispatch};
 use ranvier_wiring::{
-    BATCH, ComputedWeights, FixedPointScale, MOST_NEURONS, TARGET_MASK, weight_inverse_cdf,
+    BATCH, ComputedWeights, FixedPointScale, MOST_NEURONS, SynapseBatch, TARGET_MASK, weight_inverse_cdf,
 };
 
 use crate::sums::Sums;
 
 pub enum Weights {
     Constant(i64),
-    Drawn(Box<InverseCdf>),
+    Drawn(InverseCdf),
     /// With what [`ComputedWeights::count`] needs.
     Computed(f64),
     /// Each line has a count in its high bits and a target in its low ones.
@@ -44,12 +42,15 @@ pub struct Entries<'a> {
     pub next: &'a [u32],
 }
 
-impl Entries<'_> {
+impl<'a> Entries<'a> {
+    pub fn of(batch: &'a SynapseBatch) -> Self {
+        Self { room: &batch.entries[..], len: batch.len, next: &[] }
+    }
+
+    /// Asks for the next entries, from this place on.
     #[inline(always)]
-    pub fn prefetch_next(&self, places: Range<usize>) {
-        for line in places.start / LANES..places.end.min(self.next.len()).div_ceil(LANES) {
-            hints::prefetch(self.next, line * LANES);
-        }
+    pub fn prefetch_next(&self, from: usize) {
+        (from..self.next.len()).step_by(LANES).for_each(|at| hints::prefetch(self.next, at));
     }
 }
 
@@ -73,7 +74,7 @@ impl Weights {
         match (&projection.weight, ComputedWeights::of(projection)) {
             (_, Some(computed)) => Self::Computed(computed.counts_a_unit(scale)),
             (Value::Constant(weight), _) => Self::Constant(scale.count(*weight)),
-            (weight, _) => Self::Drawn(Box::new(weight_inverse_cdf(weight, scale))),
+            _ => Self::Drawn(weight_inverse_cdf(projection, scale)),
         }
     }
 
@@ -140,31 +141,28 @@ impl Weights {
     ) {
         let (entries, len) = (&batch.room[..batch.len], batch.len);
         sums.events += if matches!(self, Self::Explicit) { len / 2 } else { len } as u64;
-        if !batch.next.is_empty() {
-            batch.prefetch_next(if matches!(self, Self::Drawn(_)) { len..BATCH } else { 0..BATCH });
-        }
         match (self, receptor) {
-            (Self::Constant(count), _) => add_constant(
-                sums.at(receptor.index(*count < 0), entries),
-                entries,
-                *count,
+            (&Self::Constant(count), _) => add_each(
+                sums.at(receptor.index(count < 0), entries),
+                batch,
+                move |_| count,
                 &mut scratch.prefetcher,
             ),
             (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {
                 draw_counts(level, inverse_cdf, batch, scratch);
-                add_each(
-                    sums.at(receptor, entries),
-                    entries,
-                    &scratch.counts[..len],
-                    &mut scratch.prefetcher,
-                );
+                let counts = &*scratch.counts;
+                add_each(sums.at(receptor, entries), batch, move |at| counts[at], &mut scratch.prefetcher);
             }
-            (Self::Explicit, _) => Self::add_lines(
-                entries.as_chunks::<2>().0.iter().map(|&pair| bytemuck::cast(pair)),
-                receptor,
-                sums,
-            ),
+            (Self::Explicit, _) => {
+                batch.prefetch_next(0);
+                Self::add_lines(
+                    entries.as_chunks::<2>().0.iter().map(|&pair| bytemuck::cast(pair)),
+                    receptor,
+                    sums,
+                )
+            }
             (Self::Drawn(_) | Self::Computed(_) | Self::Listed(_), _) => {
+                batch.prefetch_next(0);
                 Self::add_lines(self.lines(level, batch, scratch).iter().copied(), receptor, sums)
             }
         }
@@ -172,43 +170,30 @@ impl Weights {
 }
 
 fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, scratch: &mut WeightScratch) {
-    let (WeightScratch { draws, counts, prefetcher }, offset) = (scratch, inverse_cdf.origin);
-    dispatch!(level, simd => {
-        for at in (0..batch.len).step_by(LANES) {
-            if at < batch.next.len() {
-                hints::prefetch(batch.next, at);
-            }
-            prefetcher.fetch(1);
-            // The target's bits are replaced by a half, so that each weight stands for the middle of its share.
-            draws.set(at, (simd::load(simd, batch.room, at) & !TARGET_MASK) | (MOST_NEURONS / 2));
+    let entries = &batch.room.as_chunks().0[..batch.len.div_ceil(LANES)];
+    ranvier_wiring::draw_counts(level, inverse_cdf, entries, &mut scratch.draws, &mut scratch.counts);
+}
+
+/// Adds the count at each entry's place. Kept out of line: scalar code is quickest here, and inside a kernel it might be
+/// vectorised. It fetches memory on the side, evenly, since a burst of requests would stall the core.
+#[inline(never)]
+fn add_each(sums: &mut [i64], batch: Entries, count_at: impl Fn(usize) -> i64, prefetcher: &mut Prefetcher) {
+    let Some(mask) = sums.len().checked_sub(1) else { return };
+    let (vectors, rest) = batch.room[..batch.len.min(BATCH)].as_chunks::<LANES>();
+    let mut state = prefetcher.take(2 * vectors.len());
+    for (nth, entries) in vectors.iter().enumerate() {
+        if nth * LANES < batch.next.len() {
+            hints::prefetch(batch.next, nth * LANES);
         }
-        inverse_cdf.draw_each(simd, draws, batch.len, #[inline(always)] |at, weights| {
-            simd::store_rounded(weights, offset, &mut counts.as_chunks_mut().0[at / LANES]);
-        });
-    });
-}
-
-/// Kept out of line: scalar code is quickest here, and inside a kernel it might be vectorised.
-#[inline(never)]
-fn add_each(sums: &mut [i64], entries: &[u32], counts: &[i64], prefetcher: &mut Prefetcher) {
-    let Some(mask) = sums.len().checked_sub(1) else { return };
-    let mut add = |(&entry, &count): (&u32, &i64)| sums[entry as usize & mask] += count;
-    let (eights, rest) = entries.as_chunks::<8>();
-    for (entries, counts) in eights.iter().zip(counts.as_chunks::<8>().0) {
-        prefetcher.fetch(1);
-        entries.iter().zip(counts).for_each(&mut add);
+        for (lane, &entry) in entries.iter().enumerate() {
+            if lane % (LANES / 2) == 0 {
+                state.fetch_one();
+            }
+            sums[entry as usize & mask] += count_at(nth * LANES % BATCH + lane);
+        }
     }
-    rest.iter().zip(&counts[8 * eights.len()..]).for_each(add);
-}
-
-#[inline(never)]
-fn add_constant(sums: &mut [i64], entries: &[u32], count: i64, prefetcher: &mut Prefetcher) {
-    let Some(mask) = sums.len().checked_sub(1) else { return };
-    let mut add = |&entry: &u32| sums[entry as usize & mask] += count;
-    let (eights, rest) = entries.as_chunks::<8>();
-    for entries in eights {
-        prefetcher.fetch(1);
-        entries.iter().for_each(&mut add);
+    for (at, &entry) in (vectors.len() * LANES..).zip(rest) {
+        sums[entry as usize & mask] += count_at(at);
     }
-    rest.iter().for_each(add);
+    batch.prefetch_next(vectors.len() * LANES);
 }

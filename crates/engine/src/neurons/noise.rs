@@ -18,7 +18,7 @@ use fearless_simd::Level;
 use fearless_simd::prelude::*;
 use ranvier_model::{Distribution, Family, Noise, NoiseProcess, Step, Value};
 use ranvier_random::{Draws, InverseCdf, Key};
-use ranvier_simd::{self as simd, LANES, dispatch};
+use ranvier_simd::{LANES, dispatch};
 
 use super::state::STRIP;
 use super::values::Members;
@@ -125,11 +125,9 @@ impl Normals {
         let (mut words, mut draws) = (Words::<STRIP>::default(), Draws::default());
         dispatch!(self.level, simd => for (strip, values) in (0..).zip(values.chunks_mut(STRIP)) {
             let words = words.draw(simd, self.key, self.first_index + strip * STRIP as u32, values.len(), time);
-            for at in (0..values.len()).step_by(LANES) {
-                draws.set(at, simd::load(simd, words, at));
-            }
-            self.inverse_cdf.draw_each(simd, &mut draws, values.len(), #[inline(always)] |at, normals| {
-                values[at..at + LANES].copy_from_slice(&normals.to_array());
+            let words = (words[..values.len()].as_chunks().0, std::convert::identity);
+            self.inverse_cdf.draw_each(simd, &mut draws, words, values.as_chunks_mut().0, #[inline(always)] |values, normals| {
+                *values = normals.to_array();
             });
         });
     }

@@ -69,7 +69,7 @@ impl PendingEvents {
         let (bucket, before) = (self.buffer.bucket_of(self.coming), sums.events);
         self.buffer.drain(bucket, |entries| {
             let lines = bytemuck::cast_slice(&entries.room[..entries.len]);
-            entries.prefetch_next(0..entries.next.len());
+            entries.prefetch_next(0);
             add(self.receptor, lines, sums);
         });
         self.len -= (sums.events - before) as usize;

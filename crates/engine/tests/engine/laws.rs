@@ -96,7 +96,7 @@ proptest! {
         let law = cdf(&delay);
         let Some(network) = accepted(json!({"delay": delay})) else { return Ok(()) };
         let projection = &network.projections[0];
-        let sampler = DelaySampler::new(projection.delay_ms, network.dt_ms, network.delay_steps(projection));
+        let sampler = DelaySampler::new(&network, projection, network.delay_steps(projection));
         let mut delays: Vec<u32> = even_words().map(|word| sampler.draw(word)).collect();
         delays.sort_unstable();
         let mut passed = 0;

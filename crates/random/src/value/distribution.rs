@@ -55,8 +55,7 @@ impl Distribution {
 
     /// The `x` of the draw that a share `p` of all draws lies below, with the digits that the offset would hide.
     pub fn distance_from_offset(&self, p: f64) -> f64 {
-        let (bounds, p) = (self.bounds_of_x(), if self.negative { 1.0 - p } else { p });
-        let [low, high] = bounds.map(|x| self.family.standardize(x));
+        let ([low, high], p) = (self.standard_bounds(), if self.negative { 1.0 - p } else { p });
         match self.family {
             Family::Uniform => low + (high - low) * p,
             Family::Normal { mean, std } => mean + std * normal::truncated_z(low, high, p),
@@ -90,6 +89,11 @@ impl Distribution {
                 gamma::tails(shape, low)[1].min(gamma::tails(shape, high)[0]) < 1e-15
             }
         }
+    }
+
+    /// Where the bounds of `x` lie in the standard form of the family.
+    pub(crate) fn standard_bounds(&self) -> [f64; 2] {
+        self.bounds_of_x().map(|x| self.family.standardize(x))
     }
 
     fn x_of(&self, draw: f64) -> f64 {

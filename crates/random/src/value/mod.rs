@@ -10,6 +10,7 @@ use std::iter::successors;
 use serde::{Deserialize, Serialize};
 
 pub use self::distribution::{Distribution, Family};
+pub(crate) use self::normal::normal_cdf;
 use crate::{Key, Purpose};
 
 /// A constant or a distribution.

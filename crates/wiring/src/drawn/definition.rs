@@ -7,7 +7,6 @@ use super::rule::TargetRule;
 use super::tile::Tile;
 use crate::batch::TileSynapse;
 use crate::entry::TARGET_MASK;
-use crate::old;
 
 impl Tile {
     /// All synapses of one source.
@@ -27,7 +26,7 @@ impl Tile {
     }
 
     fn words(&self, key: Key, counter: [u32; 2]) -> [u32; 2] {
-        old::words(self.tiling().is_old, key, counter)
+        (self.tiling().numerics.words)(key, counter)
     }
 
     /// The target of one synapse, unless its random word decides.
@@ -39,10 +38,14 @@ impl Tile {
             TargetRule::Distinct => (1, self.words(self.order.key, [source, 0])),
             TargetRule::Slots(slots) => (slots, self.order.tile_key),
         };
-        Some(match self.tiling().is_old {
-            true => old::shuffled_target(self.width(), times, key, number),
-            false => self.order.shuffle.at(key, number) % self.width(),
-        })
+        Some((self.tiling().numerics.shuffled_target)([self.width(), times], key, number))
+    }
+
+    /// A counter gives two words. This says whether two synapses share one, in the rows that are or are not of the rest.
+    pub(super) fn is_paired(&self, is_rest: bool) -> bool {
+        let needs_both = is_rest && self.value_keys.delay.is_none();
+        !needs_both
+            && (self.tiling().rule.targets == TargetRule::Uniform || self.tiling().numerics.always_pairs)
     }
 
     /// Whether a synapse of the source's group is the source's own.
@@ -55,10 +58,9 @@ impl Tile {
 
     fn defined_synapse(&self, source: u32, band: u32, number: u32) -> TileSynapse {
         let rest_delays = self.shared.rest_delays.as_ref().filter(|_| band == self.bands().singles);
-        // A counter gives two words. Unless a synapse needs the second for its delay, two synapses share a counter.
-        let [word, delay_word] = match rest_delays.is_some() && self.value_keys.delay.is_none() {
-            true => self.words(self.key, [source, number]),
-            false => [self.words(self.key, [source, number | 1])[number as usize % 2], 0],
+        let [word, delay_word] = match self.is_paired(rest_delays.is_some()) {
+            true => [self.words(self.key, [source, number | 1])[number as usize % 2], 0],
+            false => self.words(self.key, [source, number]),
         };
         // The word times the width: the high half is a target, and the low half is still random.
         let product = u64::from(word) * u64::from(self.width());

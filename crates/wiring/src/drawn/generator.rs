@@ -1,29 +1,27 @@
 //! The vector kernels that make a tile's synapses from its rows. `definition.rs` is their plain twin.
+//!
+//! A batch goes through several short loops, each of which has few constants and so keeps to the registers of AVX2.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x16, u32x16};
 use ranvier_random::{Draws, Lanes};
-use ranvier_simd::{self as simd, LANES, WIDE, Wide, dispatch, wide};
+use ranvier_simd::{self as simd, LANES, dispatch};
 
-use super::pairs::PairBatch;
+use super::expansion::Expansion;
 use super::rule::TargetRule;
 use super::targets::OrderScratch;
 use super::tile::Tile;
-use crate::batch::{BATCH, RowBatch, RowCursor, SynapseBatch, TileSynapse};
-use crate::constants::BAND_SHIFT;
+use crate::batch::{BATCH, Detail, RowBatch, SynapseBatch, TileSynapse, vectors};
 use crate::entry::TARGET_MASK;
-
-/// Where rows are typically shorter than this, nearly all fit in one vector.
-const SHORT_ROW: u32 = 12;
 
 /// A thread's working space.
 #[derive(Default)]
 pub struct TileScratch {
     /// The rows whose synapses are wanted.
     pub rows: RowBatch,
-    pairs: PairBatch,
+    expansion: Expansion,
     /// The synapses that were made last.
     pub batch: SynapseBatch,
     delays: Draws,
@@ -35,12 +33,10 @@ pub struct TileScratch {
 pub struct Request<'a> {
     /// Only those onto these targets, which are then counted from the first of them.
     pub block: &'a Range<u32>,
-    /// Whether the rows are of the band that has the rest of the delays. If not, all have single delays.
+    /// Whether the rows are of the band that has the rest of the delays, which are then added to their steps.
     pub is_rest: bool,
-    /// Whether a row stands for all sources of its group, and not only for its own.
-    pub whole_groups: bool,
-    /// If not, an entry may have only its target.
-    pub has_weights: bool,
+    /// With [`Detail::Synapses`], a row stands for all sources of its group, and not only for its own.
+    pub detail: Detail,
 }
 
 impl Tile {
@@ -51,89 +47,49 @@ impl Tile {
         scratch: &mut TileScratch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
-        let (TileScratch { rows, batch, delays, order, .. }, mut cursor) = (scratch, RowCursor::default());
-        self.lengths.find(self.level, rows);
-        let are_short = rows.typical_length() < SHORT_ROW;
-        while cursor.row < rows.len {
-            dispatch!(self.level, simd => {
-                match are_short {
-                    true => batch.expand::<_, 1>(simd, rows, &mut cursor),
-                    false => batch.expand::<_, 2>(simd, rows, &mut cursor),
-                }
-                self.draw_batch(simd, request, batch, delays, order);
-            });
-            if batch.len > 0 {
-                consume(batch);
-            }
-        }
-    }
-
-    /// The same for rows with single delays, when only the entries are wanted.
-    pub fn generate_entries(
-        &self,
-        block: &Range<u32>,
-        has_weights: bool,
-        scratch: &mut TileScratch,
-        consume: &mut dyn FnMut(&mut SynapseBatch),
-    ) {
-        match self.has_quick_way() {
-            true => self.generate_pairs::<false>(block, scratch, consume),
-            false => self.generate(
-                Request { block, is_rest: false, whole_groups: false, has_weights },
-                scratch,
-                consume,
-            ),
-        }
-    }
-
-    /// Whether one random word gives both the target and the weight, as [`Self::generate_pairs`] needs.
-    fn has_quick_way(&self) -> bool {
-        self.tiling().rule.targets == TargetRule::Uniform
-    }
-
-    /// The quick way through rows with single delays and uniform targets. It gives each synapse's entry, and if
-    /// it is to be `IDENTIFIED` also its source and number.
-    fn generate_pairs<const IDENTIFIED: bool>(
-        &self,
-        block: &Range<u32>,
-        scratch: &mut TileScratch,
-        consume: &mut dyn FnMut(&mut SynapseBatch),
-    ) {
-        let TileScratch { rows, pairs, batch, .. } = scratch;
+        let TileScratch { rows, expansion, batch, delays, order } = scratch;
+        let (is_paired, has_steps) = (self.is_paired(request.is_rest), request.detail >= Detail::Events);
         self.lengths.find(self.level, rows);
         dispatch!(self.level, simd => {
-            pairs.take_rows(simd, rows, self.bands().shares.len());
-            batch.len = 0;
-            // While there are many rows, each vector takes one pair of synapses from each of 16 rows.
-            while pairs.len >= WIDE {
-                let (whole, mut kept) = (pairs.len / WIDE * WIDE, 0);
-                for at in (0..whole).step_by(WIDE) {
-                    let (sources, lasts) = pairs.load(simd, at);
-                    kept = pairs.store_earlier(sources, lasts, kept);
-                    self.draw_pairs::<_, IDENTIFIED>(block, sources, lasts, WIDE, batch);
-                    if batch.len > BATCH - 2 * WIDE {
-                        consume(batch);
-                        batch.len = 0;
-                    }
+            expansion.begin(simd, rows, is_paired);
+            self.find_orders(simd, expansion, order);
+            while let len @ 1.. = expansion.advance(BATCH >> u32::from(is_paired)) {
+                let (Expansion { sources, bases, steps, .. }, to) = (&*expansion, &mut *batch);
+                match has_steps {
+                    true => expansion.spread(simd, len, [sources, bases, steps], [&mut to.sources, &mut to.numbers, &mut to.steps]),
+                    false => expansion.spread(simd, len, [sources, bases], [&mut to.sources, &mut to.numbers]),
                 }
-                pairs.move_down(simd, whole, kept);
-            }
-            // The last few rows are taken one after the other.
-            while pairs.len > 0 {
-                let (sources, lasts, count) = pairs.pop_rows(simd);
-                self.draw_pairs::<_, IDENTIFIED>(block, sources, lasts, count, batch);
-                if batch.len > BATCH - 2 * WIDE {
+                batch.len = len;
+                let mut places = (simd::lane_numbers(simd) + expansion.lanes.start) << u32::from(is_paired);
+                for at in vectors(len) {
+                    simd::store(simd::load(simd, &batch.numbers[..], at) + places, &mut batch.numbers[..], at);
+                    places += (LANES as u32) << u32::from(is_paired);
+                }
+                self.drop_unowned(simd, request.detail, batch);
+                self.find_targets(simd, expansion, batch, order);
+                self.draw_words(simd, request, is_paired, batch);
+                if is_paired {
+                    self.add_seconds(simd, request.detail, expansion, batch);
+                }
+                self.make_entries(simd, request, batch);
+                if let Some(sampler) = self.shared.rest_delays.as_ref().filter(|_| request.is_rest) {
+                    sampler.add_each(simd, delays, batch);
+                }
+                if batch.len > 0 {
                     consume(batch);
-                    batch.len = 0;
                 }
             }
         });
-        consume(batch);
     }
 
     /// Appends the synapses of `sources`, in no order. The range must not cut a group.
-    pub fn list(&self, sources: Range<u32>, scratch: &mut TileScratch, synapses: &mut Vec<TileSynapse>) {
-        if self.tiling().is_old {
+    pub(super) fn list(
+        &self,
+        sources: Range<u32>,
+        scratch: &mut TileScratch,
+        synapses: &mut Vec<TileSynapse>,
+    ) {
+        if !self.tiling().numerics.has_kernels {
             return synapses.extend(sources.flat_map(|source| self.defined_synapses(source)));
         }
         let block = &self.targets;
@@ -153,42 +109,20 @@ impl Tile {
     ) {
         let (sources, all) = (self.lengths.sources_among(sources), self.bands());
         for (bands, is_rest) in [(0..all.singles, false), (all.singles..all.shares.len() as u32, true)] {
-            let request = Request { block, is_rest, whole_groups: true, has_weights: true };
+            let request = Request { block, is_rest, detail: Detail::Synapses };
             scratch.rows.len = 0;
             for band in bands {
                 let delay = if is_rest { 0 } else { all.delays.start() + band };
                 for sources in sources.chunks(BATCH) {
                     if scratch.rows.len + sources.len() > BATCH {
-                        self.generate_with_delays(request, scratch, consume);
+                        self.generate(request, scratch, consume);
                         scratch.rows.len = 0;
                     }
                     scratch.rows.extend(sources, band, delay);
                 }
             }
-            self.generate_with_delays(request, scratch, consume);
+            self.generate(request, scratch, consume);
         }
-    }
-
-    /// As [`Self::generate`], for rows whose steps are their delays.
-    fn generate_with_delays(
-        &self,
-        request: Request,
-        scratch: &mut TileScratch,
-        consume: &mut dyn FnMut(&mut SynapseBatch),
-    ) {
-        let bands = self.bands();
-        if request.is_rest || bands.shares.len() == 1 || !self.has_quick_way() {
-            return self.generate(request, scratch, consume);
-        }
-        // Where there are several bands, a synapse's number begins with its own.
-        let shortest = *bands.delays.start();
-        self.generate_pairs::<true>(request.block, scratch, &mut |batch| {
-            dispatch!(self.level, simd => for at in (0..batch.len).step_by(LANES) {
-                let bands = simd::load(simd, &batch.numbers[..], at) >> BAND_SHIFT;
-                simd::store(bands + shortest, &mut batch.steps[..], at);
-            });
-            consume(batch);
-        });
     }
 
     /// The replacements of `sources` onto `block`.
@@ -199,30 +133,50 @@ impl Tile {
     ) -> impl Iterator<Item = TileSynapse> {
         let [first, end] =
             [sources.start, sources.end].map(|end| self.replacements.partition_point(|it| it.source < end));
-        self.replacements[first..end].iter().filter_map(|synapse| {
-            let target = self.targets.start + (synapse.entry & TARGET_MASK);
-            block.contains(&target).then(|| TileSynapse {
-                entry: synapse.entry & !TARGET_MASK | (target - block.start),
-                ..*synapse
-            })
-        })
+        self.replacements[first..end].iter().filter_map(|&synapse| self.onto(block, synapse))
     }
 
+    /// One of its synapses with its target counted from the first of a `block`, if it ends there.
+    pub(crate) fn onto(&self, block: &Range<u32>, synapse: TileSynapse) -> Option<TileSynapse> {
+        let target = self.targets.start + (synapse.entry & TARGET_MASK);
+        let entry = || synapse.entry & !TARGET_MASK | (target - block.start);
+        block.contains(&target).then(|| TileSynapse { entry: entry(), ..synapse })
+    }
+
+    /// Gives each synapse of a group to one of the group's sources. Drops those of other sources, and those that repeat a pair.
     #[inline(always)]
-    fn draw_batch<S: Simd>(
-        &self,
-        simd: S,
-        request: Request,
-        batch: &mut SynapseBatch,
-        delays: &mut Draws,
-        order: &mut OrderScratch,
-    ) {
+    fn drop_unowned<S: Simd>(&self, simd: S, detail: Detail, batch: &mut SynapseBatch) {
         if self.lengths.group_bits() > 0 {
-            self.assign_members(simd, request.whole_groups, batch);
+            let (key, group, sources) =
+                (self.member_key(), 1 << self.lengths.group_bits(), self.tiling().sources);
+            for at in vectors(batch.len) {
+                let [words, _] =
+                    key.mixed([simd::load(simd, &batch.numbers[..], at), u32x16::splat(simd, 0)]);
+                let first = simd::load(simd, &batch.sources[..], at) & !(group - 1);
+                let members = simd::multiply_wide(words, (u32x16::splat(simd, sources) - first).min(group)).0;
+                simd::store(first + members, &mut batch.entries[..], at);
+            }
+            if detail == Detail::Synapses {
+                batch.sources = batch.entries;
+            } else {
+                batch.retain(
+                    simd,
+                    Detail::Synapses,
+                    #[inline(always)]
+                    |batch, at| {
+                        simd::load(simd, &batch.entries[..], at).simd_eq(simd::load(
+                            simd,
+                            &batch.sources[..],
+                            at,
+                        ))
+                    },
+                );
+            }
         }
         if !self.repeats.is_empty() {
             batch.retain(
                 simd,
+                Detail::Synapses,
                 #[inline(always)]
                 |batch, at| {
                     let is_first = |lane: usize| {
@@ -232,146 +186,124 @@ impl Tile {
                 },
             );
         }
-        self.find_targets(simd, batch, order);
-        let is_sifted = self.is_sifted(request.block);
-        let mut rejected = [0; BATCH / LANES];
-        let (key, keys, is_uniform) = (self.key, self.value_keys, self.has_quick_way());
-        let second_is_delay = request.is_rest && keys.delay.is_none();
-        let needs_words = is_uniform || request.has_weights || request.is_rest;
-        let shift = self.targets.start.wrapping_sub(request.block.start);
-        for at in (0..batch.len.min(BATCH)).step_by(LANES) {
-            let sources = simd::load(simd, &batch.sources[..], at);
-            let (mut targets, mut weight_bits) =
-                (simd::load(simd, &batch.entries[..], at), u32x16::splat(simd, 0));
-            if needs_words {
-                let numbers = simd::load(simd, &batch.numbers[..], at);
-                let counters = numbers | u32::from(!second_is_delay);
-                let [mut words, second] = key.mixed([sources, counters]);
-                if second_is_delay {
-                    delays.set(at, second);
-                } else {
-                    words = numbers.simd_eq(counters).select(second, words);
-                    if let Some(key) = keys.delay {
-                        delays.set(at, words.scramble(key));
-                    }
-                }
-                (targets, weight_bits) = if is_uniform { self.split_words(words) } else { (targets, words) };
-                weight_bits = keys.weight_bits(words, weight_bits);
+    }
+
+    /// Gives each lane those of its two random words that are of any use.
+    #[inline(always)]
+    fn draw_words<S: Simd>(&self, simd: S, request: Request, is_paired: bool, batch: &mut SynapseBatch) {
+        let (SynapseBatch { sources, numbers, words: [firsts, seconds], len, .. }, key) = (batch, self.key);
+        if is_paired || request.is_rest {
+            for at in vectors(*len) {
+                let counters = simd::load(simd, &numbers[..], at) | u32::from(is_paired);
+                let [first, second] = key.mixed([simd::load(simd, &sources[..], at), counters]);
+                simd::store(first, &mut firsts[..], at);
+                simd::store(second, &mut seconds[..], at);
             }
-            if is_sifted {
-                rejected[at / LANES] = (!self.wanted(request.block, sources, targets)).to_bitmask();
+        } else if request.detail > Detail::Targets {
+            for at in vectors(*len) {
+                let counters = [simd::load(simd, &sources[..], at), simd::load(simd, &numbers[..], at)];
+                simd::store(key.mixed(counters)[0], &mut firsts[..], at);
             }
-            simd::store((weight_bits & !TARGET_MASK) | (targets + shift), &mut batch.entries[..], at);
-        }
-        if let Some(sampler) = self.shared.rest_delays.as_ref().filter(|_| request.is_rest) {
-            sampler.add_each(simd, delays, batch.len, &mut batch.steps[..]);
-        }
-        if is_sifted {
-            batch.retain(
-                simd,
-                #[inline(always)]
-                |_, at| mask32x16::from_bitmask(simd, !rejected[at / LANES]),
-            );
         }
     }
 
-    /// Appends the entries of the first `count` of these pairs to `batch`.
+    /// Appends the second synapse of each pair. All of a row's lanes have numbers as odd or even as its last synapse's, and
+    /// if that is even, its last lane has no second.
     #[inline(always)]
-    fn draw_pairs<S: Simd, const IDENTIFIED: bool>(
-        &self,
-        block: &Range<u32>,
-        sources: Wide<u32x16<S>>,
-        lasts: Wide<u32x16<S>>,
-        count: usize,
-        batch: &mut SynapseBatch,
-    ) {
-        let (simd, counters, mut len) = (sources[0].simd, wide!(|i| lasts[i] | 1), batch.len);
-        let words = wide!(|i| self.key.mixed([sources[i], counters[i]]));
-        let [(first_targets, first_bits), (second_targets, second_bits)] =
-            simd::unrolled!(for nth in [0, 1] {
-                let halves = wide!(|i| self.split_words(words[i][nth]));
-                (wide!(|i| halves[i].0), wide!(|i| self.value_keys.weight_bits(words[i][nth], halves[i].1)))
-            });
-        let firsts = wide!(|i| self.entry(block, first_targets[i], first_bits[i]));
-        let seconds = wide!(|i| self.entry(block, second_targets[i], second_bits[i]));
-        let mut has_second = wide!(|i| lasts[i].simd_eq(counters[i]));
+    fn add_seconds<S: Simd>(&self, simd: S, detail: Detail, expansion: &Expansion, batch: &mut SynapseBatch) {
+        let (pairs, SynapseBatch { sources, numbers, steps, words: [firsts, seconds], len, .. }) =
+            (batch.len, batch);
         macro_rules! append {
-            ($i:expr, $keep:expr, $numbers:expr, $entries:expr) => {{
-                if IDENTIFIED {
-                    simd::store_kept(sources[$i], $keep, &mut batch.sources[..], len);
-                    simd::store_kept($numbers, $keep, &mut batch.numbers[..], len);
+            ($to:ident, |$at:ident| $seconds:expr) => {{
+                let mut len = pairs;
+                for ($at, marks) in vectors(pairs).zip(&*expansion.marks) {
+                    let is_alone = u32x16::from_fn(simd, |lane| marks[lane].into())
+                        & !simd::load(simd, &numbers[..], $at);
+                    let keep = is_alone.simd_eq(0) & simd::first_lanes(simd, pairs - $at);
+                    len += simd::store_kept($seconds, keep, &mut $to[..], len % BATCH);
                 }
-                len += simd::store_kept($entries, $keep, &mut batch.entries[..], len);
+                len
             }};
         }
-        if !IDENTIFIED && count == WIDE && !self.is_sifted(block) {
-            simd::store_wide(firsts, &mut batch.entries[..], len);
-            len += WIDE;
-        } else {
-            wide!(|i| {
-                let present = (simd::lane_numbers(simd) + (i * LANES) as u32).simd_lt(count as u32);
-                let keep = present & self.wanted(block, sources[i], first_targets[i]);
-                append!(i, keep, counters[i] - 1, firsts[i]);
-                has_second[i] &= present & self.wanted(block, sources[i], second_targets[i]);
-            });
+        *len = append!(firsts, |at| simd::load(simd, &seconds[..], at));
+        if detail >= Detail::Events {
+            *len = append!(steps, |at| simd::load(simd, &steps[..], at));
         }
-        wide!(|i| append!(i, has_second[i], counters[i], seconds[i]));
-        batch.len = len;
+        if detail == Detail::Synapses || self.rejects_autapses {
+            *len = append!(sources, |at| simd::load(simd, &sources[..], at));
+        }
+        if detail == Detail::Synapses {
+            *len = append!(numbers, |at| simd::load(simd, &numbers[..], at) | 1);
+            numbers[..pairs].iter_mut().for_each(|number| *number &= !1);
+        }
     }
 
-    /// Gives each synapse of a group to one of the group's sources.
+    /// Makes the entries from the targets and the first words, and drops the synapses that are not wanted.
     #[inline(always)]
-    fn assign_members<S: Simd>(&self, simd: S, whole_groups: bool, batch: &mut SynapseBatch) {
-        let (key, group, sources) =
-            (self.member_key(), 1 << self.lengths.group_bits(), self.tiling().sources);
-        for at in (0..batch.len).step_by(LANES) {
-            let [words, _] = key.mixed([simd::load(simd, &batch.numbers[..], at), u32x16::splat(simd, 0)]);
-            let first = simd::load(simd, &batch.sources[..], at) & !(group - 1);
-            let members = simd::multiply_wide(words, (u32x16::splat(simd, sources) - first).min(group)).0;
-            simd::store(first + members, &mut batch.entries[..], at);
+    fn make_entries<S: Simd>(
+        &self,
+        simd: S,
+        Request { block, is_rest, detail }: Request,
+        batch: &mut SynapseBatch,
+    ) {
+        let (SynapseBatch { entries, words: [words, delay_words], len, .. }, keys) =
+            (&mut *batch, self.value_keys);
+        let (width, shift) = (self.width(), self.targets.start.wrapping_sub(block.start));
+        let is_uniform = self.tiling().rule.targets == TargetRule::Uniform;
+        let is_sifted =
+            self.rejects_autapses || self.targets.start < block.start || block.end < self.targets.end;
+        if let Some(key) = keys.delay.filter(|_| is_rest) {
+            for at in vectors(*len) {
+                simd::store(simd::load(simd, &words[..], at).scramble(key), &mut delay_words[..], at);
+            }
         }
-        if whole_groups {
-            batch.sources = batch.entries;
-        } else {
+        // Times a power of two, the halves of a word's product are its high and its low bits.
+        if is_uniform && width.is_power_of_two() && width > 1 && keys.weight.is_none() && !is_sifted {
+            for at in vectors(*len) {
+                let word = simd::load(simd, &words[..], at);
+                let entry =
+                    ((word << width.ilog2()) & !TARGET_MASK) | ((word >> (32 - width.ilog2())) + shift);
+                simd::store(entry, &mut entries[..], at);
+            }
+            return;
+        }
+        if is_uniform || keys.weight.is_some() {
+            for at in vectors(*len) {
+                let word = simd::load(simd, &words[..], at);
+                let (targets, rest) = simd::multiply_wide(word, u32x16::splat(simd, width));
+                if is_uniform {
+                    simd::store(targets, &mut entries[..], at);
+                }
+                simd::store(keys.weight_bits(word, rest), &mut words[..], at);
+            }
+        }
+        // The places take over the column of the words, since one outside the block may not fit in an entry.
+        for at in vectors(*len) {
+            let places = simd::load(simd, &entries[..], at) + shift;
+            simd::store((simd::load(simd, &words[..], at) & !TARGET_MASK) | places, &mut entries[..], at);
+            simd::store(places, &mut words[..], at);
+        }
+        if is_sifted {
+            let (size, rejects_autapses) = (block.end - block.start, self.rejects_autapses);
             batch.retain(
                 simd,
+                detail,
                 #[inline(always)]
                 |batch, at| {
-                    simd::load(simd, &batch.entries[..], at).simd_eq(simd::load(simd, &batch.sources[..], at))
+                    let places = simd::load(simd, &batch.words[0][..], at);
+                    match rejects_autapses {
+                        true => {
+                            places.simd_lt(size)
+                                & self.own_sources.of_each(places - shift).simd_ne(simd::load(
+                                    simd,
+                                    &batch.sources[..],
+                                    at,
+                                ))
+                        }
+                        false => places.simd_lt(size),
+                    }
                 },
             );
         }
-    }
-
-    /// The high and the low half of each word times the tile's width.
-    #[inline(always)]
-    fn split_words<S: Simd>(&self, words: u32x16<S>) -> (u32x16<S>, u32x16<S>) {
-        let width = self.width();
-        if width.is_power_of_two() && width > 1 {
-            return (words >> (32 - width.ilog2()), words << width.ilog2());
-        }
-        simd::multiply_wide(words, u32x16::splat(words.simd, width))
-    }
-
-    /// Whether some of the tile's synapses are not wanted on `block`.
-    fn is_sifted(&self, block: &Range<u32>) -> bool {
-        self.rejects_autapses || self.targets.start < block.start || block.end < self.targets.end
-    }
-
-    /// Which synapses end on `block`, and are no forbidden autapses.
-    #[inline(always)]
-    fn wanted<S: Simd>(&self, block: &Range<u32>, sources: u32x16<S>, targets: u32x16<S>) -> mask32x16<S> {
-        let inside =
-            (targets + self.targets.start.wrapping_sub(block.start)).simd_lt(block.end - block.start);
-        if self.rejects_autapses {
-            inside & self.own_sources.of_each(targets).simd_ne(sources)
-        } else {
-            inside
-        }
-    }
-
-    #[inline(always)]
-    fn entry<S: Simd>(&self, block: &Range<u32>, targets: u32x16<S>, weight_bits: u32x16<S>) -> u32x16<S> {
-        (weight_bits & !TARGET_MASK) | (targets + self.targets.start.wrapping_sub(block.start))
     }
 }

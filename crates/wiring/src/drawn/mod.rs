@@ -9,9 +9,9 @@
 
 mod autapses;
 mod definition;
+mod expansion;
 mod generator;
 mod lengths;
-mod pairs;
 mod replacements;
 mod rule;
 mod targets;
@@ -61,8 +61,7 @@ pub fn tiles(
     let (key, value_keys) = (projection.key(seed), ValueKeys::of(projection, seed));
     let numbers = tiling.covering(targets);
     let lengths = RowLengths::draw(level, key, projection, &tiling, numbers.clone(), executor);
-    let rest_delays =
-        tiling.bands.rest().map(|steps| DelaySampler::new(projection.delay_ms, network.dt_ms, steps));
+    let rest_delays = tiling.bands.rest().map(|steps| DelaySampler::new(network, projection, steps));
     let shared = Arc::new(TileCommon { tiling, rest_delays });
     let tile = |(number, (lengths, synapses))| {
         let (key, targets) = (key.child(Purpose::Tile, number), shared.tiling.targets_of(number));

@@ -32,7 +32,7 @@ impl Tile {
             _ if !matches!(self.own_sources, OwnSources::None) => self.replace_autapses(scratch),
             _ => return,
         };
-        let delays = DelaySampler::new(projection.delay_ms, network.dt_ms, self.bands().delays.clone());
+        let delays = DelaySampler::new(network, projection, self.bands().delays.clone());
         let key = self.key.child(Purpose::Replacement, 0);
         let synapse = |(number, (source, target))| {
             let [weight_bits, delay_word] = self.value_keys.words(key.words([number, 0]));

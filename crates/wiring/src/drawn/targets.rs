@@ -2,14 +2,15 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
-use ranvier_simd::{self as simd, LANES};
+use ranvier_simd as simd;
 
+use super::expansion::Expansion;
 use super::rule::TargetRule;
 use super::tile::{TargetOrder, Tile};
-use crate::batch::{BatchColumn, SynapseBatch, column};
+use crate::batch::{BatchColumn, SynapseBatch, column, vectors};
 
 /// A thread's working space.
-pub struct OrderScratch([BatchColumn; 6]);
+pub struct OrderScratch([BatchColumn; 8]);
 
 impl Default for OrderScratch {
     fn default() -> Self {
@@ -18,28 +19,43 @@ impl Default for OrderScratch {
 }
 
 impl Tile {
+    /// Where each row has an order of its own, finds the keys that pick those.
+    #[inline(always)]
+    pub(super) fn find_orders<S: Simd>(
+        &self,
+        simd: S,
+        rows: &Expansion,
+        OrderScratch([firsts, seconds, ..]): &mut OrderScratch,
+    ) {
+        let key = self.order.key;
+        for at in vectors(if self.tiling().rule.targets == TargetRule::Distinct { rows.len } else { 0 }) {
+            let [first, second] =
+                key.mixed([simd::load(simd, &rows.sources[..], at), u32x16::splat(simd, 0)]);
+            simd::store(first, &mut firsts[..], at);
+            simd::store(second, &mut seconds[..], at);
+        }
+    }
+
     /// Writes [`Self::defined_target`] of each synapse in place of its entry.
     #[inline(always)]
     pub(super) fn find_targets<S: Simd>(
         &self,
         simd: S,
+        rows: &Expansion,
         batch: &mut SynapseBatch,
         scratch: &mut OrderScratch,
     ) {
-        let (TargetOrder { shuffle, key, tile_key }, width) = (self.order, self.width());
-        let (SynapseBatch { sources, numbers, entries, len, .. }, [firsts, seconds, a, b, c, d]) =
-            (batch, &mut scratch.0);
-        let (vectors, spare) = ((0..*len).step_by(LANES), [&mut a[..], &mut b[..], &mut c[..], &mut d[..]]);
+        let (TargetOrder { shuffle, tile_key, .. }, width) = (self.order, self.width());
+        let (
+            SynapseBatch { sources, numbers, entries, len, .. },
+            [rows_firsts, rows_seconds, firsts, seconds, a, b, c, d],
+        ) = (batch, &mut scratch.0);
+        let spare = [&mut a[..], &mut b[..], &mut c[..], &mut d[..]];
         let (numbers, targets) = (&numbers[..], &mut entries[..]);
         match self.tiling().rule.targets {
             TargetRule::Uniform => {}
             TargetRule::Distinct => {
-                for at in vectors {
-                    let [first, second] =
-                        key.mixed([simd::load(simd, &sources[..], at), u32x16::splat(simd, 0)]);
-                    simd::store(first, &mut firsts[..], at);
-                    simd::store(second, &mut seconds[..], at);
-                }
+                rows.spread(simd, *len, [rows_firsts, rows_seconds], [firsts, seconds]);
                 shuffle.at_each(
                     simd,
                     (numbers, *len),
@@ -59,13 +75,13 @@ impl Tile {
                     #[inline(always)]
                     |_| key,
                 );
-                for at in vectors {
+                for at in vectors(*len) {
                     simd::store(remainder(simd::load(simd, targets, at), width), targets, at);
                 }
             }
             TargetRule::InOrder => targets[..*len].copy_from_slice(&numbers[..*len]),
             TargetRule::Diagonal => {
-                for at in vectors {
+                for at in vectors(*len) {
                     simd::store(simd::load(simd, &sources[..], at) - self.targets.start, targets, at);
                 }
             }

@@ -10,9 +10,10 @@ use ranvier_model::{Network, Overlap, Projection};
 use super::rule::{LengthRule, RuleDescriptor};
 use crate::bands::Bands;
 use crate::constants::{
-    CHEAP_WIDTH, LARGEST_GROUP, LEAST_MEAN_ROW, MOST_MEAN_BAND, MOST_NEURONS, MOST_SYNAPSES, NARROWEST_TILE,
-    SMALL_INDEX, WANTED_MEAN_BAND, WANTED_MEAN_ROW,
+    LARGEST_GROUP, LEAST_MEAN_ROW, MOST_MEAN_BAND, MOST_NEURONS, MOST_SYNAPSES, NARROWEST_TILE, SMALL_INDEX,
+    WANTED_MEAN_ROW,
 };
+use crate::old::Numerics;
 
 /// It is the same for all pairs of populations that one rule joins.
 #[derive(Clone)]
@@ -31,8 +32,7 @@ pub struct Tiling {
     pub width: u32,
     /// The bands of delays.
     pub bands: Bands,
-    /// Whether it is wired as earlier numerics did, and so can only be listed.
-    pub(crate) is_old: bool,
+    pub(crate) numerics: &'static Numerics,
 }
 
 impl Tiling {
@@ -45,12 +45,8 @@ impl Tiling {
         let widest = f64::from(MOST_NEURONS) * f64::from(targets) / f64::from(ends.targets.spread);
         let mean_indegree = network.synapses_of_rule(projection) / f64::from(targets);
         let density = mean_indegree / f64::from(sources);
-        let is_old = projection.old_numerics.is_some();
-        let narrowest = if is_old {
-            NARROWEST_TILE
-        } else {
-            (WANTED_MEAN_ROW / density).clamp(NARROWEST_TILE, CHEAP_WIDTH)
-        };
+        let numerics = Numerics::of(projection);
+        let narrowest = (WANTED_MEAN_ROW / density).clamp(NARROWEST_TILE, numerics.cheap_width);
         let width_for = |mean_row: f64| {
             let width = (mean_row / density).min(widest).max(narrowest).min(MOST_SYNAPSES / mean_indegree);
             (width as u32).min(MOST_NEURONS).next_power_of_two()
@@ -58,7 +54,7 @@ impl Tiling {
         let whole = || (width_for(LEAST_MEAN_ROW), Bands::whole(network, projection));
         let banded = || {
             let delays = Bands::common_delays(network, projection);
-            let width = width_for(LEAST_MEAN_ROW.max(WANTED_MEAN_BAND * delays));
+            let width = width_for(LEAST_MEAN_ROW.max(numerics.wanted_mean_band * delays));
             let mean_row = density * f64::from(width.min(targets));
             let bands =
                 (mean_row <= MOST_MEAN_BAND * delays).then(|| Bands::split(network, projection, mean_row))?;
@@ -67,7 +63,7 @@ impl Tiling {
         // Bands cut the rows by delay, so the pairs would follow the distribution of the delays.
         let may_split = rule.splits_by_delay() && !projection.value_streams.contains_key("delay");
         let (width, bands) = may_split.then(banded).flatten().unwrap_or_else(whole);
-        Some(Self { rule, sources, targets, overlap: ends.overlap, mean_indegree, width, bands, is_old })
+        Some(Self { rule, sources, targets, overlap: ends.overlap, mean_indegree, width, bands, numerics })
     }
 
     /// Whether drawing one tile takes nearly as long as drawing all, since each source deals its synapses out to them.

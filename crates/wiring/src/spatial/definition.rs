@@ -14,7 +14,6 @@ use super::sampler::{CandidateProcess, Sampler, arrival, time_of};
 use super::values::{Computed, Delay, nearest_step};
 use crate::batch::TileSynapse;
 use crate::entry::{ComputedWeights, TARGET_MASK};
-use crate::old;
 
 struct Candidate {
     target: u32,
@@ -103,7 +102,7 @@ impl Sampler {
         if let CandidateProcess::Bernoulli = self.process {
             let mut next = cell.start;
             loop {
-                let [gap_word, height_word] = old::words(self.is_old, self.key, [source, next]);
+                let [gap_word, height_word] = (self.numerics.words)(self.key, [source, next]);
                 let gap = (exponential(gap_word) * f32::from_bits(self.gap_scales[bin])) as u32;
                 if gap >= cell.end - next {
                     return candidates;
@@ -120,7 +119,7 @@ impl Sampler {
         let (start @ [a, b], mut height) =
             (self.key.child(Purpose::Counts, 0).words([source, cell.start]), 0.0);
         for drawn in 0.. {
-            let [wait_word, word] = old::words(self.is_old, self.key, [a, b.wrapping_add(drawn)]);
+            let [wait_word, word] = (self.numerics.words)(self.key, [a, b.wrapping_add(drawn)]);
             let product = u64::from(word) * cell.len() as u64;
             let (rate, place, word) = match self.process {
                 CandidateProcess::Distinct { places, .. } if drawn == places => break,

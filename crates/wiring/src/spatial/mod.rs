@@ -41,7 +41,7 @@ use self::sampler::Sampler;
 use self::thinning::{Candidates, Thresholds};
 use self::thresholds::SourceThresholds;
 use self::values::{SynapseValues, ValuesScratch};
-use crate::batch::{BATCH, SynapseBatch};
+use crate::batch::{BATCH, Detail, SynapseBatch};
 
 /// A patch knows for each of about this many equal parts of the sources whether any of them can reach it.
 const SOURCE_PARTS: u32 = 512;
@@ -154,7 +154,7 @@ impl Patch {
                     let places = simd::load(simd, &candidates.columns.targets[..], at) - self.cells.targets.start;
                     simd::store(simd::load(simd, &batch.entries[..], at) | places, &mut batch.entries[..], at);
                 }
-                batch.retain(simd, #[inline(always)] |_, at| candidates.are_kept(simd, at));
+                batch.retain(simd, Detail::Synapses, #[inline(always)] |_, at| candidates.are_kept(simd, at));
             });
             for (slot, step) in batch.sources[..batch.len].iter_mut().zip(&mut batch.steps[..]) {
                 (*slot, *step) = (sources[*slot as usize], *step + steps[*slot as usize]);

@@ -11,7 +11,6 @@ use ranvier_simd::{self as simd, LANES, WIDE, dispatch};
 use super::cells::Leaves;
 use super::sampler::{CandidateProcess, Sampler};
 use crate::batch::{BATCH, BatchColumn, column};
-use crate::old;
 
 /// A row goes on a little past the highest candidate that can be kept, whatever the rounding.
 pub const OVERSHOOT: f32 = 1.0 + 1e-5;
@@ -133,14 +132,8 @@ impl Sampler {
             targets: waits,
             ..
         } = rows;
+        (self.numerics.words_of_each)(self.level, key, [a, b], [waits, words], len);
         rows.len = dispatch!(self.level, simd => {
-            // One loop would be a long chain, in which each operation waits for the last.
-            for at in (0..len).step_by(LANES) {
-                let counters = [simd::load(simd, &a[..], at), simd::load(simd, &b[..], at)];
-                let [wait_word, word] = old::words_of_each(self.is_old, key, counters);
-                simd::store(wait_word, &mut waits[..], at);
-                simd::store(word, &mut words[..], at);
-            }
             for at in (0..len).step_by(LANES) {
                 simd::store(exponential(simd::load(simd, &waits[..], at)).bitcast(), &mut waits[..], at);
             }

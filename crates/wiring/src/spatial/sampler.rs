@@ -5,6 +5,7 @@ use ranvier_model::{Degree, Network, Positions, Projection, SpatialRule, View};
 use ranvier_random::{FeistelPermutation, Key, Purpose};
 
 use crate::constants::{CELLS_IN_REACH, LARGEST_CELL, LEAST_NEAREST_ROW, SMALLEST_PERMUTATION};
+use crate::old::Numerics;
 
 /// All that decides which pairs of two populations a spatial rule joins.
 pub struct Sampler {
@@ -19,8 +20,7 @@ pub struct Sampler {
     pub cell_size: u32,
     pub process: CandidateProcess,
     pub key: Key,
-    /// Whether it is wired as earlier numerics did.
-    pub is_old: bool,
+    pub numerics: &'static Numerics,
     /// For each bin of the profile, the bits of its envelope...
     pub bounds: Vec<u32>,
     /// ...and of `-1 / ln(1 - envelope)`, which turns an exponential number into a geometric one.
@@ -85,7 +85,7 @@ impl Sampler {
             bars_autapses: projection.source == projection.target && !projection.allow_autapses,
             cell_size,
             process,
-            is_old: projection.old_numerics.is_some(),
+            numerics: Numerics::of(projection),
             key: of_populations(projection.key(seed), projection),
             bounds: envelope.iter().map(|bound| bound.to_bits()).collect(),
             gap_scales: envelope

@@ -12,7 +12,7 @@ use super::thinning::Candidates;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::SynapseBatch;
 use crate::entry::{ComputedWeights, TARGET_MASK};
-use crate::old;
+use crate::old::Numerics;
 use crate::value_keys::ValueKeys;
 
 /// How the synapses of a spatial projection get their weights and delays.
@@ -20,7 +20,7 @@ pub struct SynapseValues {
     level: Level,
     key: Key,
     own_keys: ValueKeys,
-    is_old: bool,
+    numerics: &'static Numerics,
     /// With what brings its results between -1 and 1. Without it, the weight is in the entry's random bits.
     pub weight: Option<(Computed, f64)>,
     pub delay: Delay,
@@ -51,7 +51,7 @@ enum Draw {
 
 #[derive(Default)]
 pub struct ValuesScratch {
-    draws: [Draws; 2],
+    draws: Draws,
     results: Vec<f64>,
 }
 
@@ -64,7 +64,7 @@ impl SynapseValues {
                 in_ms: Computed::new(formula, &projection.delay_ms).into(),
                 steps_a_ms: 1.0 / network.dt_ms,
             },
-            None => Delay::Drawn(DelaySampler::new(projection.delay_ms, network.dt_ms, steps).into()),
+            None => Delay::Drawn(DelaySampler::new(network, projection, steps).into()),
         };
         let weight = sampler.rule.weight.as_ref().zip(ComputedWeights::of(projection));
         let weight =
@@ -74,7 +74,7 @@ impl SynapseValues {
             level: sampler.level,
             key: sampler.key.child(Purpose::Synapses, 0),
             own_keys,
-            is_old: sampler.is_old,
+            numerics: sampler.numerics,
             weight,
             delay,
         }
@@ -83,38 +83,42 @@ impl SynapseValues {
     /// The two random words of a synapse's `counter`: one for its weight, and one for its delay.
     #[inline(always)]
     pub fn words(&self, counter: [u32; 2]) -> [u32; 2] {
-        self.own_keys.words(old::words(self.is_old, self.key, counter))
+        self.own_keys.words((self.numerics.words)(self.key, counter))
     }
 
     /// Fills a `batch` with the delay of each candidate as its step, and its weight.
     pub fn draw(&self, candidates: &mut Candidates, scratch: &mut ValuesScratch, batch: &mut SynapseBatch) {
-        let (ValuesScratch { draws: [weight_draws, delay_draws], results }, level) = (scratch, self.level);
+        let (ValuesScratch { draws, results }, level) = (scratch, self.level);
         let (len, Candidates { columns, offsets, .. }) = (candidates.columns.len, candidates);
         batch.len = len;
+        (self.numerics.words_of_each)(
+            level,
+            self.key,
+            columns.counters.each_ref(),
+            batch.words.each_mut(),
+            len,
+        );
         dispatch!(level, simd => {
             for at in (0..len).step_by(LANES) {
-                let [a, b] = &columns.counters;
-                let counters = [simd::load(simd, &a[..], at), simd::load(simd, &b[..], at)];
-                let [weights, delays] = self.own_keys.words(old::words_of_each(self.is_old, self.key, counters));
+                let words = [simd::load(simd, &batch.words[0][..], at), simd::load(simd, &batch.words[1][..], at)];
+                let [weights, delays] = self.own_keys.words(words);
                 simd::store(weights & !TARGET_MASK, &mut batch.entries[..], at);
-                if self.weight.is_some() {
-                    weight_draws.set(at, weights);
-                }
-                delay_draws.set(at, delays);
+                simd::store(weights, &mut batch.words[0][..], at);
+                simd::store(delays, &mut batch.words[1][..], at);
             }
             match &self.delay {
                 Delay::Constant(steps) => batch.steps[..len].fill(*steps),
                 Delay::Drawn(sampler) => {
                     batch.steps[..len.next_multiple_of(LANES)].fill(0);
-                    sampler.add_each(simd, delay_draws, len, &mut batch.steps[..]);
+                    sampler.add_each(simd, draws, batch);
                 }
                 Delay::Computed { in_ms, steps_a_ms } => {
-                    in_ms.evaluate(simd, delay_draws, len, offsets, results);
+                    in_ms.evaluate(simd, &batch.words[1][..len.next_multiple_of(LANES)], draws, offsets, results);
                     batch.steps.iter_mut().zip(&*results).for_each(|(step, &ms)| *step = nearest_step(in_ms.held(ms), *steps_a_ms));
                 }
             }
             if let Some((weight, to_unit)) = &self.weight {
-                weight.evaluate(simd, weight_draws, len, offsets, results);
+                weight.evaluate(simd, &batch.words[0][..len.next_multiple_of(LANES)], draws, offsets, results);
                 for (entry, &result) in batch.entries.iter_mut().zip(&*results) {
                     *entry = ComputedWeights::entry(weight.held(result) * to_unit);
                 }
@@ -171,25 +175,30 @@ impl Computed {
     fn evaluate<S: Simd>(
         &self,
         simd: S,
+        words: &[u32],
         draws: &mut Draws,
-        len: usize,
         offsets: &mut Offsets,
         results: &mut Vec<f64>,
     ) {
-        offsets.draws.resize(len.next_multiple_of(LANES), 0.0);
+        offsets.draws.resize(words.len(), 0.0);
         match &self.draw {
             Draw::Constant(constant) => offsets.draws.fill(*constant),
-            Draw::Drawn { inverse_cdf, unit } => inverse_cdf.draw_each(
-                simd,
-                draws,
-                len,
-                #[inline(always)]
-                |at, numbers| {
-                    for (draw, number) in offsets.draws[at..at + LANES].iter_mut().zip(numbers.to_array()) {
-                        *draw = (inverse_cdf.origin as f64 + f64::from(number)) * unit;
-                    }
-                },
-            ),
+            Draw::Drawn { inverse_cdf, unit } => {
+                let (words, origin, unit) =
+                    ((words.as_chunks().0, std::convert::identity), inverse_cdf.origin as f64, *unit);
+                inverse_cdf.draw_each(
+                    simd,
+                    draws,
+                    words,
+                    offsets.draws.as_chunks_mut::<LANES>().0,
+                    #[inline(always)]
+                    |draws, numbers| {
+                        for (draw, number) in draws.iter_mut().zip(numbers.to_array()) {
+                            *draw = (origin + f64::from(number)) * unit;
+                        }
+                    },
+                );
+            }
         }
         offsets.evaluate(simd.level(), &self.formula, results);
     }

@@ -17,7 +17,7 @@ use ranvier_simd::{self as simd, LANES, dispatch};
 use crate::batch::{BATCH, RowBatch, column};
 use crate::constants::{BAND_SHIFT, TILE_SHORTFALL};
 use crate::drawn::Tiling;
-use crate::old;
+use crate::old::Numerics;
 
 /// Far more than rounding can change a probability by.
 const ROUNDING: f64 = 1e-9;
@@ -29,22 +29,27 @@ pub struct LengthTables {
     shares: Vec<f64>,
     /// The mean of a tile's total, before it is topped up.
     mean_total: f64,
-    is_old: bool,
+    numerics: &'static Numerics,
 }
 
 impl LengthTables {
     /// For tiles with about `expected` synapses, of which each band has its share.
     pub fn poisson(expected: f64, tiling: &Tiling) -> Self {
-        let (&Tiling { sources, is_old, .. }, shares) = (tiling, &tiling.bands.shares);
+        let (&Tiling { sources, numerics, .. }, shares) = (tiling, &tiling.bands.shares);
         let mean_total = (expected - TILE_SHORTFALL * expected.sqrt()).max(0.0);
         let pmfs: Vec<_> =
             shares.iter().map(|share| Pmf::poisson(mean_total * share / f64::from(sources))).collect();
-        Self { alias: Alias::new(&pmfs), shares: shares.to_vec(), mean_total, is_old }
+        Self { alias: Alias::new(&pmfs), shares: shares.to_vec(), mean_total, numerics }
     }
 
-    pub fn binomial(targets: u32, p: f64, &Tiling { sources, is_old, .. }: &Tiling) -> Self {
+    pub fn binomial(targets: u32, p: f64, &Tiling { sources, numerics, .. }: &Tiling) -> Self {
         let mean_total = p * f64::from(targets) * f64::from(sources);
-        Self { alias: Alias::new(&[Pmf::binomial(targets.into(), p)]), shares: vec![1.0], mean_total, is_old }
+        Self {
+            alias: Alias::new(&[Pmf::binomial(targets.into(), p)]),
+            shares: vec![1.0],
+            mean_total,
+            numerics,
+        }
     }
 }
 
@@ -106,7 +111,7 @@ impl HashedLengths {
 
     /// The length of one row.
     pub fn of(&self, source: u32, band: u32) -> u32 {
-        let [word, mark] = old::words(self.tables.is_old, self.key, [source, band]);
+        let [word, mark] = (self.tables.numerics.words)(self.key, [source, band]);
         self.tables.alias.count(band, word) + self.count_arrivals([source, band, mark])
     }
 
@@ -165,7 +170,7 @@ impl HashedLengths {
     #[inline(always)]
     fn later_word(&self, source: u32, band: u32, index: u32) -> u32 {
         // The counter of a row's first two words has no bit set beyond those of a band.
-        old::words(self.tables.is_old, self.key, [source, 1 << 31 | band << BAND_SHIFT | index])[0]
+        (self.tables.numerics.words)(self.key, [source, 1 << 31 | band << BAND_SHIFT | index])[0]
     }
 
     /// The moments, through `until`, at which the top-up adds to the row with this source, band and mark.
@@ -184,17 +189,8 @@ impl HashedLengths {
     /// of each row that may have an arrival by `until`.
     fn scan_rows(&self, level: Level, sources: u32, until: f64) -> (u64, Vec<[u32; 3]>) {
         let (mut total, mut early_rows, mut lengths) = (0, Vec::new(), column());
-        if self.tables.is_old {
-            for (band, last_mark) in
-                (0..).zip(self.tables.shares.iter().map(|share| last_mark(share * until)))
-            {
-                for source in 0..sources {
-                    let [word, mark] = old::words(true, self.key, [source, band]);
-                    total += u64::from(self.tables.alias.count(band, word));
-                    early_rows.extend((mark <= last_mark).then_some([source, band, mark]));
-                }
-            }
-            return (total, early_rows);
+        if !self.tables.numerics.has_kernels {
+            return self.scan_defined_rows(sources, until);
         }
         dispatch!(level, simd => for (band, share) in (0..).zip(&self.tables.shares) {
             let (last_mark, bands) = (last_mark(share * until), u32x16::splat(simd, band));
@@ -212,6 +208,19 @@ impl HashedLengths {
                 total += u64::from(lengths[..len].iter().sum::<u32>());
             }
         });
+        (total, early_rows)
+    }
+
+    /// The same, one row at a time.
+    fn scan_defined_rows(&self, sources: u32, until: f64) -> (u64, Vec<[u32; 3]>) {
+        let (mut total, mut early_rows) = (0, Vec::new());
+        for (band, last_mark) in (0..).zip(self.tables.shares.iter().map(|share| last_mark(share * until))) {
+            for source in 0..sources {
+                let [word, mark] = (self.tables.numerics.words)(self.key, [source, band]);
+                total += u64::from(self.tables.alias.count(band, word));
+                early_rows.extend((mark <= last_mark).then_some([source, band, mark]));
+            }
+        }
         (total, early_rows)
     }
 }

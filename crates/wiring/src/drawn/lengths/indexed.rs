@@ -7,7 +7,7 @@ use fearless_simd::{Level, u32x16};
 use ranvier_random::{Alias, Key, MultinomialSplitter, Pmf, Purpose, below};
 use ranvier_simd::{self as simd, LANES, dispatch};
 
-use crate::constants::{MOST_DEALT_SINGLY, STRIP, STRIP_SHORTFALL};
+use crate::constants::{STRIP, STRIP_SHORTFALL};
 use crate::drawn::{Executor, Task, Tiling};
 use crate::row_index::RowIndex;
 
@@ -83,7 +83,7 @@ pub fn per_source(
 ) -> Vec<RowIndex> {
     // For each tile, those of some sources that have synapses there, and how many.
     let rows_of = |sources: Range<u32>| {
-        if allow_multapses && !tiling.is_old && outdegree <= MOST_DEALT_SINGLY * tiling.all().end.ilog2() {
+        if allow_multapses && outdegree <= tiling.numerics.most_dealt_singly * tiling.all().end.ilog2() {
             return deal_singly(level, key.child(Purpose::Counts, 0), tiling, &tiles, outdegree, sources);
         }
         let mut rows = vec![Vec::new(); tiles.len()];

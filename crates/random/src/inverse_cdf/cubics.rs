@@ -1,25 +1,24 @@
 //! Any continuous distribution at the price of one cubic.
 //!
 //! A quantile function is steep at its ends, so each half is cut into 16 segments that halve in width toward
-//! the tail. Those are the octaves of a float, so converting a random word to a float finds its segment:
+//! the tail. Those are the octaves of a float, so converting the word's distance from that end to a float finds its segment:
 //!
 //! ```text
-//! the word:   [ lower or upper half : 1 ][ distance from the tail's end : 31 ]
+//! folded:     [ lower or upper half : 1 ][ distance from the tail's end : 31 ]
 //! the float of that distance:            [ 0 ][ exponent : 8 ][ mantissa : 23 ]
 //!                                             its low 4 bits   the place within
 //!                                             are the segment  the segment
 //! ```
-//!
-//! The multiply-adds are fused. IEEE 754 defines their one rounding, so the bits are the same on every CPU.
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
-use ranvier_simd::{Aligned, LANES, Table};
+use ranvier_simd::{LANES, Table};
 
+use super::Stage;
 use crate::{Distribution, Family, Value};
 
 /// The float at which the outermost segment starts; the innermost ends at 2.
-const FLOOR: f32 = 1.0 / 32768.0;
+pub const FLOOR: f32 = 1.0 / 32768.0;
 /// Takes 31 random bits to just under `2 - FLOOR`.
 const STRETCH: f32 = (2.0 - FLOOR - 1.0 / 4_194_304.0) / 2_147_483_648.0;
 /// Where each cubic meets the true function: the Chebyshev nodes of -0.5..0.5.
@@ -33,7 +32,7 @@ const EXP2: [f32; 6] =
 const LEAST_EXPONENT: f32 = -32.0;
 
 /// Whether a family's quantiles are too steep for cubics, which then follow their logarithm.
-fn is_steep(family: Family) -> bool {
+pub fn is_steep(family: Family) -> bool {
     match family {
         Family::Lognormal { std, .. } => std > 0.5,
         Family::Gamma { shape, .. } => shape < 1.0,
@@ -41,16 +40,13 @@ fn is_steep(family: Family) -> bool {
     }
 }
 
-/// A quantile function, in some unit and from some origin.
-pub struct InverseCdf {
+pub struct Cubics {
     /// Each segment's coefficients, from the constant up.
     cubics: Table,
     /// Set if the cubics give a binary logarithm.
     exponential: Option<Exponential>,
-    least: f32,
-    most: f32,
-    /// A whole number near the median, which is left out so that a narrow distribution keeps its digits.
-    pub origin: i64,
+    /// If not, words come folded already.
+    pub folds: bool,
 }
 
 /// The result is `sign * 2^height + shift`, where the height is what the cubics give.
@@ -61,34 +57,15 @@ struct Exponential {
     shift: f32,
 }
 
-impl InverseCdf {
-    /// Results stay between the quantiles of this probability and its complement: 5.3 sigma of a normal.
-    pub const RAREST: f64 = 1.0 / (1 << 24) as f64;
-
-    /// The probability of a quarter of the outermost segment.
-    pub const QUARTER: f64 = FLOOR as f64 / 16.0;
-
-    /// Approximates `value` in multiples of `unit`.
-    pub fn new(value: &Value, unit: f64) -> Self {
-        Self::with_tail(value, unit, None)
-    }
-
-    /// The same for a steep distribution, of which only the middles of shares of [`Self::QUARTER`] will be drawn. The four
-    /// that lie farthest from its offset give the values in `tail` instead, the outermost first.
-    pub fn with_tail(value: &Value, unit: f64, tail: Option<[f64; 4]>) -> Self {
-        // Cubics cannot follow the corner that clipping makes. They ignore it, and their results are clamped.
-        let (smooth, quantile) = (value.unclipped(), |p| value.quantile(p) / unit);
-        let extremes = [Self::RAREST, 1.0 - Self::RAREST].map(quantile);
-        let steep = match smooth {
-            Value::Drawn(distribution) if is_steep(distribution.family) => Some(distribution),
-            _ => None,
-        };
-        let origin = match steep {
-            // Weights that are clipped at 0 have to come out as exactly that.
-            _ if *value != smooth && extremes.contains(&0.0) => 0.0,
-            Some(distribution) => (distribution.offset / unit).round(),
-            None => quantile(0.5).round(),
-        };
+impl Cubics {
+    /// For a `smooth` distribution, which is also given as `steep` if it is that. In multiples of `unit`, from `origin` on.
+    pub fn new(
+        smooth: &Value,
+        steep: Option<Distribution>,
+        unit: f64,
+        origin: f64,
+        tail: Option<[f64; 4]>,
+    ) -> Self {
         let exponential = steep.map(|Distribution { negative, offset, .. }| Exponential {
             sign: if negative { -1.0 } else { 1.0 },
             shift: (offset / unit - origin) as f32,
@@ -109,14 +86,11 @@ impl InverseCdf {
             let heights = tail.map(|draw| libm::log2((draw - offset).abs() / unit));
             cubics[if negative { 0 } else { 16 }] = cubic_through(QUARTERS, heights);
         }
-        // Rounded inward, so that no result passes a bound of the distribution.
-        let [least, most] = extremes.map(|extreme| (extreme - origin) as f32);
-        let (least, most) = if least < most { (least.next_up(), most.next_down()) } else { (least, most) };
-        Self { cubics: Table::new(cubics), exponential, least, most, origin: origin as i64 }
+        Self { cubics: Table::new(cubics), exponential, folds: true }
     }
 
-    /// The draw that a random word stands for, counted from [`Self::origin`].
-    pub fn draw(&self, word: u32) -> f32 {
+    pub fn at(&self, word: u32) -> f32 {
+        let word = if self.folds { word ^ (word >> 31).wrapping_sub(1) ^ (word & 1 << 31) } else { word };
         let depth = ((word & 0x7fff_ffff) as f32).mul_add(STRETCH, FLOOR).to_bits();
         let [constant, linear, square, cube] = self.cubics.row((word >> 31) * 16 + (depth >> 23) % 16);
         let t = f32::from_bits(depth & 0x007f_ffff | 1f32.to_bits()) - 1.5;
@@ -128,26 +102,25 @@ impl InverseCdf {
             let rest = EXP2[..5].iter().rfold(EXP2[5], |sum, coefficient| sum * t + coefficient);
             height = f32::from_bits(rest.to_bits().wrapping_add_signed(whole << 23)) * sign + shift;
         }
-        height.max(self.least).min(self.most)
+        height
     }
 
-    /// The same, counted from 0 and rounded to a whole unit.
-    pub fn draw_whole(&self, word: u32) -> i64 {
-        self.origin + self.draw(word).round_ties_even() as i64
-    }
-
-    /// [`Self::draw`] for the first `len` words of `draws`. Hands `take` each vector of results, and where it starts.
     #[inline(always)]
-    pub fn draw_each<S: Simd>(
+    pub fn at_each<S: Simd>(
         &self,
-        simd: S,
-        draws: &mut Draws,
-        len: usize,
-        mut take: impl FnMut(usize, f32x16<S>),
+        (words, prepare): (&[[u32; LANES]], impl Fn(&[u32; LANES]) -> u32x16<S>),
+        (simd, stages): (S, &mut [Stage]),
     ) {
-        let vectors = len.div_ceil(LANES).min(Draws::VECTORS);
-        for (numbers, segments) in draws.numbers[..vectors].iter_mut().zip(&*draws.segments) {
-            let [constant, linear, square, cube] = self.cubics.rows(simd, segments);
+        for ([within, segments], words) in stages.iter_mut().zip(words) {
+            let words = prepare(words);
+            let words = if self.folds { words ^ (((words >> 31) - 1) | 1 << 31) } else { words };
+            let depth: f32x16<S> = (words & 0x7fff_ffff).cast_signed().to_float();
+            let depth = depth.mul_add_precise(STRETCH, FLOOR).bitcast::<u32x16<S>>();
+            *segments = bytemuck::cast(Table::places(((words >> 27) & 16) | ((depth >> 23) & 15)));
+            *within = (((depth & 0x007f_ffff) | 1f32.to_bits()).bitcast::<f32x16<S>>() - 1.5).to_array();
+        }
+        for [numbers, segments] in &mut *stages {
+            let [constant, linear, square, cube] = self.cubics.rows(simd, bytemuck::cast_ref(segments));
             let t = f32x16::load_array(simd, *numbers);
             *numbers = cube
                 .mul_add_precise(t, square)
@@ -155,49 +128,11 @@ impl InverseCdf {
                 .mul_add_precise(t, constant)
                 .to_array();
         }
-        if let Some(Exponential { sign, shift }) = self.exponential {
-            for numbers in &mut draws.numbers[..vectors] {
-                *numbers =
-                    (exp2(f32x16::load_array(simd, *numbers).max(LEAST_EXPONENT)) * sign + shift).to_array();
-            }
+        let Some(Exponential { sign, shift }) = self.exponential else { return };
+        for [numbers, _] in stages {
+            *numbers =
+                (exp2(f32x16::load_array(simd, *numbers).max(LEAST_EXPONENT)) * sign + shift).to_array();
         }
-        let (least, most) = (self.least, self.most);
-        for (vector, numbers) in draws.numbers[..vectors].iter().enumerate() {
-            take(vector * LANES, f32x16::load_array(simd, *numbers).max(least).min(most));
-        }
-    }
-}
-
-/// Random words on their way through an [`InverseCdf`].
-///
-/// A draw is a long chain of operations, each of which waits for the last, and a core can look only so far ahead
-/// for other work. So a batch goes through the chain in short stages.
-pub struct Draws {
-    segments: Aligned<[[u32; LANES]; Self::VECTORS]>,
-    /// First each word's place within its segment, and then the height there.
-    numbers: Aligned<[[f32; LANES]; Self::VECTORS]>,
-}
-
-impl Default for Draws {
-    fn default() -> Self {
-        Self { segments: Aligned([[0; _]; _]), numbers: Aligned([[0.0; _]; _]) }
-    }
-}
-
-impl Draws {
-    /// The most words that it holds.
-    pub const ROOM: usize = 512;
-    const VECTORS: usize = Self::ROOM / LANES;
-
-    /// Sets the words from `at` on, which is a multiple of [`LANES`].
-    #[inline(always)]
-    pub fn set<S: Simd>(&mut self, at: usize, words: u32x16<S>) {
-        let depth: f32x16<S> = (words & 0x7fff_ffff).cast_signed().to_float();
-        let depth = depth.mul_add_precise(STRETCH, FLOOR).bitcast::<u32x16<S>>();
-        let vector = at / LANES % Self::VECTORS;
-        self.segments[vector] = Table::places(((words >> 27) & 16) | ((depth >> 23) & 15));
-        self.numbers[vector] =
-            (((depth & 0x007f_ffff) | 1f32.to_bits()).bitcast::<f32x16<S>>() - 1.5).to_array();
     }
 }
 
