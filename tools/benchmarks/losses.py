@@ -2,6 +2,7 @@
 
     python -m tools.benchmarks.losses MODEL --duration 5000 --machines 4 --kill-at 20
     python -m tools.benchmarks.losses MODEL --duration 20000 --machines 16 --kill-every 30 --back-after 3
+    python -m tools.benchmarks.losses MODEL --duration 2000 --machines 8 --window 2000 --kill-in-save
 
 It makes an undisturbed run and one with losses, and compares their times, spikes and weights.
 Other options go to `ranvier run`.
@@ -19,10 +20,12 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 ROOT = Path(__file__).parents[2]
 RANVIER = os.environ.get("RANVIER", str(ROOT / "target/release/ranvier"))
+# All machines have read an epoch's record after this time.
+NEWS_S = 0.1
 
 
 @dataclass
@@ -37,12 +40,23 @@ def output(*words: str) -> str:
     return subprocess.run([RANVIER, *words], capture_output=True, text=True, check=False).stdout
 
 
+def costs(commit: dict[str, Any]) -> str:
+    """What a step of a window took the ranks, and the longest build in it."""
+    timing, steps = commit["timing"], commit["state"]["end"] - commit["start"]
+    busy_us = [(a + b) / steps for a, b in zip(timing["update_us"], timing["deliver_us"], strict=True)]
+    build_s = max(timing.get("build_us", [0])) / 1e6
+    return (
+        f"a step is {sum(busy_us):.0f} us of work, {max(busy_us):.0f} on one rank; built in {build_s:.1f} s"
+    )
+
+
 def history(store: Path, began_s: float) -> Iterator[tuple[float, str]]:
     """The log's epochs and commits, each with its time since the launch."""
     for path in sorted(store.glob("log/*.json")):
         record = json.loads(path.read_text())["body"]["record"]
         if commit := record.get("commit"):
-            yield commit["timing"]["unix_ms"] / 1000 - began_s, f"step {commit['state']['end']} is committed"
+            text = f"step {commit['state']['end']} is committed; {costs(commit)}"
+            yield commit["timing"]["unix_ms"] / 1000 - began_s, text
         elif (epoch := record.get("epoch")) and epoch["members"]:
             details = epoch["plan"]
             kind = "a handover" if "handover" in epoch else "from the last commit"
@@ -62,15 +76,18 @@ def follow(messages: IO[bytes], began_s: float, progress: list[tuple[float, floa
 
 
 def standstill(progress: list[tuple[float, float]], killed_s: float, epochs_s: list[float]) -> str:
-    """Word of the last steps before a kill may come until the next epoch begins."""
+    """Word of the last steps before a kill may come until the next epoch has begun."""
     epoch_s = min((at_s for at_s in epochs_s if at_s > killed_s), default=killed_s)
-    reached_ms = max((time_ms for at_s, time_ms in progress if at_s < epoch_s), default=0)
+    first_word_s = min((at_s for at_s, _ in progress if at_s > epoch_s + NEWS_S), default=epoch_s)
+    reached_ms = max((time_ms for at_s, time_ms in progress if at_s <= first_word_s), default=0)
     passed_s = min((at_s for at_s, time_ms in progress if time_ms > reached_ms), default=None)
     after = "" if passed_s is None else f", and the run is beyond that {passed_s - killed_s:.1f} s later"
     return f"at {reached_ms} ms{after}"
 
 
-def run(args: argparse.Namespace, options: list[str], kills_s: Iterator[float]) -> Result:
+def run(
+    args: argparse.Namespace, options: list[str], kills_s: Iterator[float], kills_in_save: bool
+) -> Result:
     with tempfile.TemporaryDirectory() as folder:
         store, rng = Path(folder, "store"), random.Random(args.victims)
         command = [RANVIER, "run", args.model, "--out", str(store), "--duration", args.duration, *options]
@@ -91,6 +108,8 @@ def run(args: argparse.Namespace, options: list[str], kills_s: Iterator[float]) 
                 now_s = time.time() - began_s
                 if now_s > args.give_up_after:
                     raise SystemExit(f"not finished after {now_s:.0f} s: {output('status', str(store))}")
+                if kills_in_save and not killed and any(store.glob("state/*/*")):
+                    next_kill_s = now_s
                 if next_kill_s is not None and now_s >= next_kill_s:
                     victim = machines.pop(rng.randrange(len(machines)))
                     victim.kill()
@@ -127,15 +146,16 @@ def main() -> None:
     parser.add_argument("--spares", type=int, default=0)
     parser.add_argument("--kill-at", type=float, nargs="*", default=[], metavar="S")
     parser.add_argument("--kill-every", type=float, metavar="S")
+    parser.add_argument("--kill-in-save", action="store_true", help="once the first state is being written")
     parser.add_argument("--back-after", type=float, default=float("inf"), metavar="S")
     parser.add_argument("--victims", type=int, default=0, metavar="SEED")
     parser.add_argument("--give-up-after", type=float, default=600, metavar="S")
     args, options = parser.parse_known_args()
     kills_s = itertools.count(args.kill_every, args.kill_every) if args.kill_every else iter(args.kill_at)
     print("undisturbed")
-    calm = run(args, options, iter([]))
+    calm = run(args, options, iter([]), kills_in_save=False)
     print("with losses")
-    rough = run(args, options, kills_s)
+    rough = run(args, options, kills_s, args.kill_in_save)
     if calm.digests != rough.digests:
         raise SystemExit(f"THE DIGESTS DIFFER: {calm.digests} and {rough.digests}")
     speed = calm.took_s / rough.took_s

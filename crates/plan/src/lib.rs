@@ -33,6 +33,7 @@ mod plan;
 mod routes;
 mod search;
 mod transfer;
+mod vacancy;
 
 pub use balance::{Balancer, Measured, ProposedPlan};
 pub use cost::{Carrier, Costs, MeasuredWaits};

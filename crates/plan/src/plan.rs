@@ -11,6 +11,7 @@ use crate::graph::PopulationGraph;
 use crate::placement::{Layout, Line, Ownership, Segment, grouping};
 use crate::routes::Scheme;
 use crate::search::Search;
+use crate::vacancy::Vacancy;
 use crate::{Costs, ExchangeMode, Machine, Memory, Options, Pattern, Placement, Rank, Routes, Unlimited};
 
 /// Who owns what, and how spikes travel. Its size is of the order of ranks plus populations.
@@ -23,6 +24,9 @@ pub struct Plan {
     pub(crate) costs: Costs,
     pub(crate) layout: Layout,
     scheme: Scheme,
+    /// Those that losses have left since the last plan that was made afresh, the latest last.
+    #[serde(default)]
+    pub(crate) vacancies: Vec<Vacancy>,
 }
 
 /// A plan in figures, for people.
@@ -91,7 +95,13 @@ impl Plan {
         let holds = |layout, machine| {
             let Self { machines, costs, scheme, .. } = &too_large;
             memory.holds(
-                &Self { machines: machines.clone(), costs: costs.clone(), layout, scheme: *scheme },
+                &Self {
+                    machines: machines.clone(),
+                    costs: costs.clone(),
+                    layout,
+                    scheme: *scheme,
+                    vacancies: Vec::new(),
+                },
                 machine,
             )
         };
@@ -101,7 +111,7 @@ impl Plan {
     pub(crate) fn of(forecaster: &Forecaster, layout: Layout, options: &Options) -> Self {
         let &Forecaster { graph, machines, costs, .. } = forecaster;
         let scheme = Scheme::choose(graph, machines, &layout, options);
-        Self { machines: machines.to_vec(), costs: costs.clone(), layout, scheme }
+        Self { machines: machines.to_vec(), costs: costs.clone(), layout, scheme, vacancies: Vec::new() }
     }
 
     /// Adds a machine without neurons after the others, whose ranks and routes stay as they are.

@@ -112,6 +112,12 @@ impl<'a> Balancer<'a> {
                 let (machines, mut held) = last.carried_over(members);
                 if last.layout.groups != groups {
                     held.clear();
+                } else if let Some((layout, vacancies)) = last.with_vacancies_filled(members) {
+                    let forecaster = Forecaster::new(&self.graph, &groups, &machines, &last.costs);
+                    let plan = Plan::of(&forecaster, layout, &self.options).leaving(vacancies);
+                    if memory.fits(&plan) {
+                        return plan;
+                    }
                 }
                 // A run that was on one machine alone knows nothing of the network.
                 let latency_s = if last.machines.len() == 1 { latency_s } else { last.costs.latency_s };
@@ -152,7 +158,8 @@ impl<'a> Balancer<'a> {
         };
         let outlook = Outlook::new(&last.costs, phases);
         let forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
-        forecaster.plan_after_loss(behind.into(), &self.options, memory)
+        let plan = forecaster.plan_after_loss(behind.into(), &self.options, memory)?;
+        Some(plan.leaving(last.vacancies_among(members)))
     }
 
     fn search(

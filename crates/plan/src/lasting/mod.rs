@@ -253,7 +253,7 @@ impl RunForecaster<'_> {
 }
 
 /// What some ascending `segments` leave of a `span`.
-fn gaps<'a>(span: &Range<u32>, segments: impl Iterator<Item = &'a Segment>) -> Vec<Range<u32>> {
+pub(crate) fn gaps<'a>(span: &Range<u32>, segments: impl Iterator<Item = &'a Segment>) -> Vec<Range<u32>> {
     let (mut gaps, mut start) = (Vec::new(), span.start);
     for taken in segments.map(|it| it.span.clone()).chain(Some(span.end..span.end)) {
         gaps.extend(Some(start..taken.start.min(span.end)).filter(|gap| !gap.is_empty()));

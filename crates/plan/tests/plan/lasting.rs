@@ -81,6 +81,26 @@ fn it_does_move_away_from_a_slow_machine_if_the_rest_of_the_run_repays_that() {
 }
 
 #[test]
+fn machines_that_come_after_losses_restore_the_plan_from_before() {
+    let network = learning_network(2, 13, 4);
+    let world = world(&network, 8);
+    let mut plans = vec![world.plan.clone()];
+    for lost in [7, 6] {
+        let last = plans.last().unwrap();
+        plans.push(
+            world.balancer.plan_after_loss(&without(last, lost).0, last, 10_000, 90_000, &Unlimited).unwrap(),
+        );
+    }
+    let mut plan = plans.pop().unwrap();
+    while let Some(earlier) = plans.pop() {
+        let mut members = without(&plan, usize::MAX).0;
+        members.push((members[0].0, None));
+        plan = world.balancer.plan_for(&members, Some(&plan), None, &Unlimited);
+        assert!((0..plan.ranks()).all(|rank| plan.owned(&network, rank) == earlier.owned(&network, rank)));
+    }
+}
+
+#[test]
 fn after_a_loss_only_the_lost_neurons_move() {
     let networks = [ordinary_network(1, 1, 0), ordinary_network(4, 20, 0), learning_network(5, 9, 4)];
     let placements = [Placement::Auto, Placement::Area, Placement::Interleaved];
