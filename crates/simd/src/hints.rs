@@ -42,6 +42,40 @@ impl CacheLines {
     }
 }
 
+/// Cache lines that are listed first, and then asked for all at once.
+///
+/// A core goes only some hundred instructions past a line that it waits for. So the fewer lie between two requests, the more
+/// lines are on their way together.
+#[derive(Default)]
+pub struct Burst {
+    /// Addresses, which are never read, and then spare room.
+    lines: Vec<usize>,
+}
+
+impl Burst {
+    /// Asks for the lines that hold the `items` in some `spans`.
+    #[inline(always)]
+    pub fn fetch<T>(&mut self, items: &[T], spans: impl Iterator<Item = Range<usize>>) {
+        // So many are listed at a time, which spares most spans a branch on their length.
+        const GROUP: usize = 8;
+        let mut len = 0;
+        for span in spans {
+            let [start, end] = [span.start, span.end].map(|index| items.as_ptr().wrapping_add(index).addr());
+            let (mut line, mut at) = (start / CACHE_LINE * CACHE_LINE, len);
+            len += (end - line).div_ceil(CACHE_LINE);
+            if self.lines.len() < len + GROUP {
+                self.lines.resize(2 * (len + GROUP), 0);
+            }
+            while at < len {
+                let group: [usize; GROUP] = std::array::from_fn(|nth| line + nth * CACHE_LINE);
+                self.lines[at..at + GROUP].copy_from_slice(&group);
+                (line, at) = (line + GROUP * CACHE_LINE, at + GROUP);
+            }
+        }
+        self.lines[..len].iter().for_each(|&line| prefetch_at::<u8>(std::ptr::without_provenance(line)));
+    }
+}
+
 /// Memory that will be needed soon, to be fetched a little at a time while the core computes something else.
 /// Asked for all at once, it would stall the core just as reading it does.
 #[derive(Clone, Default)]

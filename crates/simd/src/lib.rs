@@ -3,6 +3,7 @@
 mod dispatch;
 pub mod hints;
 mod spreader;
+mod transpose;
 
 use std::ops::{Deref, DerefMut};
 use std::str::FromStr;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 #[doc(hidden)]
 pub use self::dispatch::once;
 pub use self::spreader::Spreader;
+pub use self::transpose::transposed;
 
 /// Kernels work on this many items at a time.
 pub const LANES: usize = 16;

@@ -37,7 +37,7 @@ use ranvier_model::{ConnectionList, Degree, Network, Projection, Rule, SpatialRu
 pub use row_index::RowIndex;
 pub use scale::{FixedPointScale, coarsest_quantum, fixed_point_scale, incoming};
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
-pub use table::SynapseTable;
+pub use table::{SynapseRecords, SynapseTable};
 pub use tails::{share_lost_in_tails, weight_inverse_cdf};
 
 use crate::drawn::RuleDescriptor;

@@ -9,6 +9,7 @@
 //!
 //! Neither order depends on how the targets are cut into tables. Synapses that tie are the same in every respect.
 
+mod records;
 mod sorting;
 
 use std::collections::HashMap;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step, Synapse};
 use ranvier_simd::hints;
 
+pub use self::records::SynapseRecords;
 use self::sorting::SortedRows;
 use crate::listing::Listing;
 use crate::{MOST_NEURONS, RowIndex};
@@ -31,10 +33,8 @@ pub struct SynapseTable {
     pub neurons: Range<NeuronId>,
     /// The shortest delay that the projection can have.
     pub least_delay: Step,
-    /// For each synapse, the place of its target and then, unless the projection has only one delay, by how many steps
-    /// its delay is longer than the shortest. Side by side, they cost a short row one cache line.
-    words: Vec<u16>,
-    has_one_delay: bool,
+    /// By the number of a synapse.
+    pub records: SynapseRecords,
     /// The number of synapses onto the places before each, and then of all.
     onto_earlier: Vec<usize>,
     /// The first source that has a row. The `rows` count from it.
@@ -46,8 +46,8 @@ pub struct SynapseTable {
 }
 
 impl SynapseTable {
-    /// The synapses of a `listing`, and the initial weight of each.
-    pub fn new(listing: &Listing) -> Result<(Self, Vec<f64>), ModelError> {
+    /// The synapses of a `listing`, with so many `values` each. The first is its weight, kept within some `bounds`.
+    pub fn new(listing: &Listing, values: usize, bounds: (f64, f64)) -> Result<Self, ModelError> {
         let (network, neurons) = (listing.network, listing.targets.clone());
         assert!(neurons.len() <= MOST_NEURONS as usize, "a place has 13 bits");
         let projection = &network.projections[listing.index];
@@ -61,19 +61,21 @@ impl SynapseTable {
             network.expected_synapses(projection) * share
         };
         let room = (expected + 6.0 * expected.sqrt()) as usize;
-        let mut rows = SortedRows {
-            words: hints::with_huge_pages(if has_one_delay { room } else { 2 * room }),
-            weights: hints::with_huge_pages(room),
-            indegrees: vec![0; neurons.len()],
-            ..SortedRows::default()
-        };
-        listing.emit_chunks(usize::MAX, &mut |chunk| match has_one_delay {
-            true => rows.append::<1>(chunk, neurons.start, least_delay),
-            false => rows.append::<2>(chunk, neurons.start, least_delay),
+        let mut records = SynapseRecords::new(values, has_one_delay, room);
+        let mut rows = SortedRows { indegrees: vec![0; neurons.len()], ..SortedRows::default() };
+        let bounded = |weight: &f64| weight.clamp(bounds.0, bounds.1);
+        listing.emit_chunks(usize::MAX, &mut |chunk| {
+            if has_one_delay {
+                rows.sort::<1>(chunk, neurons.start, least_delay);
+                records.extend::<1>(rows.words.as_chunks().0, rows.weights.iter().map(bounded));
+            } else {
+                rows.sort::<2>(chunk, neurons.start, least_delay);
+                records.extend::<2>(rows.words.as_chunks().0, rows.weights.iter().map(bounded));
+            }
         })?;
-        let SortedRows { mut words, mut weights, lengths, indegrees, .. } = rows;
-        if weights.len() > u32::MAX as usize {
-            let (number, count, targets) = (projection.number, weights.len(), neurons.len());
+        let SortedRows { lengths, indegrees, .. } = rows;
+        if records.len() > u32::MAX as usize {
+            let (number, count, targets) = (projection.number, records.len(), neurons.len());
             return Err(ModelError::invalid(
                 format!(
                     "projection {number} has {count} synapses with a state onto {targets} neurons, too many for one thread"
@@ -87,13 +89,16 @@ impl SynapseTable {
         let mut rows =
             RowIndex::new(lengths.last().map_or(1, |row| row.0 - first_source + 1), lengths.len() as f64);
         lengths.into_iter().for_each(|(source, len)| rows.extend(source - first_source, &[len]));
-        words.shrink_to(2 * room);
-        weights.shrink_to(room);
-        let last_saved = HashMap::new();
-        Ok((
-            Self { neurons, least_delay, words, has_one_delay, onto_earlier, first_source, rows, last_saved },
-            weights,
-        ))
+        records.shrink_to(room);
+        Ok(Self {
+            neurons,
+            least_delay,
+            records,
+            onto_earlier,
+            first_source,
+            rows,
+            last_saved: HashMap::new(),
+        })
     }
 
     /// The memory that a table takes with so many `synapses` from among so many `sources`, without their state.
@@ -123,19 +128,13 @@ impl SynapseTable {
     /// The place of a synapse's target.
     #[inline(always)]
     pub fn place(&self, synapse: usize) -> usize {
-        self.words[synapse << u32::from(!self.has_one_delay)].into()
-    }
-
-    /// By how many steps a synapse's delay is longer than the shortest.
-    #[inline(always)]
-    pub fn extra_delay(&self, synapse: usize) -> Step {
-        if self.has_one_delay { 0 } else { self.words[2 * synapse + 1].into() }
+        self.records.place(synapse)
     }
 
     /// The delay of the synapse with this number.
     #[inline(always)]
     pub fn delay_steps(&self, synapse: usize) -> Step {
-        self.least_delay + self.extra_delay(synapse)
+        self.least_delay + self.records.extra_delay(synapse)
     }
 
     /// The synapse with this `number`, which is in the row of this `source`.
@@ -143,12 +142,6 @@ impl SynapseTable {
     pub fn synapse(&self, source: NeuronId, number: usize, weight: f64) -> Synapse {
         let target = self.neurons.start + self.place(number) as NeuronId;
         Synapse { source, target, weight, delay_steps: self.delay_steps(number) }
-    }
-
-    /// For each synapse, its place and then its extra delay, or only its place if they all have one delay.
-    #[inline(always)]
-    pub fn words(&self) -> (&[u16], bool) {
-        (&self.words, self.has_one_delay)
     }
 
     /// The places of those of these `neurons` that it has.
@@ -165,17 +158,7 @@ impl SynapseTable {
 
     /// Each source that has any synapses onto some `places`, with the numbers of those.
     pub fn rows_onto(&self, places: Range<usize>) -> impl Iterator<Item = (NeuronId, Range<usize>)> {
-        let rows = self.rows().map(move |(source, all)| {
-            let before = |end: usize| match self.has_one_delay {
-                _ if end == 0 => 0,
-                _ if end == self.neurons.len() => all.len(),
-                true => self.words[all.clone()].partition_point(|&place| usize::from(place) < end),
-                false => {
-                    self.words.as_chunks::<2>().0[all.clone()].partition_point(|it| usize::from(it[0]) < end)
-                }
-            };
-            (source, all.start + before(places.start)..all.start + before(places.end))
-        });
+        let rows = self.rows().map(move |(source, row)| (source, self.records.onto(row, &places)));
         rows.filter(|(_, synapses)| !synapses.is_empty())
     }
 
@@ -183,8 +166,7 @@ impl SynapseTable {
     /// lists of those targets when they are laid end to end.
     #[inline]
     pub fn visit_saved(&self, places: Range<usize>, mut visit: impl FnMut(NeuronId, usize, usize)) {
-        let first = self.onto_earlier[places.start];
-        let mut next = Vec::from_iter(self.onto_earlier[places.clone()].iter().map(|it| (it - first) as u32));
+        let mut next = self.list_starts(&places);
         for (source, synapses) in self.rows_onto(places.clone()) {
             for synapse in synapses {
                 let next = &mut next[self.place(synapse) - places.start];
@@ -194,15 +176,20 @@ impl SynapseTable {
         }
     }
 
-    /// A column with the `values` of the synapses onto some `places`.
-    pub fn save(&mut self, name: &str, values: &[f64], places: Range<usize>) -> StateColumn {
+    /// A column with a `value` of each synapse onto some `places`.
+    pub fn save(
+        &mut self,
+        name: &str,
+        places: Range<usize>,
+        value: impl Fn(&SynapseRecords, usize) -> f64,
+    ) -> StateColumn {
         let len = self.count_onto(&places) * size_of::<f64>();
         let reused = self.last_saved.remove(name).and_then(|last| last.try_into_mut().ok());
         let mut bytes: Vec<u8> = reused.filter(|it| it.len() == len).map_or_else(|| zeros(len), Vec::from);
         let saved = bytes.as_chunks_mut().0;
         self.visit_saved(places.clone(), |_, synapse, position| {
             hints::prefetch(saved, position + VALUES_A_LINE);
-            saved[position] = values[synapse].to_le_bytes()
+            saved[position] = value(&self.records, synapse).to_le_bytes()
         });
         let column = StateColumn::of_lists(name, ElementType::F64, self.indegrees(places), bytes);
         self.last_saved.insert(name.to_owned(), column.values.clone());
@@ -214,18 +201,34 @@ impl SynapseTable {
         self.last_saved.clear();
     }
 
-    /// Sets the `values` of the synapses onto the neurons of `states`, all of which must be its own.
+    /// Has `set` take the value of each synapse onto the neurons of `states`, all of which must be its own.
     /// `None` if they have no column of this `name` that fits.
-    pub fn load(&self, name: &str, values: &mut [f64], states: &NeuronStates) -> Option<()> {
+    pub fn load(
+        &mut self,
+        name: &str,
+        states: &NeuronStates,
+        mut set: impl FnMut(&mut SynapseRecords, usize, f64),
+    ) -> Option<()> {
         let places = self.places_of(&states.neurons);
         let column = states.column(name).filter(|column| column.element == ElementType::F64)?;
         column.list_lengths()?.eq(self.indegrees(places.clone())).then_some(())?;
         let saved = column.values.as_chunks().0;
-        self.visit_saved(places, |_, synapse, position| {
-            hints::prefetch(saved, position + VALUES_A_LINE);
-            values[synapse] = f64::from_le_bytes(saved[position])
-        });
+        let mut next = self.list_starts(&places);
+        for (_, row) in self.rows.rows() {
+            for synapse in self.records.onto(row.start as usize..row.end as usize, &places) {
+                let next = &mut next[self.records.place(synapse) - places.start];
+                hints::prefetch(saved, *next as usize + VALUES_A_LINE);
+                set(&mut self.records, synapse, f64::from_le_bytes(saved[*next as usize]));
+                *next += 1;
+            }
+        }
         Some(())
+    }
+
+    /// Where the saved list of each of some `places` begins, when they are laid end to end.
+    fn list_starts(&self, places: &Range<usize>) -> Vec<u32> {
+        let first = self.onto_earlier[places.start];
+        self.onto_earlier[places.clone()].iter().map(|it| (it - first) as u32).collect()
     }
 
     fn indegrees(&self, places: Range<usize>) -> impl Iterator<Item = u32> {

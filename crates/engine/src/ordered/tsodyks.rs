@@ -24,9 +24,7 @@ pub struct TsodyksInput {
     counts_a_weight: f64,
     table: SynapseTable,
     has_active_pool: bool,
-    /// This, `params` and `resources` have an item for each synapse.
-    weights: Vec<f64>,
-    /// `U`, `tau_rec`, `tau_fac` and `tau_psc`.
+    /// For each synapse, `U`, `tau_rec`, `tau_fac` and `tau_psc`.
     params: Vec<[f64; 4]>,
     resources: ResourceColumns,
     pending: PendingEvents,
@@ -37,14 +35,13 @@ impl TsodyksInput {
     pub const BYTES: usize = size_of::<f64>() + size_of::<[f64; 4]>() + ResourceColumns::BYTES_EACH;
 
     pub fn new(listing: &Listing, distributions: &Tsodyks<Value>) -> Result<Self, ModelError> {
-        let (network, (table, weights)) = (listing.network, SynapseTable::new(listing)?);
-        let projection = &network.projections[listing.index];
-        let (mut params, mut resources) =
-            (Vec::with_capacity(weights.len()), ResourceColumns::with_capacity(weights.len()));
+        let (network, table) = (listing.network, SynapseTable::new(listing, 1, (f64::MIN, f64::MAX))?);
+        let (projection, len) = (&network.projections[listing.index], table.records.len());
+        let (mut params, mut resources) = (Vec::with_capacity(len), ResourceColumns::with_capacity(len));
         let mut numbers = 0..;
         let columns = distributions
             .map(|name, value| draw_parameter(listing, &table, numbers.next().unwrap_or(0), name, value));
-        for own in (0..weights.len()).map(|synapse| columns.map(|_, column| column[synapse])) {
+        for own in (0..len).map(|synapse| columns.map(|_, column| column[synapse])) {
             params.push([own.u_increment, own.tau_rec_ms, own.tau_fac_ms, own.tau_psc_ms]);
             resources.add_initial(&SpikeFactor::Tsodyks(own), 1);
         }
@@ -59,11 +56,10 @@ impl TsodyksInput {
                 &ColumnNames(listing.index).of(""),
                 projection.receptor,
                 listing.scale.quantum(),
-                weights.len(),
+                len,
                 network.delay_steps(projection).end() - table.least_delay,
             ),
             table,
-            weights,
             has_active_pool: distributions.has_active_pool,
             params,
         })
@@ -89,7 +85,7 @@ impl TsodyksInput {
     /// The synapses whose spikes are taken in before `step`, each as often as its source has fired.
     fn reached(&self, step: Step, sources: &RecentSpikes) -> Vec<usize> {
         let fired = step.saturating_sub(self.lookahead);
-        let spikes = (fired > 0 && !self.weights.is_empty()).then(|| sources.of(self.source, fired));
+        let spikes = (fired > 0 && !self.table.records.is_empty()).then(|| sources.of(self.source, fired));
         spikes.into_iter().flatten().flat_map(|spike| self.table.row(spike.neuron)).collect()
     }
 
@@ -97,8 +93,8 @@ impl TsodyksInput {
     fn transmit(&mut self, synapse: usize, step: Step) -> (i64, Step) {
         let params = self.params_of(synapse);
         let factor = self.resources.spike(synapse, &params, step - self.lookahead, self.dt_ms);
-        let count = (self.weights[synapse] * factor * self.counts_a_weight) as i64;
-        (Weights::line(self.table.place(synapse) as u32, count), self.table.extra_delay(synapse))
+        let count = (self.table.records.value(synapse, 0) * factor * self.counts_a_weight) as i64;
+        (Weights::line(self.table.place(synapse) as u32, count), self.table.records.extra_delay(synapse))
     }
 
     /// What so many `synapses` onto so many `targets` take in a checkpoint, without their pending events.
@@ -144,8 +140,9 @@ impl OrderedInput for TsodyksInput {
     fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn> {
         let places = self.table.places_of(neurons);
         let columns = ResourceColumns::NAMES.iter().zip(&self.resources.values);
-        let columns =
-            columns.map(|(name, values)| self.table.save(&self.names.of(name), values, places.clone()));
+        let columns = columns.map(|(name, values)| {
+            self.table.save(&self.names.of(name), places.clone(), |_, synapse| values[synapse])
+        });
         columns.chain(self.pending.save(&places)).collect()
     }
 
@@ -155,7 +152,7 @@ impl OrderedInput for TsodyksInput {
         };
         for (name, values) in ResourceColumns::NAMES.iter().zip(&mut self.resources.values) {
             self.table
-                .load(&self.names.of(name), values, &own)
+                .load(&self.names.of(name), &own, |_, synapse, value| values[synapse] = value)
                 .ok_or_else(|| self.names.missing(name, &own))?;
         }
         self.pending.load(self.table.places_of(&own.neurons).start, &own)
@@ -168,6 +165,6 @@ impl OrderedInput for TsodyksInput {
     }
 
     fn synapses(&self) -> u64 {
-        self.weights.len() as u64
+        self.table.records.len() as u64
     }
 }

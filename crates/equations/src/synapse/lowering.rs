@@ -172,10 +172,12 @@ impl<'a> Lowering<'a, '_> {
             }
         }
         let values = graph.substitute_all(&values, &substitution);
+        // An event has a slot for each variable, since a synapse's values are quicker to move together than to pick out.
+        let is_event = slots.contains(&Slot::State(self.variables.len()));
         let changes = slots
             .into_iter()
             .zip(values)
-            .filter(|&(slot, value)| *graph.node(value) != GraphNode::Slot(slot));
+            .filter(|&(slot, value)| is_event || *graph.node(value) != GraphNode::Slot(slot));
         Ok(codegen::routine(graph, &[changes.collect()]))
     }
 

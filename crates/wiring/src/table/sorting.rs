@@ -5,7 +5,7 @@ use ranvier_model::{NeuronId, Step, Synapse};
 /// The rows so far.
 #[derive(Default)]
 pub struct SortedRows {
-    /// As in the table.
+    /// For each synapse of the last chunk, its place and perhaps its extra delay.
     pub words: Vec<u16>,
     pub weights: Vec<f64>,
     /// Each source that has synapses, with their number.
@@ -19,13 +19,8 @@ pub struct SortedRows {
 }
 
 impl SortedRows {
-    /// Adds a `chunk` that has all synapses of its sources, which are later than any so far. Each takes `N` words.
-    pub fn append<const N: usize>(
-        &mut self,
-        chunk: &mut [Synapse],
-        first_target: NeuronId,
-        least_delay: Step,
-    ) {
+    /// Sorts a `chunk` that has all synapses of its sources, which are later than any so far. Each takes `N` words.
+    pub fn sort<const N: usize>(&mut self, chunk: &mut [Synapse], first_target: NeuronId, least_delay: Step) {
         let (least, most) = chunk
             .iter()
             .fold((NeuronId::MAX, 0), |(least, most), it| (it.source.min(least), it.source.max(most)));
@@ -36,14 +31,14 @@ impl SortedRows {
                 if nth == 0 { place(it) as u16 } else { (it.delay_steps - least_delay) as u16 }
             })
         };
-        let (before, sources) = (self.weights.len(), most.saturating_sub(least) as usize + 1);
+        let sources = most.saturating_sub(least) as usize + 1;
         // Counting has to repay its counters.
         if 16 * chunk.len() < sources + self.indegrees.len() {
             chunk.sort_unstable_by_key(|it| (it.source, it.target, it.delay_steps, it.weight.to_bits()));
             let rows = chunk.chunk_by(|a, b| a.source == b.source);
             self.lengths.extend(rows.map(|row| (row[0].source, row.len() as u32)));
-            self.words.extend(chunk.iter().flat_map(words_of));
-            self.weights.extend(chunk.iter().map(|it| it.weight));
+            self.words.splice(.., chunk.iter().flat_map(words_of));
+            self.weights.splice(.., chunk.iter().map(|it| it.weight));
             return chunk.iter().for_each(|it| self.indegrees[place(it)] += 1);
         }
         let of_place = zeros(&mut self.next_of_place, self.indegrees.len());
@@ -62,10 +57,9 @@ impl SortedRows {
         for (at, synapse) in (0..).zip(&*chunk) {
             by_place[take_next(&mut of_place[place(synapse)])] = at;
         }
-        self.words.resize((before + chunk.len()) * N, 0);
-        self.weights.resize(before + chunk.len(), 0.0);
-        let (words, weights) =
-            (&mut self.words.as_chunks_mut::<N>().0[before..], &mut self.weights[before..]);
+        self.words.resize(chunk.len() * N, 0);
+        self.weights.resize(chunk.len(), 0.0);
+        let (words, weights) = (self.words.as_chunks_mut::<N>().0, &mut self.weights[..]);
         for synapse in by_place.iter().map(|&at| &chunk[at as usize]) {
             let at = take_next(&mut of_source[(synapse.source - least) as usize]);
             (words[at], weights[at]) = (words_of(synapse), synapse.weight);

@@ -9,6 +9,7 @@ use ranvier_wiring::SynapseTable;
 use super::batch::Targets;
 use super::equations::Event;
 use super::projection::{PlasticProjection, StdpScratch};
+use super::synapses::{PlasticSynapses, WEIGHT};
 use crate::FaultKind;
 
 /// They follow from the model, and so are no state. What is saved at their time is still without them.
@@ -33,17 +34,22 @@ impl WeightAssignments {
         self.all.insert(self.all.partition_point(|it| it.step == new.step), new.clone());
     }
 
-    /// Makes an `assignment` to the `values` of its variable. An error has the neuron that it does not fit.
+    /// The numbers of the synapses that an `assignment` is for, in order.
+    fn numbers(&self, table: &SynapseTable, assignment: &WeightAssignment) -> Vec<usize> {
+        self.chosen(table, &assignment.sources, &assignment.targets).map(|(_, number)| number).collect()
+    }
+
+    /// Makes it to the `values` of those synapses. An error has the neuron that it does not fit.
     fn apply(
         &self,
         assignment: &WeightAssignment,
         table: &SynapseTable,
+        numbers: &[usize],
         values: &mut [f64],
     ) -> Result<(), (NeuronId, MiscountedWeights)> {
         let indices = table.neurons.start - self.first_target..table.neurons.end - self.first_target;
         let outcome = assignment.apply(&indices, |visit| {
-            for (_, synapse) in self.chosen(table, &assignment.sources, &assignment.targets) {
-                let value = &mut values[synapse];
+            for (&synapse, value) in numbers.iter().zip(values) {
                 visit(indices.start + table.place(synapse) as u32, value);
                 if assignment.variable == SynapseVariable::Weight {
                     *value = value.clamp(self.bounds.0, self.bounds.1);
@@ -83,29 +89,39 @@ impl PlasticProjection {
     /// Makes the assignments that come after the step `now`.
     pub(super) fn make_assignments(&mut self, now: Step, targets: &Targets, scratch: &mut StdpScratch) {
         for nth in 0..self.assignments.due(now).len() {
-            // The number of the value that it sets, unless that is kept in the weights.
-            let number = match self.assignments.due(now)[nth].variable {
-                SynapseVariable::Weight => self.rule.equations().filter(|it| it.drifts()).map(|it| it.weight),
-                SynapseVariable::Other(number) => Some(number),
+            let number = match (self.assignments.due(now)[nth].variable, self.rule.equations()) {
+                (_, None) => WEIGHT,
+                (SynapseVariable::Weight, Some(rule)) => rule.w,
+                (SynapseVariable::Other(nth), Some(rule)) => rule.variables[nth],
             };
             if self.is_up_to_date_when_read() {
                 // A value that may change between events holds from now on, so the clocks have to be set.
                 self.visit(
-                    if number.is_some() { Event::Idle } else { Event::Read },
+                    if number == WEIGHT { Event::Read } else { Event::Idle },
                     now,
                     None,
                     targets,
                     scratch,
                 );
             }
-            let Self { synapses, assignments, .. } = self;
-            let values = number.map_or(&mut synapses.weights, |number| &mut synapses.values[number]);
-            if let Err((neuron, counts)) =
-                assignments.apply(&assignments.due(now)[nth], &synapses.table, values)
-            {
-                let kind = FaultKind::MiscountedWeights { projection: synapses.number, counts };
-                synapses.fault.get_or_insert((now + 1, neuron, kind));
+            let Self {
+                synapses: PlasticSynapses { table, fault, number: projection, .. }, assignments, ..
+            } = self;
+            let assignment = &assignments.due(now)[nth];
+            let numbers = assignments.numbers(table, assignment);
+            let mut values =
+                Vec::from_iter(numbers.iter().map(|&synapse| table.records.value(synapse, number)));
+            if let Err((neuron, counts)) = assignments.apply(assignment, table, &numbers, &mut values) {
+                fault.get_or_insert((
+                    now + 1,
+                    neuron,
+                    FaultKind::MiscountedWeights { projection: *projection, counts },
+                ));
             }
+            numbers
+                .into_iter()
+                .zip(values)
+                .for_each(|(synapse, value)| table.records.set_value(synapse, number, value));
         }
     }
 
@@ -113,14 +129,19 @@ impl PlasticProjection {
     pub(super) fn list(&self, chosen: &ChosenPair, now: Step) -> Vec<Synapse> {
         let (table, assignments) = (&self.synapses.table, &self.assignments);
         let synapses = Vec::from_iter(assignments.chosen(table, &chosen.sources, &chosen.targets));
-        let due = Vec::from_iter(assignments.due(now).iter().filter(|it| it.variable == chosen.variable));
         let numbers = synapses.iter().map(|&(_, synapse)| synapse);
+        let due = Vec::from_iter(assignments.due(now).iter().filter(|it| it.variable == chosen.variable));
         let values = if due.is_empty() {
             self.values(chosen.variable, now, numbers)
         } else {
-            let mut all = self.values(chosen.variable, now, 0..self.synapses.weights.len());
-            // The next step reports one that does not fit.
-            due.iter().for_each(|assignment| _ = assignments.apply(assignment, table, &mut all));
+            let mut all = self.values(chosen.variable, now, 0..self.synapses.len());
+            for assignment in due {
+                let numbers = assignments.numbers(table, assignment);
+                let mut values = Vec::from_iter(numbers.iter().map(|&synapse| all[synapse]));
+                // The next step reports one that does not fit.
+                _ = assignments.apply(assignment, table, &numbers, &mut values);
+                numbers.into_iter().zip(values).for_each(|(synapse, value)| all[synapse] = value);
+            }
             numbers.map(|synapse| all[synapse]).collect()
         };
         synapses

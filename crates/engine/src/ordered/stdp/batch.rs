@@ -1,7 +1,5 @@
 //! The rows of several spikes, laid end to end in columns that go through short loops of vectors.
 
-use fearless_simd::prelude::*;
-use fearless_simd::u16x16;
 use ranvier_model::{NeuronId, Step};
 use ranvier_plasticity::SLOTS;
 use ranvier_simd::{self as simd, LANES, dispatch};
@@ -26,8 +24,8 @@ pub struct RowScratch {
 
 pub struct Batch {
     pub slots: Slots,
-    /// Of each synapse: its [words](ranvier_wiring::SynapseTable::words), and the place and the delay that they stand for.
-    words: Column<u32>,
+    /// Of each synapse: its [word](ranvier_wiring::SynapseRecords::delay_mask), and the place and the delay that this stands for.
+    pub words: Column<u32>,
     pub places: Column<u32>,
     pub delays: Column<Step>,
     /// The step of its source's spike.
@@ -71,28 +69,17 @@ pub struct Targets<'a> {
 
 impl PlasticSynapses {
     /// Gives the slots of a `batch` their places, delays and keys, and takes each delay from what its synapse has seen.
-    pub(super) fn read_words(&self, batch: &mut Batch) {
-        let ((words, has_one_delay), room) =
-            (self.table.words(), bytemuck::cast_slice_mut(&mut batch.words[..]));
-        match has_one_delay {
-            true => batch.slots.read(words, room),
-            false => batch.slots.read(words.as_chunks::<2>().0, room.as_chunks_mut().0),
-        }
-        room[batch.slots.len << u32::from(!has_one_delay)..][..2 * LANES].fill(0);
+    pub(super) fn unpack_words(&self, batch: &mut Batch) {
+        batch.words[batch.slots.len..][..LANES].fill(0);
         dispatch!(self.level, simd => {
-            let (Batch { slots, words, places, delays, search, .. }, least_delay) = (&mut *batch, self.table.least_delay);
+            let Batch { slots, words, places, delays, search, .. } = &mut *batch;
+            let (least_delay, mask) = (self.table.least_delay, self.table.records.delay_mask());
             for at in (0..slots.len.min(BATCH).div_ceil(LANES)).map(|vector| vector * LANES) {
-                let both = if has_one_delay {
-                    let halves = u16x16::from_slice(simd, &bytemuck::cast_slice(&words[..])[at..at + LANES]);
-                    let (low, high) = simd.widen_u16x16(halves);
-                    simd.combine_u32x8(low, high)
-                } else {
-                    simd::load(simd, &words[..], at)
-                };
-                let delay = (both >> 16) + least_delay;
-                simd::store(both & 0xffff, &mut places[..], at);
+                let both = simd::load(simd, &words[..], at);
+                let delay = (both & mask) + least_delay;
+                simd::store(both >> 16, &mut places[..], at);
                 simd::store(delay, &mut delays[..], at);
-                simd::store((both << 16) + simd::lane_numbers(simd) + at as u32, &mut search.keys[..], at);
+                simd::store((both & 0xffff_0000) + simd::lane_numbers(simd) + at as u32, &mut search.keys[..], at);
                 // A synapse sees a spike of its target a delay late. So in the target's time its own spikes come a delay early.
                 simd::store(simd::load(simd, &search.seen[..], at) - delay, &mut search.seen[..], at);
             }

@@ -24,7 +24,10 @@ impl PlasticProjection {
         scratch: &mut StdpScratch,
     ) {
         let Rule::Equations(rule) = &self.rule else { return };
-        scratch.common.rows.cover(runs.unwrap_or(std::slice::from_ref(&(0..self.synapses.weights.len()))));
+        scratch
+            .common
+            .rows
+            .cover(&self.synapses.table, runs.unwrap_or(std::slice::from_ref(&(0..self.synapses.len()))));
         let at = self.synapses.clock_after(now);
         self.synapses.take_event(
             rule,
@@ -63,10 +66,8 @@ impl StdpInput {
         let Self { projections, targets, .. } = self;
         let scratch = &mut Box::default();
         for projection in projections.iter_mut() {
-            if let Some((number, spare)) = projection.as_if_learning.take() {
+            if projection.rule.equations().is_some_and(|rule| rule.as_if_learning.is_some()) {
                 projection.visit(Event::ReadAsIfLearning, now, None, &targets.before(now + 1), scratch);
-                projection.as_if_learning =
-                    Some((number, std::mem::replace(&mut projection.synapses.weights, spare)));
             }
             projection.visit(Event::Read, now, None, &targets.before(now + 1), scratch);
         }

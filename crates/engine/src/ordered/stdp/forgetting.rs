@@ -63,7 +63,7 @@ impl StdpInput {
         }
         // Many others await all spikes from their last until those. Of these, only the earliest matters.
         let mut all_awaited_after = vec![Step::MAX; run_ends.len()];
-        for projection in projections.iter().filter(|projection| !projection.synapses.weights.is_empty()) {
+        for projection in projections.iter().filter(|projection| !projection.synapses.is_empty()) {
             let (table, rule) = (
                 &projection.synapses.table,
                 projection.rule.traces().expect("an input has one kind of rule"),

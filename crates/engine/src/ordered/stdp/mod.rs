@@ -117,7 +117,7 @@ impl StdpInput {
                     .max()
                     .unwrap_or(0);
                 let (synapses, quantum) =
-                    (own().map(|it| it.synapses.weights.len()).sum(), listings[0].scale.quantum());
+                    (own().map(|it| it.synapses.len()).sum(), listings[0].scale.quantum());
                 let name = if let Receptor::Index(nth) = receptor {
                     format!("{prefix}{nth}.")
                 } else {
@@ -161,7 +161,7 @@ impl OrderedInput for StdpInput {
         let (targets, scratch) = (self.targets.before(step), scratch.stdp());
         // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
         let is_due = |it: &&PlasticProjection| {
-            it.steps_done == 0 && !it.synapses.weights.is_empty() && it.rule.traces().is_some()
+            it.steps_done == 0 && !it.synapses.is_empty() && it.rule.traces().is_some()
         };
         for projection in self.projections.iter().filter(is_due) {
             let through =
@@ -174,7 +174,7 @@ impl OrderedInput for StdpInput {
                 continue;
             }
             projection.make_assignments(step - 1, &targets, scratch);
-            if projection.synapses.weights.is_empty() {
+            if projection.synapses.is_empty() {
                 continue;
             }
             if let Some(spikes @ 1..) =
@@ -204,7 +204,7 @@ impl OrderedInput for StdpInput {
 
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
         for projection in
-            self.projections.iter_mut().filter(|it| it.steps_done == 0 && !it.synapses.weights.is_empty())
+            self.projections.iter_mut().filter(|it| it.steps_done == 0 && !it.synapses.is_empty())
         {
             // With a latency, the spikes that it will take next are not known yet, and none of their events is due so soon.
             if projection.synapses.lookahead
@@ -270,10 +270,8 @@ impl OrderedInput for StdpInput {
     }
 
     fn traced_synapses(&self, neurons: &Range<NeuronId>) -> Vec<Synapses<'_>> {
-        let projections = self
-            .projections
-            .iter()
-            .filter(|it| !it.synapses.weights.is_empty() && it.rule.traces().is_some());
+        let projections =
+            self.projections.iter().filter(|it| !it.synapses.is_empty() && it.rule.traces().is_some());
         projections.map(|it| (it.index, &it.synapses.table, it.synapses.table.places_of(neurons))).collect()
     }
 
@@ -295,7 +293,7 @@ impl OrderedInput for StdpInput {
     }
 
     fn synapses(&self) -> u64 {
-        self.projections.iter().map(|projection| projection.synapses.weights.len() as u64).sum()
+        self.projections.iter().map(|projection| projection.synapses.len() as u64).sum()
     }
 
     fn take_samples(&mut self, samples: &mut [Vec<Sample>]) {

@@ -19,7 +19,7 @@ use ranvier_simd::{LANES, dispatch, hints};
 
 use super::archive::{Archives, DEPTH, SHIFT};
 use super::decay::TracedSpike;
-use super::rows::{Column, Upcoming, column};
+use super::rows::{Column, column};
 
 /// The key of a slot that no synapse has. It fills up the last vector of a round.
 pub const SPARE_KEY: u32 = SLOTS as u32 - 1;
@@ -37,15 +37,13 @@ pub fn place_and_slot(key: u32) -> (usize, usize) {
 ///
 /// Kept out of line: inside a kernel the compiler would move the items into vectors, lane by lane.
 #[inline(never)]
-pub fn gather_by_place<T: Copy>(column: &[T], keys: &[u32], found: &mut [T], upcoming: &mut Upcoming) {
-    let (halves, mut ahead): (&[[u16; 2]], _) = (bytemuck::cast_slice(keys), *upcoming);
+fn gather_by_place(column: &[Step], keys: &[u32], found: &mut [Step]) {
+    let halves: &[[u16; 2]] = bytemuck::cast_slice(keys);
     for (halves, found) in halves.as_chunks::<LANES>().0.iter().zip(found.as_chunks_mut::<LANES>().0) {
-        ahead.fetch_some();
         for (&[_slot, place], found) in halves.iter().zip(found) {
             *found = column[usize::from(place)];
         }
     }
-    *upcoming = ahead;
 }
 
 /// The synapses that may have more spikes to see.
@@ -55,7 +53,7 @@ pub struct Search {
     pub seen: Column<Step>,
     /// ...and is to see those of so many more steps.
     pub spans: Column<Step>,
-    /// By slot, the shifted step of the target's newest spike.
+    /// By slot, the shifted step of the target's newest spike. It is there before the search.
     pub newest: Column<Step>,
     /// That of the spike at a later round's depth, for each of the `keys`.
     found: Column<Step>,
@@ -123,20 +121,13 @@ impl Pairings {
 impl Search {
     /// Finds the `pairings` of its first `len` synapses with their targets' recent spikes. Before those, they must see
     /// the [older](Self::next_old_round) ones.
-    pub fn run(
-        &mut self,
-        level: Level,
-        mut len: usize,
-        archives: &Archives,
-        pairings: &mut Pairings,
-        upcoming: &mut Upcoming,
-    ) {
+    pub fn run(&mut self, level: Level, mut len: usize, archives: &Archives, pairings: &mut Pairings) {
         pairings.clear();
         for depth in 0..DEPTH {
             if len == 0 {
                 return;
             }
-            len = dispatch!(level, simd => self.round(simd, len, archives, depth, pairings, upcoming));
+            len = dispatch!(level, simd => self.round(simd, len, archives, depth, pairings));
         }
         for at in 0..len {
             let (key, seen) = (self.keys[at], self.seen[at]);
@@ -160,15 +151,11 @@ impl Search {
         archives: &Archives,
         depth: usize,
         pairings: &mut Pairings,
-        upcoming: &mut Upcoming,
     ) -> usize {
         let found = if depth == 0 { &mut self.newest } else { &mut self.found };
-        gather_by_place(
-            archives.steps(depth),
-            &self.keys[..len.next_multiple_of(LANES)],
-            &mut found[..],
-            upcoming,
-        );
+        if depth > 0 {
+            gather_by_place(archives.steps(depth), &self.keys[..len.next_multiple_of(LANES)], &mut found[..]);
+        }
         let (paired_keys, paired_lags) =
             (&mut pairings.keys[pairings.len..][..SLOTS], &mut pairings.lags[pairings.len..][..SLOTS]);
         // The vectors are the CPU's own, since two registers for each would not leave enough.

@@ -13,7 +13,7 @@ use std::sync::{RwLock, TryLockError};
 use crossbeam_utils::{Backoff, CachePadded};
 use fixedbitset::FixedBitSet;
 use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, StateColumn, Step, TraceRule};
-use ranvier_simd::hints;
+use ranvier_simd::hints::{self, Burst};
 use ranvier_wiring::{RowIndex, SynapseTable};
 
 use super::archive::sweep_steps;
@@ -23,6 +23,8 @@ use crate::delivery::SpikeHistory;
 use crate::ordered::columns::{ColumnNames, read_values};
 
 const COLUMNS: [&str; 4] = ["sources", "source_steps", "source_traces", "source_slow_traces"];
+/// The step in the entry of a neuron that has no synapses here. Its spikes may not even reach this engine.
+const NO_SOURCE: Step = Step::MAX;
 const POISONED: &str = "no thread of the engine has panicked";
 
 /// The traces of all sources whose synapses onto an engine's neurons learn.
@@ -41,8 +43,11 @@ pub struct TraceTable {
     population: Range<NeuronId>,
     lookahead: Step,
     decay: TraceDecay,
-    /// Each source that has synapses here has one entry. Another's spikes may not even reach this engine.
-    index: RowIndex,
+    /// Where the entry of each source is that has synapses here. If nearly all have, there is one for each neuron of the
+    /// population and no index, which saves a miss of the cache.
+    index: Option<RowIndex>,
+    /// How many sources have synapses here.
+    sources: usize,
     state: CachePadded<RwLock<TableState>>,
     /// The last step whose spikes the `state` has seen. It changes only under the lock.
     through: CachePadded<AtomicU32>,
@@ -52,6 +57,7 @@ struct TableState {
     last: Vec<TracedSpike>,
     /// Those since the threads met, by step.
     fired: Vec<PresynapticSpike>,
+    burst: Burst,
 }
 
 #[derive(Clone, Copy)]
@@ -130,8 +136,7 @@ impl SourceTraces {
         for (projection, table, places) in synapses {
             *counts.entry(self.table_of[projection]).or_default() += table.count_onto(places);
         }
-        let sources =
-            counts.iter().map(|(index, &count)| count.min(self.tables[index].index.synapses() as usize));
+        let sources = counts.iter().map(|(index, &count)| count.min(self.tables[index].sources));
         sources.sum::<usize>() * Self::SAVED_BYTES_EACH
     }
 
@@ -167,17 +172,24 @@ impl TraceTable {
     ) -> Self {
         let (stdp, count) =
             (projection.trace_rule().expect("only such have a table"), sources.count_ones(..));
-        let mut entries = RowIndex::new(sources.len() as u32, count as f64);
-        sources.ones().for_each(|source| entries.extend(source as u32, &[1]));
-        let (lookahead, mut last) = (network.steps_to_sums(projection), hints::with_huge_pages(count));
-        last.resize(count, TracedSpike::default());
+        let is_sparse = count * SourceTraces::BYTES_EACH < sources.len() * size_of::<TracedSpike>();
+        let entries = is_sparse.then(|| {
+            let mut entries = RowIndex::new(sources.len() as u32, count as f64);
+            sources.ones().for_each(|source| entries.extend(source as u32, &[1]));
+            entries
+        });
+        let len = if is_sparse { count } else { sources.len() };
+        let (lookahead, mut last) = (network.steps_to_sums(projection), hints::with_huge_pages(len));
+        let steps = (0..len).map(|nth| if is_sparse || sources.contains(nth) { 0 } else { NO_SOURCE });
+        last.extend(steps.map(|step| TracedSpike { step, ..TracedSpike::default() }));
         Self {
             names: ColumnNames(index),
             population: network.populations[projection.source].neurons.clone(),
             lookahead,
             decay: TraceDecay::new(time_constants_ms(stdp), network.dt_ms),
             index: entries,
-            state: RwLock::new(TableState { last, fired: Vec::new() }).into(),
+            sources: count,
+            state: RwLock::new(TableState { last, fired: Vec::new(), burst: Burst::default() }).into(),
             through: AtomicU32::new(now.saturating_sub(lookahead)).into(),
         }
     }
@@ -214,8 +226,11 @@ impl TraceTable {
 
     #[inline(always)]
     fn entry(&self, source: NeuronId) -> Option<usize> {
-        let entry = self.index.of(source.wrapping_sub(self.population.start));
-        (!entry.is_empty()).then_some(entry.start as usize)
+        let source = source.wrapping_sub(self.population.start);
+        match &self.index {
+            None => Some(source as usize).filter(|&it| it < self.population.len()),
+            Some(entries) => entries.of(source).next().map(|it| it as usize),
+        }
     }
 
     /// Takes in the spikes `through` a step, unless it has them or another thread has the table. The `history` must have them all.
@@ -224,24 +239,26 @@ impl TraceTable {
         else {
             return;
         };
-        let (TableState { last, fired }, seen) = (&mut *state, self.through.load(Relaxed));
+        let (TableState { last, fired, burst }, seen) = (&mut *state, self.through.load(Relaxed));
         let first = fired.len();
-        // Each lookup misses the cache twice. In passes, they wait for memory together.
+        // Each lookup misses the cache. In passes, they wait for memory together.
         for spike in (seen + 1..=through).flat_map(|step| history.spikes_of(step)) {
-            self.index.prefetch(spike.neuron - self.population.start);
+            self.index.iter().for_each(|index| index.prefetch(spike.neuron - self.population.start));
             fired.push(PresynapticSpike {
                 source: spike.neuron,
                 step: spike.step,
                 previous: TracedSpike::default(),
             });
         }
-        fired[first..]
-            .iter()
-            .filter_map(|it| self.entry(it.source))
-            .for_each(|entry| hints::prefetch(last, entry));
+        burst.fetch(
+            last,
+            fired[first..].iter().filter_map(|it| self.entry(it.source)).map(|entry| entry..entry + 1),
+        );
         let mut kept = first;
         for at in first..fired.len() {
-            let Some(entry) = self.entry(fired[at].source) else { continue };
+            let Some(entry) = self.entry(fired[at].source).filter(|&it| last[it].step != NO_SOURCE) else {
+                continue;
+            };
             fired[kept] = PresynapticSpike { previous: last[entry], ..fired[at] };
             last[entry] = self.decay.next(&last[entry], fired[at].step);
             kept += 1;
@@ -252,7 +269,7 @@ impl TraceTable {
 
     /// Makes the table that of the `cut`. A preview may have taken it further, and steps without spikes may not have moved it.
     fn settle(&self, cut: Step) {
-        let TableState { last, fired } = &mut *self.state.write().expect(POISONED);
+        let TableState { last, fired, .. } = &mut *self.state.write().expect(POISONED);
         for spike in fired.drain(..).rev().take_while(|spike| spike.step > cut) {
             last[self.entry(spike.source).expect("it was noted")] = spike.previous;
         }
@@ -264,13 +281,14 @@ impl TraceTable {
         let state = self.state.read().expect(POISONED);
         let sources = sources.map(|source| self.population.start + source as NeuronId);
         let spikes = sources.filter_map(|source| Some((source, state.last[self.entry(source)?])));
-        spikes.filter(|(_, spike)| spike.step > 0).collect()
+        spikes.filter(|(_, spike)| (1..NO_SOURCE).contains(&spike.step)).collect()
     }
 
     fn set(&self, spikes: impl Iterator<Item = (NeuronId, TracedSpike)>) {
         let mut state = self.state.write().expect(POISONED);
         for (source, spike) in spikes {
-            self.entry(source).into_iter().for_each(|entry| state.last[entry] = spike);
+            let entry = self.entry(source).filter(|&it| state.last[it].step != NO_SOURCE);
+            entry.into_iter().for_each(|entry| state.last[entry] = spike);
         }
     }
 

@@ -41,9 +41,6 @@ pub struct PlasticProjection {
     pub receptor: Receptor,
     pub rule: Rule,
     pub synapses: PlasticSynapses,
-    /// While a weight that drifts does not learn: its number among the values, and what is saved in its place. A later run
-    /// that learns would else drift from each synapse's last event on, and not from its own start.
-    pub as_if_learning: Option<(usize, Vec<f64>)>,
     pub assignments: WeightAssignments,
     pub probes: Vec<WeightProbe>,
     /// For so many of the coming steps, the spikes have been taken through the synapses already.
@@ -62,24 +59,30 @@ impl Rule {
 
 impl PlasticProjection {
     pub fn new(listing: &Listing) -> Result<Self, ModelError> {
-        let (network, mut synapses) = (listing.network, PlasticSynapses::new(listing)?);
-        let (projection, stdp) = (&network.projections[listing.index], stdp_of(listing));
-        let rule = match &stdp.rule {
-            StdpRule::Traces(rule) => Rule::Traces(TraceRule::new(
-                rule,
-                stdp.is_learning,
-                synapses.sees_target_at_once,
-                network.dt_ms,
-            )),
+        let (network, stdp) = (listing.network, stdp_of(listing));
+        let projection = &network.projections[listing.index];
+        let (rule, synapses) = match &stdp.rule {
+            StdpRule::Traces(rule) => {
+                let synapses = PlasticSynapses::new(listing, 1)?;
+                (
+                    Rule::Traces(TraceRule::new(
+                        rule,
+                        stdp.is_learning,
+                        synapses.sees_target_at_once,
+                        network.dt_ms,
+                    )),
+                    synapses,
+                )
+            }
             StdpRule::Equations(equations) => {
-                Rule::Equations(EquationRule::new(listing, equations, &mut synapses).into())
+                let (rule, synapses) = EquationRule::with_synapses(listing, equations)?;
+                (Rule::Equations(rule.into()), synapses)
             }
         };
         let records = network.weight_records().filter(|&(index, ..)| index == listing.index);
         let probes = records.filter_map(|(_, record, number)| {
             WeightProbe::new(network, projection, record, number, &synapses.table)
         });
-        let frozen = rule.equations().filter(|it| it.drifts() && !stdp.is_learning);
         Ok(Self {
             index: listing.index,
             source: projection.source,
@@ -87,7 +90,6 @@ impl PlasticProjection {
                 (least, greatest) if least < 0.0 && greatest > 0.0 => projection.receptor,
                 (least, _) => Receptor::Index(projection.receptor.index(least < 0.0)),
             },
-            as_if_learning: frozen.map(|rule| (rule.weight, synapses.weights.clone())),
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: probes.collect(),
             steps_done: 0,
@@ -131,7 +133,7 @@ impl PlasticProjection {
 
     /// Takes the spikes in the `scratch` through their synapses, in order.
     pub fn transmit(&mut self, targets: &Targets, scratch: &mut StdpScratch, pass_on: &mut PassOn) {
-        scratch.common.rows.find(self.synapses.level, &self.synapses.table, &scratch.common.spikes);
+        scratch.common.rows.find(&self.synapses.table, &scratch.common.spikes);
         let StdpScratch { common, traces, equations, .. } = scratch;
         match &self.rule {
             Rule::Traces(rule) => self.synapses.take_spikes(rule, targets, (common, traces), pass_on),
@@ -160,24 +162,21 @@ impl PlasticProjection {
         );
         rows.sort_unstable_by_key(|row| row.start);
         rows.dedup();
-        let synapses = || rows.iter().cloned().flatten();
-        let copy =
-            |column: &Vec<f64>| Vec::from_iter(synapses().filter_map(|synapse| column.get(synapse).copied()));
-        let (before, fault) = (
-            Vec::from_iter(self.synapses.values.iter().chain([&self.synapses.weights]).map(copy)),
-            self.synapses.fault.clone(),
-        );
+        let count = self.rule.equations().map_or(1, |rule| rule.clock + 1);
+        let values =
+            || rows.iter().cloned().flatten().flat_map(|synapse| (0..count).map(move |nth| (synapse, nth)));
+        let before =
+            Vec::from_iter(values().map(|(synapse, nth)| self.synapses.table.records.value(synapse, nth)));
+        let fault = self.synapses.fault.clone();
         if let Some(spikes @ 1..) =
             self.rule.equations().map(|rule| rule.modulations(sources, targets.coming))
         {
             self.visit(Event::Modulator(spikes), targets.coming, Some(&rows), targets, scratch);
         }
         self.transmit(targets, scratch, pass_on);
-        for (column, before) in
-            self.synapses.values.iter_mut().chain([&mut self.synapses.weights]).zip(before)
-        {
-            synapses().zip(before).for_each(|(synapse, value)| column[synapse] = value);
-        }
+        values()
+            .zip(before)
+            .for_each(|((synapse, nth), value)| self.synapses.table.records.set_value(synapse, nth, value));
         self.synapses.fault = fault;
     }
 }

@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use ranvier_model::{ElementType, NeuronStates, StateColumn, Step, Synapse, SynapseVariable};
+use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn, Step, Synapse, SynapseVariable};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::StdpInput;
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use super::projection::PlasticProjection;
+use super::synapses::WEIGHT;
 use crate::ordered::columns::{ColumnNames, list_column, missing, read_lists};
 use crate::{BuildError, StateError};
 
@@ -39,7 +40,7 @@ impl StdpInput {
         let (targets, share) = (places.len() as f64, places.len() as f64 / self.neurons.len() as f64);
         let weights = self.projections.iter().map(|it| {
             Self::saved_bytes(it.synapses.table.count_onto(&places) as f64, targets)
-                * (1 + it.saved_names().len()) as f64
+                * it.saved_names().len() as f64
         });
         let archived: usize =
             self.targets.archives.all[places.clone()].iter().map(|spikes| spikes.len() - 1).sum();
@@ -59,18 +60,11 @@ impl StdpInput {
             list_column(&names[2], ElementType::F64, archives(), |it| it.slow.to_le_bytes()),
         ];
         for projection in &mut self.projections {
-            columns.push(projection.synapses.table.save(
-                &ColumnNames(projection.index).of(WEIGHTS),
-                &projection.synapses.weights,
-                places.clone(),
-            ));
             for (number, name) in projection.saved_names() {
-                let values = projection
-                    .as_if_learning
-                    .as_ref()
-                    .filter(|it| it.0 == number)
-                    .map_or(&projection.synapses.values[number], |it| &it.1);
-                columns.push(projection.synapses.table.save(&name, values, places.clone()));
+                let table = &mut projection.synapses.table;
+                columns.push(
+                    table.save(&name, places.clone(), |records, synapse| records.value(synapse, number)),
+                );
             }
         }
         columns.extend(self.targets.variables.save(&self.prefix, places.clone()));
@@ -95,36 +89,28 @@ impl StdpInput {
 }
 
 impl PlasticProjection {
-    /// The number and the column's name of each of its further values that is state.
+    /// The number and the column's name of each of its values that is state.
     fn saved_names(&self) -> Vec<(usize, String)> {
-        let Some(rule) = self.rule.equations() else { return Vec::new() };
-        let own = rule.names.iter().enumerate().filter(|&(number, _)| !rule.is_weights(number));
-        own.map(|(number, name)| (number, ColumnNames(self.index).of(name))).collect()
+        let further = self.rule.equations().into_iter().flat_map(|rule| &rule.saved).map(|it| (it.0, &*it.1));
+        let all = [(WEIGHT, WEIGHTS)].into_iter().chain(further);
+        all.map(|(number, name)| (number, ColumnNames(self.index).of(name))).collect()
     }
 
     /// Takes over its synapses' values in the saved `states`, all of whose neurons must be its targets.
     fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
-        let (names, weights) = (self.saved_names(), ColumnNames(self.index).of(WEIGHTS));
-        let Self { synapses, as_if_learning, .. } = self;
-        let load = |name: &str, values: &mut [f64]| {
-            synapses.table.load(name, values, states).ok_or_else(|| missing(states, name))
-        };
-        load(&weights, &mut synapses.weights)?;
-        for (number, name) in names {
-            match as_if_learning.as_mut().filter(|it| it.0 == number) {
-                Some((_, values)) => load(&name, values).and(load(&weights, &mut synapses.values[number]))?,
-                None => load(&name, &mut synapses.values[number])?,
-            }
-        }
-        Ok(())
+        let frozen = self.rule.equations().filter(|rule| rule.as_if_learning.is_some());
+        let frozen = frozen.map(|rule| (rule.w, ColumnNames(self.index).of(WEIGHTS)));
+        self.saved_names().into_iter().chain(frozen).try_for_each(|(number, name)| {
+            let table = &mut self.synapses.table;
+            let loaded = table
+                .load(&name, states, |records, synapse, value| records.set_value(synapse, number, value));
+            loaded.ok_or_else(|| missing(states, &name))
+        })
     }
 }
 
 /// The synapses of a plastic projection onto some neurons, with one variable as a checkpoint has it.
-pub struct SavedSynapses {
-    table: SynapseTable,
-    values: Vec<f64>,
-}
+pub struct SavedSynapses(SynapseTable);
 
 impl SavedSynapses {
     /// Those of a `listing`, whose targets have these `states` after a `step`. Targets that are not among those have their
@@ -144,30 +130,34 @@ impl SavedSynapses {
         // Each piece that is loaded costs a search in all rows.
         own.chunk_by(NeuronStates::is_followed_by)
             .try_for_each(|run| projection.load(&NeuronStates::join(run)))?;
-        let values = match variable {
-            SynapseVariable::Weight => projection.synapses.weights,
-            SynapseVariable::Other(_) => {
-                projection.values(variable, step, 0..projection.synapses.weights.len())
-            }
-        };
-        Ok(Self { table: projection.synapses.table, values })
+        if variable != SynapseVariable::Weight {
+            let values =
+                projection.values(variable, step, 0..projection.synapses.len()).into_iter().enumerate();
+            values.for_each(|(synapse, value)| {
+                projection.synapses.table.records.set_value(synapse, WEIGHT, value)
+            });
+        }
+        Ok(Self(projection.synapses.table))
     }
 
     /// By source, target and delay.
     pub fn by_source(&self) -> impl Iterator<Item = Synapse> {
-        self.table
-            .rows()
-            .flat_map(move |(source, row)| row.map(move |it| self.table.synapse(source, it, self.values[it])))
+        self.0.rows().flat_map(move |(source, row)| row.map(move |number| self.synapse(source, number)))
     }
 
     /// By target, source and delay.
     pub fn by_target(&self) -> Vec<Synapse> {
         let mut synapses =
-            vec![Synapse { source: 0, target: 0, weight: 0.0, delay_steps: 0 }; self.values.len()];
-        self.table.visit_saved(0..self.table.neurons.len(), |source, number, position| {
-            synapses[position] = self.table.synapse(source, number, self.values[number]);
+            vec![Synapse { source: 0, target: 0, weight: 0.0, delay_steps: 0 }; self.0.records.len()];
+        self.0.visit_saved(0..self.0.neurons.len(), |source, number, position| {
+            synapses[position] = self.synapse(source, number);
         });
         synapses
+    }
+
+    #[inline(always)]
+    fn synapse(&self, source: NeuronId, number: usize) -> Synapse {
+        self.0.synapse(source, number, self.0.records.value(number, WEIGHT))
     }
 }
 

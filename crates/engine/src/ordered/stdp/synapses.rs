@@ -6,6 +6,9 @@ use ranvier_wiring::{Listing, SynapseTable};
 
 use crate::FaultKind;
 
+/// The number of the value that is a synapse's weight as it is read. One that follows equations has more.
+pub const WEIGHT: usize = 0;
+
 pub struct PlasticSynapses {
     pub level: Level,
     /// That of their projection in the model file.
@@ -23,17 +26,21 @@ pub struct PlasticSynapses {
     pub counts_a_weight: f64,
     pub passed_bounds: (f64, f64),
     pub table: SynapseTable,
-    /// The weight of each synapse of the table.
-    pub weights: Vec<f64>,
-    /// Its further values, if it follows equations.
-    pub values: Vec<Vec<f64>>,
     pub fault: Option<(Step, NeuronId, FaultKind)>,
 }
 
 impl PlasticSynapses {
-    pub fn new(listing: &Listing) -> Result<Self, ModelError> {
-        let (network, (table, weights)) = (listing.network, initial_synapses(listing)?);
-        let (projection, stdp) = (&network.projections[listing.index], stdp_of(listing));
+    /// Each has so many `values`.
+    pub fn new(listing: &Listing, values: usize) -> Result<Self, ModelError> {
+        let (network, stdp) = (listing.network, stdp_of(listing));
+        let projection = &network.projections[listing.index];
+        // The listing rounds weights to the quantum of the sums, which may take one past its bound.
+        let bounds = if let Value::Constant(weight) = projection.weight {
+            (weight, weight)
+        } else {
+            stdp.weight_bounds()
+        };
+        let table = SynapseTable::new(listing, values, bounds)?;
         let sees_target_at_once = stdp.axonal_steps == table.least_delay;
         Ok(Self {
             level: listing.level,
@@ -47,10 +54,16 @@ impl PlasticSynapses {
             counts_a_weight: listing.scale.quantum().recip(),
             passed_bounds: stdp.passed_bounds(),
             table,
-            weights,
-            values: Vec::new(),
             fault: None,
         })
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.records.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.records.is_empty()
     }
 
     /// The step through which they have had their events when their targets have taken the step `now`.
@@ -66,15 +79,4 @@ impl PlasticSynapses {
 
 pub fn stdp_of<'a>(listing: &Listing<'a>) -> &'a Stdp {
     listing.network.projections[listing.index].stdp().expect("the projection is plastic")
-}
-
-/// The synapses of a `listing` with their weights at time 0.
-pub fn initial_synapses(listing: &Listing) -> Result<(SynapseTable, Vec<f64>), ModelError> {
-    let ((table, mut weights), (min, max)) = (SynapseTable::new(listing)?, stdp_of(listing).weight_bounds());
-    match listing.network.projections[listing.index].weight {
-        Value::Constant(weight) => weights.fill(weight),
-        // Drawn ones have been rounded to the quantum of the sums, which may have taken one past its bound.
-        _ => weights.iter_mut().for_each(|weight| *weight = weight.clamp(min, max)),
-    }
-    Ok((table, weights))
 }

@@ -13,14 +13,11 @@ use ranvier_simd::{self as simd, LANES, dispatch};
 use super::archive::SHIFT;
 use super::batch::{Batch, PassOn, RowScratch, Targets};
 use super::decay::{Decay, TraceDecay, TracedSpike};
-use super::pairing::{Pairings, SPARE_KEY, Search, gather_by_place, place_and_slot};
+use super::pairing::{Pairings, SPARE_KEY, Search, place_and_slot};
 use super::presynaptic::{PresynapticSpike, time_constants_ms};
-use super::rows::{BATCH, Column, RowPart, Upcoming, column};
-use super::synapses::PlasticSynapses;
+use super::rows::{BATCH, Column, RowPart, column};
+use super::synapses::{PlasticSynapses, WEIGHT};
 use crate::FaultKind;
-
-/// The next batch's memory is asked for during about so many passes over this one.
-const PREFETCHING_PASSES: usize = 4;
 
 pub struct TraceRule {
     /// `None` while learning is off.
@@ -107,13 +104,11 @@ impl PlasticSynapses {
         (RowScratch { spikes, rows, batch }, own): (&mut RowScratch, &mut TraceBatch),
         pass_on: &mut PassOn,
     ) {
-        Upcoming::new(rows.lines_of(0), &self.table, &self.weights, 1).fetch_rest();
-        for (parts, next_lines) in rows.batches() {
-            self.read(rule, batch, own, parts, spikes);
-            let calls = PREFETCHING_PASSES * batch.slots.len / LANES;
-            let mut upcoming = Upcoming::new(next_lines, &self.table, &self.weights, calls);
-            self.learn(rule, batch, own, targets, &mut upcoming);
-            upcoming.fetch_rest();
+        for parts in rows.batches() {
+            self.read_spikes(rule, batch, own, parts, spikes);
+            self.read_synapses(batch, own, targets);
+            self.unpack_words(batch);
+            self.learn(rule, batch, own, targets);
             if !rule.is_bounded {
                 let (projection, limit) = (self.number, self.passed_bounds.1);
                 self.check_weights(batch, spikes, |presynaptic, weight| FaultKind::RunawayWeight {
@@ -124,14 +119,14 @@ impl PlasticSynapses {
                 });
             }
             if rule.kernels.is_some() {
-                batch.slots.write(&batch.weights[..], &mut self.weights);
+                self.table.records.scatter(WEIGHT, batch.slots.numbers(), &batch.weights[..]);
             }
             self.pass_on(batch, targets.coming, pass_on);
         }
     }
 
-    /// Fills a `batch` with the synapses of some `parts` of rows.
-    fn read(
+    /// Gives the slots of a `batch` to some `parts` of rows, each with what it needs of its spike.
+    fn read_spikes(
         &self,
         rule: &TraceRule,
         batch: &mut Batch,
@@ -141,7 +136,7 @@ impl PlasticSynapses {
     ) {
         dispatch!(self.level, simd => {
             let (Batch { slots, fired, search, .. }, pre_traces) = (&mut *batch, &mut own.pre_traces);
-            slots.assign(simd, parts, #[inline(always)] |at, spike| {
+            slots.assign(simd, &self.table.records, parts, #[inline(always)] |at, spike| {
                 let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
                 // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
                 let span = (step - previous.step).min(rule.pairing_steps(&previous));
@@ -159,29 +154,34 @@ impl PlasticSynapses {
                 own.slow_traces[slots].fill(traces.slow - 1.0);
             }
         }
-        batch.slots.read(&self.weights, &mut batch.weights[..]);
-        self.read_words(batch);
     }
 
-    fn learn(
-        &self,
-        rule: &TraceRule,
-        batch: &mut Batch,
-        own: &mut TraceBatch,
-        targets: &Targets,
-        upcoming: &mut Upcoming,
-    ) {
+    /// Reads each synapse of a `batch`, and its target's newest spike.
+    #[inline(never)]
+    fn read_synapses(&self, batch: &mut Batch, own: &mut TraceBatch, targets: &Targets) {
+        let (Batch { slots, words, weights, search, .. }, records) = (batch, &self.table.records);
+        let (steps, read) = (targets.archives.steps(0), records.words_with(WEIGHT));
+        let traces = &targets.archives.traces(0)[..steps.len()];
+        for vector in 0..slots.len.min(BATCH).div_ceil(LANES) {
+            for slot in vector * LANES..(vector + 1) * LANES {
+                let (word, weight) = read(slots.number(slot));
+                let place = word as usize >> 16;
+                (weights[slot], words[slot]) = (weight, word);
+                (search.newest[slot], own.post_traces[slot]) = (steps[place], traces[place]);
+            }
+        }
+    }
+
+    fn learn(&self, rule: &TraceRule, batch: &mut Batch, own: &mut TraceBatch, targets: &Targets) {
         let Some(kernels) = &rule.kernels else { return };
         let (len, archives) = (batch.slots.len, targets.archives);
-        let keys = &batch.search.keys[..len.next_multiple_of(LANES)];
-        gather_by_place(archives.traces(0), keys, &mut own.post_traces[..], upcoming);
-        batch.search.run(self.level, len, archives, &mut batch.pairings, upcoming);
-        self.find_post_traces(batch, own, targets, upcoming);
+        batch.search.run(self.level, len, archives, &mut batch.pairings);
+        self.find_post_traces(batch, own, targets);
 
         let Batch { weights, search, pairings, old_pairings, .. } = batch;
         let TraceBatch { pre_traces, paired_traces, .. } = own;
         let mut pair = |pairings: &Pairings, own_slow: &[f64]| {
-            self.find_pre_traces(rule.decay.fast, pairings, pre_traces, paired_traces, upcoming);
+            self.find_pre_traces(rule.decay.fast, pairings, pre_traces, paired_traces);
             // What is left in the spare slots would grow from batch to batch.
             weights[SPARE_KEY as usize] = 0.0;
             let traces = Traces { other: paired_traces, own_slow };
@@ -209,7 +209,6 @@ impl PlasticSynapses {
         batch: &mut Batch,
         TraceBatch { post_traces, .. }: &mut TraceBatch,
         targets: &Targets,
-        upcoming: &mut Upcoming,
     ) {
         dispatch!(self.level, simd => {
             let (Batch { slots, places, delays, fired, search, .. }, archives) = (&mut *batch, targets.archives);
@@ -222,42 +221,39 @@ impl PlasticSynapses {
                 // A spike that reaches the synapse at the same moment has not yet left its trace.
                 count += simd::store_kept(simd::lane_numbers(simd) + at as u32, newest.simd_ge(now), &mut too_new[..], count);
             }
-            for slot in too_new[..count].iter().map(|&slot| slot as usize).take_while(|&slot| slot < len) {
+            // Nearly all of those find the spike before. Without a branch on that, their misses overlap.
+            let mut left = 0;
+            for nth in 0..too_new[..count].partition_point(|&slot| (slot as usize) < len) {
+                let slot = too_new[nth] as usize;
+                let (now, place) = (fired[slot] + shift - delays[slot], places[slot] as usize);
+                let step = archives.steps(1)[place];
+                (lags[slot], post_traces[slot]) = (now.wrapping_sub(step), archives.traces(1)[place]);
+                too_new[left] = slot as u32;
+                left += usize::from(step >= now);
+            }
+            for slot in too_new[..left].iter().map(|&slot| slot as usize) {
                 let now = fired[slot] + shift - delays[slot];
                 let (step, trace) = archives.last_before(places[slot] as usize, now);
                 (lags[slot], post_traces[slot]) = (now - step, trace);
             }
-            let (decay, mut ahead) = (*targets.decay, *upcoming);
+            let decay = *targets.decay;
             let vectors = post_traces.as_chunks_mut::<LANES>().0.iter_mut().zip(lags.as_chunks::<LANES>().0);
             for (traces, lags) in vectors.take(len.div_ceil(LANES)) {
-                ahead.fetch_some();
                 for (traces, lags) in traces.as_chunks_mut().0.iter_mut().zip(lags.as_chunks().0) {
                     *traces = (decay.after_each(simd, lags) * fearless_simd::f64x8::load_array(simd, *traces)).to_array();
                 }
             }
-            *upcoming = ahead;
         });
     }
 
     /// Works out what the spike of each of some `pairings` finds of the `traces` in the slots.
-    fn find_pre_traces(
-        &self,
-        decay: Decay,
-        pairings: &Pairings,
-        traces: &Column<f64>,
-        found: &mut [f64],
-        upcoming: &mut Upcoming,
-    ) {
+    fn find_pre_traces(&self, decay: Decay, pairings: &Pairings, traces: &Column<f64>, found: &mut [f64]) {
         dispatch!(self.level, simd => {
-            let (decay, mut ahead, traces) = (decay, *upcoming, &**traces);
+            let (decay, traces) = (decay, &**traces);
             let pairs = pairings.keys[..pairings.len].as_chunks().0.iter().zip(pairings.lags.as_chunks().0);
-            for (nth, ((keys, lags), found)) in pairs.zip(found.as_chunks_mut().0).enumerate() {
-                if nth % 2 == 0 {
-                    ahead.fetch_some();
-                }
+            for ((keys, lags), found) in pairs.zip(found.as_chunks_mut().0) {
                 *found = (decay.after_each(simd, lags) * gather(simd, traces, keys)).to_array();
             }
-            *upcoming = ahead;
         });
     }
 }

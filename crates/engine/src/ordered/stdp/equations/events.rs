@@ -12,9 +12,9 @@ use crate::FaultKind;
 use crate::ordered::stdp::archive::SHIFT;
 use crate::ordered::stdp::batch::{Batch, PassOn, RowScratch, Targets};
 use crate::ordered::stdp::pairing::{Pairings, place_and_slot};
-use crate::ordered::stdp::program::BoundProgram;
-use crate::ordered::stdp::rows::{Column, RowPart, Upcoming, column};
-use crate::ordered::stdp::synapses::PlasticSynapses;
+use crate::ordered::stdp::program::{BoundProgram, Lanes};
+use crate::ordered::stdp::rows::{Column, RowPart, Slots, column};
+use crate::ordered::stdp::synapses::{PlasticSynapses, WEIGHT};
 
 /// What happens to synapses once they have caught up.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,15 +27,13 @@ pub enum Event {
     Modulator(usize),
     /// Nothing, but the projection's weights come to be those of that step.
     Read,
-    /// They come to be what `w` would have to be if the synapses had been learning.
+    /// They work out what `w` would have to be if the synapses had been learning.
     ReadAsIfLearning,
     /// The variables and the clocks are brought to that step.
     Idle,
 }
 
 pub struct EquationBatch {
-    /// By the number of a value.
-    columns: Vec<Column<f64>>,
     /// By slot, the step from which the lags of its pairings count.
     seen: Column<f64>,
     registers: Vec<Register>,
@@ -45,7 +43,7 @@ pub struct EquationBatch {
 
 impl Default for EquationBatch {
     fn default() -> Self {
-        Self { columns: Vec::new(), seen: column(), registers: Vec::new(), indices: vec![0; SLOTS] }
+        Self { seen: column(), registers: Vec::new(), indices: vec![0; SLOTS] }
     }
 }
 
@@ -72,38 +70,27 @@ impl PlasticSynapses {
         if program.or(on_post).is_none() {
             return;
         }
-        own.columns.resize(own.columns.len().max(self.values.len()), column());
         program.iter().chain(&on_post).for_each(|program| program.make_room(&mut own.registers));
-        self.upcoming(rule, rows.lines_of(0), 1).iter_mut().for_each(Upcoming::fetch_rest);
-        for (parts, next_lines) in rows.batches() {
+        for parts in rows.batches() {
             let step_of =
                 |spike: usize| if event == Event::Pre { spikes[spike].step + self.axonal_steps } else { at };
-            self.read_values(rule, batch, own, parts, step_of);
+            self.read_values(rule, batch, own, parts, targets, step_of);
             let len = batch.slots.len;
-            let mut upcoming = self.upcoming(rule, next_lines, 2 * len / LANES);
-            let has_paired = on_post
-                .is_some_and(|on_post| self.take_post_events(on_post, batch, own, targets, &mut upcoming));
+            if let Some(on_post) = on_post {
+                self.take_post_events(on_post, batch, own, targets);
+            }
             for (program, first) in
                 program.into_iter().flat_map(|it| (0..len).step_by(LANES).map(move |first| (it, first)))
             {
-                upcoming.iter_mut().for_each(Upcoming::fetch_some);
-                self.run_on_slots(program, times, first..len.min(first + LANES), batch, own, targets);
+                self.run_on_slots((program, times), first..len.min(first + LANES), batch, own, targets);
             }
-            upcoming.iter_mut().for_each(Upcoming::fetch_rest);
 
-            let is_read = matches!(event, Event::Read | Event::ReadAsIfLearning);
-            for (number, column) in
-                own.columns[..rule.names.len()].iter().enumerate().filter(|_| has_paired || !is_read)
-            {
-                batch.slots.write(
-                    &column[..],
-                    if rule.is_weights(number) { &mut self.weights } else { &mut self.values[number] },
-                );
-            }
-            if is_read && rule.drifts() {
+            if matches!(event, Event::Read | Event::ReadAsIfLearning) && program.is_some() {
                 // CPUs differ in the bits that they give a NaN.
                 batch.weights[..len].iter_mut().filter(|it| it.is_nan()).for_each(|it| *it = f64::NAN);
-                batch.slots.write(&batch.weights[..], &mut self.weights);
+                let number =
+                    rule.as_if_learning.filter(|_| event == Event::ReadAsIfLearning).unwrap_or(WEIGHT);
+                self.table.records.scatter(number, batch.slots.numbers(), &batch.weights[..]);
             } else if event == Event::Pre {
                 let (projection, (least, greatest)) = (self.number, self.passed_bounds);
                 self.check_weights(batch, spikes, |presynaptic, weight| FaultKind::WeightOutOfBounds {
@@ -118,15 +105,6 @@ impl PlasticSynapses {
         }
     }
 
-    pub(super) fn column_of(&self, rule: &EquationRule, number: usize) -> &[f64] {
-        if rule.is_weights(number) { &self.weights } else { &self.values[number] }
-    }
-
-    fn upcoming<'a>(&'a self, rule: &EquationRule, lines: &'a [u32], calls: usize) -> Vec<Upcoming<'a>> {
-        let numbers = (0..self.values.len()).filter(|_| !lines.is_empty());
-        numbers.map(|number| Upcoming::new(lines, &self.table, self.column_of(rule, number), calls)).collect()
-    }
-
     /// Fills a batch with the synapses of some `parts` of rows, each of which has an event in the `step_of` its spike.
     fn read_values(
         &self,
@@ -134,17 +112,16 @@ impl PlasticSynapses {
         batch: &mut Batch,
         own: &mut EquationBatch,
         parts: &[RowPart],
+        targets: &Targets,
         step_of: impl Fn(usize) -> Step,
     ) {
         dispatch!(self.level, simd => {
             let Batch { slots, fired, .. } = &mut *batch;
-            slots.assign(simd, parts, #[inline(always)] |at, spike| fired[at..at + ranvier_simd::LANES].fill(step_of(spike)));
+            slots.assign(simd, &self.table.records, parts, #[inline(always)] |at, spike| fired[at..at + ranvier_simd::LANES].fill(step_of(spike)));
         });
-        for number in 0..self.values.len() {
-            batch.slots.read(self.column_of(rule, number), &mut own.columns[number][..]);
-        }
+        self.read_clocks(rule, batch, &mut own.seen, targets);
         dispatch!(self.level, _ => {
-            let (Batch { slots, fired, search, .. }, clocks) = (&mut *batch, &own.columns[rule.names.len() - 1]);
+            let Batch { slots, fired, search, .. } = &mut *batch;
             let shift = SHIFT + self.post_advance - self.axonal_steps;
             // A spike that the synapse sees at once comes after its source's spike of the same step. It is found in the
             // next step, and leaves the clock half way to that.
@@ -152,32 +129,46 @@ impl PlasticSynapses {
             for at in 0..slots.len.min(SLOTS) {
                 // A clock is a whole step, or half of one less. Adding this rounds it up, and leaves it in the low bits.
                 const ROUNDER: f64 = (1u64 << 52) as f64;
-                let rounded = clocks[at] + 0.25 + ROUNDER;
+                let rounded = origins[at] + 0.25 + ROUNDER;
                 let seen = rounded.to_bits() as Step;
                 origins[at] = rounded - ROUNDER - early;
                 (search.seen[at], search.spans[at]) = (seen + shift, fired[at].saturating_sub(seen));
             }
         });
-        self.read_words(batch);
+        self.unpack_words(batch);
     }
 
-    /// Shows the synapses of a batch the events of their targets. Says whether there were any.
-    fn take_post_events(
+    /// Reads the word and the clock of each synapse of a `batch`, and its target's newest event.
+    #[inline(never)]
+    fn read_clocks(
         &self,
+        rule: &EquationRule,
+        batch: &mut Batch,
+        clocks: &mut Column<f64>,
+        targets: &Targets,
+    ) {
+        let Batch { slots, words, search, .. } = batch;
+        let (steps, read) = (targets.archives.steps(0), self.table.records.words_with(rule.clock));
+        for slot in 0..slots.len.min(SLOTS) {
+            (words[slot], clocks[slot]) = read(slots.number(slot));
+            search.newest[slot] = steps[words[slot] as usize >> 16];
+        }
+    }
+
+    /// Shows the synapses of a batch the events of their targets.
+    fn take_post_events(
+        &mut self,
         on_post: &BoundProgram,
         batch: &mut Batch,
         own: &mut EquationBatch,
         targets: &Targets,
-        upcoming: &mut [Upcoming],
-    ) -> bool {
+    ) {
         let (Batch { slots, search, pairings, old_pairings, .. }, archives) = (batch, targets.archives);
-        search.run(self.level, slots.len, archives, pairings, &mut Upcoming::new(&[], &self.table, &[], 1));
-        let mut has_paired = pairings.len > 0;
+        search.run(self.level, slots.len, archives, pairings);
         while search.next_old_round(archives, old_pairings, |at, index, _| own.indices[at] = index) {
             old_pairings
                 .rounds()
-                .for_each(|round| self.run_on_round(on_post, (old_pairings, round), own, targets, upcoming));
-            has_paired = true;
+                .for_each(|round| self.run_on_round(on_post, slots, (old_pairings, round), own, targets));
         }
         for (depth, round) in pairings.rounds().enumerate().rev() {
             for (index, &key) in own
@@ -188,25 +179,20 @@ impl PlasticSynapses {
             {
                 *index = archives.all[place_and_slot(key).0].len() - 1 - depth;
             }
-            self.run_on_round(on_post, (pairings, round), own, targets, upcoming);
+            self.run_on_round(on_post, slots, (pairings, round), own, targets);
         }
-        has_paired
     }
 
     fn run_on_round(
-        &self,
+        &mut self,
         on_post: &BoundProgram,
+        slots: &Slots,
         (pairings, round): (&Pairings, Range<usize>),
-        EquationBatch { columns, registers, indices, seen }: &mut EquationBatch,
+        EquationBatch { registers, indices, seen }: &mut EquationBatch,
         targets: &Targets,
-        upcoming: &mut [Upcoming],
     ) {
         let lanes = pairings.keys[round.clone()].chunks(LANES).zip(pairings.lags[round].chunks(LANES));
         for ((keys, lags), indices) in lanes.zip(indices.chunks(LANES)) {
-            upcoming.iter_mut().for_each(Upcoming::fetch_some);
-            for &(register, number) in &on_post.values {
-                gather(&columns[number], keys, &mut registers[register]);
-            }
             let steps = &mut registers[on_post.event_step.expect("an event sets the clock")].0;
             for ((step, &key), &lag) in steps.iter_mut().zip(keys).zip(lags) {
                 *step = seen[place_and_slot(key).1] + f64::from(lag);
@@ -216,33 +202,26 @@ impl PlasticSynapses {
                     *lane = targets.variables.at_event(variable, place_and_slot(key).0, index);
                 }
             }
-            on_post.run(registers, keys.len());
-            on_post
-                .changed
-                .iter()
-                .for_each(|&(register, number)| scatter(&registers[register], keys, &mut columns[number]));
+            let synapses = Lanes::new(keys.iter().map(|&key| slots.number(place_and_slot(key).1)));
+            on_post.read(&self.table.records, &synapses, registers);
+            on_post.run(registers, synapses.len);
+            on_post.write(&mut self.table.records, &synapses, registers);
         }
     }
 
     /// Runs a `program` so many `times` on some `slots` of a batch. Its results become the batch's weights.
     fn run_on_slots(
-        &self,
-        program: &BoundProgram,
-        times: usize,
+        &mut self,
+        (program, times): (&BoundProgram, usize),
         slots: Range<usize>,
         batch: &mut Batch,
-        EquationBatch { columns, registers, .. }: &mut EquationBatch,
+        EquationBatch { registers, .. }: &mut EquationBatch,
         targets: &Targets,
     ) {
         let whole = || slots.start..slots.start + LANES;
-        dispatch!(self.level, _ => {
-            for &(register, number) in &program.values {
-                registers[register].0.copy_from_slice(&columns[number][whole()]);
-            }
-            if let Some(register) = program.event_step {
-                registers[register].0.iter_mut().zip(&batch.fired[whole()]).for_each(|(lane, &step)| *lane = step.into());
-            }
-        });
+        if let Some(register) = program.event_step {
+            dispatch!(self.level, _ => registers[register].0.iter_mut().zip(&batch.fired[whole()]).for_each(|(lane, &step)| *lane = step.into()));
+        }
         for &(register, variable) in &program.of_target {
             for (lane, at) in registers[register].0.iter_mut().zip(slots.clone()) {
                 let step = (batch.fired[at] + self.post_advance)
@@ -250,24 +229,12 @@ impl PlasticSynapses {
                 *lane = targets.variables.at_step(variable, batch.places[at] as usize, step);
             }
         }
-        (0..times).for_each(|_| program.run(registers, slots.len()));
-        dispatch!(self.level, _ => {
-            for &(register, number) in &program.changed {
-                columns[number][whole()].copy_from_slice(&registers[register].0);
-            }
-            if let Some(register) = program.result {
-                batch.weights[whole()].copy_from_slice(&registers[register].0);
-            }
-        });
+        let synapses = Lanes::new(batch.slots.numbers()[slots.clone()].iter().copied());
+        program.read(&self.table.records, &synapses, registers);
+        (0..times).for_each(|_| program.run(registers, synapses.len));
+        program.write(&mut self.table.records, &synapses, registers);
+        if let Some(register) = program.result {
+            batch.weights[whole()].copy_from_slice(&registers[register].0);
+        }
     }
-}
-
-#[inline(never)]
-fn gather(column: &Column<f64>, keys: &[u32], register: &mut Register) {
-    register.0.iter_mut().zip(keys).for_each(|(lane, &key)| *lane = column[place_and_slot(key).1]);
-}
-
-#[inline(never)]
-fn scatter(register: &Register, keys: &[u32], column: &mut Column<f64>) {
-    register.0.iter().zip(keys).for_each(|(&lane, &key)| column[place_and_slot(key).1] = lane);
 }

@@ -9,24 +9,33 @@
 mod events;
 mod reading;
 
+use std::cmp::Ordering;
+
 use ranvier_equations::{CompiledSynapse, Slot};
-use ranvier_model::{End, NeuronId, Step, SynapseEquations};
-use ranvier_simd::hints;
+use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
 use ranvier_wiring::Listing;
 
 pub use self::events::{EquationBatch, Event};
 use super::program::BoundProgram;
-use super::synapses::PlasticSynapses;
+use super::synapses::{PlasticSynapses, WEIGHT, stdp_of};
 use crate::ordered::RecentSpikes;
 use crate::ordered::drawn::draw_parameter;
 
 /// The programs of a synapse model.
 ///
-/// A synapse's values are numbered: its variables, its clock, and then the parameters that are drawn for it.
+/// A synapse's values are numbered: its weight as that is read, its variables, its clock, and then the parameters that are
+/// drawn for it. `w` is among the variables only if it drifts, since the weight otherwise serves for it.
 pub struct EquationRule {
-    /// The names under which the variables and the clock are saved.
-    pub names: Vec<String>,
-    pub weight: usize,
+    /// The number of each variable of the model.
+    pub variables: Vec<usize>,
+    /// Those of `w` and of the clock.
+    pub w: usize,
+    pub clock: usize,
+    /// While a weight that drifts does not learn, that of one more value, which is saved in the place of `w`. A later run
+    /// that learns would else drift from each synapse's last event on, and not from its own start.
+    pub as_if_learning: Option<usize>,
+    /// The number and the name of each value that is saved, beside the weight.
+    pub saved: Vec<(usize, String)>,
     pub is_lazy: bool,
     initialize: BoundProgram,
     on_pre: BoundProgram,
@@ -59,19 +68,30 @@ pub fn saved_values(compiled: &CompiledSynapse) -> usize {
 }
 
 impl EquationRule {
-    /// It gives the `synapses` a column for each of their values. That of `w` is empty unless it drifts, since their weights serve for it.
-    pub fn new(listing: &Listing, equations: &SynapseEquations, synapses: &mut PlasticSynapses) -> Self {
-        let PlasticSynapses { table, weights, values, .. } = synapses;
+    /// The rule of a `listing`, and its synapses with their weights and parameters.
+    pub fn with_synapses(
+        listing: &Listing,
+        equations: &SynapseEquations,
+    ) -> Result<(Self, PlasticSynapses), ModelError> {
         let (network, compiled) = (listing.network, &equations.compiled);
         let (projection, drawn) =
             (&network.projections[listing.index], Vec::from_iter(drawn_items(equations)));
+        let (drifts, clock) = (compiled.drifting.is_some(), saved_values(compiled) - 1);
+        let of_state = |nth: usize| match nth.cmp(&compiled.weight) {
+            Ordering::Equal if !drifts => WEIGHT,
+            Ordering::Greater if !drifts => nth,
+            _ => nth + 1,
+        };
         let number_of = |slot| match slot {
-            Slot::State(nth) => Some(nth),
-            Slot::Parameter(item) => {
-                drawn.iter().position(|&it| it == item).map(|nth| compiled.variables.len() + 1 + nth)
-            }
+            Slot::State(nth) => Some(of_state(nth)),
+            Slot::Parameter(item) => drawn.iter().position(|&it| it == item).map(|nth| clock + 1 + nth),
             _ => None,
         };
+        let as_if_learning = (drifts && !stdp_of(listing).is_learning).then_some(clock + 1 + drawn.len());
+        let names = compiled.variables.iter().map(|name| format!("variables.{name}")).chain(["clock".into()]);
+        let saved = (0..)
+            .map(|nth| as_if_learning.filter(|_| nth == compiled.weight).unwrap_or(of_state(nth)))
+            .zip(names);
         let bind = |routine| BoundProgram::new(listing.level, routine, number_of);
         let same_number =
             network.projections[listing.index..].iter().take_while(|it| it.number == projection.number);
@@ -85,13 +105,11 @@ impl EquationRule {
                 }
             });
         let rule = Self {
-            names: compiled
-                .variables
-                .iter()
-                .map(|name| format!("variables.{name}"))
-                .chain(["clock".into()])
-                .collect(),
-            weight: compiled.weight,
+            variables: (0..compiled.variables.len()).map(of_state).collect(),
+            w: of_state(compiled.weight),
+            clock,
+            as_if_learning,
+            saved: saved.filter(|&(number, _)| number != WEIGHT).collect(),
             is_lazy: equations.definition.is_lazy,
             initialize: bind(&compiled.initialize),
             on_pre: bind(&compiled.on_pre),
@@ -101,31 +119,18 @@ impl EquationRule {
             drifting: compiled.drifting.as_ref().map(|it| [&it.show, &it.as_if_learning].map(bind)),
             modulators: modulators.collect(),
         };
-        let own = (0..rule.names.len()).map(|number| {
-            let mut column = hints::with_huge_pages(if rule.is_weights(number) { 0 } else { weights.len() });
-            match number {
-                _ if rule.is_weights(number) => {}
-                _ if number == rule.weight => column.extend_from_slice(weights),
-                _ => column.resize(weights.len(), 0.0),
-            }
-            column
-        });
-        let drawn = drawn.iter().map(|&item| {
+        let mut synapses =
+            PlasticSynapses::new(listing, clock + 1 + drawn.len() + usize::from(as_if_learning.is_some()))?;
+        let table = &mut synapses.table;
+        for synapse in (0..table.records.len()).take_while(|_| drifts) {
+            table.records.set_value(synapse, rule.w, table.records.value(synapse, WEIGHT));
+        }
+        for (number, &item) in (clock + 1..).zip(&drawn) {
             let (name, value) = &equations.params[item];
-            draw_parameter(listing, table, item as u32, name, value)
-        });
-        *values = own.chain(drawn).collect();
-        rule
-    }
-
-    /// Whether `w` changes between events.
-    pub fn drifts(&self) -> bool {
-        self.drifting.is_some()
-    }
-
-    /// Whether the value with this `number` is kept in the projection's weights.
-    pub fn is_weights(&self, number: usize) -> bool {
-        number == self.weight && !self.drifts()
+            let values = draw_parameter(listing, table, item as u32, name, value).into_iter().enumerate();
+            values.for_each(|(synapse, value)| table.records.set_value(synapse, number, value));
+        }
+        Ok((rule, synapses))
     }
 
     /// How many spikes of the modulator the synapses take before a `step`.

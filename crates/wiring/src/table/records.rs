@@ -1,0 +1,216 @@
+//! All that is kept of one synapse, side by side. A short row then costs one or two cache lines.
+//!
+//! ```text
+//! extra delay, unless all have the same    place    value 0, 1, ...
+//! 2 bytes                                  2        8 each
+//! ```
+
+use std::ops::Range;
+
+use fearless_simd::Simd;
+use ranvier_model::Step;
+use ranvier_simd::hints::{self, Burst};
+use ranvier_simd::{transposed, unrolled};
+
+const VALUE: usize = size_of::<f64>();
+/// A synapse's *word* has its place in the high half, and its extra delay or else the end of the record before in the low one.
+const WORD: usize = size_of::<u32>();
+
+/// A record for each synapse of a table. Its value 0 begins as its weight, and any others as 0.
+pub struct SynapseRecords {
+    /// They begin with the whole word of the first synapse.
+    bytes: Vec<u8>,
+    len: usize,
+    /// It has no more bits than a synapse's number, so that their product is known not to overflow.
+    bytes_each: u32,
+}
+
+impl SynapseRecords {
+    /// So many consecutive values are moved together.
+    pub const GROUP: usize = 4;
+
+    /// None yet, with `room` for so many that each have so many `values`.
+    pub(super) fn new(values: usize, has_one_delay: bool, room: usize) -> Self {
+        let bytes_each = values * VALUE + if has_one_delay { WORD / 2 } else { WORD };
+        Self {
+            bytes: hints::with_huge_pages(room * bytes_each + WORD),
+            len: 0,
+            bytes_each: bytes_each as u32,
+        }
+    }
+
+    /// Adds synapses with these `words`, each a place and perhaps an extra delay, and these `weights`.
+    pub(super) fn extend<const N: usize>(&mut self, words: &[[u16; N]], weights: impl Iterator<Item = f64>) {
+        let start = self.start(self.len) + WORD - 2 * N;
+        self.len += words.len();
+        self.bytes.resize(self.start(self.len) + WORD, 0);
+        let records = self.bytes[start..].chunks_exact_mut(self.bytes_each as usize);
+        for ((record, words), weight) in records.zip(words).zip(weights) {
+            let place_last: [_; N] = std::array::from_fn(|nth| words[N - 1 - nth].to_le_bytes());
+            record[..2 * N].copy_from_slice(place_last.as_flattened());
+            record[2 * N..2 * N + VALUE].copy_from_slice(&weight.to_ne_bytes());
+        }
+    }
+
+    /// Gives up what it has grown by in vain, beyond `room` for so many.
+    pub(super) fn shrink_to(&mut self, room: usize) {
+        self.bytes.shrink_to(self.start(room) + WORD);
+    }
+
+    /// The number of synapses.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The size of one record.
+    pub fn bytes_each(&self) -> usize {
+        self.bytes_each as usize
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The place of a synapse's target.
+    #[inline(always)]
+    pub fn place(&self, synapse: usize) -> usize {
+        u16::from_le_bytes(read(&self.bytes, self.start(synapse) + WORD / 2)).into()
+    }
+
+    /// By how many steps a synapse's delay is longer than the shortest.
+    #[inline(always)]
+    pub fn extra_delay(&self, synapse: usize) -> Step {
+        Step::from(u16::from_le_bytes(read(&self.bytes, self.start(synapse)))) & self.delay_mask()
+    }
+
+    /// The `nth` value of a synapse.
+    #[inline(always)]
+    pub fn value(&self, synapse: usize, nth: usize) -> f64 {
+        f64::from_ne_bytes(read(&self.bytes, self.start(synapse) + offset(nth)))
+    }
+
+    /// Sets it.
+    #[inline(always)]
+    pub fn set_value(&mut self, synapse: usize, nth: usize, value: f64) {
+        let at = self.start(synapse) + offset(nth);
+        self.bytes[at..at + VALUE].copy_from_slice(&value.to_ne_bytes());
+    }
+
+    /// The bits of a synapse's *word* that are its extra delay. The high half is its place.
+    #[inline(always)]
+    pub fn delay_mask(&self) -> u32 {
+        if self.bytes_each as usize % VALUE == WORD { 0xffff } else { 0 }
+    }
+
+    /// Gives a synapse's [word](Self::delay_mask) and its `nth` value.
+    #[inline(always)]
+    pub fn words_with(&self, nth: usize) -> impl Fn(u32) -> (u32, f64) + Copy {
+        let (bytes, bytes_each) = (&self.bytes[..], self.bytes_each as usize);
+        #[inline(always)]
+        move |synapse| {
+            let (start, offset) = (synapse as usize * bytes_each, offset(usize::from(nth as u16)));
+            let head = &bytes[start..start + offset + VALUE];
+            (u32::from_le_bytes(read(head, 0)), f64::from_ne_bytes(read(head, offset)))
+        }
+    }
+
+    /// Copies the `nth` value of each of some `synapses` to a `column`.
+    #[inline(never)]
+    pub fn gather(&self, nth: usize, synapses: &[u32], column: &mut [f64]) {
+        let (bytes, bytes_each) = (&self.bytes[offset(nth)..], self.bytes_each as usize);
+        for (value, &synapse) in column.iter_mut().zip(synapses) {
+            *value = f64::from_ne_bytes(read(bytes, synapse as usize * bytes_each));
+        }
+    }
+
+    /// Copies them back.
+    #[inline(never)]
+    pub fn scatter(&mut self, nth: usize, synapses: &[u32], column: &[f64]) {
+        let (bytes, bytes_each) = (&mut self.bytes[offset(nth)..], self.bytes_each as usize);
+        for (value, &synapse) in column.iter().zip(synapses) {
+            let at = synapse as usize * bytes_each;
+            bytes[at..at + VALUE].copy_from_slice(&value.to_ne_bytes());
+        }
+    }
+
+    /// As [`Self::gather`], for the values from the `nth` on. The `synapses` come four at a time, and may be repeated.
+    #[inline(always)]
+    pub fn gather_group<S: Simd>(
+        &self,
+        simd: S,
+        nth: usize,
+        synapses: &[[u32; 4]],
+        columns: [&mut [f64]; Self::GROUP],
+    ) {
+        let (bytes, bytes_each) = (&self.bytes[offset(nth)..], self.bytes_each as usize);
+        let columns = columns.map(|column| &mut column.as_chunks_mut().0[..synapses.len()]);
+        for (at, synapses) in synapses.iter().enumerate() {
+            let group = |synapse: u32| {
+                bytemuck::cast(read::<{ Self::GROUP * VALUE }>(bytes, synapse as usize * bytes_each))
+            };
+            let values = transposed(simd, unrolled!(for nth in [0, 1, 2, 3] group(synapses[nth])));
+            unrolled!(for nth in [0, 1, 2, 3] columns[nth][at] = values[nth]);
+        }
+    }
+
+    /// Copies them back.
+    #[inline(always)]
+    pub fn scatter_group<S: Simd>(
+        &mut self,
+        simd: S,
+        nth: usize,
+        synapses: &[[u32; 4]],
+        columns: [&[f64]; Self::GROUP],
+    ) {
+        let (bytes, bytes_each) = (&mut self.bytes[offset(nth)..], self.bytes_each as usize);
+        let columns = columns.map(|column| &column.as_chunks().0[..synapses.len()]);
+        for (at, synapses) in synapses.iter().enumerate() {
+            let groups = transposed(simd, unrolled!(for nth in [0, 1, 2, 3] columns[nth][at]));
+            // Of a synapse that is repeated, the first values count.
+            unrolled!(for nth in [3, 2, 1, 0] {
+                let start = synapses[nth] as usize * bytes_each;
+                bytes[start..start + Self::GROUP * VALUE].copy_from_slice(bytemuck::bytes_of(&groups[nth]));
+            });
+        }
+    }
+
+    /// Asks for the cache lines that hold some `runs` of synapses.
+    #[inline(always)]
+    pub fn prefetch(&self, runs: impl Iterator<Item = Range<usize>>, burst: &mut Burst) {
+        let overlap = WORD - self.bytes_each as usize % VALUE;
+        burst.fetch(&self.bytes, runs.map(|run| self.start(run.start)..self.start(run.end) + overlap));
+    }
+
+    /// Those of a `row` that end on some `places`.
+    #[inline]
+    pub(super) fn onto(&self, row: Range<usize>, places: &Range<usize>) -> Range<usize> {
+        let first_from = |place: usize| {
+            let Range { mut start, mut end } = row;
+            while start < end {
+                let middle = start.midpoint(end);
+                (start, end) = if self.place(middle) < place { (middle + 1, end) } else { (start, middle) };
+            }
+            start
+        };
+        let start = if self.place(row.start) >= places.start { row.start } else { first_from(places.start) };
+        start..if self.place(row.end - 1) < places.end { row.end } else { first_from(places.end) }
+    }
+
+    /// Where a synapse's word begins.
+    #[inline(always)]
+    fn start(&self, synapse: usize) -> usize {
+        synapse * self.bytes_each as usize
+    }
+}
+
+/// Where the `nth` value begins, counted from the word.
+#[inline(always)]
+fn offset(nth: usize) -> usize {
+    WORD + nth * VALUE
+}
+
+#[inline(always)]
+fn read<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    bytes[at..at + N].try_into().expect("the lengths are equal")
+}
