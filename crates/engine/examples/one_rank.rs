@@ -42,8 +42,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut engine = CpuEngine::build(Arc::clone(&network), 1, &owned, &config, 0)?;
     let (build_s, mut fired) = (launch.elapsed().as_secs_f64(), Vec::new());
     let mut run = |heard: &[Vec<Spike>]| {
+        let end = engine.step() + heard.len() as Step;
         // A rank in lock step sends its spikes twice in each lookahead.
         for spikes in heard.chunks(lookahead.div_ceil(2) as usize) {
+            engine.allow(end.min(engine.step() + lookahead));
             engine.advance(engine.step() + spikes.len() as Step, &mut fired).unwrap();
             spikes.iter().for_each(|spikes| engine.receive(spikes));
         }

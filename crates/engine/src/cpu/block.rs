@@ -72,6 +72,8 @@ pub struct BlockState {
 #[derive(Clone, Copy, Default)]
 pub struct Work {
     pub synaptic_events: u64,
+    /// Those of them that can be added up ahead of their step.
+    pub static_events: u64,
     /// The time for the neurons, and that for their input.
     pub update: Duration,
     pub deliver: Duration,
@@ -112,6 +114,7 @@ impl Work {
 impl AddAssign for Work {
     fn add_assign(&mut self, other: Self) {
         self.synaptic_events += other.synaptic_events;
+        self.static_events += other.static_events;
         self.deliver += other.deliver;
         self.update += other.update;
     }
@@ -276,7 +279,9 @@ impl Block {
             *advances = advances.wrapping_add(1);
             let (events, size) = (work.synaptic_events / u64::from(last + 1 - first), self.ids.len() as u64);
             self.progress.is_large.store(events + size / 2 >= LARGE_STEP_EVENTS, Relaxed);
-            self.progress.has_many_events.store(2 * events > size, Relaxed);
+            self.progress
+                .has_many_events
+                .store(2 * work.static_events / u64::from(last + 1 - first) > size, Relaxed);
         }
         self.progress.end();
         first <= last
@@ -300,6 +305,7 @@ impl Block {
             (self.inputs.finish(histories, &mut input.0, delivery), std::mem::take(&mut input.1));
         coming.prepared_at.store(0, Relaxed);
         drop(input);
+        let static_events = sums.events;
         let sources = RecentSpikes { histories, history_of: &self.history_of, traces: &self.traces, until };
         if step == 1 {
             let read = |recordable, values: &mut [f64]| neurons.read_all(recordable, 0, values);
@@ -315,6 +321,7 @@ impl Block {
         neurons.step(step, &mut sums, self.scale, own_scratch);
         let work = Work {
             synaptic_events: sums.events,
+            static_events,
             deliver,
             update: began.map_or(Duration::ZERO, |it| it.elapsed()),
         };
