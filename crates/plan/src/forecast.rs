@@ -125,16 +125,19 @@ impl<'a> Forecaster<'a> {
         for Segment { group, span, rank } in segments {
             work_s[rank as usize] += self.work_s(group, &span);
         }
-        let rank_s = |(work_s, &host): (f64, &usize)| {
-            let machine = &self.machines[host];
-            let meeting_s = if work_s > 0.0 {
-                THREAD_IN_STEP_S * f64::from(machine.threads.saturating_sub(1))
-            } else {
-                0.0
-            };
-            work_s * f64::from(machine.ranks) / self.power(host) / machine.turns() + meeting_s
+        let rank_s = |(rank, work_s): (Rank, f64)| {
+            let threads = self.machines[self.hosts[rank as usize]].threads;
+            let meeting_s =
+                if work_s > 0.0 { THREAD_IN_STEP_S * f64::from(threads.saturating_sub(1)) } else { 0.0 };
+            self.time_s(rank, work_s) + meeting_s
         };
-        work_s.into_iter().zip(&self.hosts).map(rank_s).collect()
+        (0..).zip(work_s).map(rank_s).collect()
+    }
+
+    /// How long a `rank` takes for so much of the workload.
+    pub fn time_s(&self, rank: Rank, work_s: f64) -> f64 {
+        let host = self.hosts[rank as usize];
+        work_s * f64::from(self.machines[host].ranks) / self.power(host) / self.machines[host].turns()
     }
 
     /// How long each machine computes: its busiest rank's time, and that of those which take turns with it.
@@ -214,6 +217,15 @@ impl<'a> Forecaster<'a> {
 }
 
 impl Bin {
+    /// Afterwards equal ways of packing compare equal.
+    pub fn sort(bins: &mut [Self]) {
+        for bin in &mut *bins {
+            bin.machines.sort_unstable();
+            bin.groups.sort_unstable();
+        }
+        bins.sort_unstable();
+    }
+
     /// How many machines of these `bins` share theirs with another.
     pub fn machines_that_share(bins: &[Self]) -> usize {
         bins.iter().map(|bin| bin.machines.len()).filter(|&count| count > 1).sum()

@@ -77,6 +77,16 @@ impl<'a> PopulationGraph<'a> {
         self.cost_model.get_or_init(|| CostModel::new(self.network))
     }
 
+    /// For each population, the synaptic events that reach one of its neurons in a step.
+    pub fn events_each(&self, rates_hz: &[f64]) -> Vec<f64> {
+        let mut events = vec![0.0; self.populations()];
+        for Edge { source, target, synapses, .. } in &self.edges {
+            events[*target] +=
+                rates_hz[*source] * self.network.dt_ms / 1e3 * synapses / f64::from(self.size(*target));
+        }
+        events
+    }
+
     /// Whether any rule depends on distance.
     pub fn has_space(&self) -> bool {
         self.edges.iter().any(|edge| edge.is_spatial)

@@ -10,7 +10,7 @@ use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
 use crate::placement::{Layout, Line, Ownership, Segment, grouping};
 use crate::routes::Scheme;
-use crate::search::Search;
+use crate::search::{Moving, Search};
 use crate::vacancy::Vacancy;
 use crate::{Costs, ExchangeMode, Machine, Memory, Options, Pattern, Placement, Rank, Routes, Unlimited};
 
@@ -67,13 +67,20 @@ impl Plan {
     ) -> Self {
         let graph = PopulationGraph::new(network);
         let groups = grouping::groups(&graph, options.placement);
-        Self::search(&Forecaster::new(&graph, &groups, machines, costs), &[], options, memory)
+        Self::search(
+            &Forecaster::new(&graph, &groups, machines, costs),
+            &[],
+            Moving::after(0),
+            options,
+            memory,
+        )
     }
 
     /// A quick plan in which the ranks keep most of the segments that are `held` now.
     pub(crate) fn search(
         forecaster: &Forecaster,
         held: &[Segment],
+        moving: Moving,
         options: &Options,
         memory: &dyn Memory,
     ) -> Self {
@@ -81,7 +88,7 @@ impl Plan {
         assert!(forecaster.machines.iter().all(|machine| machine.speed > 0.0), "a machine needs a speed");
         let plan = |layout| Self::of(forecaster, layout, options);
         let fits = |layout: &Layout| memory.fits(&plan(layout.clone()));
-        let search = Search { forecaster, placement: options.placement, held, left_out: &[] };
+        let search = Search { forecaster, placement: options.placement, held, moving, left_out: &[] };
         let too_large = match search.by_speed(&fits) {
             Ok(layout) => return plan(layout),
             Err(layout) => plan(layout),

@@ -1,6 +1,7 @@
 //! The command as its users meet it: real processes, sockets and files.
 
 mod bad_sectors;
+mod balancing;
 mod busy_host;
 mod catalog;
 mod changes;

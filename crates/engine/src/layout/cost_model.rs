@@ -23,6 +23,8 @@ pub struct PopulationCost {
     pub tile_neurons: u32,
     /// ...so on average this much is wasted at each end of the range that lies inside a tile.
     pub cut_tile_ns: f64,
+    /// The part of a neuron's cost that it has without any input.
+    pub update_ns: f64,
     /// The part of a neuron's cost, either way, that goes on synapses with a state.
     pub ordered_ns: f64,
     /// The memory that one neuron's synapses take when they are stored.
@@ -66,8 +68,13 @@ impl CostModel {
             let fixed_ns = cost::BLOCK_NS + cost::INPUT_NS * inputs.len() as f64;
             let neuron_ns = cost::neuron_ns(population) + fixed_ns / f64::from(MOST_NEURONS);
             let empty = LinearCost { fixed_ns, neuron_ns };
-            let mut total =
-                PopulationCost { procedural: empty, stored: empty, tile_neurons: 1, ..Default::default() };
+            let mut total = PopulationCost {
+                procedural: empty,
+                stored: empty,
+                tile_neurons: 1,
+                update_ns: neuron_ns,
+                ..Default::default()
+            };
             for spec in inputs {
                 let targets = spec.targets_in(&population.neurons);
                 let in_block = (targets.len() as f64 / blocks).ceil() as usize;

@@ -11,8 +11,10 @@
 
 mod backoff;
 mod calibration;
+mod evidence;
 mod history;
 mod profile;
+mod regression;
 
 use std::ops::Range;
 
@@ -28,6 +30,7 @@ use crate::graph::PopulationGraph;
 use crate::lasting::Outlook;
 use crate::phases::{Phase, Phases};
 use crate::placement::{Group, Layout, Segment, grouping};
+use crate::search::Moving;
 use crate::{Carrier, Costs, Machine, Memory, Options, Plan, Unlimited};
 
 /// A gain of less than this share of the time is within the error of the forecast.
@@ -92,7 +95,13 @@ impl<'a> Balancer<'a> {
 
     /// The plan with which a run begins. If none is found that fits the `memory`, it is one that does not.
     pub fn first_plan(&self, machines: &[Machine], costs: &Costs, memory: &dyn Memory) -> Plan {
-        self.search(&grouping::groups(&self.graph, self.options.placement), machines, costs, &[], memory)
+        self.search(
+            &grouping::groups(&self.graph, self.options.placement),
+            machines,
+            costs,
+            (&[], 0.0),
+            memory,
+        )
     }
 
     /// A plan for the `members`, in which they keep their neurons of the `last` one as far as pays, and which knows what
@@ -134,7 +143,10 @@ impl<'a> Balancer<'a> {
                 )
             }
         };
-        self.search(&groups, &machines, &costs, &held, memory)
+        let new_power: f64 =
+            members.iter().filter(|(_, place)| place.is_none()).map(|(it, _)| it.power()).sum();
+        let new_share = new_power / machines.iter().map(Machine::power).sum::<f64>();
+        self.search(&groups, &machines, &costs, (&held, new_share), memory)
     }
 
     /// A plan for the `members` in which each keeps all its neurons of the `last` one, unless none fits. Those that have lost
@@ -162,18 +174,20 @@ impl<'a> Balancer<'a> {
         Some(plan.leaving(last.vacancies_among(members)))
     }
 
+    /// Machines that have just joined have the `new_share` of the power.
     fn search(
         &self,
         groups: &[Group],
         machines: &[Machine],
         costs: &Costs,
-        held: &[Segment],
+        (held, new_share): (&[Segment], f64),
         memory: &dyn Memory,
     ) -> Plan {
         if !self.must_last(machines) {
             return Plan::search(
                 &Forecaster::new(&self.graph, groups, machines, costs),
                 held,
+                Moving::for_newcomers(new_share),
                 &self.options,
                 memory,
             );
@@ -221,26 +235,31 @@ impl<'a> Balancer<'a> {
             self.saving_s(&present, &challenger, &window.steps)
         });
         let present = history.push(&self.graph, profile, saved_s);
-        history.challenger = Some(self.refined(&present, &Unlimited).layout);
+        let moving = Moving::after(history.windows());
+        history.challenger = Some(self.refined(&present, moving, &Unlimited).layout);
 
         let (now, length, cause) = (window.steps.end, window.steps.len() as Step, history.cause());
-        let repaying = |steps| self.repaying(&present, window, steps, memory);
+        let repaying = |steps, moving| self.repaying(&present, window, steps, moving, memory);
         let mut phases = self.phases.coming(now..until, length);
         let is_near = |phase: &Range<Step>| (phase.start - now) / length < WINDOWS_OF_NOTICE;
-        let announced = phases.clone().take_while(is_near).find_map(repaying);
+        let announced =
+            phases.clone().take_while(is_near).find_map(|steps| repaying(steps, Moving::after(usize::MAX)));
         let proposal = if let Some(layout) = history.way_back() {
             let plan = Plan::of(&present.forecaster(&self.graph), layout.clone(), &self.options);
             memory.fits(&plan).then_some(ProposedPlan { plan, at: now })
-        } else if history.lead_s >= self.backoff.threshold_s(cause, self.now_s, window.move_s) {
+        } else if history.has_lost(self.backoff.threshold_s(cause, self.now_s, window.move_s)) {
             // A plan for the present rates is of use only until they change again.
             let change = phases.next().filter(|_| cause == Cause::Rates).map(|phase| phase.start);
-            repaying(now..change.or(announced.as_ref().map(|it| it.at)).unwrap_or(until))
+            repaying(now..change.or(announced.as_ref().map(|it| it.at)).unwrap_or(until), moving)
         } else {
             None
         };
         history.proposed = history.proposed.or(proposal.is_some().then_some(cause));
+        let proposal = proposal.or(announced);
+        history.proposals.extend(proposal.iter().map(|it| it.plan.layout.clone()));
+        history.proposals.truncate(2 * WINDOWS_OF_NOTICE as usize);
         self.history = Some(history);
-        proposal.or(announced)
+        proposal
     }
 
     /// The best plan for the rates that are expected in some `steps`, if they repay the move.
@@ -249,6 +268,7 @@ impl<'a> Balancer<'a> {
         present: &Plan,
         window: &Measured,
         steps: Range<Step>,
+        moving: Moving,
         memory: &dyn Memory,
     ) -> Option<ProposedPlan> {
         if self.must_last(&present.machines) {
@@ -259,9 +279,10 @@ impl<'a> Balancer<'a> {
             self.phases.expected_rates_hz(steps.start, &window.steps, present.rates_hz());
         let pays = |plan: &Plan| self.saving_s(&present, &plan.layout, &steps) > REPAYMENT * window.move_s;
         // Asking the `memory` takes long, so that comes last.
-        let mut plan = Some(self.refined(&present, &Unlimited)).filter(pays)?;
+        let mut plan = Some(self.refined(&present, moving, &Unlimited)).filter(pays)?;
         if !memory.fits(&plan) {
-            plan = Some(self.refined(&present, memory)).filter(|plan| pays(plan) && memory.fits(plan))?;
+            plan = Some(self.refined(&present, moving, memory))
+                .filter(|plan| pays(plan) && memory.fits(plan))?;
         }
         Some(ProposedPlan { plan, at: steps.start })
     }
@@ -284,9 +305,9 @@ impl<'a> Balancer<'a> {
         (saving_s > REPAYMENT * window.move_s && memory.fits(&plan)).then_some(ProposedPlan { plan, at })
     }
 
-    fn refined(&self, plan: &Plan, memory: &dyn Memory) -> Plan {
+    fn refined(&self, plan: &Plan, moving: Moving, memory: &dyn Memory) -> Plan {
         let held = Vec::from_iter(plan.layout.segments());
-        Plan::search(&plan.forecaster(&self.graph), &held, &self.options, memory)
+        Plan::search(&plan.forecaster(&self.graph), &held, moving, &self.options, memory)
     }
 
     /// How much sooner some `steps` are surely over with an `other` layout than with the `present` plan.

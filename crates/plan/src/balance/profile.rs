@@ -40,6 +40,8 @@ pub(super) struct StepProfile {
     pub busy_s: Vec<f64>,
     /// By rank: its neurons' updates and its synaptic events. These are counted, so unlike times they have no noise.
     pub operations: Vec<f64>,
+    /// By rank: the events alone.
+    pub events: Vec<f64>,
     /// By what share a rank's time may be off for noise alone. One window does not tell.
     pub noise: f64,
     /// By machine: the round trip on its quickest link. Infinite if it has none.
@@ -61,8 +63,8 @@ impl StepProfile {
                 round_trips_s[host] = round_trip_s.min(round_trips_s[host]);
             }
         }
-        let mut operations =
-            Vec::from_iter(window.synaptic_events.iter().map(|&events| events as f64 / steps));
+        let events = Vec::from_iter(window.synaptic_events.iter().map(|&events| events as f64 / steps));
+        let mut operations = events.clone();
         plan.layout.segments().for_each(|it| operations[it.rank as usize] += it.span.len() as f64);
         let rates_hz = zip(&window.spikes, &network.populations)
             .map(|(&spikes, it)| 1000.0 * spikes as f64 / it.neurons.len() as f64 / (steps * network.dt_ms));
@@ -72,6 +74,7 @@ impl StepProfile {
             // Threads also wait for a core while they wait for their peers, so a sum can exceed the whole.
             busy_s: window.busy_s.iter().map(|busy_s| busy_s.min(window.wall_s) / steps).collect(),
             operations,
+            events,
             noise: 0.0,
             round_trips_s,
         })
@@ -91,6 +94,7 @@ impl StepProfile {
             rates_hz: each(|it| &it.rates_hz),
             busy_s: each(|it| &it.busy_s),
             operations: each(|it| &it.operations),
+            events: each(|it| &it.events),
             noise: midmean(jumps.filter(|jump| jump.is_finite())).max(0.0) / (profiles.len() as f64).sqrt(),
             round_trips_s: each(|it| &it.round_trips_s),
         }

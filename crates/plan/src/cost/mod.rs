@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::burden::{Burden, Burdens, sending_s, transfer_s};
 pub use self::waiting::MeasuredWaits;
 pub(crate) use self::waiting::{LockStep, MeasuredWait};
-pub(crate) use self::workload::Workload;
+pub(crate) use self::workload::{KINDS_OF_WORK, Workload};
 
 /// What carries the messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,7 +39,10 @@ pub struct Costs {
     pub rates_hz: Vec<f64>,
     /// The time that a usual machine of this run takes to compute, over the engine's own estimate.
     pub work_factor: f64,
-    /// The same for single stretches of neurons, on top of that: where each ends, and its factor. They cover all neurons
+    /// The same for each kind of work, on top of that. There are none until something is measured.
+    #[serde(default)]
+    pub price_factors: Vec<f32>,
+    /// The same for single stretches of neurons, on top of both: where each ends, and its factor. They cover all neurons
     /// in order, each inside one population. There are none until something is measured.
     pub corrections: Vec<(NeuronId, f32)>,
     /// One way, between machines.
@@ -59,6 +62,7 @@ impl Costs {
         Self {
             rates_hz,
             work_factor: 1.0,
+            price_factors: Vec::new(),
             corrections: Vec::new(),
             latency_s: Carrier::Tcp.usual_latency_s(),
             waits: MeasuredWaits::default(),

@@ -1,5 +1,6 @@
 //! What any range of neurons costs one core in a step: the engine's estimate, corrected by what was measured.
 
+use std::array;
 use std::ops::Range;
 
 use ranvier_model::{NeuronId, PopulationRange};
@@ -11,6 +12,12 @@ use crate::{Costs, Machine};
 /// A rank with peers takes only a few steps at a time. Its batches of plastic events are short, and cost so much more.
 const SHORT_BATCHES: f64 = 0.9;
 
+/// A neuron costs its update, its static events, the drawing or the reading of their rows, and its plastic events. A piece
+/// costs the looking up of all spikes, and the drawing of the rest of a tile that it cuts.
+pub(crate) const KINDS_OF_WORK: usize = 7;
+/// The least that a static event can cost.
+const EVENT_NS: f64 = 1.0;
+
 pub(crate) struct Workload {
     populations: Vec<PopulationWork>,
     /// Ranges of neurons that cost alike, ascending.
@@ -20,7 +27,8 @@ pub(crate) struct Workload {
 #[derive(Clone)]
 struct PopulationWork {
     neurons: Range<NeuronId>,
-    neuron_s: f64,
+    /// The first five kinds of work, for one neuron.
+    neuron_s: [f64; 5],
     /// For having any of it: every incoming spike is looked up, however few targets it has.
     piece_s: f64,
     /// Procedural synapses are drawn for whole tiles of this many neurons, so a cut inside one wastes some time.
@@ -30,7 +38,6 @@ struct PopulationWork {
 
 struct Stretch {
     first: NeuronId,
-    factor: f64,
     neuron_s: f64,
     /// What all earlier neurons cost.
     before_s: f64,
@@ -46,25 +53,33 @@ impl Workload {
             2.0 * stored_bytes <= machines.iter().map(|machine| machine.memory_bytes as f64).sum();
         let has_peers = machines.iter().map(|machine| machine.ranks).sum::<u32>() > 1;
         let surcharge = if has_peers { SHORT_BATCHES } else { 0.0 };
-        let populations = prices().map(|(cost, population)| {
-            let is_stored = may_store && cost.stored.neuron_ns < cost.procedural.neuron_ns;
-            let (line, cut_tile_ns) =
-                if is_stored { (cost.stored, 0.0) } else { (cost.procedural, cost.cut_tile_ns) };
-            PopulationWork {
-                neurons: population.neurons.clone(),
-                neuron_s: 1e-9 * (line.neuron_ns + surcharge * cost.ordered_ns),
-                piece_s: 1e-9 * line.fixed_ns.max(cost.stored.fixed_ns),
-                tile_neurons: if is_stored { 1 } else { cost.tile_neurons },
-                cut_tile_s: 1e-9 * cut_tile_ns,
-            }
-        });
+        let in_s =
+            |kind: usize, ns: f64| 1e-9 * ns * costs.price_factors.get(kind).map_or(1.0, |&it| it.into());
+        let populations =
+            prices().zip(graph.events_each(&costs.rates_hz)).map(|((cost, population), events)| {
+                let is_stored = may_store && cost.stored.neuron_ns < cost.procedural.neuron_ns;
+                let (line, cut_tile_ns) =
+                    if is_stored { (cost.stored, 0.0) } else { (cost.procedural, cost.cut_tile_ns) };
+                let static_ns = (line.neuron_ns - cost.update_ns - cost.ordered_ns).max(0.0);
+                let events_ns = static_ns.min(EVENT_NS * events);
+                let mut neuron_ns =
+                    [cost.update_ns, events_ns, 0.0, 0.0, (1.0 + surcharge) * cost.ordered_ns];
+                neuron_ns[2 + usize::from(is_stored)] = static_ns - events_ns;
+                PopulationWork {
+                    neurons: population.neurons.clone(),
+                    neuron_s: array::from_fn(|kind| in_s(kind, neuron_ns[kind])),
+                    piece_s: in_s(5, line.fixed_ns.max(cost.stored.fixed_ns)),
+                    tile_neurons: if is_stored { 1 } else { cost.tile_neurons },
+                    cut_tile_s: in_s(6, cut_tile_ns),
+                }
+            });
         Self::of(populations.collect(), &costs.stretches(network))
     }
 
     /// A workload in which all neurons cost the same, and nothing else costs anything.
     pub fn uniform(&self) -> Self {
         let uniform = |it: &PopulationWork| PopulationWork {
-            neuron_s: 1.0,
+            neuron_s: [1.0, 0.0, 0.0, 0.0, 0.0],
             piece_s: 0.0,
             tile_neurons: 1,
             cut_tile_s: 0.0,
@@ -80,8 +95,7 @@ impl Workload {
             let population = &populations[populations.partition_point(|it| it.neurons.end < end)];
             let stretch = Stretch {
                 first: *first,
-                factor: factor.into(),
-                neuron_s: f64::from(factor) * population.neuron_s,
+                neuron_s: f64::from(factor) * population.neuron_s.iter().sum::<f64>(),
                 before_s: *before_s,
             };
             (*first, *before_s) = (end, stretch.before_s + stretch.neuron_s * f64::from(end - stretch.first));
@@ -94,6 +108,23 @@ impl Workload {
     pub fn work_s(&self, (population, neurons): &PopulationRange) -> f64 {
         self.before_s(neurons.end) - self.before_s(neurons.start)
             + self.overhead_s(*population, neurons.start, self.cuts_tile(*population, neurons.end))
+    }
+
+    /// The same by the kind of work and without corrections, if it gets `density` times the events of its population's mean.
+    pub fn parts_s(&self, (population, neurons): &PopulationRange, density: f64) -> [f64; KINDS_OF_WORK] {
+        let PopulationWork { neuron_s, piece_s, cut_tile_s, .. } = self.populations[*population];
+        let (mut parts_s, count) = ([piece_s; KINDS_OF_WORK], neurons.len() as f64);
+        parts_s[..5].copy_from_slice(&neuron_s.map(|it| it * count * density));
+        parts_s[0] = neuron_s[0] * count;
+        let cuts = [neurons.start, neurons.end].into_iter().filter(|&cut| self.cuts_tile(*population, cut));
+        parts_s[6] = cut_tile_s * cuts.count() as f64;
+        parts_s
+    }
+
+    /// How many times its usual work a neuron of the `population` takes at such a `density`.
+    pub fn factor_at(&self, population: usize, density: f64) -> f64 {
+        let neuron_s = self.populations[population].neuron_s;
+        density + (1.0 - density) * neuron_s[0] / neuron_s.iter().sum::<f64>()
     }
 
     /// How many of a piece's first neurons can be computed in `room_s`, which is too little for all.
@@ -113,8 +144,7 @@ impl Workload {
         let (between_tiles, inside_tile) = (border_before(reach(false), *tile_neurons), reach(true));
         // A cut inside a tile wastes the next rank's time too, so it has to gain more than that.
         let gain_s = self.before_s(inside_tile) - self.before_s(between_tiles);
-        let pays =
-            between_tiles == neurons.start || gain_s > cut_tile_s * self.stretch_of(neurons.start).factor;
+        let pays = between_tiles == neurons.start || gain_s > *cut_tile_s;
         let end = if pays { inside_tile } else { between_tiles };
         let is_long = end - neurons.start >= ALIGNMENT * ALIGNMENT;
         border_before(end, if is_long { ALIGNMENT } else { 1 }) - neurons.start
@@ -129,7 +159,7 @@ impl Workload {
     fn overhead_s(&self, population: usize, first: NeuronId, ends_in_tile: bool) -> f64 {
         let PopulationWork { piece_s, cut_tile_s, .. } = self.populations[population];
         let cut_tiles = u8::from(self.cuts_tile(population, first)) + u8::from(ends_in_tile);
-        self.stretch_of(first).factor * (piece_s + cut_tile_s * f64::from(cut_tiles))
+        piece_s + cut_tile_s * f64::from(cut_tiles)
     }
 
     fn cuts_tile(&self, population: usize, cut: NeuronId) -> bool {

@@ -37,7 +37,7 @@ impl RunForecaster<'_> {
                     // The ends of lines often have no plastic synapses, and should not all fall to one machine.
                     bin.machines.rotate_left(nth * count / layers.len());
                 }
-                cutter.refine(&bin, self.held)
+                cutter.refine(&bin, self.held, 0.0)
             });
             self.layout(segments.collect())
         };

@@ -16,6 +16,7 @@ use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
 use crate::phases::{Phase, Phases};
 use crate::placement::{Group, Layout, Segment};
+use crate::search::Moving;
 use crate::{Costs, Machine, Memory, Options, Placement, Plan};
 
 /// It takes about so long until the others go on without a lost machine.
@@ -118,7 +119,13 @@ impl RunForecaster<'_> {
     /// The plan with the shortest run. If none is found that fits the `memory`, it is one that does not.
     pub fn best_plan(&self, options: &Options, memory: &dyn Memory) -> Plan {
         let search = |forecaster, placement| {
-            Plan::search(forecaster, self.held, &Options { placement, ..*options }, memory)
+            Plan::search(
+                forecaster,
+                self.held,
+                Moving::after(usize::MAX),
+                &Options { placement, ..*options },
+                memory,
+            )
         };
         let plain = search(&self.mean, options.placement);
         let mut layouts = vec![plain.layout.clone(), search(&self.peak, options.placement).layout];

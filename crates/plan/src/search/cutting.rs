@@ -13,6 +13,11 @@ use crate::placement::Segment;
 
 /// A rank within this share of its quota neither gives nor takes, which keeps crumbs from being moved.
 const SLACK: f64 = 0.02;
+/// A rank gives a small segment up if this share of its work would not be needed beside its neighbours.
+const SLIVER: f64 = 0.25;
+/// A measured speed is uncertain. Too much work for a slow machine holds up all others, and too little costs only its own
+/// share. So its speed is multiplied by this power of itself, and half the usual counts as 0.47.
+const CAUTION: f64 = 0.08;
 /// A bin is cut afresh when it has this many times as many segments as a fresh cut would give it.
 const MOST_FRAGMENTATION: usize = 3;
 
@@ -29,12 +34,12 @@ struct RankLoad {
 pub(crate) struct Cutter<'a>(pub &'a Forecaster<'a>);
 
 impl Cutter<'_> {
-    /// Moves few of the segments that are `held` now.
-    pub fn refine(&self, bin: &Bin, held: &[Segment]) -> Vec<Segment> {
+    /// Moves few of the segments that are `held` now, and none to make a step shorter than `enough_s`.
+    pub fn refine(&self, bin: &Bin, held: &[Segment], enough_s: f64) -> Vec<Segment> {
         if bin.groups.iter().any(|&group| self.0.lines[group].is_interleaved) {
             return self.cut_afresh(bin, held);
         }
-        let segments = self.cut(bin, &bin.groups, held);
+        let segments = self.cut(bin, &bin.groups, held, enough_s);
         let ranks: usize = bin.machines.iter().map(|&machine| self.0.ranks[machine].len()).sum();
         if segments.len() > MOST_FRAGMENTATION * (ranks + bin.groups.len()) {
             self.cut_afresh(bin, held)
@@ -51,17 +56,19 @@ impl Cutter<'_> {
         };
         let mut groups = bin.groups.clone();
         groups.sort_by_key(|&group| (middle_owner(group), group));
-        self.cut(bin, &groups, &[])
+        self.cut(bin, &groups, &[], 0.0)
     }
 
-    /// Finds the shortest step in which the ranks can do all the work.
-    fn cut(&self, bin: &Bin, groups: &[usize], held: &[Segment]) -> Vec<Segment> {
+    /// Finds the shortest step from `enough_s` on in which the ranks can do all the work.
+    fn cut(&self, bin: &Bin, groups: &[usize], held: &[Segment], enough_s: f64) -> Vec<Segment> {
         // With fewer neurons than ranks, each machine still gets some.
         let neurons: usize = groups.iter().map(|&group| self.0.lines[group].whole().len()).sum();
         let most_ranks = (neurons / bin.machines.len()).max(1);
+        let caution = if self.0.costs.corrections.is_empty() { 0.0 } else { CAUTION };
         let shares = bin.machines.iter().flat_map(|&machine| {
             let ranks = self.0.ranks[machine].clone();
-            let power = self.0.power(machine) / ranks.len() as f64;
+            let margin = self.0.machines[machine].speed.min(1.0).powf(caution);
+            let power = margin * self.0.power(machine) / ranks.len() as f64;
             ranks.take(most_ranks).map(move |rank| RankLoad {
                 rank,
                 power,
@@ -80,9 +87,10 @@ impl Cutter<'_> {
         let even_s = work_s / shares.iter().map(|share| share.power).sum::<f64>();
         // Any error ends up at the last rank, so the more ranks there are, the smaller it must be.
         let precision = 1.0 + (SLACK / 4.0).min(0.25 / shares.len() as f64);
-        let (step_s, mut shares) =
-            shortest(even_s, f64::INFINITY, precision, |step_s| self.fill(groups, shares.clone(), step_s))
-                .expect("any work can be done in enough time");
+        let (step_s, mut shares) = shortest(even_s.max(enough_s), f64::INFINITY, precision, |step_s| {
+            self.fill(groups, shares.clone(), step_s)
+        })
+        .expect("any work can be done in enough time");
         self.employ_all(&mut shares, step_s);
         shares.into_iter().flat_map(|share| share.segments).collect()
     }
@@ -133,6 +141,7 @@ impl Cutter<'_> {
     /// Gives up what is beyond the quota, the cheapest segments first, so that fragments do not pile up.
     fn shed(&self, share: &mut RankLoad, quota_s: f64) {
         let mut priced = Vec::from_iter(share.segments.drain(..).map(|it| (self.work_s(&it), it)));
+        priced.retain(|(work_s, it)| *work_s > quota_s / 4.0 || !self.is_sliver(it, *work_s));
         priced.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (work_s, mut segment) in priced {
             if share.load_s + work_s <= (1.0 + SLACK) * quota_s {
@@ -146,6 +155,12 @@ impl Cutter<'_> {
             }
             return;
         }
+    }
+
+    /// Whether a segment is only a part of its group, and much of its `work_s` goes on looking up the group's spikes.
+    fn is_sliver(&self, Segment { group, span, .. }: &Segment, work_s: f64) -> bool {
+        *span != self.0.lines[*group].whole()
+            && self.0.work_s(*group, &(span.start..span.start + 1)) > SLIVER * work_s
     }
 
     /// The spans of `groups` that are in no share, in order.

@@ -10,12 +10,16 @@ use std::collections::BTreeSet;
 pub(crate) use self::cutting::Cutter;
 use self::filling::Filler;
 use self::packing::Packer;
-use crate::forecast::{Bin, Forecaster};
+use crate::forecast::{Bin, Forecaster, greatest};
 use crate::placement::{Layout, Segment, overlaps};
 use crate::{Machine, Placement};
 
-/// A layout that moves all neurons must be quicker by this share than one that moves none, and others in proportion.
-const PRICE_OF_MOVING: f64 = 0.35;
+/// A machine that works already, or a packing that may move fewer neurons, is looked at unless it is worse by this factor.
+const HEAD_START: f64 = 1.35;
+/// Any move counts as this share of the neurons more than it is, so that even the smallest has to be worth something.
+const SMALLEST_MOVE: f64 = 0.03;
+/// Near its best a packing gains little from each further move, so one with a step this many times as long is tried too.
+const LOOSER: f64 = 1.117;
 /// Of two layouts with the same bottleneck, the one whose other machines have more time to spare catches up sooner after
 /// a burst. So their mean time counts this much.
 const PRICE_OF_LOAD: f64 = 0.1;
@@ -25,14 +29,39 @@ const FIRST_PRICE_OF_LOAD: f64 = 0.5;
 /// So the slowest of those stand by, up to the second share of all the power.
 const STRAGGLER_SPEED: f64 = 0.65;
 const DISPENSABLE: f64 = 0.03;
+/// The ranks of a machine need not be even if they take less than this share of the slowest machine's time.
+const UNHURRIED: f64 = 0.97;
 /// How many ways of packing are cut into ranks for a closer look.
 const SHORTLIST: usize = 4;
+
+/// How reluctant a search is to move neurons.
+#[derive(Clone, Copy)]
+pub(crate) struct Moving {
+    /// A layout that moves all neurons must be quicker by this share than one that moves none, and others in proportion.
+    price: f64,
+    /// This share of the neurons may move for nothing.
+    free_share: f64,
+}
+
+impl Moving {
+    /// For conditions that so many `windows` have measured. A change is first met with few moves, and what else would pay
+    /// follows once it has lasted.
+    pub fn after(windows: usize) -> Self {
+        Self { price: (5.0 / windows as f64).clamp(0.25, 1.15), free_share: 0.0 }
+    }
+
+    /// For new members, of whose power the newcomers have this `share`.
+    pub fn for_newcomers(share: f64) -> Self {
+        Self { free_share: 1.25 * share, ..Self::after(0) }
+    }
+}
 
 pub(crate) struct Search<'a> {
     pub forecaster: &'a Forecaster<'a>,
     pub placement: Placement,
     /// What the ranks own now, in order. The neurons of a lost machine are in no segment.
     pub held: &'a [Segment],
+    pub moving: Moving,
     /// The machines that are to get no neurons.
     pub left_out: &'a [usize],
 }
@@ -105,18 +134,17 @@ impl Search<'_> {
                 let computing_s = packer.computing_s(bin);
                 bin.machines.iter().for_each(|&machine| machines_s[machine] = computing_s);
             }
-            self.score(bins, &machines_s, self.staying_in(bins))
+            self.score(bins, &machines_s, bins.iter().map(|bin| packer.staying_in(bin)).sum())
         };
 
         let present = forecaster.bins(self.held.iter().cloned());
         let best_first = self.best_first(&present, least_machines);
-        let mut scored = Vec::new();
-        if present.iter().map(|bin| bin.groups.len()).sum::<usize>() == forecaster.groups.len()
-            && machine_count(&present) >= least_machines
-            && present.iter().flat_map(|bin| &bin.machines).all(|machine| best_first.contains(machine))
-        {
-            scored.push((score(&present), present.clone()));
-        }
+        let is_allowed = |bins: &Vec<Bin>| {
+            machine_count(bins) >= least_machines
+                && bins.iter().flat_map(|bin| &bin.machines).all(|machine| best_first.contains(machine))
+        };
+        let mended = packer.mended(present.clone(), &best_first).into_iter().filter(is_allowed);
+        let mut scored = Vec::from_iter(mended.map(|bins| (score(&bins), bins)));
         for count in self
             .machine_counts(machine_count(&present), best_first.len())
             .into_iter()
@@ -131,7 +159,7 @@ impl Search<'_> {
                 continue;
             }
             let mut packings = vec![vec![all_in_one]];
-            let longest_s = (1.0 + PRICE_OF_MOVING) * score(&packings[0]).min(best_s);
+            let longest_s = HEAD_START * score(&packings[0]).min(best_s);
             // The price of splitting a group grows with the machines in all splits, which only a packing tells.
             let mut width = 0;
             while forecaster.groups.len() > 1
@@ -139,8 +167,7 @@ impl Search<'_> {
             {
                 let found_width = Bin::machines_that_share(&bins);
                 packings.push(bins);
-                // Near its best a packing gains little from each further move, so a looser one is tried too.
-                packings.extend(packer.pack(machines, width, shortest_s * (1.0 + PRICE_OF_MOVING / 3.0)));
+                packings.extend(packer.pack(machines, width, shortest_s * LOOSER));
                 if width > 0 || found_width <= 2 {
                     break;
                 }
@@ -150,11 +177,7 @@ impl Search<'_> {
                 if machine_count(&bins) < least_machines {
                     packer.employ_all(&mut bins, machines);
                 }
-                for bin in &mut bins {
-                    bin.machines.sort_unstable();
-                    bin.groups.sort_unstable();
-                }
-                bins.sort_unstable();
+                Bin::sort(&mut bins);
                 if scored.iter().all(|(_, other)| *other != bins) {
                     scored.push((score(&bins), bins));
                 }
@@ -168,10 +191,7 @@ impl Search<'_> {
     fn best_first(&self, present: &[Bin], least_machines: usize) -> Vec<usize> {
         let machines = self.forecaster.machines;
         let mut merits: Vec<f64> = machines.iter().map(|machine| machine.power()).collect();
-        present
-            .iter()
-            .flat_map(|bin| &bin.machines)
-            .for_each(|&machine| merits[machine] *= 1.0 + PRICE_OF_MOVING);
+        present.iter().flat_map(|bin| &bin.machines).for_each(|&machine| merits[machine] *= HEAD_START);
         let mut order =
             Vec::from_iter((0..machines.len()).filter(|machine| !self.left_out.contains(machine)));
         order.sort_by(|&a, &b| machines[b].speed.total_cmp(&machines[a].speed));
@@ -213,7 +233,10 @@ impl Search<'_> {
         let cutter = Cutter(self.forecaster);
         let mut layouts = vec![layout(&|bin| cutter.cut_afresh(bin, self.held))];
         if !self.held.is_empty() {
-            layouts.insert(0, layout(&|bin| cutter.refine(bin, self.held)));
+            let packer = Packer::new(self.forecaster, &[]);
+            let slowest_s = greatest(bins.iter().map(|bin| packer.computing_s(bin)));
+            let enough_s = |bin: &Bin| if bin.machines.len() == 1 { UNHURRIED * slowest_s } else { 0.0 };
+            layouts.insert(0, layout(&|bin| cutter.refine(bin, self.held, enough_s(bin))));
         }
         // Ranks that take turns on the cores need not be even. A busy group then costs less on fewer of them,
         // since each has to look up all its spikes.
@@ -236,11 +259,8 @@ impl Search<'_> {
         let price = if self.held.is_empty() { FIRST_PRICE_OF_LOAD } else { PRICE_OF_LOAD };
         let step_s = self.forecaster.step_of_bins_s(bins, machines_s) + price * mean_s;
         let staying_share = staying_neurons as f64 / f64::from(self.forecaster.graph.network.neuron_count());
-        // Even the smallest move has to be worth something.
-        let moving_share = if staying_share < 1.0 { 1.1 - staying_share } else { 0.0 };
-        // After a loss, neurons travel through the store while all wait. What else would pay can be handed over later.
-        let dearness = if self.held.is_empty() || self.holds_all() { 1.0 } else { 3.0 };
-        step_s * (1.0 + dearness * PRICE_OF_MOVING * moving_share)
+        let beyond = 1.0 - staying_share - self.moving.free_share;
+        step_s * if beyond > 0.0 { 1.0 + self.moving.price * (beyond + SMALLEST_MOVE) } else { 1.0 }
     }
 
     fn holds_all(&self) -> bool {
@@ -260,17 +280,6 @@ impl Search<'_> {
             .filter(|&(_, [old, now])| self.held[old].rank == new[now].rank)
             .map(|(span, _)| span.end - span.start)
             .sum()
-    }
-
-    /// How many neurons are on a machine of their bin already.
-    fn staying_in(&self, bins: &[Bin]) -> u64 {
-        let mut bin_of = vec![None; self.forecaster.machines.len()];
-        bins.iter().for_each(|bin| bin.machines.iter().for_each(|&machine| bin_of[machine] = Some(bin)));
-        let stays = |segment: &&Segment| {
-            bin_of[self.forecaster.hosts[segment.rank as usize]]
-                .is_some_and(|bin| bin.groups.binary_search(&segment.group).is_ok())
-        };
-        self.held.iter().filter(stays).map(|segment| segment.span.len() as u64).sum()
     }
 }
 

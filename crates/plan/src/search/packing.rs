@@ -5,7 +5,7 @@
 //! where it is if it can, and a dearer group pushes cheaper ones out.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Add;
 
 use ranvier_model::Step;
@@ -17,6 +17,9 @@ use crate::placement::Segment;
 
 /// The search for the shortest step ends when it is known to within this factor.
 const PRECISION: f64 = 1.01;
+/// Mending shifts at most so many groups, each of which must shorten the slowest bin's step by the second factor.
+const MOST_SHIFTS: usize = 16;
+const LEAST_RELIEF: f64 = 1.05;
 
 pub(super) struct Packer<'a> {
     forecaster: &'a Forecaster<'a>,
@@ -76,6 +79,24 @@ impl<'a> Packer<'a> {
     /// How long the machines of `bin` compute, if they share its work evenly.
     pub fn computing_s(&self, bin: &Bin) -> f64 {
         self.totals(bin).computing_s()
+    }
+
+    /// About how many neurons stay where they are then. A machine keeps those that it has, up to its share of the work.
+    pub fn staying_in(&self, bin: &Bin) -> u64 {
+        let mut held = BTreeMap::from_iter(bin.machines.iter().map(|&machine| (machine, (0.0, 0.0))));
+        for &group in &bin.groups {
+            let neurons_each_s =
+                self.forecaster.lines[group].whole().len() as f64 / self.groups[group].work_s;
+            for &(machine, work_s) in &self.homes[group] {
+                held.entry(machine)
+                    .and_modify(|sum| *sum = (sum.0 + work_s, sum.1 + work_s * neurons_each_s));
+            }
+        }
+        let step_s = self.computing_s(bin);
+        let kept = held.into_iter().map(|(machine, (work_s, neurons))| {
+            neurons * (step_s * self.forecaster.power(machine) / work_s).min(1.0)
+        });
+        kept.sum::<f64>().ceil() as u64
     }
 
     /// The shortest step up to `longest_s` for which the groups can be packed onto `machines`, and those bins.
@@ -163,6 +184,55 @@ impl<'a> Packer<'a> {
             bins[chosen[0]] = merged;
         }
         Some(bins.into_iter().map(|open| open.bin).filter(|bin| !bin.groups.is_empty()).collect())
+    }
+
+    /// Two small changes of the present `bins`, which may draw on those of the `machines` that are idle. In the first, each
+    /// group that has lost all its machines goes where it is done soonest. In the second, whole groups then leave the slowest
+    /// bin for as long as that helps.
+    pub fn mended(&self, mut bins: Vec<Bin>, machines: &[usize]) -> BTreeSet<Vec<Bin>> {
+        if bins.is_empty() {
+            return BTreeSet::new();
+        }
+        let [employed, placed] = [|bin: &Bin| bin.machines.clone(), |bin: &Bin| bin.groups.clone()]
+            .map(|part| BTreeSet::from_iter(bins.iter().flat_map(part)));
+        let idle = machines.iter().filter(|machine| !employed.contains(machine));
+        bins.extend(idle.map(|&machine| Bin { machines: vec![machine], groups: Vec::new() }));
+        let mut totals = Vec::from_iter(bins.iter().map(|bin| self.totals(bin)));
+        let step_s = |totals| self.step_s(totals, 0, machines.len());
+        let by_time = |a: &(f64, usize), b: &(f64, usize)| a.0.total_cmp(&b.0);
+        let taker = |totals: &[Totals], more: Totals| {
+            totals.iter().map(|&it| step_s(it + more)).zip(0..).min_by(by_time).expect("there is a bin")
+        };
+        let tidied = |bins: &[Bin]| {
+            let mut bins = Vec::from_iter(bins.iter().filter(|bin| !bin.groups.is_empty()).cloned());
+            Bin::sort(&mut bins);
+            bins
+        };
+
+        let mut orphans = Vec::from_iter((0..self.groups.len()).filter(|it| !placed.contains(it)));
+        orphans.sort_by(|&a, &b| self.groups[b].work_s.total_cmp(&self.groups[a].work_s));
+        for group in orphans {
+            let (_, to) = taker(&totals, self.groups[group]);
+            bins[to].groups.push(group);
+            totals[to] = totals[to] + self.groups[group];
+        }
+        let first = tidied(&bins);
+        for _ in 0..MOST_SHIFTS {
+            let (slowest_s, from) =
+                totals.iter().map(|&it| step_s(it)).zip(0..).max_by(by_time).expect("there is a bin");
+            let after_s = bins[from].groups.iter().map(|&group| {
+                let rest = Totals { work_s: totals[from].work_s - self.groups[group].work_s, ..totals[from] };
+                taker(&totals, self.groups[group]).0.max(step_s(rest))
+            });
+            let best =
+                after_s.zip(0..).min_by(by_time).filter(|(time_s, _)| LEAST_RELIEF * time_s < slowest_s);
+            let Some((_, nth)) = best else { break };
+            let group = bins[from].groups.remove(nth);
+            let (_, to) = taker(&totals, self.groups[group]);
+            bins[to].groups.push(group);
+            [from, to].into_iter().for_each(|bin| totals[bin] = self.totals(&bins[bin]));
+        }
+        [first, tidied(&bins)].into()
     }
 
     /// Gives each of `machines` that is in no bin to the bin that computes longest.

@@ -333,6 +333,24 @@ fn after_a_loss_or_a_join_few_more_neurons_move_than_must() {
 }
 
 #[test]
+fn a_machine_that_comes_back_gets_its_share_again() {
+    let (plain, areas) =
+        (wired("iaf_psc_exp", &[2_000_000], &[(0, 0, 3000, 10)]), ordinary_network(3, 20, 0));
+    for (network, count) in [(&plain, 4), (&plain, 16), (&areas, 4), (&areas, 8)] {
+        let mut world = World::new(network, machines(count, 1, 8, 8), QUICK_S);
+        world.rates_hz = Some(vec![10.0; network.populations.len()]);
+        world.run(20.0);
+        let step_s = world.step_s();
+        world.change_members(&Vec::from_iter((1..count).map(Some)));
+        world.run(10.0);
+        world.change_members(&Vec::from_iter((0..count - 1).map(Some).chain([None])));
+        assert_eq!(world.machines_used().len(), count);
+        world.run(30.0);
+        assert!(world.step_s() < 1.1 * step_s, "{} on {count}", world.step_s() / step_s);
+    }
+}
+
+#[test]
 fn drops_a_machine_with_a_poor_link_within_seconds_and_tries_it_again_later() {
     let network = example("halvard-medium");
     let mut world = lab(&network, machines(6, 1, 8, 8));
