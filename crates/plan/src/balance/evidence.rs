@@ -12,13 +12,15 @@ use ranvier_model::{Network, NeuronId};
 
 use super::profile::{StepProfile, midmean};
 use super::regression::{self, Sample};
-use crate::cost::{KINDS_OF_WORK, Workload};
+use crate::cost::{KINDS_OF_WORK, UPDATES, Workload};
 use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
 use crate::{Costs, Machine, Plan, Rank};
 
 /// The share of a rank's time that no factor explains, however long it is measured.
 const UNEXPLAINED: f64 = 0.03;
+/// No run is more than this many times as slow as the estimate, unless its neurons are. A solver may take many substeps.
+const SLOWEST_RUN: f64 = 10.0;
 /// Beyond this factor the cheapest neurons would be lost in the rounding of sums.
 const MOST_CORRECTION: f32 = 1000.0;
 /// So many events of a neuron in a step are too few for their number to matter.
@@ -57,6 +59,8 @@ impl regression::Factor for Factor {
 pub(super) struct Observation {
     number: u64,
     samples: Vec<Sample<Factor>>,
+    /// What the estimates of updates in those have been multiplied by.
+    update_factor: f64,
     pieces: Vec<(Range<NeuronId>, Rank)>,
     /// The events of a step: those that the rates give for a neuron of each population, and those that each rank counted.
     events_each: Vec<f64>,
@@ -75,6 +79,7 @@ impl Observation {
         let mut this = Self {
             number,
             samples: Vec::new(),
+            update_factor: 1.0,
             pieces: plan.pieces(network),
             events_each: graph.events_each(&profile.rates_hz),
             events: profile.events.clone(),
@@ -94,6 +99,14 @@ impl Observation {
             };
             terms[*rank as usize].extend(parts_s.into_iter().enumerate().filter(|it| it.1 > 0.0).map(term));
         }
+        let is_update = |term: &(f64, [Factor; 3])| term.1[0] == Factor::Price(UPDATES);
+        let [all_s, updates_s] = [false, true].map(|only_updates| {
+            terms.iter().flatten().filter(|it| !only_updates || is_update(it)).map(|it| it.0).sum::<f64>()
+        });
+        let excess_s = (profile.busy_s.iter().sum::<f64>() / SLOWEST_RUN - all_s).max(0.0);
+        this.update_factor = earlier.last().map_or(1.0 + excess_s / updates_s, |last| last.update_factor);
+        terms.iter_mut().flatten().filter(|it| is_update(it)).for_each(|it| it.0 *= this.update_factor);
+
         let busiest_s = greatest(profile.busy_s.iter().copied());
         for ((terms, &time_s), &host) in zip(zip(terms, &profile.busy_s), &estimate.hosts) {
             // Overheads that nobody has counted show in a rank with little to do.
@@ -143,6 +156,7 @@ impl Plan {
             usual * price * factor(Factor::Overall) * factor(Factor::Spell(now.number, None));
         self.costs.price_factors =
             (0..KINDS_OF_WORK).map(|kind| (factor(Factor::Price(kind)) / price) as f32).collect();
+        self.costs.price_factors[UPDATES] *= now.update_factor as f32;
 
         let workload = Workload::new(graph, &self.costs, &self.machines);
         let group_of = graph.group_of(self.layout.groups.iter().map(|it| &it.populations));

@@ -298,7 +298,9 @@ impl<'a> Balancer<'a> {
         let phases = self.phases.outlook(at..self.rest.end, Some((&window.steps, present.rates_hz())));
         let (outlook, held) =
             (Outlook::new(&present.costs, phases), Vec::from_iter(present.layout.segments()));
-        let forecaster = outlook.forecaster(&self.graph, &present.layout.groups, &present.machines, &held);
+        let forecaster = outlook
+            .forecaster(&self.graph, &present.layout.groups, &present.machines, &held)
+            .fitted_to(present);
         let plan = forecaster.best_plan(&self.options, memory);
         let doubt_s = LEAST_GAIN * forecaster.stepping_s(&present.layout);
         let saving_s = forecaster.run_s(&present.layout) - doubt_s - forecaster.run_s(&plan.layout);

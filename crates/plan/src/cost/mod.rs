@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::burden::{Burden, Burdens, sending_s, transfer_s};
 pub use self::waiting::MeasuredWaits;
-pub(crate) use self::waiting::{LockStep, MeasuredWait};
-pub(crate) use self::workload::{KINDS_OF_WORK, Workload};
+pub(crate) use self::waiting::{JITTER, LockStep, MeasuredWait};
+pub(crate) use self::workload::{KINDS_OF_WORK, UPDATES, Workload};
 
 /// What carries the messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

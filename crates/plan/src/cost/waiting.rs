@@ -8,7 +8,7 @@ use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
 /// The deviation of a machine's work in one step, over its mean. Spikes come in clumps, and so do interrupts.
-const JITTER: f64 = 0.15;
+pub(crate) const JITTER: f64 = 0.15;
 
 /// So many machines, which can run only so many steps ahead of each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

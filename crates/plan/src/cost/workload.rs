@@ -15,6 +15,7 @@ const SHORT_BATCHES: f64 = 0.9;
 /// A neuron costs its update, its static events, the drawing or the reading of their rows, and its plastic events. A piece
 /// costs the looking up of all spikes, and the drawing of the rest of a tile that it cuts.
 pub(crate) const KINDS_OF_WORK: usize = 7;
+pub(crate) const UPDATES: usize = 0;
 /// The least that a static event can cost.
 const EVENT_NS: f64 = 1.0;
 

@@ -1,6 +1,6 @@
 //! Layouts that are even in every phase of a run.
 //!
-//! Groups whose work rises and falls together form a layer, and each layer is cut among all ranks by itself:
+//! Groups whose work rises and falls together form a layer, and each layer is cut among all ranks of its pool by itself:
 //!
 //! ```text
 //! hot first    | rank 0 | rank 1 | rank 2 | rank 3 |
@@ -8,7 +8,7 @@
 //! steady       |     rank 2     |     rank 3     |     rank 0     |     rank 1     |
 //! ```
 //!
-//! That evens out the memory too. The price is that all machines are in lock step.
+//! That evens out the memory too. The price is that those machines are in lock step.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,17 +27,24 @@ const MOST_LAYERS: usize = 24;
 const MOST_GROWTH: f64 = 1.1;
 
 impl RunForecaster<'_> {
-    /// One for each layering. The ranks keep what they hold, as far as that is even.
+    /// One for each way of pooling the machines and of layering a pool's groups. The ranks keep what they hold, as far as
+    /// that is even.
     pub(super) fn layered(&self) -> Vec<Layout> {
-        let (cutter, count) = (Cutter(&self.mean), self.mean.machines.len());
-        let layout = |layers: Vec<Vec<usize>>| {
-            let segments = layers.iter().enumerate().flat_map(|(nth, groups)| {
-                let mut bin = Bin { machines: (0..count).collect(), groups: groups.clone() };
-                if self.held.is_empty() {
-                    // The ends of lines often have no plastic synapses, and should not all fall to one machine.
-                    bin.machines.rotate_left(nth * count / layers.len());
-                }
-                cutter.refine(&bin, self.held, 0.0)
+        let layout = |pools: &[Bin], layers: &[Vec<usize>]| {
+            let segments = pools.iter().flat_map(|pool| {
+                let own = |layer: &Vec<usize>| {
+                    Vec::from_iter(pool.groups.iter().copied().filter(|it| layer.binary_search(it).is_ok()))
+                };
+                let layers = Vec::from_iter(layers.iter().map(own).filter(|groups| !groups.is_empty()));
+                let count = layers.len();
+                layers.into_iter().enumerate().flat_map(move |(nth, groups)| {
+                    let mut bin = Bin { machines: pool.machines.clone(), groups };
+                    if self.held.is_empty() {
+                        // The ends of lines often have no plastic synapses, and should not all fall to one machine.
+                        bin.machines.rotate_left(nth * pool.machines.len() / count);
+                    }
+                    Cutter(&self.mean).refine(&bin, self.held, 0.0)
+                })
             });
             self.layout(segments.collect())
         };
@@ -49,7 +56,9 @@ impl RunForecaster<'_> {
                 .map(|it| it.state_bytes)
                 .sum::<f64>()
         };
-        self.layerings().into_iter().map(layout).filter(|it| bytes(it) <= MOST_GROWTH * least_bytes).collect()
+        let (poolings, layerings) = (self.poolings(), self.layerings());
+        let layouts = poolings.iter().flat_map(|pools| layerings.iter().map(|layers| layout(pools, layers)));
+        layouts.filter(|it| bytes(it) <= MOST_GROWTH * least_bytes).collect()
     }
 
     /// The groups of each layer: with one layer, with more for the hot groups and for the warm ones, and with one for each.

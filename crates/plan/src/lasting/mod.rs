@@ -4,6 +4,8 @@
 
 mod dealing;
 mod layers;
+mod pools;
+mod ties;
 
 use std::iter::zip;
 use std::ops::Range;
@@ -11,6 +13,7 @@ use std::ops::Range;
 use ranvier_model::{Network, Step};
 use serde::Serialize;
 
+use self::ties::{Noise, Ties};
 use crate::cost::{Burden, Burdens, sending_s, transfer_s};
 use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
@@ -21,12 +24,14 @@ use crate::{Costs, Machine, Memory, Options, Placement, Plan};
 
 /// It takes about so long until the others go on without a lost machine.
 const DETECTION_S: f64 = 2.0;
-/// Sending a batch to another machine and receiving one from it take a core so long.
-const PEER_S: f64 = 30e-6;
 
 /// A machine with more than this many times its share of the state holds up every save, load and recovery, by more than any
 /// forecast of a store can tell.
 const MOST_UNEVENNESS: f64 = 1.3;
+
+/// A pool has to make up by itself for a machine that is lost or slow, and for an area that is busier than the theory says.
+/// That is expected to cost the first share of the steps over its width, but at most the second.
+const NARROWNESS: [f64; 2] = [0.4, 0.1];
 
 /// How long the parts of a run are expected to take.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -56,6 +61,8 @@ pub(crate) struct RunForecaster<'a> {
     mean: Forecaster<'a>,
     peak: Forecaster<'a>,
     burdens: Burdens,
+    is_dear: bool,
+    noise: Noise,
     /// What the ranks own now, in order.
     held: &'a [Segment],
 }
@@ -105,11 +112,14 @@ impl Outlook {
         held: &'a [Segment],
     ) -> RunForecaster<'a> {
         let at = |costs| Forecaster::new(graph, groups, machines, costs);
+        let burdens = Burdens::new(graph);
         RunForecaster {
             phases: self.phases.iter().map(|(steps, costs)| (*steps, at(costs))).collect(),
             mean: at(&self.mean),
             peak: at(&self.peak),
-            burdens: Burdens::new(graph),
+            is_dear: burdens.are_dear(graph, machines),
+            burdens,
+            noise: Noise::usual(&self.mean),
             held,
         }
     }
@@ -143,12 +153,13 @@ impl RunForecaster<'_> {
     /// The plan of that one of the `layouts` which fits, is even enough or else the most even, and has the least `score`.
     fn least(
         &self,
-        layouts: Vec<Layout>,
+        mut layouts: Vec<Layout>,
         score: impl Fn(&Layout) -> f64,
         options: &Options,
         memory: &dyn Memory,
     ) -> Option<Plan> {
         let score = |layout: Layout| (self.unevenness(&layout).max(MOST_UNEVENNESS), score(&layout), layout);
+        layouts.dedup();
         let mut scored = Vec::from_iter(layouts.into_iter().map(score));
         scored.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
         scored
@@ -159,7 +170,7 @@ impl RunForecaster<'_> {
 
     /// The most state that a working machine has for its power, over the mean. That of light neurons counts as even.
     fn unevenness(&self, layout: &Layout) -> f64 {
-        if !self.burdens.are_dear(self.mean.graph, self.mean.machines) {
+        if !self.is_dear {
             return 1.0;
         }
         let states = self.by_machine(&self.burdens_by_rank(&Vec::from_iter(layout.segments())));
@@ -185,24 +196,35 @@ impl RunForecaster<'_> {
         }
     }
 
-    /// All steps. Each machine of a bin sends to each other one about twice in their lookahead.
+    /// All steps.
     pub fn stepping_s(&self, layout: &Layout) -> f64 {
-        let mean = &self.mean;
-        let messages_s = greatest(mean.bins(layout.segments()).iter().map(|bin| {
-            let lookahead = bin.groups.iter().map(|&group| mean.lookaheads.inside[group]).min().unwrap_or(1);
-            let peers =
-                bin.groups.iter().map(|&group| layout.machine_count(group, &mean.hosts)).max().unwrap_or(1)
-                    - 1;
-            PEER_S * peers as f64 / f64::from((lookahead / 2).max(1)) / mean.machines[bin.machines[0]].power()
-        }));
-        self.phases.iter().map(|(steps, phase)| steps * (phase.step_s(layout) + messages_s)).sum()
+        // Other plans follow the rates, and learn their waits by trying.
+        let is_played = self.is_dear && layout.working_machine_count(self.mean.machines) > 1;
+        let ties = is_played.then(|| Ties::new(&self.mean, layout));
+        let step_s = |phase: &Forecaster, seed| match &ties {
+            Some(ties) => ties.step_s(&phase.machines_s(&phase.ranks_s(layout)), self.noise, seed),
+            None => phase.step_s(layout),
+        };
+        zip(&self.phases, 0..).map(|((steps, phase), seed)| steps * step_s(phase, seed)).sum()
+    }
+
+    /// The same with as many stalls as explain a step that was measured under the `present` plan.
+    pub fn fitted_to(self, present: &Plan) -> Self {
+        let now = present.forecaster(self.mean.graph);
+        let (ties, machines_s) =
+            (Ties::new(&now, &present.layout), now.machines_s(&now.ranks_s(&present.layout)));
+        if present.working_machine_count() == 1 {
+            return self;
+        }
+        Self { noise: ties.noise_of(&machines_s, now.step_s(&present.layout)), ..self }
     }
 
     /// From now to the last commit. A cluster is taken to lose one machine.
     pub fn run_s(&self, layout: &Layout) -> f64 {
         let (times, all) = (self.times(layout), self.burdens_by_rank(&Vec::from_iter(layout.segments())));
+        let pools_a_machine = self.mean.bins(layout.segments()).len() as f64 / self.mean.machines.len() as f64;
         self.taking_up_s(&self.new_in(layout))
-            + times.stepping_s
+            + times.stepping_s * (1.0 + (NARROWNESS[0] * pools_a_machine).min(NARROWNESS[1]))
             // Nobody knows yet whether the store or the largest machine will be the limit.
             + times.saving_s
             + sending_s(&self.by_machine(&all))

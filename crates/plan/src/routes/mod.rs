@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use ranvier_model::{NeuronId, Step};
 
+pub(crate) use self::cadence::Cadence;
 pub(crate) use self::scheme::Scheme;
 use crate::{PopulationSet, Rank};
 

@@ -2,7 +2,7 @@
 
 /// The shortest time up to `longest_s` for which an `attempt` succeeds, to within the factor `precision`, and what
 /// that gave. None below `least_s` is tried, and most often the answer is not far above it.
-pub(super) fn shortest<T>(
+pub(crate) fn shortest<T>(
     least_s: f64,
     longest_s: f64,
     precision: f64,

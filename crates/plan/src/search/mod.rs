@@ -7,6 +7,7 @@ mod packing;
 
 use std::collections::BTreeSet;
 
+pub(crate) use self::bisection::shortest;
 pub(crate) use self::cutting::Cutter;
 use self::filling::Filler;
 use self::packing::Packer;
