@@ -13,6 +13,7 @@ pub struct Digest(u128);
 
 impl Digest {
     /// The digest of one item, given as words.
+    #[inline]
     pub fn of(words: &[u64]) -> Self {
         let hash = |start: u64| words.iter().fold(start, |hash, word| scramble(hash ^ word));
         Self(u128::from(hash(0x243f_6a88_85a3_08d3)) << 64 | u128::from(hash(0x1319_8a2e_0370_7344)))

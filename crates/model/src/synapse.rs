@@ -174,12 +174,16 @@ impl Stdp {
 }
 
 impl WeightBins {
-    /// The number of the bin for a `weight`. One that lies on an edge belongs to the bin above it.
-    pub fn of(&self, weight: f64) -> u32 {
-        // Rounding can put a weight on the wrong side of an edge, so it is compared with the nearest one.
-        let share = (weight - self.min) / (self.max - self.min);
-        let nearest = ((share * f64::from(self.count) + 0.5) as u32).min(self.count - 1);
-        nearest.saturating_sub((weight < self.edge(nearest)).into())
+    /// Gives the number of the bin for a weight. One that lies on an edge belongs to the bin above it.
+    #[inline]
+    pub fn finder(&self) -> impl Fn(f64) -> u32 + use<> {
+        let (edges, Self { min, max, count }) = (self.edges(), *self);
+        let bins_a_unit = f64::from(count) / (max - min);
+        move |weight| {
+            // Rounding can put a weight on the wrong side of an edge, so it is compared with the nearest one.
+            let nearest = (((weight - min) * bins_a_unit + 0.5) as u32).min(count - 1);
+            nearest.saturating_sub((weight < edges[nearest as usize]).into())
+        }
     }
 
     /// The edges of all bins, from `min` to `max`.
@@ -211,9 +215,9 @@ mod tests {
         for (min, max) in [(0.0, 100.0), (0.0, 1.0), (-0.3, 0.0)] {
             let bins = WeightBins { min, max, count: 50 };
             for (bin, edges) in (0..).zip(bins.edges().windows(2)) {
-                assert_eq!([edges[0], edges[1].next_down()].map(|weight| bins.of(weight)), [bin; 2]);
+                assert_eq!([edges[0], edges[1].next_down()].map(bins.finder()), [bin; 2]);
             }
-            assert_eq!([-1e9, max, 1e9].map(|weight| bins.of(weight)), [0, 49, 49]);
+            assert_eq!([-1e9, max, 1e9].map(bins.finder()), [0, 49, 49]);
         }
     }
 }

@@ -27,6 +27,7 @@ pub struct ChosenEnds {
 }
 
 impl ChosenEnds {
+    #[inline]
     pub fn has(&self, synapse: &Synapse) -> bool {
         self.sources.contains(synapse.source) && self.targets.contains(synapse.target)
     }
@@ -63,8 +64,12 @@ impl NeuronSet {
         Some(earlier.end.min(others.end) - 1).filter(|last| *last >= others.start)
     }
 
+    #[inline]
     pub fn contains(&self, neuron: NeuronId) -> bool {
-        self.first_in(&(neuron..neuron + 1)).is_some()
+        match &self.0[..] {
+            [only] => only.contains(&neuron),
+            _ => self.first_in(&(neuron..neuron + 1)).is_some(),
+        }
     }
 }
 

@@ -99,10 +99,15 @@ pub(crate) fn weights_of_entries(
     scale: FixedPointScale,
 ) -> impl FnMut(&mut Vec<u32>, &mut Vec<f64>) + use<> {
     let is_drawn = matches!(projection.weight, Value::Drawn(_)) && ComputedWeights::of(projection).is_none();
+    let is_constant =
+        matches!(projection.weight, Value::Constant(_)) && ComputedWeights::of(projection).is_none();
     let (inverse_cdf, count_of) = (weight_inverse_cdf(projection, scale), weight_counts(projection, scale));
     let (mut draws, mut counts) = (Draws::default(), [0; Draws::ROOM]);
     move |entries, weights| {
         weights.clear();
+        if is_constant {
+            return weights.resize(entries.len(), count_of(0) as f64 * scale.quantum());
+        }
         let Some(level) = level.filter(|_| is_drawn) else {
             return weights.extend(entries.iter().map(|&entry| count_of(entry) as f64 * scale.quantum()));
         };

@@ -302,6 +302,7 @@ impl<'a> Listing<'a> {
 }
 
 /// One synapse's part in the digest of a network's wiring.
+#[inline]
 pub fn synapse_digest(synapse: &Synapse) -> Digest {
     let pair = u64::from(synapse.source) << 32 | u64::from(synapse.target);
     Digest::of(&[pair, synapse.weight.to_bits(), synapse.delay_steps.into()])

@@ -158,7 +158,9 @@ impl SynapseTable {
 
     /// Each source that has any synapses onto some `places`, with the numbers of those.
     pub fn rows_onto(&self, places: Range<usize>) -> impl Iterator<Item = (NeuronId, Range<usize>)> {
-        let rows = self.rows().map(move |(source, row)| (source, self.records.onto(row, &places)));
+        let rows = self
+            .rows()
+            .map(move |(source, row)| (source, self.records.onto(row, &places, self.neurons.len())));
         rows.filter(|(_, synapses)| !synapses.is_empty())
     }
 
@@ -215,7 +217,9 @@ impl SynapseTable {
         let saved = column.values.as_chunks().0;
         let mut next = self.list_starts(&places);
         for (_, row) in self.rows.rows() {
-            for synapse in self.records.onto(row.start as usize..row.end as usize, &places) {
+            for synapse in
+                self.records.onto(row.start as usize..row.end as usize, &places, self.neurons.len())
+            {
                 let next = &mut next[self.records.place(synapse) - places.start];
                 hints::prefetch(saved, *next as usize + VALUES_A_LINE);
                 set(&mut self.records, synapse, f64::from_le_bytes(saved[*next as usize]));

@@ -182,9 +182,9 @@ impl SynapseRecords {
         burst.fetch(&self.bytes, runs.map(|run| self.start(run.start)..self.start(run.end) + overlap));
     }
 
-    /// Those of a `row` that end on some `places`.
+    /// Those of a `row` that end on some `places`, among so many in `all`.
     #[inline]
-    pub(super) fn onto(&self, row: Range<usize>, places: &Range<usize>) -> Range<usize> {
+    pub(super) fn onto(&self, row: Range<usize>, places: &Range<usize>, all: usize) -> Range<usize> {
         let first_from = |place: usize| {
             let Range { mut start, mut end } = row;
             while start < end {
@@ -193,8 +193,8 @@ impl SynapseRecords {
             }
             start
         };
-        let start = if self.place(row.start) >= places.start { row.start } else { first_from(places.start) };
-        start..if self.place(row.end - 1) < places.end { row.end } else { first_from(places.end) }
+        let start = if places.start == 0 { row.start } else { first_from(places.start) };
+        start..if places.end == all { row.end } else { first_from(places.end) }
     }
 
     /// Where a synapse's word begins.

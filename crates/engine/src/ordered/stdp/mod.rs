@@ -30,6 +30,7 @@ mod saving;
 mod synapses;
 mod target_variables;
 mod traces;
+mod variables;
 
 use std::ops::Range;
 

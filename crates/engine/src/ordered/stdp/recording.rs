@@ -8,10 +8,6 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId, Projection, Sample, Step, SynapseVariable, WeightBins, WeightRecord};
 use ranvier_wiring::SynapseTable;
 
-use super::batch::Targets;
-use super::equations::Event;
-use super::projection::{PlasticProjection, StdpScratch};
-
 /// The values of at most so many synapses are worked out at a time, so that they stay in the cache.
 const MOST_AT_ONCE: usize = 4096;
 
@@ -24,7 +20,7 @@ pub struct WeightProbe {
     interval: Step,
     histogram: Option<WeightBins>,
     /// The numbers of its synapses, in groups of at most [`MOST_AT_ONCE`].
-    groups: Vec<Vec<Range<usize>>>,
+    pub groups: Vec<Vec<Range<usize>>>,
     /// Each target that has any of them, with the places of its values or of its bins among all of one step.
     targets: Vec<(NeuronId, Range<u32>)>,
     /// By the place of a target from the `first_place` on, the first of those.
@@ -91,28 +87,35 @@ impl WeightProbe {
         step.checked_next_multiple_of(self.interval).unwrap_or(Step::MAX)
     }
 
-    /// Shows `visit` the value of each of its synapses after this `step`, with the index of its target in the `starts`.
-    fn visit(&self, projection: &PlasticProjection, step: Step, mut visit: impl FnMut(usize, f64)) {
+    /// Shows `visit` the value of each of its synapses, with the index of its target in the `starts`.
+    fn visit(
+        &self,
+        table: &SynapseTable,
+        read: impl Fn(SynapseVariable, &[Range<usize>]) -> Vec<f64>,
+        mut visit: impl FnMut(usize, f64),
+    ) {
         for runs in &self.groups {
-            let values = projection.values(self.variable, step, runs.iter().cloned().flatten());
-            let mut values = values.into_iter();
+            let mut values = read(self.variable, runs).into_iter();
             for run in runs {
                 for (synapse, value) in run.clone().zip(&mut values) {
-                    visit(projection.synapses.table.place(synapse) - self.first_place, value);
+                    visit(table.place(synapse) - self.first_place, value);
                 }
             }
         }
     }
 
-    /// Takes its samples of a `projection` after this `step`.
-    fn sample(&mut self, projection: &PlasticProjection, step: Step) {
+    /// Takes its samples after this `step`.
+    pub fn sample(
+        &mut self,
+        step: Step,
+        table: &SynapseTable,
+        read: impl Fn(SynapseVariable, &[Range<usize>]) -> Vec<f64>,
+    ) {
         let len = self.targets.last().map_or(0, |(_, places)| places.end as usize);
         let own = |places: &Range<u32>| places.start as usize..places.end as usize;
         if let Some(bins) = self.histogram {
-            let mut counts = vec![0; len];
-            self.visit(projection, step, |nth, value| {
-                counts[(self.starts[nth] + bins.of(value)) as usize] += 1
-            });
+            let (mut counts, bin_of) = (vec![0; len], bins.finder());
+            self.visit(table, read, |nth, value| counts[(self.starts[nth] + bin_of(value)) as usize] += 1);
             for &(neuron, ref places) in &self.targets {
                 let filled = (0..).zip(&counts[own(places)]).filter(|(_, count)| **count > 0);
                 self.samples.extend(filled.map(|(bin, &count)| Sample {
@@ -123,7 +126,7 @@ impl WeightProbe {
             }
         } else {
             let (mut values, mut next) = (vec![0.0; len], self.starts.clone());
-            self.visit(projection, step, |nth, value| {
+            self.visit(table, read, |nth, value| {
                 values[next[nth] as usize] = value;
                 next[nth] += 1;
             });
@@ -131,25 +134,5 @@ impl WeightProbe {
                 self.samples.extend(values[own(places)].iter().map(|&value| Sample { step, neuron, value }));
             }
         }
-    }
-}
-
-impl PlasticProjection {
-    /// Takes the samples that are due after this `step`.
-    pub(super) fn sample(&mut self, step: Step, targets: &Targets, scratch: &mut StdpScratch) {
-        if step == 0 || self.probes.iter().all(|probe| probe.next(step) > step) {
-            return;
-        }
-        let mut probes = std::mem::take(&mut self.probes);
-        for probe in probes.iter_mut().filter(|probe| probe.next(step) == step) {
-            if self.is_up_to_date_when_read() {
-                probe
-                    .groups
-                    .iter()
-                    .for_each(|runs| self.visit(Event::Read, step, Some(runs), targets, scratch));
-            }
-            probe.sample(self, step);
-        }
-        self.probes = probes;
     }
 }

@@ -123,7 +123,7 @@ impl SavedSynapses {
     ) -> Result<Self, BuildError> {
         let mut projection = StdpInput::new(std::slice::from_ref(listing))?.projections.remove(0);
         let neurons = projection.synapses.table.neurons.clone();
-        let own = states.iter().filter(|it| !it.is_supplement()).filter_map(|it| it.slice(&neurons));
+        let own = states.iter().filter_map(|it| it.slice(&neurons)).filter(|it| !it.is_supplement());
         let mut own = Vec::from_iter(own);
         own.iter_mut().for_each(|states| states.columns.retain(|column| is_column_of(listing.index, column)));
         own.sort_by_key(|states| states.neurons.start);

@@ -7,7 +7,6 @@
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
 mod events;
-mod reading;
 
 use std::cmp::Ordering;
 
@@ -41,7 +40,7 @@ pub struct EquationRule {
     on_pre: BoundProgram,
     on_post: Option<BoundProgram>,
     on_modulator: Option<BoundProgram>,
-    idle: BoundProgram,
+    pub idle: BoundProgram,
     /// Those of a [weight that drifts](ranvier_equations::DriftingWeight), in the order of its fields.
     drifting: Option<[BoundProgram; 2]>,
     modulators: Vec<Modulator>,

@@ -1,0 +1,131 @@
+//! Reading, setting and recording the variables of a projection's synapses, between two steps.
+
+use ranvier_equations::LANES;
+use ranvier_model::{ChosenPair, Step, Synapse, SynapseVariable};
+
+use super::batch::Targets;
+use super::equations::Event;
+use super::program::Lanes;
+use super::projection::{PlasticProjection, StdpScratch};
+use super::synapses::{PlasticSynapses, WEIGHT};
+use crate::FaultKind;
+
+impl PlasticProjection {
+    /// A `variable` of the synapses with some `numbers`, after the block's step `now`. They must have caught up with that.
+    ///
+    /// A lazy synapse may have events yet to take, so its variable is as its last one left it.
+    pub fn values(
+        &self,
+        variable: SynapseVariable,
+        now: Step,
+        numbers: impl Iterator<Item = usize>,
+    ) -> Vec<f64> {
+        let (records, mut numbers) = (&self.synapses.table.records, numbers.peekable());
+        let (SynapseVariable::Other(nth), Some(rule)) = (variable, self.rule.equations()) else {
+            return numbers.map(|synapse| records.value(synapse, WEIGHT)).collect();
+        };
+        // CPUs differ in the bits that they give a NaN.
+        let shown = |value: f64| if value.is_nan() { f64::NAN } else { value };
+        let wanted = rule.variables[nth];
+        let Some(&(result, _)) = rule.idle.changed.iter().find(|it| it.1 == wanted && !rule.is_lazy) else {
+            return numbers.map(|synapse| shown(records.value(synapse, wanted))).collect();
+        };
+        let (mut values, mut registers, mut some) = (Vec::new(), Vec::new(), Vec::new());
+        rule.idle.make_room(&mut registers);
+        while numbers.peek().is_some() {
+            some.splice(.., numbers.by_ref().take(LANES).map(|synapse| synapse as u32));
+            rule.idle.read(records, &Lanes::new(some.iter().copied()), &mut registers);
+            registers[rule.idle.event_step.expect("an event sets the clock")]
+                .0
+                .fill(self.synapses.clock_after(now).into());
+            rule.idle.run(&mut registers, some.len());
+            values.extend(registers[result].0[..some.len()].iter().copied().map(shown));
+        }
+        values
+    }
+
+    /// Makes the assignments that come after the step `now`.
+    pub(super) fn make_assignments(&mut self, now: Step, targets: &Targets, scratch: &mut StdpScratch) {
+        for nth in 0..self.assignments.due(now).len() {
+            let number = match (self.assignments.due(now)[nth].variable, self.rule.equations()) {
+                (_, None) => WEIGHT,
+                (SynapseVariable::Weight, Some(rule)) => rule.w,
+                (SynapseVariable::Other(nth), Some(rule)) => rule.variables[nth],
+            };
+            if self.is_up_to_date_when_read() {
+                // A value that may change between events holds from now on, so the clocks have to be set.
+                self.visit(
+                    if number == WEIGHT { Event::Read } else { Event::Idle },
+                    now,
+                    None,
+                    targets,
+                    scratch,
+                );
+            }
+            let Self {
+                synapses: PlasticSynapses { table, fault, number: projection, .. }, assignments, ..
+            } = self;
+            let assignment = &assignments.due(now)[nth];
+            let numbers = assignments.numbers(table, assignment);
+            let mut values =
+                Vec::from_iter(numbers.iter().map(|&synapse| table.records.value(synapse, number)));
+            if let Err((neuron, counts)) = assignments.apply(assignment, table, &numbers, &mut values) {
+                fault.get_or_insert((
+                    now + 1,
+                    neuron,
+                    FaultKind::MiscountedWeights { projection: *projection, counts },
+                ));
+            }
+            numbers
+                .into_iter()
+                .zip(values)
+                .for_each(|(synapse, value)| table.records.set_value(synapse, number, value));
+        }
+    }
+
+    /// The `chosen` synapses, as the assignments that come after the step `now` will leave them. They must have caught up.
+    pub(super) fn list(&self, chosen: &ChosenPair, now: Step) -> Vec<Synapse> {
+        let (table, assignments) = (&self.synapses.table, &self.assignments);
+        let synapses = Vec::from_iter(assignments.chosen(table, &chosen.sources, &chosen.targets));
+        let numbers = synapses.iter().map(|&(_, synapse)| synapse);
+        let due = Vec::from_iter(assignments.due(now).iter().filter(|it| it.variable == chosen.variable));
+        let values = if due.is_empty() {
+            self.values(chosen.variable, now, numbers)
+        } else {
+            let mut all = self.values(chosen.variable, now, 0..self.synapses.len());
+            for assignment in due {
+                let numbers = assignments.numbers(table, assignment);
+                let mut values = Vec::from_iter(numbers.iter().map(|&synapse| all[synapse]));
+                // The next step reports one that does not fit.
+                _ = assignments.apply(assignment, table, &numbers, &mut values);
+                numbers.into_iter().zip(values).for_each(|(synapse, value)| all[synapse] = value);
+            }
+            numbers.map(|synapse| all[synapse]).collect()
+        };
+        synapses
+            .iter()
+            .zip(values)
+            .map(|(&(source, number), value)| table.synapse(source, number, value))
+            .collect()
+    }
+
+    /// Takes the samples that are due after this `step`.
+    pub(super) fn sample(&mut self, step: Step, targets: &Targets, scratch: &mut StdpScratch) {
+        if step == 0 || self.probes.iter().all(|probe| probe.next(step) > step) {
+            return;
+        }
+        let mut probes = std::mem::take(&mut self.probes);
+        for probe in probes.iter_mut().filter(|probe| probe.next(step) == step) {
+            if self.is_up_to_date_when_read() {
+                probe
+                    .groups
+                    .iter()
+                    .for_each(|runs| self.visit(Event::Read, step, Some(runs), targets, scratch));
+            }
+            probe.sample(step, &self.synapses.table, |variable, runs| {
+                self.values(variable, step, runs.iter().cloned().flatten())
+            });
+        }
+        self.probes = probes;
+    }
+}
