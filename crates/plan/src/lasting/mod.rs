@@ -29,9 +29,10 @@ const DETECTION_S: f64 = 2.0;
 /// forecast of a store can tell.
 const MOST_UNEVENNESS: f64 = 1.3;
 
-/// A pool has to make up by itself for a machine that is lost or slow, and for an area that is busier than the theory says.
-/// That is expected to cost the first share of the steps over its width, but at most the second.
-const NARROWNESS: [f64; 2] = [0.4, 0.1];
+/// A machine that is lost or slow costs the first share of the steps over the width of its pool, but at most the second.
+const LOST_MACHINE: [f64; 2] = [0.25, 0.05];
+/// By about this share the work of a pool differs from what the theory of rates says. The worst of them sets the pace.
+const WRONG_RATES: f64 = 0.05;
 
 /// How long the parts of a run are expected to take.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -222,13 +223,19 @@ impl RunForecaster<'_> {
     /// From now to the last commit. A cluster is taken to lose one machine.
     pub fn run_s(&self, layout: &Layout) -> f64 {
         let (times, all) = (self.times(layout), self.burdens_by_rank(&Vec::from_iter(layout.segments())));
-        let pools_a_machine = self.mean.bins(layout.segments()).len() as f64 / self.mean.machines.len() as f64;
         self.taking_up_s(&self.new_in(layout))
-            + times.stepping_s * (1.0 + (NARROWNESS[0] * pools_a_machine).min(NARROWNESS[1]))
+            + times.stepping_s * (1.0 + self.risk(layout))
             // Nobody knows yet whether the store or the largest machine will be the limit.
             + times.saving_s
             + sending_s(&self.by_machine(&all))
             + times.lost_share.map_or(0.0, |_| times.recovery_s(times.saving_s.min(times.stepping_s)))
+    }
+
+    /// The share of the steps that surprises are expected to cost, because each pool has to bear its own.
+    fn risk(&self, layout: &Layout) -> f64 {
+        let pools = self.mean.bins(layout.segments()).len().max(1) as f64;
+        WRONG_RATES * pools.ln().sqrt()
+            + (LOST_MACHINE[0] * pools / self.mean.machines.len() as f64).min(LOST_MACHINE[1])
     }
 
     /// How long it takes until the ranks have built these `new` segments and, in a run that has begun, loaded them.
