@@ -22,4 +22,18 @@ first state come from the code that repairs, so they cannot go another way here.
 
 So the cost goes with the tiles and not with the neurons: one neuron in each of 100 tiles costs a thirteenth of the run.
 
+Later, on four cores of a busy machine with AVX-512, as medians of three:
+
+| run | what | Python | the command |
+|---|---|--:|--:|
+| COBA | `V_m` of one neuron over 100 ms | 0.016 s | 0.032 s |
+| | of 100 over 1 s | 0.10 s | 0.16 s |
+| | of 3,200 over 1 s, 32 million samples | 1.5 s | 3.3 s |
+| `learning.py 77`, 75M synapses | `V_m` of 100 neurons over 1 s, from a kept state | 0.14 s | 0.16 s |
+| | the weights onto 2,000 neurons, 1 s after one | 1.3 s | 1.3 s |
+| halvard-full, 80G synapses | `V_m` of 100 consecutive neurons over 1 s, in an ordinary area | 0.8 to 1.3 s | 0.8 to 1.5 s |
+| | in the area that fires at 39 Hz | 1.8 s | 2.0 s |
+
+The aim for the last two was 10 s. That replay took 80 MB, where the run had taken 518 s on five cores and 4.9 GiB. What the command takes beyond Python is the writing of CSV.
+
 **A wrong guess.** "A population without variables" was to stand for generators and parrots. A parrot has variables, since it is written as equations.

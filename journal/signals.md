@@ -20,19 +20,34 @@ depend on none of those.
 **Currents.** A sample of the `iaf_psc` currents [looks ahead](bugs/a-recorded-current-was-too-low.md) to the next step's input. Gathering that early kept a set of sums for each block, out of the cache.
 Such a sample now waits for the next step, unless the threads meet first. Traces gain from that too.
 
-**Cost.** These are bins of 1 ms on all populations of a network with only 120 inputs a neuron, which is near the worst case. The programs ran at once on one busy core.
+**Cost.** These are bins of 1 ms on all populations, as more processor time. The runs with and without a signal shared one core of a quiet AMD EPYC with AVX2, with drawn synapses. Each is the median of six.
+An arrow leads from before the first remedy below to after it.
 
-| | more time |
-|---|--:|
-| rates | 1 to 2% |
-| mean `V_m` | 6% |
-| both currents of the LFP, at first | 34% |
-| the same, deferred and in vectors | 24% |
+| network | inputs a neuron | rates | mean `V_m` | both currents of the LFP |
+|---|--:|--:|--:|--:|
+| `sparse.toml` | 20 | 0.8% | 3.6 → 2.7% | 31 → 11% |
+| `family.py 903` | 190 | 0.5% | 2.5 → 1.6% | 25 → 17% |
+| halvard-small | 2,000 | 0.8% | 1.6 → 1.3% | 14 → 9% |
+| the microcircuit | 3,900 | 0.3% | 0.4 → 1.5% | 10 → 5% |
 
-A plain variable has since stopped passing through the formula's registers, which was about a third of its cost in a profile. The aim of 3% is met for rates, and missed here for the rest. The cost goes with the
-neurons, so it is a smaller share wherever synapses dominate. What is left is copies: from the state to a column, to the registers, and back. Tracing the summation into the formula's machine code would save those.
+Single runs differ by a point or two. The aim of 3% is met for rates and for one variable, and missed for the LFP.
 
-**BOLD and the LFP** are a few lines of NumPy on a signal. Their constants were compared with public implementations of the two papers, and the papers themselves were not at hand.
-The tests compare the balloon model with SciPy's solution, and the LFP with sums of each neuron's recorded currents.
+*First remedy: no copies.* A current went from the state to a column, had its late input added from two more arrays, and passed through the formula's registers for its `abs`. That took over twice as long as the sum.
+A variable or its size is now summed where it lies, in one pass with its late input.
 
-**Left.** Signals are not in the SONATA, NWB and Parquet exports. The report shows the recorded signals, but not the LFP or BOLD that follow from them. `run.rates(bin=…)` does not fall back on a signal.
+*Second remedy: the lookahead.* The sum then was 1.2% of halvard-small, and yet the LFP cost 9%. A sampled current needs each spike a step early, so blocks took one step at a time in place of two, and left the cache in between.
+Now a block needs those spikes early only for a step at which it may come to rest. On a busy machine with AVX-512, medians of three, the LFP's cost fell from 24 to 18% for `family.py 903`
+and from 10 to 7% for halvard-small, and stayed at 4% for the microcircuit. Between ranks that step is still lost.
+
+What is left on a sparse network is a second pass over a state that is larger than the cache. The sum could go into the step's own loop over strips, at the price of a branch in every kernel. An `interval` of 2 ms takes half as many samples.
+
+**A wrong guess.** The cost was thought to be all copies, which tracing the sum into the formula's machine code would save. On larger networks more of it was the lost lookahead, which no profile shows as a line of its own.
+
+**BOLD and the LFP** were a few lines of NumPy. They moved to Rust when the exports and the report needed them too. To name them `LFP` and `NAME.BOLD` gave every reader both without new options.
+Their constants were compared with public implementations of the two papers, and the papers themselves were not at hand.
+The tests hold Python, the plot, the command, the three exports and the report to SciPy's solution of the balloon model, and to sums of each neuron's recorded currents.
+That found a wrong first time in NWB: a BOLD signal's bins begin where its span does, and not at a multiple of their length.
+
+Reading 254 populations over 20 s in bins of 1 ms takes 0.4 s for a rate, 0.07 s more for its BOLD signal, 1.5 s for the LFP, and 2.6 s for an NWB file with all of them.
+
+**Left.** `run.rates(bin=…)` does not fall back on a signal. The command and the exports have the proxies only with their default parameters.

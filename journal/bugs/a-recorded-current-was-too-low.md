@@ -21,5 +21,5 @@ or to set it to what was read would count them twice. In `iaf_bw_2001` the input
 **Test.** `tests/against_nest/test_library.py` compares each recordable of each model, and asks NEST which there are. Four are refused.
 `recording_currents_changes_no_spike_and_no_state` runs random plastic models.
 
-**Cost.** Projections onto a population with such a recording lose the extra step of lookahead. In its recorded blocks, plastic synapses do their work twice in each sampled step.
+**Cost.** Projections onto a population with such a recording lose the extra step of lookahead between ranks. In its recorded blocks, plastic synapses do their work twice in each sampled step.
 `iaf_bw_2001` has six more variables, and its pinned digest is another.

@@ -233,7 +233,7 @@ impl Block {
     /// Whether it can take a step, at most `until`, and nobody is doing so.
     pub fn is_ready(&self, histories: &[SpikeHistory], until: Step) -> bool {
         let step = self.step();
-        step < until && !self.progress.is_advancing() && step < self.inputs.horizon(histories)
+        step < until && !self.progress.is_advancing() && step < self.inputs.last_step(histories, until)
     }
 
     /// Takes all steps through `until` that the known spikes allow. `false` if there are none, or if another
@@ -248,7 +248,7 @@ impl Block {
         if !self.is_ready(histories, until) || !self.progress.try_begin() {
             return false;
         }
-        let (first, last) = (self.step() + 1, until.min(self.inputs.horizon(histories)));
+        let (first, last) = (self.step() + 1, self.inputs.last_step(histories, until));
         if first <= last {
             let meeting = meeting();
             let (began, mut state) = (Instant::now(), self.state());

@@ -60,8 +60,8 @@ pub struct Inputs {
     shape: BlockShape,
     direct: Vec<DirectInput>,
     queues: Vec<InputQueue>,
-    /// Each history that feeds the block, and the fewest steps from one of its spikes to the block's sums.
-    lookaheads: Vec<(usize, Step)>,
+    /// Each history that feeds the block, and the fewest steps from one of its spikes to the block's sums and to its samples.
+    lookaheads: Vec<(usize, [Step; 2])>,
 }
 
 /// What the inputs of all of an engine's blocks are made for.
@@ -143,8 +143,8 @@ impl Inputs {
             let (history, receptor) =
                 (context.history_of[&spec.source], context.network.projections[spec.projection].receptor);
             if *targets > 0 {
-                let least = lookaheads.entry(history).or_insert(needed_after);
-                *least = needed_after.min(*least);
+                let [to_sums, to_samples] = lookaheads.entry(history).or_insert([Step::MAX; 2]);
+                (*to_sums, *to_samples) = (lookahead.min(*to_sums), needed_after.min(*to_samples));
             }
             let sources = match near.clone() {
                 Some(near) => SourcePositions::Near(NearSources { far: context.far.clone(), ..near }),
@@ -197,13 +197,24 @@ impl Inputs {
     #[inline]
     pub fn horizon(&self, histories: &[SpikeHistory]) -> Step {
         let steps =
-            self.lookaheads.iter().map(|&(history, lookahead)| histories[history].complete() + lookahead);
+            self.lookaheads.iter().map(|&(history, [to_sums, _])| histories[history].complete() + to_sums);
         steps.min().unwrap_or(Step::MAX)
+    }
+
+    /// How far the block can go on its way to `until`. It may come to rest there, and then has to take that step's samples
+    /// at once. Those of any earlier step can wait for the input of the next.
+    #[inline]
+    pub fn last_step(&self, histories: &[SpikeHistory], until: Step) -> Step {
+        let steps = self.lookaheads.iter().map(|&(history, [to_sums, to_samples])| {
+            let complete = histories[history].complete();
+            if complete + to_samples >= until { until } else { (complete + to_sums).min(until - 1) }
+        });
+        steps.min().unwrap_or(until)
     }
 
     /// The fewest steps from any spike to the block's sums, if it has any input.
     pub fn lookahead(&self) -> Option<Step> {
-        self.lookaheads.iter().map(|&(_, lookahead)| lookahead).min()
+        self.lookaheads.iter().map(|&(_, [to_sums, _])| to_sums).min()
     }
 
     pub fn nothing_yet(&self, step: Step) -> PartialInput {
