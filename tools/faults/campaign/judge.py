@@ -197,12 +197,12 @@ class Judge:
 
     def signals(self, store: str) -> None:
         """Each rank adds its share to a bin, so a recovery could lose one or count it twice."""
-        span = ("--to", self.run.ms(self.ends[store][-1]))
+        span = ("--to", self.run.ms(self.reach[store]))
         for name in self.run.network.signals:
             got, calm = (output_of(RANVIER, "signal", it, name, *span) for it in (store, self.calm[store]))
             self.counts["bins compared"] += calm.count(b"\n") - 1
             if got != calm:
-                self.complain("R2", f"the signal {name} differs")
+                self.complain("R2", f"the signal {name} of {store} differs")
 
     def evictions(self) -> None:
         """A store that stalls or is full, or blocked UDP, evicts nobody. Only lone faults are judged."""
