@@ -149,7 +149,7 @@ impl RowIndex {
     }
 
     /// Sets the first number and the length of each of `rows`, if 2 to the power `group_bits` sources share an entry.
-    pub(crate) fn find_each(&self, group_bits: u32, rows: &mut RowBatch) {
+    pub fn find_each(&self, group_bits: u32, rows: &mut RowBatch) {
         let RowBatch { sources, firsts, lengths, len, .. } = rows;
         let columns = sources[..*len]
             .iter()

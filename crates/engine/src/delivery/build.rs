@@ -22,6 +22,9 @@ use super::stored::{StoredBuilder, StoredRows};
 use super::weights::Weights;
 use crate::BuildError;
 
+/// Synapses that follow no rule are stored for so many sources at a time.
+const GROUP: u32 = 256;
+
 /// The synapses of one projection onto one block.
 pub struct BlockProjection {
     pub(super) common: Arc<ProjectionCommon>,
@@ -99,6 +102,7 @@ impl SynapseBuilder {
                 self.weights.entry(key).or_insert_with(|| Arc::new(Weights::new(projection, scale))).clone();
             let (ends, mut spec) = (network.ends(projection), spec.clone());
             spec.has_one_weight &= !self.open_lists.contains(&spec.projection);
+            spec.has_lines_in_rows &= !self.open_lists.contains(&spec.projection);
             let (earlier, inherited_assignments) = self.inherited.remove(&spec.projection).unzip();
             let rows = earlier.as_ref().map_or_else(Arc::default, |earlier| Arc::clone(&earlier.rows));
             let spatial = earlier.and_then(|earlier| earlier.spatial.clone()).or_else(|| {
@@ -291,7 +295,7 @@ impl SynapseBuilder {
                     block.places.translate(&mut batch.entries[..len]);
                     builder.add(&batch.sources[..len], &batch.steps[..len], &batch.entries[..len]);
                 });
-                replacements(tile, sources.clone(), block).for_each(|synapse| builder.add_one(&synapse));
+                builder.add_each(replacements(tile, sources.clone(), block));
             }
         }
         builder.finish()
@@ -312,8 +316,6 @@ impl SynapseBuilder {
         let is_open = self.open_lists.contains(&spec.projection);
         if is_open || projection.p_transmit().is_some() {
             listed.sort_unstable_by_key(|it| (it.source, it.target, it.delay_steps, it.weight.to_bits()));
-        } else {
-            listed.sort_unstable_by_key(|synapse| (synapse.source, synapse.delay_steps));
         }
         wired.repeats = projection.p_transmit().map(|_| {
             let pairs = listed.chunk_by(|a, b| (a.source, a.target) == (b.source, b.target));
@@ -321,21 +323,27 @@ impl SynapseBuilder {
         });
         let firsts = [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
         wired.listed = is_open.then(|| Box::new(ListedWeights::new(&listed, block, firsts)));
-        if !spec.has_one_weight {
-            let lines =
-                listed.iter().map(|it| Weights::line(it.target - block.start, scale.count(it.weight)));
-            wired.weights = Arc::new(Weights::Listed(lines.collect()));
+        listed.iter_mut().for_each(|it| it.source = ends.sources.position(it.source - firsts[0]));
+        if !listed.is_sorted_by_key(|it| it.source / GROUP) {
+            listed.sort_unstable_by_key(|it| it.source / GROUP);
+        }
+        let weighted = listed.iter().take(if spec.has_one_weight { 0 } else { listed.len() });
+        let mut lines =
+            Vec::from_iter(weighted.map(|it| Weights::line(it.target - block.start, scale.count(it.weight))));
+        if spec.has_lines_in_rows {
+            wired.weights = Arc::new(Weights::Explicit);
+        } else if !spec.has_one_weight {
+            wired.weights = Arc::new(Weights::Listed(std::mem::take(&mut lines)));
         }
         wired.synapses = listed.len() as u64;
-        let synapses = listed.into_iter().zip(0..).map(|(synapse, number)| {
-            let entry = if spec.has_one_weight { synapse.target - block.start } else { number };
-            let source = ends.sources.position(synapse.source - firsts[0]);
-            TileSynapse { source, number, delay: synapse.delay_steps, entry }
+        let mut numbers = 0..;
+        let groups = listed.chunk_by(|a, b| a.source / GROUP == b.source / GROUP).map(|group| {
+            Vec::from_iter(group.iter().zip(&mut numbers).map(|(synapse, number)| {
+                let entry = if spec.has_one_weight { synapse.target - block.start } else { number };
+                TileSynapse { source: synapse.source, number, delay: synapse.delay_steps, entry }
+            }))
         });
-        let mut synapses = Vec::from_iter(synapses);
-        synapses.sort_unstable();
-        let groups = synapses.chunk_by(|a, b| group_of(a) == group_of(b));
-        wired.stored = self.store_any(&wired.common, synapses.len(), groups);
+        wired.stored = self.store_any(&wired.common, listed.len(), lines, groups);
         Ok(())
     }
 
@@ -344,23 +352,23 @@ impl SynapseBuilder {
         let by_tile = || block.tiles.iter().map(|tile| replacements(tile, common.ends.sources.own(), block));
         let mut unread = Vec::from_iter(by_tile().map(Iterator::peekable));
         let groups = iter::from_fn(|| {
-            let next = unread.iter_mut().filter_map(|tile| tile.peek().map(group_of)).min()?;
+            let next = unread.iter_mut().filter_map(|tile| tile.peek().map(|it| it.source / GROUP)).min()?;
             let mut near = Vec::new();
             for tile in &mut unread {
-                near.extend(iter::from_fn(|| tile.next_if(|synapse| group_of(synapse) == next)));
+                near.extend(iter::from_fn(|| tile.next_if(|synapse| synapse.source / GROUP == next)));
             }
-            near.sort_unstable();
             Some(near)
         });
-        self.store_any(common, by_tile().flatten().count(), groups)
+        self.store_any(common, by_tile().flatten().count(), Vec::new(), groups)
     }
 
-    /// Stores so many synapses that follow no rule, if there are any. They come in order, in `groups` of a few sources.
+    /// Stores so many synapses that follow no rule, if there are any. They come in ascending `groups` of a few sources.
     fn store_any(
         &self,
         common: &ProjectionCommon,
         count: usize,
-        groups: impl Iterator<Item = impl AsRef<[TileSynapse]>>,
+        lines: Vec<i64>,
+        groups: impl Iterator<Item = Vec<TileSynapse>>,
     ) -> Option<Arc<StoredRows>> {
         if count == 0 {
             return None;
@@ -372,10 +380,11 @@ impl SynapseBuilder {
             common.spec.sources.into(),
             count as f64,
         );
+        builder.lines = lines;
         for near in groups {
-            let near = near.as_ref();
-            builder.begin(near[0].source..near[near.len() - 1].source + 1);
-            near.iter().for_each(|synapse| builder.add_one(synapse));
+            let sources = near.iter().map(|it| it.source);
+            builder.begin(sources.clone().min()?..sources.max()? + 1);
+            builder.add_each(near.into_iter());
         }
         Some(Arc::new(builder.finish()))
     }
@@ -405,11 +414,6 @@ fn count_synapses(ends: &Ends, block: &BlockTiles) -> u64 {
     let is_counted =
         |tile: &&Arc<Tile>| ends.sources.before == 0 && block.targets.contains(&tile.targets.start);
     block.tiles.iter().filter(is_counted).map(|tile| tile.synapses).sum()
-}
-
-/// Synapses that follow no rule are stored a group at a time.
-fn group_of(synapse: &TileSynapse) -> u32 {
-    synapse.source / 256
 }
 
 /// A tile's replacements of `sources` onto a `block`, with their targets as places in it.

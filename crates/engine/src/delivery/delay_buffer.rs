@@ -3,10 +3,8 @@
 //! A bucket is a linked list of chunks, so that it takes little more memory than its events do.
 
 use bytemuck::{Pod, Zeroable};
-use fearless_simd::prelude::*;
-use fearless_simd::u32x16;
 use ranvier_model::Step;
-use ranvier_simd::{self as simd, LANES, WIDE, hints};
+use ranvier_simd::{LANES, WIDE, hints};
 use ranvier_wiring::BATCH;
 
 use super::weights::Entries;
@@ -86,10 +84,11 @@ impl DelayBuffer {
     }
 
     /// Asks for the memory in which the buckets of some `steps` go on. Writes would wait for it one after the other.
-    pub fn prefetch_ends(&self, steps: &[Step]) {
-        for &step in steps {
-            let line = self.ends[self.bucket_of(step)] / LANES;
-            (line..line + 2).for_each(|line| hints::prefetch(&self.lines, line));
+    pub fn prefetch_ends(&self, steps: impl Iterator<Item = Step>) {
+        for step in steps {
+            let end = self.ends[self.bucket_of(step)];
+            hints::prefetch(&self.lines, end / LANES);
+            hints::prefetch(&self.lines, (end + LANES / 2) / LANES);
         }
     }
 
@@ -120,24 +119,34 @@ impl DelayBuffer {
         }
     }
 
-    /// The same for runs: each is a vector of entries, how many of its lanes are in use, and their step.
+    /// The same for runs. Each is how many entries it has, its step, and a place from which `copy` writes `N` entries.
     #[inline(always)]
-    pub fn push_runs<S: Simd>(&mut self, mut runs: impl Iterator<Item = (u32x16<S>, usize, Step)>) {
-        let (mask, chunk_mask) = (self.ends.len() - 1, self.chunk_mask());
+    pub fn push_runs<P, T: Pod, const N: usize>(
+        &mut self,
+        mut runs: impl Iterator<Item = (usize, Step, P)>,
+        copy: impl Fn(P, &mut [T; N]),
+    ) {
+        let (mask, chunk_mask, width) =
+            (self.ends.len() - 1, self.chunk_mask(), size_of::<T>() / size_of::<u32>());
         loop {
             let (ends, store) = (&mut self.ends[..=mask], bytemuck::cast_slice_mut(&mut self.lines));
-            let (entries, len, step) = loop {
-                let Some((entries, len, step)) = runs.next() else { return };
+            let (len, step, place) = loop {
+                let Some((len, step, place)) = runs.next() else { return };
                 let end = &mut ends[step as usize & mask];
-                // The whole vector is written, so all of it has to fit in the chunk.
-                if end.wrapping_sub(1) & chunk_mask > chunk_mask - LANES {
-                    break (entries, len, step);
+                // More than the run is written, and all of that has to fit in the chunk.
+                match store[*end / width..]
+                    .first_chunk_mut()
+                    .filter(|_| end.wrapping_neg() & chunk_mask >= N * width)
+                {
+                    Some(room) => copy(place, room),
+                    None => break (len, step, place),
                 }
-                hints::prefetch(store, *end + 2 * LANES - 1);
-                simd::store(entries, store, *end);
-                *end += len;
+                hints::prefetch(store, (*end + LANES) / width + N);
+                *end += len * width;
             };
-            self.push_each(&entries.to_array()[..len], &[step; LANES]);
+            let mut entries = [T::zeroed(); N];
+            copy(place, &mut entries);
+            self.push_all(&entries[..len], step);
         }
     }
 

@@ -1,21 +1,20 @@
-//! Some of a projection's synapses onto a block, and the two ways in which spikes cross them.
+//! Some of a projection's synapses onto a block, and the events that spikes make on them.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use fearless_simd::Level;
 use ranvier_model::{End, Receptor, Step};
 use ranvier_simd::hints::CacheLines;
-use ranvier_wiring::{
-    self as wiring, BATCH, Detail, Patch, Request, RowBatch, SpatialScratch, SynapseBatch, Tile,
-};
+use ranvier_wiring::{BATCH, Detail, Patch, Request, RowBatch, SynapseBatch, Tile};
 
-use super::DeliveryScratch;
 use super::history::SpikeHistory;
 use super::positions::{SourcePositions, TargetPlaces};
-use super::scaling::Scaling;
+use super::scaling::{Scaling, ScalingScratch};
 use super::spike_ring::Spikes;
 use super::stored::StoredRows;
 use super::weights::{Entries, Weights};
+use super::{DeliveryScratch, RowScratch};
 use crate::sums::Sums;
 
 #[derive(Clone)]
@@ -40,209 +39,205 @@ impl BlockTiles {
     pub fn new(tiles: Arc<[Arc<Tile>]>, targets: &End, block: &Range<u32>) -> Self {
         Self { tiles, targets: targets.positions(block), places: TargetPlaces::new(targets, block) }
     }
-
-    fn prefetch(&self, sources: &[u32]) {
-        self.tiles.iter().for_each(|tile| tile.prefetch(sources));
-    }
-
-    /// Hands a batch of the tiles' synapses to `consume`, with their targets as places in the block.
-    #[inline]
-    pub fn pass_on(&self, batch: &mut SynapseBatch, consume: &mut (impl FnMut(&mut SynapseBatch) + ?Sized)) {
-        self.places.translate(&mut batch.entries[..batch.len]);
-        consume(batch);
-    }
 }
 
-/// Rows of single delays. Each is added to the sums of the step in which it arrives, and never waits in a buffer.
-pub struct DirectInput {
+/// So many of an input's first rows are fetched ahead of its turn. The rows of a busier input wait for memory together anyway.
+const EARLY_ROWS: usize = 4;
+
+/// The rows of some of a projection's bands. Those of a *direct* input have single delays, and are added to the sums of the
+/// step in which they arrive. In a *buffered* one each synapse has a delay of its own, and its events wait in a delay buffer.
+pub struct Input {
     /// The number of its sources' history.
     pub history: usize,
-    pub sources: SourcePositions,
-    /// The steps from a spike to the sums that its first band is added to. Each later band takes one more.
+    /// The fewest and the most steps from a spike to the sums that it is added to.
     pub lookahead: Step,
-    pub bands: u32,
+    pub reach: Step,
+    /// Only if it is buffered: the steps between the arrival of an event and the step whose sums take it.
+    pub lag: Option<Step>,
+    pub sources: SourcePositions,
     pub rows: Rows,
-    /// What its rows read first.
+    /// What its rows read first. In a large network all that has left the cache when its turn comes again.
     pub memory: CacheLines,
     pub weights: Arc<Weights>,
     pub scaling: Option<Arc<Scaling>>,
     pub receptor: Receptor,
 }
 
-/// Rows in which each synapse has a delay of its own. Their events wait in a delay buffer.
-pub struct BufferedInput {
-    /// The number of its sources' history.
-    pub history: usize,
-    pub sources: SourcePositions,
-    /// The fewest and the most steps from a spike to the sums that it is added to.
-    pub lookahead: Step,
-    pub reach: Step,
-    /// The steps between the arrival of an event and the step whose sums take it.
-    pub lag: Step,
-    pub rows: Rows,
-    /// What its rows read first.
-    pub memory: CacheLines,
-    pub scaling: Option<Arc<Scaling>>,
+/// Some events, in one of their two forms.
+pub enum Events<'a> {
+    Entries(&'a mut SynapseBatch),
+    /// [Lines](Weights::line), and the step of each.
+    Lines(&'a [i64], &'a [Step]),
 }
 
-impl DirectInput {
+impl Input {
+    /// Whether its events come as lines.
+    pub fn has_lines(&self) -> bool {
+        self.scaling.is_some() || matches!(*self.weights, Weights::Explicit)
+    }
+
+    /// The known spikes after the step `after` that the `step` may need, and the last step of those. A buffered input
+    /// takes later ones with them, so that it is handled as seldom as its delays allow.
+    #[inline(always)]
+    pub fn due<'a>(&self, histories: &'a [SpikeHistory], after: Step, step: Step) -> (Step, Spikes<'a>) {
+        if after + self.lookahead >= step {
+            return (after, Spikes::NONE);
+        }
+        let (history, is_direct) = (&histories[self.history], self.lag.is_none());
+        let (oldest, newest) =
+            if is_direct { (step.saturating_sub(self.reach + 1), step - self.lookahead) } else { (0, step) };
+        let through = newest.min(history.complete());
+        if after.max(oldest) < through {
+            (through, history.between(after.max(oldest), through))
+        } else {
+            (after, Spikes::NONE)
+        }
+    }
+
+    /// Asks for what each of some `inputs` will read first of the spikes that are [due](Self::due) after its step in `afters`.
+    /// They then wait for memory together, and not one after the other.
+    pub fn prefetch(inputs: &[Self], histories: &[SpikeHistory], afters: &[Step], step: Step) {
+        let mut stored = [None; 16 * EARLY_ROWS];
+        let mut room = stored.iter_mut();
+        for (input, &after) in inputs.iter().zip(afters) {
+            let spikes = input.due(histories, after, step).1;
+            if spikes.len() > 0 {
+                spikes.prefetch();
+                input.memory.prefetch();
+            }
+            if let (1.., Rows::Stored(rows), SourcePositions::Same) =
+                (spikes.len(), &input.rows, &input.sources)
+            {
+                for (source, place) in spikes.sources().take(EARLY_ROWS).zip(&mut room) {
+                    rows.index.prefetch(source);
+                    *place = Some((rows, source));
+                }
+            }
+        }
+        stored.iter().map_while(|&it| it).for_each(|(rows, source)| rows.prefetch(rows.index.of(source)));
+    }
+
     /// Adds to the `sums` of `step` what the known spikes bring, except for those through `added_through`,
-    /// which it then moves on.
+    /// which it then moves on. The input has to be direct.
     pub fn add(
         &self,
-        level: fearless_simd::Level,
+        level: Level,
         histories: &[SpikeHistory],
         step: Step,
         added_through: &mut Step,
         sums: &mut Sums,
-        DeliveryScratch { wiring: scratch, spatial, weights: weight_scratch, scaling: scaled, .. }: &mut DeliveryScratch,
+        DeliveryScratch { rows, weights, .. }: &mut DeliveryScratch,
     ) {
-        let (history, newest) = (&histories[self.history], step.saturating_sub(self.lookahead));
-        let (after, through) =
-            (newest.saturating_sub(self.bands).max(*added_through), newest.min(history.complete()));
-        if through <= after {
-            return;
+        let spikes;
+        (*added_through, spikes) = self.due(histories, *added_through, step);
+        if spikes.len() > 0 {
+            self.events(level, histories, spikes, step, rows, &mut |events| match events {
+                Events::Entries(batch) => {
+                    self.weights.add(level, Entries::of(batch), self.receptor, sums, weights)
+                }
+                Events::Lines(lines, _) => {
+                    sums.events += lines.len() as u64;
+                    Weights::add_lines(lines.iter().copied(), self.receptor, sums);
+                }
+            });
         }
-        *added_through = through;
-        let mut spikes = history.between(after, through);
-        if spikes.len() == 0 {
-            return;
-        }
-        self.memory.prefetch();
-        if let Some(scaling) = &self.scaling {
-            let scaled = scaled.get_or_insert_default();
-            while scaling.next_rows(history, &mut spikes, &self.sources, &mut scratch.rows, scaled) {
-                scratch
-                    .rows
-                    .bands
-                    .iter_mut()
-                    .zip(scaled.spike_steps())
-                    .for_each(|(band, step)| *band = newest - step);
-                self.rows.events(false, scratch, spatial, &mut |batch| {
-                    scaling.scale(level, batch, 0, scaled, |lines, _| {
-                        let room = bytemuck::cast_slice(lines);
-                        let entries = Entries { room, len: room.len(), next: &[] };
-                        self.weights.add(level, entries, self.receptor, sums, weight_scratch)
-                    })
-                });
-            }
-            return;
-        }
-        let mut add = |batch: &mut SynapseBatch| {
-            self.weights.add(level, Entries::of(batch), self.receptor, sums, weight_scratch)
+    }
+
+    /// Hands the events of `spikes` to `consume`. Those of a direct input are the ones that arrive in `step`.
+    pub(super) fn events(
+        &self,
+        level: Level,
+        histories: &[SpikeHistory],
+        mut spikes: Spikes,
+        step: Step,
+        RowScratch { tiles: scratch, spatial, scaling: scaled }: &mut RowScratch,
+        consume: &mut dyn FnMut(Events),
+    ) {
+        let (is_rest, has_lines) = (self.lag.is_some(), self.has_lines());
+        let detail = match *self.weights {
+            _ if is_rest || self.scaling.is_some() => Detail::Events,
+            Weights::Constant(_) => Detail::Targets,
+            _ => Detail::Entries,
         };
-        while spikes.len() > 0 {
-            let rows = &mut scratch.rows;
-            rows.len = read(&mut spikes, &self.sources, &mut rows.sources[..BATCH], &mut rows.bands[..BATCH]);
-            rows.bands[..rows.len].iter_mut().for_each(|spike_step| *spike_step = newest - *spike_step);
+        while self.next_rows(&histories[self.history], &mut spikes, &mut scratch.rows, scaled) {
+            let RowBatch { bands, steps, len, .. } = &mut scratch.rows;
+            if let Rows::Procedural(block) = &self.rows {
+                let (newest, rows) =
+                    (step.wrapping_sub(self.lookahead), bands[..*len].iter_mut().zip(&**steps));
+                match is_rest {
+                    true => bands[..*len].fill(block.tiles[0].bands().singles),
+                    false => rows.for_each(|(band, spike_step)| *band = newest - spike_step),
+                }
+            }
+            if self.scaling.is_some() {
+                Scaling::number_rows(&mut steps[..*len]);
+            }
+            let mut pass_on = |batch: &mut SynapseBatch| match &self.scaling {
+                Some(scaling) => {
+                    let (lines, steps) = scaling.scale(level, batch, scaled);
+                    consume(Events::Lines(lines, steps))
+                }
+                None if has_lines => consume(Events::Lines(
+                    bytemuck::cast_slice(&batch.entries[..2 * batch.len]),
+                    &batch.steps[..],
+                )),
+                None => consume(Events::Entries(batch)),
+            };
             match &self.rows {
-                Rows::Procedural(block) => {
-                    block.prefetch(&rows.sources[..rows.len]);
-                    let detail = if let Weights::Constant(_) = *self.weights {
-                        Detail::Targets
-                    } else {
-                        Detail::Entries
-                    };
-                    for tile in &*block.tiles {
-                        tile.generate(
-                            Request { block: &block.targets, is_rest: false, detail },
-                            scratch,
-                            &mut |batch| block.pass_on(batch, &mut add),
-                        );
+                Rows::Procedural(BlockTiles { tiles, targets, places }) => {
+                    tiles.iter().for_each(|tile| tile.prefetch(&scratch.rows.sources[..scratch.rows.len]));
+                    for tile in &**tiles {
+                        tile.generate(Request { block: targets, is_rest, detail }, scratch, &mut |batch| {
+                            places.translate(&mut batch.entries[..batch.len]);
+                            pass_on(batch)
+                        });
                     }
                 }
-                Rows::Spatial(patch) => draw_near(patch, &scratch.rows, spatial, &mut add),
-                Rows::Stored(rows) => rows.read::<false>(scratch, &mut add),
+                Rows::Spatial(patch) => {
+                    let RowBatch { sources, steps, len, .. } = &scratch.rows;
+                    let spikes = sources[..*len].iter().copied().zip(steps.iter().copied());
+                    patch.generate(spikes, spatial.get_or_insert_default(), &mut pass_on);
+                }
+                Rows::Stored(rows) => rows.read(detail >= Detail::Events, scratch, &mut pass_on),
             }
         }
     }
-}
 
-impl BufferedInput {
-    /// If `step` may need spikes later than `after`: all that are known up to `step`, and the step of the last.
-    #[inline(always)]
-    pub fn due<'a>(
+    /// Moves the next of `spikes` that are of its sources to `rows`, each with the step from which its delays count.
+    /// Says whether there were any.
+    #[inline]
+    pub fn next_rows(
         &self,
-        histories: &'a [SpikeHistory],
-        after: Step,
-        step: Step,
-    ) -> Option<(Step, Spikes<'a>)> {
-        if after + self.lookahead >= step {
-            return None;
+        history: &SpikeHistory,
+        spikes: &mut Spikes,
+        rows: &mut RowBatch,
+        scaled: &mut ScalingScratch,
+    ) -> bool {
+        let lag = self.lag.unwrap_or(0);
+        rows.len = 0;
+        if let Some(scaling) = &self.scaling {
+            scaling.next_rows(history, spikes, &self.sources, lag, rows, scaled);
         }
-        let history = &histories[self.history];
-        let through = step.min(history.complete());
-        (after < through).then(|| (through, history.between(after, through)))
-    }
-
-    pub fn stored(&self) -> Option<&StoredRows> {
-        if let Rows::Stored(rows) = &self.rows { Some(rows) } else { None }
-    }
-
-    /// Moves the next of `spikes` to `rows`. Says whether there were any.
-    pub fn next_rows(&self, spikes: &mut Spikes, rows: &mut RowBatch) -> bool {
-        rows.len = read(spikes, &self.sources, &mut rows.sources[..BATCH], &mut rows.steps[..BATCH]);
-        rows.steps[..rows.len].iter_mut().for_each(|step| *step += self.lag);
+        while rows.len == 0 && spikes.len() > 0 {
+            let len = spikes.read(&mut rows.sources[..BATCH], &mut rows.steps[..BATCH]);
+            rows.len = self.sources.translate(&mut rows.sources[..len], &mut rows.steps[..]);
+        }
+        if lag > 0 {
+            rows.steps[..rows.len].iter_mut().for_each(|step| *step += lag);
+        }
         rows.len > 0
     }
 }
 
 impl Rows {
-    /// In a large network all that describes an input has left the cache when its turn comes again.
-    pub fn memory(&self, is_rest: bool) -> CacheLines {
+    /// What they read first, with or without their `delays`.
+    pub fn memory(&self, delays: bool) -> CacheLines {
         let mut lines = CacheLines::default();
         match self {
-            Self::Procedural(block) => Tile::note_memory(&block.tiles, is_rest, &mut lines),
+            Self::Procedural(block) => Tile::note_memory(&block.tiles, delays, &mut lines),
             Self::Spatial(_) => {}
             Self::Stored(rows) => lines.add::<StoredRows>(rows),
         }
         lines
-    }
-
-    /// Hands the events of `scratch.rows` to `consume`, each with the step of its row plus its delay. Drawn rows are
-    /// either all of the band that `is_rest`, or have their single bands, whose delays are then not added.
-    pub fn events(
-        &self,
-        is_rest: bool,
-        scratch: &mut wiring::TileScratch,
-        spatial: &mut Option<Box<SpatialScratch>>,
-        consume: &mut dyn FnMut(&mut SynapseBatch),
-    ) {
-        match self {
-            Self::Procedural(block) => {
-                let request = Request { block: &block.targets, is_rest, detail: Detail::Events };
-                block.prefetch(&scratch.rows.sources[..scratch.rows.len]);
-                for tile in &*block.tiles {
-                    if is_rest {
-                        scratch.rows.bands[..scratch.rows.len].fill(tile.bands().singles);
-                    }
-                    tile.generate(request, scratch, &mut |batch| block.pass_on(batch, consume));
-                }
-            }
-            Self::Spatial(patch) => draw_near(patch, &scratch.rows, spatial, consume),
-            Self::Stored(stored) => stored.read::<true>(scratch, consume),
-        }
-    }
-}
-
-fn draw_near(
-    patch: &Patch,
-    rows: &RowBatch,
-    scratch: &mut Option<Box<SpatialScratch>>,
-    consume: &mut dyn FnMut(&mut SynapseBatch),
-) {
-    let spikes = rows.sources[..rows.len].iter().copied().zip(rows.steps.iter().copied());
-    patch.generate(spikes, scratch.get_or_insert_default(), consume);
-}
-
-/// Moves the next of `spikes` that are of a projection's sources into the columns. Says how many: 0 only at the end.
-#[inline]
-fn read(spikes: &mut Spikes, positions: &SourcePositions, sources: &mut [u32], steps: &mut [Step]) -> usize {
-    loop {
-        let len = spikes.read(sources, steps);
-        let kept = positions.translate(&mut sources[..len], steps);
-        if kept > 0 || len == 0 {
-            return kept;
-        }
     }
 }

@@ -39,7 +39,7 @@ use ranvier_wiring as wiring;
 pub use self::build::{BlockProjection, SynapseBuilder, TileRun};
 pub use self::delay_buffer::DelayBuffer;
 pub use self::history::SpikeHistory;
-use self::input::{BufferedInput, DirectInput, Rows};
+use self::input::{Input, Rows};
 pub use self::near::FarSources;
 use self::near::NearSources;
 pub use self::positions::SourcePositions;
@@ -58,7 +58,7 @@ pub const STEPS_AHEAD: Step = 8;
 #[derive(Default)]
 pub struct Inputs {
     shape: BlockShape,
-    direct: Vec<DirectInput>,
+    direct: Vec<Input>,
     queues: Vec<InputQueue>,
     /// Each history that feeds the block, and the fewest steps from one of its spikes to the block's sums and to its samples.
     lookaheads: Vec<(usize, [Step; 2])>,
@@ -118,11 +118,17 @@ pub struct PartialInput {
 /// A thread's working space.
 #[derive(Default)]
 pub struct DeliveryScratch {
-    wiring: wiring::TileScratch,
-    spatial: Option<Box<wiring::SpatialScratch>>,
+    rows: RowScratch,
     pub weights: WeightScratch,
-    scaling: Option<Box<ScalingScratch>>,
     pub sums: SumsPool,
+}
+
+/// The part of it in which rows become events.
+#[derive(Default)]
+struct RowScratch {
+    tiles: wiring::TileScratch,
+    spatial: Option<Box<wiring::SpatialScratch>>,
+    scaling: ScalingScratch,
 }
 
 impl Inputs {
@@ -138,7 +144,6 @@ impl Inputs {
         let (population, start) = (&context.network.populations[population], context.step);
         let explicit = Arc::new(Weights::Explicit);
         for BlockProjection { common, drawn, near, stored, weights, scaling, targets, .. } in projections {
-            let weights = if scaling.is_some() { &explicit } else { weights };
             let spec @ &InputSpec { lookahead, reach, needed_after, .. } = &common.spec;
             let (history, receptor) =
                 (context.history_of[&spec.source], context.network.projections[spec.projection].receptor);
@@ -151,34 +156,31 @@ impl Inputs {
                 None => common.sources.clone(),
             };
             for rows in drawn.clone().into_iter().chain(stored.clone().map(Rows::Stored)) {
-                let (bands, sources) = (spec.bands(matches!(rows, Rows::Stored(_))), sources.clone());
+                let (bands, lag) =
+                    (spec.bands(matches!(rows, Rows::Stored(_))), population.input_lag_steps());
+                let input = |lookahead, reach, lag: Option<Step>| Input {
+                    history,
+                    lookahead,
+                    reach,
+                    lag,
+                    sources: sources.clone(),
+                    rows: rows.clone(),
+                    memory: rows.memory(lag.is_some()),
+                    weights: Arc::clone(weights),
+                    scaling: scaling.clone(),
+                    receptor,
+                };
                 if bands.singles > 0 {
-                    let (sources, rows, weights) = (sources.clone(), rows.clone(), Arc::clone(weights));
-                    direct.push(DirectInput {
-                        memory: rows.memory(false),
-                        history,
-                        sources,
-                        lookahead,
-                        bands: bands.singles,
-                        rows,
-                        weights,
-                        scaling: scaling.clone(),
-                        receptor,
-                    });
+                    direct.push(input(lookahead, lookahead + bands.singles - 1, None));
                 }
                 if bands.rest().is_some() {
-                    let (lookahead, lag) = (lookahead + bands.singles, population.input_lag_steps());
-                    let queue = QueueParts::among(&mut queues, weights, receptor);
-                    queue.inputs.push(BufferedInput {
-                        memory: rows.memory(true),
-                        history,
-                        sources,
-                        lookahead,
-                        reach,
-                        lag,
-                        rows,
-                        scaling: scaling.clone(),
-                    });
+                    let input = input(lookahead + bands.singles, reach, Some(lag));
+                    let queue = QueueParts::among(
+                        &mut queues,
+                        if input.has_lines() { &explicit } else { weights },
+                        receptor,
+                    );
+                    queue.inputs.push(input);
                     queue.reach = queue.reach.max(bands.delays.end() + lag + STEPS_AHEAD);
                     queue.events += spec.spikes(context.spikes_each, *targets)
                         * spec.mean_row(*targets)
@@ -289,10 +291,12 @@ impl Inputs {
         partial: &mut PartialInput,
         scratch: &mut DeliveryScratch,
     ) -> Sums {
-        let is_fresh = partial.sums.is_none();
+        if partial.sums.is_none() {
+            partial.added_through.fill(0);
+        }
+        Input::prefetch(&self.direct, histories, &partial.added_through, partial.step);
         let mut sums = partial.sums.take().unwrap_or_else(|| self.shape.sums(&mut scratch.sums));
         for (input, added_through) in self.direct.iter().zip(&mut partial.added_through) {
-            *added_through = if is_fresh { 0 } else { *added_through };
             input.add(self.shape.level, histories, partial.step, added_through, &mut sums, scratch);
         }
         sums

@@ -5,21 +5,19 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use fearless_simd::prelude::*;
+use bytemuck::Pod;
 use ranvier_model::{Receptor, Step};
-use ranvier_simd::{self as simd, dispatch};
-use ranvier_wiring::{Detail, SynapseBatch};
+use ranvier_wiring::BATCH;
 
 use super::delay_buffer::DelayBuffer;
-use super::input::BufferedInput;
-use super::spike_ring::Spikes;
+use super::input::{Events, Input, Rows};
 use super::weights::{WeightScratch, Weights};
 use super::{BlockShape, DeliveryScratch, SpikeHistory};
 use crate::lock::lock;
 use crate::sums::Sums;
 
 pub struct InputQueue {
-    inputs: Vec<BufferedInput>,
+    inputs: Vec<Input>,
     weights: Arc<Weights>,
     receptor: Receptor,
     state: Mutex<QueueState>,
@@ -29,7 +27,7 @@ pub struct InputQueue {
 pub struct QueueParts {
     weights: Arc<Weights>,
     receptor: Receptor,
-    pub inputs: Vec<BufferedInput>,
+    pub inputs: Vec<Input>,
     /// The most steps ahead that an event can be due.
     pub reach: Step,
     /// How many are expected in a step.
@@ -136,8 +134,7 @@ impl InputQueue {
         buffer.drain(bucket, |entries| self.weights.add(block.level, entries, self.receptor, sums, weights));
     }
 
-    /// Buffers the spikes of the inputs that `step` cannot do without. The others wait until it is their turn,
-    /// so that each input is handled as seldom as its delays allow, with as many spikes as possible.
+    /// Buffers the spikes of the inputs that `step` cannot do without. The others wait until it is their turn.
     #[inline(never)]
     fn fill(
         &self,
@@ -148,60 +145,70 @@ impl InputQueue {
         scratch: &mut DeliveryScratch,
     ) {
         let QueueState { buffer, overflow, buffered_through, horizon } = state;
-        let DeliveryScratch { wiring, spatial, weights, scaling: scaled, sums } = scratch;
-        let mut add_up_overfull = |buffer: &mut DelayBuffer, weights: &mut WeightScratch| {
+        let DeliveryScratch { rows, weights, sums } = scratch;
+        let mut add_up_overfull = |buffer: &mut DelayBuffer| {
             while let Some(bucket) = buffer.overfull.pop() {
                 let early_sums = overflow.entry(bucket).or_insert_with(|| block.sums(sums));
                 self.add_up(block, buffer, bucket, early_sums, weights);
             }
         };
-        for (input, &after) in self.inputs.iter().zip(&*buffered_through) {
-            if let Some((_, spikes)) = input.due(histories, after, step).filter(|it| it.1.len() > 0) {
-                spikes.prefetch();
-                input.memory.prefetch();
-            }
-        }
+        Input::prefetch(&self.inputs, histories, buffered_through, step);
         *horizon = Step::MAX;
+        let mut cold_ends = buffer.buckets();
         for (input, after) in self.inputs.iter().zip(buffered_through) {
-            let (through, mut spikes) = input.due(histories, *after, step).unwrap_or((*after, Spikes::NONE));
-            let mut is_first = true;
-            let has_past = *after + input.lookahead < block.start;
-            if let Some(scaling) = &input.scaling {
-                let (history, scaled) = (&histories[input.history], scaled.get_or_insert_default());
-                while scaling.next_rows(history, &mut spikes, &input.sources, &mut wiring.rows, scaled) {
-                    wiring.rows.steps[..wiring.rows.len].iter_mut().for_each(|step| *step += input.lag);
-                    input.rows.events(true, wiring, spatial, &mut |batch| {
-                        scaling.scale(block.level, batch, block.start + 1, scaled, |entries, steps| {
-                            buffer.push_each(entries, steps);
-                            add_up_overfull(buffer, weights);
-                        })
-                    });
-                }
-            }
-            while spikes.len() > 0 && input.next_rows(&mut spikes, &mut wiring.rows) {
-                match input.stored() {
-                    Some(rows) if rows.has_runs() && !has_past => rows.write_runs(&mut wiring.rows, buffer),
-                    _ => input.rows.events(true, wiring, spatial, &mut |batch| {
-                        if has_past {
-                            drop_past(block, batch);
-                        }
-                        if std::mem::take(&mut is_first) {
-                            buffer.prefetch_ends(&batch.steps[..batch.len]);
-                        }
-                        buffer.push_each(&batch.entries[..batch.len], &batch.steps[..]);
-                        add_up_overfull(buffer, weights);
-                    }),
-                }
-                add_up_overfull(buffer, weights);
-            }
+            let (has_past, (through, mut spikes)) =
+                (*after + input.lookahead < block.start, input.due(histories, *after, step));
             (*after, *horizon) = (through, (through + input.lookahead).min(*horizon));
+            match &input.rows {
+                _ if spikes.len() == 0 => {}
+                Rows::Stored(stored) if stored.has_runs() && !has_past && input.scaling.is_none() => {
+                    while input.next_rows(
+                        &histories[input.history],
+                        &mut spikes,
+                        &mut rows.tiles.rows,
+                        &mut rows.scaling,
+                    ) {
+                        stored.write_runs(&mut rows.tiles.rows, buffer);
+                        add_up_overfull(buffer);
+                    }
+                }
+                _ => input.events(block.level, histories, spikes, step, rows, &mut |events| {
+                    let past = has_past.then_some(block.start);
+                    match events {
+                        Events::Entries(batch) => {
+                            push(buffer, &batch.entries[..batch.len], &batch.steps[..], &mut cold_ends, past)
+                        }
+                        Events::Lines(lines, steps) => push(buffer, lines, steps, &mut cold_ends, past),
+                    }
+                    add_up_overfull(buffer);
+                }),
+            }
         }
     }
 }
 
-/// Drops the events that had arrived before the buffer was made.
-fn drop_past(block: &BlockShape, batch: &mut SynapseBatch) {
-    dispatch!(block.level, simd => {
-        batch.retain(simd, Detail::Events, #[inline(always)] |batch, at| simd::load(simd, &batch.steps[..], at).simd_gt(block.start));
-    });
+/// Buffers some events of an input, but for those through the step `past`, which had arrived before the buffer was made.
+///
+/// The ends of the buckets have left the cache since the last time. Few events ask for their own. Once they are many
+/// beside the `cold_ends`, it asks for all.
+fn push<T: Pod>(
+    buffer: &mut DelayBuffer,
+    events: &[T],
+    steps: &[Step],
+    cold_ends: &mut usize,
+    past: Option<Step>,
+) {
+    if 2 * events.len() < *cold_ends {
+        buffer.prefetch_ends(steps[..events.len()].iter().copied());
+        *cold_ends -= 2 * events.len();
+    } else if std::mem::take(cold_ends) > 0 {
+        buffer.prefetch_ends(0..buffer.buckets() as Step);
+    }
+    let Some(past) = past else { return buffer.push_each(events, steps) };
+    let (mut coming, mut their_steps, mut len) = ([T::zeroed(); BATCH], [0; BATCH], 0);
+    for (&event, &step) in events.iter().zip(steps) {
+        (coming[len], their_steps[len]) = (event, step);
+        len += usize::from(step > past);
+    }
+    buffer.push_each(&coming[..len], &their_steps);
 }

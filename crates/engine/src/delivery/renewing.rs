@@ -66,7 +66,7 @@ impl SynapseBuilder {
             (*wired, has_changed) = (self.wire(network, &common.spec, block, scale, false)?, true);
         } else if !Arc::ptr_eq(&wired.common, common) {
             (wired.common, has_changed) = (Arc::clone(common), true);
-            if !matches!(*wired.weights, Weights::Listed(_)) {
+            if !matches!(*wired.weights, Weights::Listed(_) | Weights::Explicit) {
                 wired.weights = Arc::clone(&common.weights);
             }
             wired.listed.iter_mut().for_each(|listed| listed.keep_assignments(common.inherited_assignments));
@@ -103,5 +103,6 @@ fn keeps_rows(old: &Projection, new: &Projection, keeps_scale: bool) -> bool {
     let has_weights_in_rows = new.rule.list().is_some() || new.rule.spatial().is_some();
     old.is_wired_like(new)
         && form(old) == form(new)
-        && (!has_weights_in_rows || keeps_scale && old.weight == new.weight)
+        && (!has_weights_in_rows
+            || keeps_scale && old.weight == new.weight && old.slots.is_empty() == new.slots.is_empty())
 }

@@ -59,7 +59,8 @@ pub struct ScalingScratch {
 }
 
 struct ScaledRow {
-    spike_step: Step,
+    /// From which its delays count.
+    step: Step,
     factor: f64,
     /// Random ones, if its synapses can fail.
     words: [u32; 2],
@@ -94,16 +95,16 @@ impl Scaling {
         Self { weights, slots: projection.slots.clone(), failures, first_source: source.neurons.start }
     }
 
-    /// Moves the next of `spikes` that are of the projection's `sources` to `rows`, and says whether there were any.
-    /// It has to be called until there are none.
+    /// Moves the next of `spikes` that are of the projection's `sources` to `rows`. It has to be called until there are none.
     pub fn next_rows(
         &self,
         history: &SpikeHistory,
         spikes: &mut Spikes,
         sources: &SourcePositions,
+        lag: Step,
         rows: &mut RowBatch,
         scratch: &mut ScalingScratch,
-    ) -> bool {
+    ) {
         scratch.rows.clear();
         let (payloads, mut source, mut step) = (history.payloads.read(), [0], [0]);
         while scratch.rows.len() < BATCH && spikes.read(&mut source, &mut step) > 0 {
@@ -112,9 +113,9 @@ impl Scaling {
                 continue;
             }
             let (spike, at) = (Spike { step: step[0], neuron }, scratch.rows.len());
-            (rows.sources[at], rows.steps[at]) = (source[0], (at as Step) << DELAY_BITS);
+            (rows.sources[at], rows.steps[at]) = (source[0], step[0]);
             scratch.rows.push(ScaledRow {
-                spike_step: spike.step,
+                step: spike.step + lag,
                 factor: self.slots.iter().map(|&slot| payloads.factor(spike, slot)).product(),
                 words: self.failures.as_ref().map_or([0; 2], |it| it.words_of(spike, &mut scratch.seen)),
             });
@@ -123,19 +124,21 @@ impl Scaling {
         if rows.len == 0 {
             scratch.seen.clear();
         }
-        rows.len > 0
     }
 
-    /// Scales a `batch` of the synapses of those rows, and gives the lines of the events that get through, at most
-    /// a batch of entries at a time. With each comes the step of its spike plus its delay, which has to be at least `earliest`.
-    pub fn scale(
+    /// Replaces the `steps` of those rows by numbers that [`Self::scale`] knows their events by.
+    pub fn number_rows(steps: &mut [Step]) {
+        steps.iter_mut().zip(0..).for_each(|(step, row)| *step = row << DELAY_BITS);
+    }
+
+    /// Scales a `batch` of the synapses of those rows, and gives the lines of the events that get through.
+    /// With each comes the step of its row plus its delay.
+    pub fn scale<'a>(
         &self,
         level: Level,
         batch: &SynapseBatch,
-        earliest: Step,
-        scratch: &mut ScalingScratch,
-        mut consume: impl FnMut(&[i64], &[Step]),
-    ) {
+        scratch: &'a mut ScalingScratch,
+    ) -> (&'a [i64], &'a [Step]) {
         let ScalingScratch { rows, weights, counters, factors, scaled, steps, .. } = scratch;
         let lines = self.weights.lines(level, Entries::of(batch), weights);
         let draws =
@@ -143,29 +146,23 @@ impl Scaling {
         factors.resize(BATCH, 0.0);
         scaled.resize(BATCH, 0);
         steps.resize(BATCH, 0);
-        let (mut kept, mut soonest) = (batch.len, Step::MAX);
+        let (mut kept, rows) = (batch.len, &rows[..]);
         for ((factor, step), &place) in factors.iter_mut().zip(&mut *steps).zip(&batch.steps[..kept]) {
             let row = &rows[(place >> DELAY_BITS) as usize];
-            (*factor, *step) = (row.factor, row.spike_step + place % (1 << DELAY_BITS));
-            soonest = soonest.min(*step);
+            (*factor, *step) = (row.factor, row.step + place % (1 << DELAY_BITS));
         }
         dispatch!(level, _simd => for ((scaled, &line), &factor) in scaled.iter_mut().zip(lines).zip(&*factors) {
             let (target, count) = Weights::of_line(line);
             *scaled = Weights::line(target, rounded_product(count, factor));
         });
-        if draws.is_some() || soonest < earliest {
+        if let Some((words, threshold)) = draws {
             kept = 0;
-            for at in 0..batch.len {
-                let gets_through = draws.is_none_or(|(words, threshold)| u64::from(words[at]) < threshold);
-                let is_kept = gets_through & (steps[at] >= earliest);
+            for (at, &word) in words[..batch.len].iter().enumerate() {
                 (scaled[kept], steps[kept]) = (scaled[at], steps[at]);
-                kept += usize::from(is_kept);
+                kept += usize::from(u64::from(word) < threshold);
             }
         }
-        scaled[..kept]
-            .chunks(BATCH / 2)
-            .zip(steps.chunks(BATCH / 2))
-            .for_each(|(lines, steps)| consume(lines, steps));
+        (&scaled[..kept], steps)
     }
 }
 
@@ -176,13 +173,6 @@ fn rounded_product(count: i64, factor: f64) -> i64 {
     const ROUNDER: f64 = (3u64 << 51) as f64;
     let count = f64::from_bits(ROUNDER.to_bits().wrapping_add_signed(count)) - ROUNDER;
     (count * factor + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
-}
-
-impl ScalingScratch {
-    /// The step of the spike of each row of the batch.
-    pub fn spike_steps(&self) -> impl Iterator<Item = Step> {
-        self.rows.iter().map(|row| row.spike_step)
-    }
 }
 
 impl Failures {

@@ -33,6 +33,8 @@ pub struct InputSpec {
     pub needed_after: Step,
     /// If so, a stored entry needs no more than its target.
     pub has_one_weight: bool,
+    /// Whether it is a list whose rows hold its weights. Those that are scaled, read or assigned are in a table instead.
+    pub has_lines_in_rows: bool,
     /// Inputs that differ in this share no table of weights and no delay buffer.
     pub typical_weight: f64,
     /// Whether its synapses have a state of their own. They are then always stored, and not by this module.
@@ -86,6 +88,10 @@ impl InputSpec {
             // Synapses that fail are told apart by the rest of their entries.
             has_one_weight: matches!(projection.weight, Value::Constant(_))
                 && projection.p_transmit().is_none(),
+            has_lines_in_rows: projection.rule.list().is_some()
+                && !matches!(projection.weight, Value::Constant(_))
+                && !Scaling::applies_to(projection)
+                && projection.assignments.is_empty(),
             typical_weight: projection.weight.quantile(0.75),
             is_scaled: Scaling::applies_to(projection),
         }
@@ -101,7 +107,7 @@ impl InputSpec {
 
     /// How many entries of a delay buffer one of its events takes.
     pub fn entries_an_event(&self) -> usize {
-        if self.is_scaled { 2 } else { 1 }
+        if self.is_scaled || self.has_lines_in_rows { 2 } else { 1 }
     }
 
     /// How its rows are cut, if they are stored or if they are not.

@@ -6,8 +6,8 @@
 //! [ 19 random bits, which stand for the weight ][ the target in the block : 13 ]
 //! ```
 //!
-//! The weights of a list come from no distribution. There an entry is the number of a line in a table.
-//! An event whose weight has been scaled for its spike is such a line itself, in two consecutive entries.
+//! The weights of a list come from no distribution, and nor does one that has been scaled for its spike. Such a weight and
+//! its target are a *line*, which takes two entries. A list whose weights are read or changed has a table of lines, and their numbers as entries.
 
 use fearless_simd::Level;
 use ranvier_model::{Projection, Receptor, Value};
@@ -119,13 +119,14 @@ impl Weights {
     /// Adds the count of each line to its target's sum.
     #[inline(always)]
     pub fn add_lines(lines: impl Iterator<Item = i64>, receptor: Receptor, sums: &mut Sums) {
-        let events = lines.map(Self::of_line);
         match receptor {
             Receptor::Index(receptor) => {
                 let sums = sums.of(receptor);
-                events.for_each(|(target, count)| sums[target as usize] += count);
+                let Some(mask) = sums.len().checked_sub(1) else { return };
+                lines.for_each(|line| sums[line as usize & mask] += Self::of_line(line).1);
             }
-            Receptor::BySign => events
+            Receptor::BySign => lines
+                .map(Self::of_line)
                 .for_each(|(target, count)| sums.of(receptor.index(count < 0))[target as usize] += count),
         }
     }

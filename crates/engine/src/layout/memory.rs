@@ -262,7 +262,8 @@ pub fn stored_bytes(network: &Network, spec: &InputSpec, targets: usize) -> f64 
     }
     let sources = spec.sources_near(targets);
     let rows = sources * Format::new(spec, mean_row).row_bytes(spec, mean_row);
-    let table = if spec.is_list() && !spec.has_one_weight { 8.0 * synapses } else { 0.0 };
+    let table =
+        if spec.is_list() && !spec.has_one_weight && !spec.has_lines_in_rows { 8.0 * synapses } else { 0.0 };
     rows + RowIndex::expected_bytes(sources.ceil() as u32, synapses) + table
 }
 

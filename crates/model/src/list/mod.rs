@@ -26,8 +26,7 @@ type Ends = (Range<u32>, Range<u32>);
 /// How many threads work on a list of so many row `groups`.
 fn threads_for(groups: usize) -> usize {
     const MOST_THREADS: usize = 16;
-    const GROUPS_A_THREAD: usize = 4;
-    let wanted = (groups / GROUPS_A_THREAD).clamp(1, MOST_THREADS);
+    let wanted = groups.clamp(1, MOST_THREADS);
     if wanted == 1 { 1 } else { wanted.min(std::thread::available_parallelism().map_or(1, usize::from)) }
 }
 

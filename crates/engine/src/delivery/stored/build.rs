@@ -8,7 +8,7 @@ use ranvier_simd::hints;
 use ranvier_simd::{LANES, dispatch};
 use ranvier_wiring::{RowIndex, TileSynapse};
 
-use super::{DelayFormat, Format, InputSpec, RUN_LENGTH_BITS, StoredRows};
+use super::{DelayFormat, Format, InputSpec, RUN, RUN_LENGTH_BITS, StoredRows};
 
 /// About this many bytes of rows are on their way from memory at any time. A core cannot wait for many more.
 const PREFETCHED_BYTES: f64 = 2048.0;
@@ -16,6 +16,8 @@ const PREFETCHED_BYTES: f64 = 2048.0;
 /// Takes the synapses of a few sources at a time, and puts them in their places with one counting sort.
 pub struct StoredBuilder {
     rows: StoredRows,
+    /// If rows hold lines, the entries that it is given are numbers of these.
+    pub lines: Vec<i64>,
     /// A row has a *cell* for each delay from the shortest on, if it is to be sorted into runs. Else it is one cell.
     shortest: Step,
     cells_in_row: u32,
@@ -49,6 +51,7 @@ impl StoredBuilder {
         let (shortest, longest) = spec.whole.delays.clone().into_inner();
         Self {
             rows,
+            lines: Vec::new(),
             shortest,
             cells_in_row: if format.delays == DelayFormat::Runs { longest - shortest + 1 } else { 1 },
             sources: 0..0,
@@ -82,14 +85,16 @@ impl StoredBuilder {
         }
     }
 
-    pub fn add_one(&mut self, synapse: &TileSynapse) {
-        self.add(&[synapse.source], &[synapse.delay], &[synapse.entry]);
+    pub fn add_each(&mut self, synapses: impl Iterator<Item = TileSynapse>) {
+        let (sources, delays, entries): (Vec<_>, Vec<_>, Vec<_>) =
+            synapses.map(|it| (it.source, it.delay, it.entry)).collect();
+        self.add(&sources, &delays, &entries);
     }
 
     pub fn finish(mut self) -> StoredRows {
         self.write_rows();
         assert!(u32::try_from(self.rows.words.len()).is_ok(), "a block's stored rows outgrew their index");
-        self.rows.words.extend([0; 2 * LANES]);
+        self.rows.words.extend([0; 4 * LANES]);
         self.rows
     }
 
@@ -111,7 +116,14 @@ impl StoredBuilder {
         let (words, cells) = (&mut self.rows.words[first_word..], &self.cells[..]);
         match self.rows.format.entry_words {
             1 => scatter(cells, &self.entries, |entry| [entry as u16], &mut self.places, words),
-            _ => scatter(cells, &self.entries, bytemuck::cast::<_, [u16; 2]>, &mut self.places, words),
+            2 => scatter(cells, &self.entries, bytemuck::cast::<_, [u16; 2]>, &mut self.places, words),
+            _ => scatter::<_, 4>(
+                cells,
+                &self.entries,
+                |nth| bytemuck::cast(self.lines[nth as usize]),
+                &mut self.places,
+                words,
+            ),
         }
         scatter(cells, &self.delays, |delay| [delay], &mut self.delay_places, words);
 
@@ -159,13 +171,13 @@ impl StoredBuilder {
 
 #[inline(always)]
 fn count_runs(counts: &[u32]) -> u32 {
-    counts.iter().map(|count| count.div_ceil(LANES as u32)).sum()
+    counts.iter().map(|count| count.div_ceil(RUN as u32)).sum()
 }
 
 /// Begins a `row` that has so many synapses of each delay from the `shortest` on. Says how many words that took.
 #[inline(always)]
 fn write_headers(counts: &[u32], shortest: Step, row: &mut [u16]) -> u32 {
-    const FULL: u32 = LANES as u32;
+    const FULL: u32 = RUN as u32;
     let mut len = 2;
     for (delay, mut count) in (shortest..).zip(counts.iter().copied()) {
         let header = |run: u32| ((delay << RUN_LENGTH_BITS) | (run.wrapping_sub(1) % FULL)) as u16;

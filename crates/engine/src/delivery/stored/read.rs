@@ -1,13 +1,15 @@
 //! Reading the stored rows of the sources that have fired.
 
+use std::ops::Range;
+
+use bytemuck::Pod;
 use fearless_simd::prelude::*;
-use fearless_simd::{u16x32, u32x16};
+use fearless_simd::u32x16;
 use ranvier_model::Step;
-use ranvier_simd::hints;
-use ranvier_simd::{self as simd, LANES, dispatch};
+use ranvier_simd::{self as simd, LANES, dispatch, hints};
 use ranvier_wiring::{BATCH, RowBatch, SynapseBatch, TileScratch};
 
-use super::{DelayFormat, RUN_LENGTH_BITS, StoredRows};
+use super::{DelayFormat, RUN, RUN_LENGTH_BITS, StoredRows};
 use crate::delivery::delay_buffer::DelayBuffer;
 
 /// The hardware's own prefetcher takes over on longer rows.
@@ -20,41 +22,49 @@ impl StoredRows {
     }
 
     /// Hands the synapses of `scratch.rows` to `consume`, a batch at a time. If all have the same delay, they come
-    /// with the steps of their rows only `WITH_STEPS`.
-    pub fn read<const WITH_STEPS: bool>(
+    /// with the steps of their rows only `with_steps`. A line takes two of the batch's entries.
+    pub fn read(
         &self,
+        with_steps: bool,
         scratch: &mut TileScratch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
         let TileScratch { rows, batch, .. } = scratch;
         batch.len = 0;
         dispatch!(self.level, simd => match self.format.entry_words {
-            1 => self.copy_rows::<_, 1, WITH_STEPS>(simd, rows, batch, consume),
-            _ => self.copy_rows::<_, 2, WITH_STEPS>(simd, rows, batch, consume),
+            1 => self.copy_rows::<_, 1>(simd, with_steps, rows, batch, consume),
+            2 => self.copy_rows::<_, 2>(simd, with_steps, rows, batch, consume),
+            _ => self.copy_rows::<_, 4>(simd, with_steps, rows, batch, consume),
         });
         consume(batch);
     }
 
     /// Moves the runs of `rows` whole to a delay buffer, which is much quicker than event by event.
     pub fn write_runs(&self, rows: &mut RowBatch, buffer: &mut DelayBuffer) {
-        dispatch!(self.level, simd => match self.format.entry_words {
-            1 => self.move_runs::<_, 1>(simd, rows, buffer),
-            _ => self.move_runs::<_, 2>(simd, rows, buffer),
+        dispatch!(self.level, _simd => match self.format.entry_words {
+            1 => self.move_runs::<u32, 1>(rows, buffer),
+            2 => self.move_runs::<u32, 2>(rows, buffer),
+            _ => self.move_runs::<i64, 4>(rows, buffer),
         });
     }
 
     #[inline(always)]
-    fn move_runs<S: Simd, const WORDS: usize>(&self, simd: S, rows: &mut RowBatch, buffer: &mut DelayBuffer) {
+    fn move_runs<T: Pod + From<u16>, const WORDS: usize>(
+        &self,
+        rows: &mut RowBatch,
+        buffer: &mut DelayBuffer,
+    ) {
         for at in 0..self.find(rows) {
             let (step, (row, _)) = (rows.steps[at], self.row(rows, at));
-            buffer.push_runs(Runs::<S, WORDS>::of(simd, row, step));
+            buffer.push_runs(runs::<WORDS>(row, step), copy_entries::<T, WORDS, RUN>);
         }
     }
 
     #[inline(always)]
-    fn copy_rows<S: Simd, const WORDS: usize, const WITH_STEPS: bool>(
+    fn copy_rows<S: Simd, const WORDS: usize>(
         &self,
         simd: S,
+        with_steps: bool,
         rows: &mut RowBatch,
         batch: &mut SynapseBatch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
@@ -62,10 +72,13 @@ impl StoredRows {
         let mut filled = 0;
         macro_rules! append {
             ($entries:expr, $len:expr $(, $steps:expr)?) => {
-                simd::store($entries, &mut batch.entries[..], filled);
+                match WORDS {
+                    4 => copy_entries::<u32, 2, { 2 * LANES }>($entries, &mut batch.entries[2 * filled..].as_chunks_mut().0[0]),
+                    _ => copy_entries::<u32, WORDS, LANES>($entries, &mut batch.entries[filled..].as_chunks_mut().0[0]),
+                }
                 $(simd::store($steps, &mut batch.steps[..], filled);)?
                 filled += $len;
-                if filled > BATCH - LANES {
+                if filled > BATCH / WORDS.div_ceil(2) - LANES {
                     batch.len = std::mem::take(&mut filled);
                     consume(batch);
                 }
@@ -78,27 +91,24 @@ impl StoredRows {
                 DelayFormat::Shared => {
                     let (len, mut done) = (words / WORDS, 0);
                     while done == 0 || done < len {
-                        if WITH_STEPS {
+                        if with_steps {
                             simd::store(u32x16::splat(simd, step), &mut batch.steps[..], filled);
                         }
-                        append!(load_entries::<S, WORDS>(simd, &row[WORDS * done..]), LANES.min(len - done));
+                        append!(&row[WORDS * done..], LANES.min(len - done));
                         done += LANES;
                     }
                 }
                 DelayFormat::Each => {
                     let (len, mut done) = (words / (WORDS + 1), 0);
                     while done == 0 || done < len {
-                        let delays = load_entries::<S, 1>(simd, &row[WORDS * len + done..]);
-                        append!(
-                            load_entries::<S, WORDS>(simd, &row[WORDS * done..]),
-                            LANES.min(len - done),
-                            delays + step
-                        );
+                        let delays = &row[WORDS * len + done..][..LANES];
+                        let delays = u32x16::from_fn(simd, |lane| delays[lane].into());
+                        append!(&row[WORDS * done..], LANES.min(len - done), delays + step);
                         done += LANES;
                     }
                 }
                 DelayFormat::Runs => {
-                    for (entries, len, step) in Runs::<S, WORDS>::of(simd, row, step) {
+                    for (len, step, entries) in runs::<WORDS>(row, step) {
                         append!(entries, len, u32x16::splat(simd, step));
                     }
                 }
@@ -109,82 +119,68 @@ impl StoredRows {
 
     /// Looks up `rows`, and moves the places and steps of those that have synapses to the front. Says how many.
     /// Nearly every lookup misses the cache. Made in a pass of their own, they wait for memory together.
-    #[inline(always)]
     fn find(&self, rows: &mut RowBatch) -> usize {
-        let len = rows.len.min(BATCH);
-        let len = self.index.prefetch_and_filter(&mut rows.sources[..len], &mut rows.steps[..len]);
+        rows.len = self.index.prefetch_and_filter(&mut rows.sources[..rows.len], &mut rows.steps[..]);
+        self.index.find_each(0, rows);
         let mut found = 0;
-        for at in 0..len {
-            let words = self.index.of(rows.sources[at]);
+        for at in 0..rows.len {
             (rows.firsts[found], rows.lengths[found], rows.steps[found]) =
-                (words.start, words.end - words.start, rows.steps[at]);
-            found += usize::from(!words.is_empty());
+                (rows.firsts[at], rows.lengths[at], rows.steps[at]);
+            found += usize::from(rows.lengths[at] > 0);
         }
         rows.len = found;
-        (0..self.prefetch_distance).for_each(|at| self.prefetch(rows, at));
+        (0..self.prefetch_distance.min(found)).for_each(|at| self.prefetch(words_of(rows, at)));
         found
     }
 
     /// The words from the start of a row on, and how many of them are its own. It prefetches a later row.
     #[inline(always)]
     fn row(&self, rows: &RowBatch, at: usize) -> (&[u16], usize) {
-        self.prefetch(rows, at + self.prefetch_distance);
+        if at + self.prefetch_distance < rows.len {
+            self.prefetch(words_of(rows, at + self.prefetch_distance));
+        }
         (&self.words[rows.firsts[at] as usize..], rows.lengths[at] as usize)
     }
 
+    /// Asks for the `words` of a row.
     #[inline(always)]
-    fn prefetch(&self, rows: &RowBatch, at: usize) {
-        if at < rows.len {
-            let (first, len) =
-                (rows.firsts[at] as usize, MOST_PREFETCHED_WORDS.min(rows.lengths[at] as usize));
-            hints::prefetch(&self.words, first);
-            hints::prefetch(&self.words, first + len - 1);
-            let mut word = first + WORDS_PER_LINE;
-            while word < first + len {
-                hints::prefetch(&self.words, word);
-                word += WORDS_PER_LINE;
-            }
+    pub fn prefetch(&self, words: Range<u32>) {
+        let (first, len) = (words.start as usize, words.len().clamp(1, MOST_PREFETCHED_WORDS));
+        hints::prefetch(&self.words, first);
+        hints::prefetch(&self.words, first + len - 1);
+        let mut word = first + WORDS_PER_LINE;
+        while word < first + len {
+            hints::prefetch(&self.words, word);
+            word += WORDS_PER_LINE;
         }
     }
 }
 
-/// The runs that are left to read of a row. Each is a vector of entries, how many of them are the run's, and their step.
-struct Runs<'a, S, const WORDS: usize> {
-    simd: S,
-    headers: std::slice::Iter<'a, u16>,
-    /// The words from the next entry on.
-    entries: &'a [u16],
-    /// The step from which the delays count.
-    step: Step,
-}
-
-impl<'a, S: Simd, const WORDS: usize> Runs<'a, S, WORDS> {
-    #[inline(always)]
-    fn of(simd: S, row: &'a [u16], step: Step) -> Self {
-        let (headers, entries) = row[2..].split_at(usize::from(row[0]) | usize::from(row[1]) << 16);
-        Self { simd, headers: headers.iter(), entries, step }
-    }
-}
-
-impl<S: Simd, const WORDS: usize> Iterator for Runs<'_, S, WORDS> {
-    type Item = (u32x16<S>, usize, Step);
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<Self::Item> {
-        let header = *self.headers.next()?;
-        let (entries, len) =
-            (load_entries::<S, WORDS>(self.simd, self.entries), usize::from(header) % LANES + 1);
-        self.entries = &self.entries[WORDS * len..];
-        Some((entries, len, self.step + Step::from(header >> RUN_LENGTH_BITS)))
-    }
-}
-
-/// A vector of the entries, of so many `WORDS` each, with which `words` begin.
 #[inline(always)]
-fn load_entries<S: Simd, const WORDS: usize>(simd: S, words: &[u16]) -> u32x16<S> {
-    let words = &words[..WORDS * LANES];
+fn words_of(rows: &RowBatch, at: usize) -> Range<u32> {
+    rows.firsts[at]..rows.firsts[at] + rows.lengths[at]
+}
+
+/// The runs of a `row` whose delays count from `step`. Each is its length, its step, and the words from its first entry on.
+#[inline(always)]
+fn runs<const WORDS: usize>(row: &[u16], step: Step) -> impl Iterator<Item = (usize, Step, &[u16])> {
+    let (headers, mut entries) = row[2..].split_at(usize::from(row[0]) | usize::from(row[1]) << 16);
+    headers.iter().map(
+        #[inline(always)]
+        move |&header| {
+            let (len, own) = (usize::from(header) % RUN + 1, entries);
+            entries = &own[WORDS * len..];
+            (len, step + Step::from(header >> RUN_LENGTH_BITS), own)
+        },
+    )
+}
+
+/// Copies the entries, of so many `WORDS` each, with which `words` begin.
+#[inline(always)]
+fn copy_entries<T: Pod + From<u16>, const WORDS: usize, const N: usize>(words: &[u16], entries: &mut [T; N]) {
+    let words = &words[..WORDS * N];
     match WORDS {
-        1 => u32x16::from_fn(simd, |lane| words[lane].into()),
-        _ => u16x32::from_slice(simd, words).bitcast(),
+        1 => entries.iter_mut().zip(words).for_each(|(entry, &word)| *entry = word.into()),
+        _ => bytemuck::cast_slice_mut(entries).copy_from_slice(words),
     }
 }
