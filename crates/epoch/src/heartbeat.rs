@@ -34,6 +34,9 @@ pub(crate) struct Heartbeat {
     pub invitation: Vec<u8>,
     /// It has been asked to stop.
     pub leaving: bool,
+    /// The same, since the script that it serves is gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_controller: bool,
     /// How often its ranks have been restarted.
     #[serde(rename = "crew")]
     pub restarts: u32,
@@ -166,6 +169,7 @@ impl Heartbeat {
             controller: settings.controller,
             invitation: Vec::new(),
             leaving: false,
+            has_lost_controller: false,
             restarts: 0,
             listeners: None,
             links_down: Vec::new(),

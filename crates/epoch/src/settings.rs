@@ -110,8 +110,17 @@ pub trait HandoverMemory: Debug + Send + Sync {
 pub enum Interrupt {
     /// Commit the window in progress, then leave: SIGTERM and SIGUSR1.
     Stop,
+    /// The same, but the ranks will get no more instructions.
+    ControllerLost,
     /// Leave at once: Ctrl-C.
     Abort,
     /// Leave an open-ended run, all of whose steps are committed.
     Finish,
+}
+
+impl Interrupt {
+    /// Whether the window in progress is to be committed first.
+    pub fn is_stop(self) -> bool {
+        matches!(self, Self::Stop | Self::ControllerLost)
+    }
 }

@@ -33,7 +33,7 @@ pub fn interrupts() -> io::Result<impl Stream<Item = Interrupt>> {
 }
 
 pub fn exit_after(interrupt: Interrupt) -> Exit {
-    if interrupt == Interrupt::Stop { Exit::Unfinished } else { Exit::Interrupted }
+    if interrupt.is_stop() { Exit::Unfinished } else { Exit::Interrupted }
 }
 
 /// Does `work` on a thread of its own, so that signals are heard however long it reads or computes. If this future is
@@ -53,7 +53,7 @@ pub async fn last_words<T: Send + 'static>(
 ) -> Option<T> {
     let signals = stream::iter(earlier).chain(interrupts.map(|it| (it, Instant::now())));
     let patience = |(interrupt, at)| {
-        let limit = if interrupt == Interrupt::Stop { at + PATIENCE_AFTER_A_STOP } else { at };
+        let limit = if interrupt.is_stop() { at + PATIENCE_AFTER_A_STOP } else { at };
         sleep_until(Ord::max(limit, Instant::now() + LEAST_PATIENCE))
     };
     let mut lapses = pin!(signals.map(patience).buffer_unordered(usize::MAX));

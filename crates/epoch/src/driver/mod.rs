@@ -62,7 +62,7 @@ pub async fn take_part(
     let opened = tokio::select! {
         biased;
         Some(interrupt) = interrupts.next() => {
-            let ending = if interrupt == Interrupt::Stop { Ending::Stopped } else { Ending::Aborted };
+            let ending = if interrupt.is_stop() { Ending::Stopped } else { Ending::Aborted };
             let known = timeout(Duration::from_millis(200), store.summary()).await;
             opening.withdraw().await;
             let Ok(Ok(log)) = known else { return Err(Error::Interrupted(ending)) };
@@ -184,7 +184,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             tokio::select! {
                 biased;
                 Some(interrupt) = interrupts.next() => match interrupt {
-                    Interrupt::Stop => self.protocol.handle_stop_request(),
+                    Interrupt::Stop | Interrupt::ControllerLost => self.protocol.handle_stop_request(interrupt),
                     Interrupt::Abort => return Ok(Ending::Aborted),
                     Interrupt::Finish => return Ok(Ending::Finished),
                 },

@@ -10,6 +10,7 @@ use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
 use crate::heartbeat::Heartbeat;
 use crate::windows::WindowScheduler;
+use crate::{OPEN_END, Schedule};
 
 /// A window of a fixed length gets this fraction of the grace period to reach its end. The rest is for saving it.
 const PATIENCE_DIVISOR: u32 = 5;
@@ -58,8 +59,23 @@ impl Closing {
         let is_building = |it: &Heartbeat| it.epoch == epoch.number && it.is_still_building;
         let has_no_window = view.committed >= epoch.reached()
             && epoch.workers().any(|it| view.heartbeat(it.process.id).is_some_and(is_building));
-        (has_no_window || view.committed >= scheduler.held_at()?).then(|| self.reason.clone())
+        (has_no_window
+            || lacks_instructions(view, epoch, scheduler.schedule())
+            || view.committed >= scheduler.held_at()?)
+        .then(|| self.reason.clone())
     }
+}
+
+/// Whether some ranks can never get to the next window's end, since their script has died before it told them how.
+fn lacks_instructions(view: &LeaderView, epoch: &Epoch, schedule: &Schedule) -> bool {
+    let next_end = schedule.ends.first().filter(|_| schedule.request.is_none());
+    let is_stuck = |it: &Heartbeat| {
+        let instructed = it.position.and_then(|position| position.proposal?.instructed);
+        it.is_still_building || instructed.zip(next_end).is_some_and(|(instructed, &end)| instructed < end)
+    };
+    let mut heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
+    epoch.until == OPEN_END
+        && heartbeats.any(|it| it.has_lost_controller && it.epoch == epoch.number && is_stuck(it))
 }
 
 /// Counts the parts that the workers have written, and the steps that they have replayed in a recovery.

@@ -3,10 +3,12 @@
 use tokio::time::Instant;
 
 use super::Protocol;
+use crate::Interrupt;
 
 impl Protocol<'_> {
-    pub fn handle_stop_request(&mut self) {
+    pub fn handle_stop_request(&mut self, interrupt: Interrupt) {
         let known = &mut self.known;
+        known.heartbeat.has_lost_controller |= interrupt == Interrupt::ControllerLost;
         self.stop_deadline.get_or_insert(Instant::now() + known.settings.grace);
         (known.heartbeat.leaving, known.news.is_unwritten) = (true, true);
     }

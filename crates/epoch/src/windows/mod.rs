@@ -140,6 +140,9 @@ pub struct Proposal {
     pub request: u32,
     /// It will not be passed until the request is closed.
     pub step: Step,
+    /// The last step that a controller's instructions so far lead to.
+    #[serde(default)]
+    pub instructed: Option<Step>,
 }
 
 impl Position {
@@ -153,7 +156,11 @@ impl Position {
         Self {
             step: self.step.min(other.step),
             steps_per_s: self.steps_per_s.min(other.steps_per_s),
-            proposal: proposals.map(|(a, b)| Proposal { step: a.step.max(b.step), ..a }),
+            proposal: proposals.map(|(a, b)| Proposal {
+                step: a.step.max(b.step),
+                instructed: a.instructed.min(b.instructed),
+                ..a
+            }),
             is_short_of_room: self.is_short_of_room || other.is_short_of_room,
         }
     }

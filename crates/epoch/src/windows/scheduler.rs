@@ -305,7 +305,11 @@ mod tests {
     /// The ranks stand at `step`, and answer with `proposed` if they are asked. Gives the ends after that.
     fn ends_after(scheduler: &mut WindowScheduler, now: Instant, step: Step, proposed: Step) -> Vec<Step> {
         for _ in 0..2 {
-            let proposal = scheduler.schedule.request.map(|request| Proposal { request, step: proposed });
+            let proposal = scheduler.schedule.request.map(|request| Proposal {
+                request,
+                step: proposed,
+                instructed: None,
+            });
             scheduler.update(&Situation {
                 now,
                 committed: 0,
@@ -358,7 +362,11 @@ mod tests {
                 }
             };
             times_s.push((now - began).as_secs());
-            scheduler.update(&situation(now, step, Some(Proposal { request, step: step + 1 })));
+            scheduler.update(&situation(
+                now,
+                step,
+                Some(Proposal { request, step: step + 1, instructed: None }),
+            ));
             scheduler.committed(step + 1, Duration::from_millis(stall_ms), now);
         }
         times_s.split_off(1)

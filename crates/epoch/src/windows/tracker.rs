@@ -131,9 +131,9 @@ impl WindowTracker {
             let step =
                 step.saturating_add(ahead).min(self.limit()).max(step).max(self.start + 1).min(self.until);
             // A controller may never let it get any further.
-            let step = self.instructions.as_ref().map_or(step, |queue| step.min(queue.furthest()));
-            let step = step.max(self.reached);
-            self.proposal = Some((Proposal { request, step }, now));
+            let instructed = self.instructions.as_ref().map(InstructionQueue::furthest);
+            let step = step.min(instructed.unwrap_or(step)).max(self.reached);
+            self.proposal = Some((Proposal { request, step, instructed }, now));
         }
     }
 
@@ -284,7 +284,10 @@ mod tests {
         tracker.poll_position(100, began + SECOND);
         tracker.follow(Schedule { request: Some(1), ..schedule(5000) }, 100, began + SECOND);
         let proposal = tracker.poll_position(100, began + SECOND).unwrap().proposal;
-        assert_eq!((proposal, tracker.stop()), (Some(Proposal { request: 1, step: 120 }), 120));
+        assert_eq!(
+            (proposal, tracker.stop()),
+            (Some(Proposal { request: 1, step: 120, instructed: None }), 120)
+        );
         assert!(!tracker.ends_at(120));
 
         tracker.follow(Schedule { ends: vec![130], ..schedule(5000) }, 100, began + 2 * SECOND);

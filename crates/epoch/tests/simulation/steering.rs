@@ -17,10 +17,12 @@ use strum::VariantArray;
 use tokio::time::{Instant, sleep};
 
 use crate::auditor::Promise;
+use crate::machines::Fate;
 use crate::neurons::{Neurons, Reference, edited, word};
+use crate::recovery::{CLUSTER, SECOND, settings};
 use crate::schedule::{BY_CLOCK, Fault, Story, play_story};
 use crate::seeded::{number, seeds};
-use crate::world::{Aftermath, Bug, World};
+use crate::world::{Aftermath, Bug, World, scenario};
 
 /// What machines have said to the script, and it has yet to hear.
 #[derive(Default)]
@@ -240,5 +242,31 @@ fn a_closed_loop_gets_the_same_replies_and_saves_each_input_once_whatever_befall
 fn ranks_that_forget_the_edits_before_their_epoch_or_answer_too_soon_are_caught() {
     for bug in [Bug::ForgetEdits, Bug::AnswerOnPartialInput] {
         assert!((0..100).any(|seed| !play(seed, Some(bug)).breaches.is_empty()), "{bug:?}");
+    }
+}
+
+/// It dies when only one machine has its last instruction, or when another is lost, or at a harmless moment.
+#[test]
+fn machines_do_not_wait_for_the_instructions_of_a_script_that_has_died() {
+    for (told, has_loss) in [(1, false), (3, true), (3, false)] {
+        scenario(CLUSTER, async |world| {
+            let settings = Settings { until: OPEN_END, controller: Some(1), ..settings(3) };
+            let machines = [(); 3].map(|()| world.launch(&settings));
+            let mut script = Script { world: world.clone(), steering: Steering::new(0, Bias(0)), reads: 0 };
+            script.steering.give(Instruction { until: 20, ..Instruction::default() });
+            script.await_commit(20).await;
+            script.steering.give(Instruction { step: 20, until: 35, ..Instruction::default() });
+            for (machine, command) in std::iter::from_fn(|| script.steering.poll_command()).take(told) {
+                world.machine(machine).steer(command);
+            }
+            sleep(5 * SECOND).await;
+            if has_loss {
+                let leader = world.epochs().await[0].metadata.leader.pid as usize;
+                machines[(leader + 1) % 3].end(Fate::Killed);
+            }
+            world.alive().iter().for_each(|machine| machine.interrupt(Interrupt::ControllerLost));
+            assert!(world.within(8 * SECOND, || world.alive().is_empty()).await);
+            assert_eq!(world.committed(), if told == 3 && !has_loss { 35 } else { 20 });
+        });
     }
 }

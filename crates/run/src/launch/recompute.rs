@@ -50,7 +50,7 @@ pub(super) async fn take_part(
         tokio::select! {
             biased;
             Some(interrupt) = interrupts.next() => {
-                let ending = if interrupt == Interrupt::Stop { Ending::Stopped } else { Ending::Aborted };
+                let ending = if interrupt.is_stop() { Ending::Stopped } else { Ending::Aborted };
                 return Err(ranvier_epoch::Error::Interrupted(ending).into());
             }
             begun = recompute(store, experiment, *state, replaces, &mut tidy_on_retirement) => begun?,

@@ -127,7 +127,7 @@ impl<'a> Interrupts<'a> {
                         return Some((interrupt, Some(Self(launch, messages))));
                     }
                     Some(_) => {}
-                    None => return Some((Interrupt::Stop, None)),
+                    None => return Some((Interrupt::ControllerLost, None)),
                 }
             }
         })
