@@ -52,7 +52,7 @@ pub async fn last_words<T: Send + 'static>(
     interrupts: impl Stream<Item = Interrupt>,
 ) -> Option<T> {
     let signals = stream::iter(earlier).chain(interrupts.map(|it| (it, Instant::now())));
-    let patience = |(interrupt, at)| {
+    let patience = |(interrupt, at): (Interrupt, _)| {
         let limit = if interrupt.is_stop() { at + PATIENCE_AFTER_A_STOP } else { at };
         sleep_until(Ord::max(limit, Instant::now() + LEAST_PATIENCE))
     };

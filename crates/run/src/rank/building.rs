@@ -1,22 +1,22 @@
 //! How a rank comes by the engine of an epoch: what it keeps, what it builds, and where the neurons' state comes from.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::{BuildError, Config, Engine};
-use ranvier_epoch::{Assignment, Command, Origin, RankEvent};
+use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
 use ranvier_exchange::{Chunk, Exchange, KeptSpikes, PastSpikes, Transport};
-use ranvier_model::{Network, NeuronId, NeuronStates, Seeds, Step};
+use ranvier_model::{Network, NeuronId, NeuronStates, Seeds, Spike, Step};
 use ranvier_plan::neurons_without;
 use ranvier_store::{BufferReuse, SavedState};
 use serde::de::DeserializeOwned;
 
 use super::catching_up::{KnownSpikes, config_for_part, count};
 use super::computation::Computation;
-use super::context::Interruption;
-use super::epochs::Beginning;
+use super::context::{Interruption, RankContext};
 use super::fabric::Fabric;
 use super::handover::NeuronTransfer;
 use crate::control::{Message, Setup};
@@ -25,6 +25,17 @@ use crate::resources::streamed_bytes;
 /// The wait for a handover counts as part of its cost, but only this much of it. A rank that has stood still for longer
 /// had run ahead, and held nobody up.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(1);
+
+/// One rank's way into one epoch.
+pub(super) struct Beginning<'a> {
+    pub context: &'a RankContext,
+    pub assignment: &'a Assignment,
+    /// The commands that came with the assignment, and have not been obeyed.
+    pub commands: VecDeque<Command>,
+    pub windows: WindowTracker,
+    /// The spikes in flight of its neurons, as far as they have come.
+    pub in_flight: Vec<Spike>,
+}
 
 /// How a rank comes by an engine with all its neurons' state, once it has its links.
 pub(super) enum EngineSource {

@@ -6,11 +6,11 @@ use std::time::Duration;
 use std::{iter, mem, thread};
 
 use ranvier_engine::Config;
-use ranvier_epoch::{Assignment, Command, RankEvent, WindowTracker};
+use ranvier_epoch::{Command, RankEvent};
 use ranvier_exchange::{Exchange, pace_neighbours};
-use ranvier_model::{Network, Spike};
+use ranvier_model::Network;
 
-use super::building::{EngineSource, LoadedEngine};
+use super::building::{Beginning, EngineSource, LoadedEngine};
 use super::computation::Computation;
 use super::context::{Interruption, RankContext};
 use super::fabric::{Fabric, Links};
@@ -55,17 +55,6 @@ pub fn serve(context: &mut RankContext, fabric: &mut impl Fabric) -> Option<()> 
             }
         };
     }
-}
-
-/// One rank's way into one epoch.
-pub(super) struct Beginning<'a> {
-    pub context: &'a RankContext,
-    pub assignment: &'a Assignment,
-    /// The commands that came with the assignment, and have not been obeyed.
-    pub commands: VecDeque<Command>,
-    pub windows: WindowTracker,
-    /// The spikes in flight of its neurons, as far as they have come.
-    pub in_flight: Vec<Spike>,
 }
 
 impl Beginning<'_> {
