@@ -136,7 +136,7 @@ impl DriveColumns {
     fn of_mut(&mut self, receptor: usize) -> &mut StripColumn<f64> {
         let (column, is_used) = &mut self.columns[receptor];
         if !std::mem::replace(is_used, true) {
-            column.fill(0.0);
+            column[..self.neurons].fill(0.0);
         }
         column
     }

@@ -4,18 +4,19 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, f64x8, i64x8};
+use fearless_simd::{Level, f64x8};
 use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, Slot, StepOutcome};
 use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
 use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
 
+use super::iaf_kernel::take;
 use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
-use super::state::{STRIP, StateArrays, Strip, StripColumn};
+use super::state::{STRIP, StateArrays};
 use super::values;
 use super::words::Words;
-use super::workspace::{StepPrograms, Workspace, nonzero_lanes};
+use super::workspace::{StepPrograms, Workspace, copy, nonzero_lanes};
 use crate::FaultKind;
 
 /// What the blocks of a population share. It has none of the values by neuron, so that an edit of those need not copy them.
@@ -165,17 +166,22 @@ impl EquationNeurons {
     }
 
     /// Puts the state and the input of a `batch` of a strip into the registers.
-    fn load(&self, batch: &Range<usize>, state: &Strip, input: &mut StripInput, workspace: &mut Workspace) {
+    fn load(
+        &self,
+        batch: &Range<usize>,
+        state: &StateArrays,
+        input: &mut StripInput,
+        workspace: &mut Workspace,
+    ) {
         let at = batch.start % STRIP / LANES;
         dispatch!(self.level, simd => workspace.load(&self.programs.compiled.step.0, #[inline(always)] |slot, lanes| match slot {
-            Slot::State(nth) => *lanes = state[nth].as_chunks().0[at],
-            Slot::Derived(nth) => *lanes = *self.derived(batch.start, nth),
+            Slot::State(nth) => copy(simd, &state.column(nth).as_chunks().0[batch.start / LANES], lanes),
+            Slot::Derived(nth) => copy(simd, self.derived(batch.start, nth), lanes),
             Slot::Weight(receptor) => {
-                let drive = &input.drive.of(receptor).as_chunks::<LANES>().0[at];
-                let counts = &input.sums.of(receptor)[batch.start..][..LANES];
-                for at in (0..LANES).step_by(8) {
-                    let spikes: f64x8<_> = i64x8::from_slice(simd, &counts[at..at + 8]).to_float();
-                    (spikes * input.quantum + f64x8::from_slice(simd, &drive[at..at + 8])).store_slice(&mut lanes[at..at + 8]);
+                let drive = input.drive.of(receptor)[at * LANES..][..LANES].as_chunks().0;
+                let sums = input.sums.of(receptor)[batch.start..][..LANES].as_chunks_mut().0;
+                for (nth, weights) in lanes.as_chunks_mut().0.iter_mut().enumerate() {
+                    *weights = take(simd, &mut sums[nth]).mul_add_precise(input.quantum, f64x8::load_array(simd, drive[nth])).to_array();
                 }
             }
             Slot::SpikeWeight(receptor) => lanes.fill(self.programs.spike_weights[receptor].unwrap_or(1.0)),
@@ -198,8 +204,6 @@ impl EquationNeurons {
             }
             _ => {}
         }));
-        (0..self.programs.compiled.receptors.len())
-            .for_each(|receptor| input.sums.of(receptor)[batch.start..][..LANES].fill(0));
     }
 
     /// Goes on with the step of the neurons in the registers. Gives a bit for each lane that was set aside.
@@ -269,30 +273,39 @@ impl NeuronModel for EquationNeurons {
         self.derive(model_of(dynamics), &Vec::from_iter(changed));
     }
 
-    fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: Strip) {
+    fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: &mut StateArrays) {
         let (routine, mut workspace) = (&self.programs.compiled.initialize, Workspace::default());
-        for (at, batch) in batches(neurons).enumerate() {
+        for batch in batches(neurons) {
             self.set_up(model_of(dynamics), routine, &batch, &mut workspace);
-            for (column, register) in
-                state.iter_mut().zip(registers_of(routine, Slot::State, self.variables()))
-            {
-                column.as_chunks_mut().0[at] = workspace.registers[register].0;
-            }
+            workspace.store(
+                self.level,
+                &registers_of(routine, Slot::State, self.variables()),
+                batch.start,
+                state,
+            );
         }
     }
 
-    fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput) {
+    fn step(
+        &self,
+        neurons: Range<usize>,
+        state: &mut StateArrays,
+        input: &mut StripInput,
+        output: &mut StepOutput,
+    ) {
         let step = self.step_programs();
         output.workspace.step = input.step;
-        for (at, batch) in batches(neurons).enumerate() {
+        let Compiled { receptors, step: routine, .. } = &self.programs.compiled;
+        for unread in (0..receptors.len()).filter(|&it| routine.0.register_of(Slot::Weight(it)).is_none()) {
+            input.sums.of(unread)[neurons.clone()].fill(0);
+        }
+        for batch in batches(neurons) {
             let (workspace, neuron_in) = (&mut output.workspace, |lane| (batch.start + lane) as u32);
             self.load(&batch, &state, input, workspace);
             step.begin.run(&mut workspace.registers, batch.len());
             let unfinished = self.advance(workspace, batch.len(), neuron_in);
             // What this writes for the unfinished neurons is overwritten when they finish.
-            dispatch!(self.level, _simd => for (column, &register) in state.iter_mut().zip(&self.state_registers) {
-                column.as_chunks_mut().0[at] = workspace.registers[register].0;
-            });
+            workspace.store(self.level, &self.state_registers, batch.start, state);
             self.note_outcomes(batch.len(), unfinished, neuron_in, output);
         }
     }
@@ -303,9 +316,9 @@ impl NeuronModel for EquationNeurons {
             let unfinished = self.advance(&mut output.workspace, neurons.len(), |lane| neurons[lane]);
             for (lane, &neuron) in neurons.iter().enumerate().filter(|(lane, _)| unfinished >> lane & 1 == 0)
             {
-                for (column, &register) in state.strip(neuron as usize).iter_mut().zip(&self.state_registers)
-                {
-                    column[neuron as usize % STRIP] = output.workspace.registers[register].0[lane];
+                for (variable, &register) in self.state_registers.iter().enumerate() {
+                    *state.variable_mut(neuron as usize, variable) =
+                        output.workspace.registers[register].0[lane];
                 }
             }
             self.note_outcomes(neurons.len(), unfinished, |lane| neurons[lane], output);
@@ -342,13 +355,13 @@ impl NeuronModel for EquationNeurons {
         recordable: usize,
         first: usize,
         step: Step,
-        variables: &[StripColumn<f64>],
+        state: &StateArrays,
         registers: &mut Vec<Register>,
         values: &mut [f64],
     ) {
         let Programs { compiled, observations, .. } = &*self.programs;
         if self.is_plain_variable(recordable) {
-            return values.copy_from_slice(&variables[recordable][..values.len()]);
+            return values.copy_from_slice(&state.column(recordable)[first..][..values.len()]);
         }
         let routine = &compiled.recordables[recordable].routine;
         let program = observations[recordable]
@@ -358,7 +371,7 @@ impl NeuronModel for EquationNeurons {
         for (at, values) in values.chunks_mut(LANES).enumerate() {
             for (slot, Register(lanes)) in routine.slots.iter().zip(&mut *registers) {
                 *lanes = match *slot {
-                    Slot::State(nth) => variables[nth].as_chunks().0[at],
+                    Slot::State(nth) => state.column(nth)[first..].as_chunks().0[at],
                     Slot::Derived(nth) => *self.derived(first + at * LANES, nth),
                     _ => [f64::from(step) * self.dt_ms; LANES],
                 };

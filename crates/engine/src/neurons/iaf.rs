@@ -4,29 +4,26 @@
 //! synapses' part at the start of the next step gives the same numbers, and leaves spikes one step more to
 //! travel. The Poisson drive is added in its own step, so that a saved state holds all of the drive so far.
 //!
-//! The kernel is bound by its count of vector operations, so all that is rare is done one neuron at a time. It moves the
-//! voltages of refractory neurons too, and those are put back afterwards.
+//! The [`Kernel`] is bound by its count of vector operations, so all that is rare is done here, one neuron at a time.
+//! It moves the voltages of refractory neurons too, and those are put back afterwards.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, f64x8, i64x8};
+use fearless_simd::{Level, f64x8};
 use ranvier_model::{Dynamics, Iaf, Network, PscShape, Step};
 use ranvier_random::{Key, Purpose};
-use ranvier_simd::{self as simd, Aligned, LANES, dispatch, hints};
+use ranvier_simd::{Aligned, LANES, dispatch};
 
+use super::iaf_kernel::{Kernel, WIDTH};
 use super::model::{NeuronModel, StepOutput, StripInput};
-use super::propagators::{Propagators, Synaptic};
-use super::state::{PREFETCHED_AHEAD, RefractoryNeuron, STRIP, StateArrays, Strip, StripColumn};
+use super::propagators::Propagators;
+use super::state::{RefractoryNeuron, STRIP, StateArrays};
 use super::values;
 use crate::sums::Sums;
 
 /// The initial voltage is keyed as if it were the parameter after the last.
 const INITIAL_V_M: u32 = 10;
-/// The neurons in a vector of floats.
-const WIDTH: usize = 8;
-/// So many neurons share one test of whether any has reached its threshold.
-const TESTED_TOGETHER: usize = 64;
 /// With `refractory_input`, the variables after the voltage: the input that is held back, and the last step's input.
 const HELD: usize = 1;
 const LAST_JUMP: usize = 2;
@@ -117,9 +114,9 @@ impl NeuronModel for IafNeurons {
         }
     }
 
-    fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: Strip) {
+    fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: &mut StateArrays) {
         let key = self.key.child(Purpose::Parameter, INITIAL_V_M);
-        for (voltage, neuron) in state[0].iter_mut().zip(neurons) {
+        for (voltage, neuron) in state.column_mut(0).iter_mut().zip(neurons) {
             *voltage = values::draw(&iaf_of(dynamics).initial_v_m_mv, key, self.first + neuron as u32);
         }
     }
@@ -174,7 +171,13 @@ impl NeuronModel for IafNeurons {
         });
     }
 
-    fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput) {
+    fn step(
+        &self,
+        neurons: Range<usize>,
+        state: &mut StateArrays,
+        input: &mut StripInput,
+        output: &mut StepOutput,
+    ) {
         let (common_pa, own_currents_pa, first) = (input.current_pa, input.own_currents_pa, neurons.start);
         dispatch!(self.level, simd => {
             let kernel = Kernel { simd, shape: self.shape, neurons, state, input, crossed: &mut output.fired };
@@ -186,12 +189,12 @@ impl NeuronModel for IafNeurons {
                 }
                 (IafParameters::Shared(all), Some(own_pa)) => {
                     let all = Propagators::from_fields(#[inline(always)] |field| f64x8::splat(simd, *field(all)));
-                    kernel.step::<true>(#[inline(always)] move |at| (all, common_pa + load(simd, own_pa, at)));
+                    kernel.step::<true>(#[inline(always)] move |at| (all, common_pa + f64x8::load_array(simd, own_pa.as_chunks().0[at])));
                 }
                 (IafParameters::Each(each), _) => kernel.step::<false>(#[inline(always)] |at| {
-                    let own = &each[(first + at) / WIDTH];
+                    let own = &each[first / WIDTH + at];
                     let own = Propagators::from_fields(#[inline(always)] |field| f64x8::load_array(simd, field(own).0));
-                    (own, if let Some(own_pa) = own_currents_pa { common_pa + load(simd, own_pa, at) } else { common_pa })
+                    (own, if let Some(own_pa) = own_currents_pa { common_pa + f64x8::load_array(simd, own_pa.as_chunks().0[at]) } else { common_pa })
                 }),
             }
         });
@@ -265,202 +268,4 @@ fn vector_maker(
         });
         Propagators::from_fields(|field| Aligned(each.each_ref().map(|own| *field(own))))
     }
-}
-
-/// One step of one strip. The spare places of the last vector are stepped too, which saves a scalar loop.
-/// The multiply-adds are fused, and so give the same bits on every CPU.
-struct Kernel<'a, 'b, S> {
-    simd: S,
-    shape: PscShape,
-    neurons: Range<usize>,
-    state: Strip<'a>,
-    input: &'a mut StripInput<'b>,
-    /// It gets the neurons whose voltages have reached their thresholds.
-    crossed: &'a mut Vec<u32>,
-}
-
-impl<S: Simd> Kernel<'_, '_, S> {
-    /// `of` gives the propagators of the vector at a place in the strip, and its injected currents. The propagators of all may be `ALIKE`.
-    #[inline(always)]
-    fn step<const ALIKE: bool>(self, of: impl Fn(usize) -> (Propagators<f64x8<S>>, f64x8<S>)) {
-        let Self { simd, neurons, input: StripInput { sums, quantum, drive, .. }, crossed, .. } = self;
-        let [voltages, synaptic @ ..] = self.state else { unreachable!("each shape has a voltage") };
-        let (quantum, len) = (*quantum, neurons.len().next_multiple_of(LANES).min(STRIP));
-        let all = neurons.start..neurons.start + len;
-
-        // The body steps the other variables of a vector, and gives its new voltages. It has what is left of the old.
-        macro_rules! for_each_vector {
-            (|$at:ident, $own:ident, $mv:ident| $moved_mv:expr) => {
-                for first in (0..len).step_by(TESTED_TOGETHER) {
-                    let (end, mut highest) = (len.min(first + TESTED_TOGETHER), f64x8::splat(simd, f64::MIN));
-                    for pair in first / LANES..end / LANES {
-                        simd::unrolled!(for half in [0, 1] {
-                            let $at = pair % (STRIP / LANES) * LANES + half * WIDTH;
-                            let ($own, current_pa) = of($at);
-                            let steady_mv = ($own.steady_pa + current_pa)
-                                .mul_add_precise($own.mv_per_pa, $own.to_rest_mv);
-                            let $mv = fetch(simd, voltages, $at).mul_add_precise($own.leak, steady_mv);
-                            let after_mv = $own.floor_mv.max($moved_mv);
-                            store(after_mv, voltages, $at);
-                            highest =
-                                (if ALIKE { after_mv } else { after_mv - $own.threshold_mv }).max(highest);
-                        });
-                    }
-                    if highest
-                        .simd_ge(if ALIKE { of(first).0.threshold_mv } else { f64x8::splat(simd, 0.0) })
-                        .any_true()
-                    {
-                        std::hint::cold_path();
-                        let mut lanes = 0;
-                        for at in (first..end).step_by(WIDTH) {
-                            lanes |= load(simd, voltages, at).simd_ge(of(at).0.threshold_mv).to_bitmask()
-                                << (at - first);
-                        }
-                        let places = simd::set_bits(lanes).map(|lane| neurons.start + first + lane);
-                        crossed.extend(places.filter(|&place| place < neurons.end).map(|place| place as u32));
-                    }
-                }
-            };
-        }
-        match (self.shape, synaptic) {
-            (PscShape::Exp, [ex, inh]) => {
-                let [sums_ex, sums_in] = sums.dense_pair(all);
-                add_dense(
-                    sums_ex,
-                    ex,
-                    #[inline(always)]
-                    |_| f64x8::splat(simd, quantum),
-                );
-                add_dense(
-                    sums_in,
-                    inh,
-                    #[inline(always)]
-                    |_| f64x8::splat(simd, quantum),
-                );
-                let (drive_ex, drive_in) = (drive.of(0), drive.of(1));
-                for_each_vector!(|at, own, mv| {
-                    let mv = exponential(&own.synapses[0], ex, drive_ex, at, mv);
-                    exponential(&own.synapses[1], inh, drive_in, at, mv)
-                });
-            }
-            (PscShape::Alpha, [slope_ex, ex, slope_in, inh]) => {
-                let [sums_ex, sums_in] = sums.dense_pair(all);
-                add_dense(
-                    sums_ex,
-                    slope_ex,
-                    #[inline(always)]
-                    |at| of(at).0.synapses[0].slope_per_pa * quantum,
-                );
-                add_dense(
-                    sums_in,
-                    slope_in,
-                    #[inline(always)]
-                    |at| of(at).0.synapses[1].slope_per_pa * quantum,
-                );
-                let (drive_ex, drive_in) = (drive.of(0), drive.of(1));
-                for_each_vector!(|at, own, mv| {
-                    let mv = alpha(&own.synapses[0], slope_ex, ex, drive_ex, at, mv);
-                    alpha(&own.synapses[1], slope_in, inh, drive_in, at, mv)
-                });
-            }
-            (PscShape::Delta { .. }, []) => {
-                let (sums, drive) = (&mut sums.of(0)[all], drive.of(0));
-                for_each_vector!(
-                    |at, own, mv| mv + take(simd, sums, at).mul_add_precise(quantum, load(simd, drive, at))
-                );
-            }
-            (PscShape::Delta { .. }, [held, jumps]) => {
-                let (sums, drive) = (&mut sums.of(0)[all], drive.of(0));
-                for_each_vector!(|at, own, mv| {
-                    let jump_mv = take(simd, sums, at).mul_add_precise(quantum, load(simd, drive, at));
-                    let held_mv = load(simd, held, at);
-                    store(f64x8::splat(simd, 0.0), held, at);
-                    store(jump_mv, jumps, at);
-                    mv + (jump_mv + held_mv)
-                });
-            }
-            _ => unreachable!("a strip has the variables that its model asked for"),
-        }
-    }
-}
-
-/// Moves a receptor's `sums` into a variable, unless `begin_step` has done so, with the same arithmetic. A loop of its
-/// own is no slower than one long one, which would run out of registers.
-#[inline(always)]
-fn add_dense<S: Simd>(
-    sums: Option<&mut [i64]>,
-    values: &mut StripColumn<f64>,
-    per_count: impl Fn(usize) -> f64x8<S>,
-) {
-    let pairs = sums.unwrap_or_default().as_chunks_mut::<LANES>().0;
-    for (sums, pair) in pairs.iter_mut().zip(0..STRIP / LANES) {
-        simd::unrolled!(for half in [0, 1] {
-            let at = pair * LANES + half * WIDTH;
-            let factor = per_count(at);
-            store(
-                take(factor.simd, sums, half * WIDTH).mul_add_precise(factor, load(factor.simd, values, at)),
-                values,
-                at,
-            );
-        });
-    }
-}
-
-/// Steps a vector of exponential currents, and adds what they bring to the voltages `mv`.
-#[inline(always)]
-fn exponential<S: Simd>(
-    synapse: &Synaptic<f64x8<S>>,
-    currents_pa: &mut StripColumn<f64>,
-    drive_pa: &StripColumn<f64>,
-    at: usize,
-    mv: f64x8<S>,
-) -> f64x8<S> {
-    let pa = fetch(mv.simd, currents_pa, at);
-    store(pa.mul_add_precise(synapse.decay, load(mv.simd, drive_pa, at)), currents_pa, at);
-    pa.mul_add_precise(synapse.mv_per_pa, mv)
-}
-
-/// The same for alpha-shaped currents.
-#[inline(always)]
-fn alpha<S: Simd>(
-    synapse: &Synaptic<f64x8<S>>,
-    slopes: &mut StripColumn<f64>,
-    currents_pa: &mut StripColumn<f64>,
-    drive_pa: &StripColumn<f64>,
-    at: usize,
-    mv: f64x8<S>,
-) -> f64x8<S> {
-    let (slope, pa) = (fetch(mv.simd, slopes, at), fetch(mv.simd, currents_pa, at));
-    store(
-        slope.mul_add_precise(synapse.decay, load(mv.simd, drive_pa, at) * synapse.slope_per_pa),
-        slopes,
-        at,
-    );
-    store(slope.mul_add_precise(synapse.pa_per_slope, pa * synapse.decay), currents_pa, at);
-    slope.mul_add_precise(synapse.mv_per_slope, pa.mul_add_precise(synapse.mv_per_pa, mv))
-}
-
-/// Loads a vector of a variable, and asks for the state of a later strip.
-#[inline(always)]
-fn fetch<S: Simd>(simd: S, column: &StripColumn<f64>, at: usize) -> f64x8<S> {
-    hints::prefetch(&column[..], at + PREFETCHED_AHEAD);
-    load(simd, column, at)
-}
-
-/// Gives a vector of sums as floats, and leaves zeros.
-#[inline(always)]
-fn take<S: Simd>(simd: S, sums: &mut [i64], at: usize) -> f64x8<S> {
-    let counts = i64x8::from_slice(simd, &sums[at..at + WIDTH]);
-    i64x8::splat(simd, 0).store_slice(&mut sums[at..at + WIDTH]);
-    counts.to_float()
-}
-
-#[inline(always)]
-fn load<S: Simd>(simd: S, column: &StripColumn<f64>, at: usize) -> f64x8<S> {
-    f64x8::from_slice(simd, &column[at..at + WIDTH])
-}
-
-#[inline(always)]
-fn store<S: Simd>(vector: f64x8<S>, column: &mut StripColumn<f64>, at: usize) {
-    vector.store_slice(&mut column[at..at + WIDTH]);
 }

@@ -5,6 +5,7 @@ mod drive;
 mod editing;
 mod equations;
 mod iaf;
+mod iaf_kernel;
 mod keys;
 mod model;
 mod noise;
@@ -157,7 +158,7 @@ impl Neurons {
             _ => 0,
         };
         let state_bytes = StateArrays::bytes_each(population.dynamics.state_variables().len());
-        neurons.next_multiple_of(STRIP) * state_bytes + neurons * parameter_bytes + program_bytes
+        (neurons + ranvier_equations::LANES) * state_bytes + neurons * parameter_bytes + program_bytes
     }
 
     /// The memory for the rates and currents of the block with these `ids`.
@@ -220,7 +221,7 @@ impl Neurons {
             let own_currents_pa = self.varying.currents_pa(&strip);
             let mut input =
                 StripInput { step, current_pa, own_currents_pa, sums, quantum: scale.quantum(), drive };
-            self.model.step(strip.clone(), self.state.strip(strip.start), &mut input, output);
+            self.model.step(strip.clone(), &mut self.state, &mut input, output);
         }
         self.model.finish_step(step, &mut self.state, output);
         self.fault = output.fault.take().map(|(at, kind)| (step, self.ids.start + at, kind));
@@ -289,7 +290,7 @@ fn models(
 
 fn initial_state(model: &dyn NeuronModel, dynamics: &Dynamics, neurons: usize) -> StateArrays {
     let mut state = StateArrays::new(neurons, model.variables());
-    strips(neurons).for_each(|strip| model.initialize(dynamics, strip.clone(), state.strip(strip.start)));
+    model.initialize(dynamics, 0..neurons, &mut state);
     state
 }
 

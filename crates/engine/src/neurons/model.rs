@@ -6,7 +6,7 @@ use ranvier_equations::Register;
 use ranvier_model::{Dynamics, Network, Spike, Step};
 
 use super::drive::DriveColumns;
-use super::state::{StateArrays, Strip, StripColumn};
+use super::state::{StateArrays, StripColumn};
 use super::workspace::Workspace;
 use crate::FaultKind;
 use crate::sums::Sums;
@@ -22,7 +22,7 @@ pub trait NeuronModel: Send {
 
     /// Sets the variables of `neurons`, which are 0 so far, to their values at time 0.
     /// Here and below, neurons are counted from the first that the model was made for.
-    fn initialize(&self, _dynamics: &Dynamics, _neurons: Range<usize>, _state: Strip) {}
+    fn initialize(&self, _dynamics: &Dynamics, _neurons: Range<usize>, _state: &mut StateArrays) {}
 
     /// Takes up the parameters in the population's `dynamics`. `has_changed` says whether any of a range of neurons has others.
     fn update(
@@ -57,7 +57,13 @@ pub trait NeuronModel: Send {
     fn begin_step(&self, _state: &mut StateArrays, _sums: &mut Sums, _quantum: f64) {}
 
     /// Takes one step, and notes those of `neurons` that may fire, in order. It leaves zeros in their `input.sums`.
-    fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput);
+    fn step(
+        &self,
+        neurons: Range<usize>,
+        state: &mut StateArrays,
+        input: &mut StripInput,
+        output: &mut StepOutput,
+    );
 
     /// Does what [`Self::step`] has put off until all strips have had their turn, and leaves the neurons that fire, in order.
     fn finish_step(&self, _step: Step, _state: &mut StateArrays, _output: &mut StepOutput) {}
@@ -73,19 +79,19 @@ pub trait NeuronModel: Send {
         unreachable!("only a model with recordables is recorded")
     }
 
-    /// The same for the neurons of the strip that begins with `first` and has these `variables`.
+    /// The same for the neurons of the strip that begins with `first`.
     fn observe_strip(
         &self,
         recordable: usize,
-        _first: usize,
+        first: usize,
         _step: Step,
-        variables: &[StripColumn<f64>],
+        state: &StateArrays,
         _registers: &mut Vec<Register>,
         values: &mut [f64],
     ) {
-        match variables.get(recordable) {
-            Some(column) => values.copy_from_slice(&column[..values.len()]),
-            None => values.fill(0.0),
+        match recordable < self.variables() {
+            true => values.copy_from_slice(&state.column(recordable)[first..][..values.len()]),
+            false => values.fill(0.0),
         }
     }
 }

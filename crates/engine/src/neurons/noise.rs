@@ -20,7 +20,6 @@ use ranvier_model::{Distribution, Family, Noise, NoiseProcess, Step, Value};
 use ranvier_random::{Draws, InverseCdf, Key};
 use ranvier_simd::{LANES, dispatch};
 
-use super::state::STRIP;
 use super::values::Members;
 use super::words::Words;
 
@@ -122,9 +121,9 @@ fn bridges(process: NoiseProcess, dt_ms: f64) -> Vec<[f32; 2]> {
 impl Normals {
     /// `values` is a whole number of vectors long.
     fn fill(&self, time: u32, values: &mut [f32]) {
-        let (mut words, mut draws) = (Words::<STRIP>::default(), Draws::default());
-        dispatch!(self.level, simd => for (strip, values) in (0..).zip(values.chunks_mut(STRIP)) {
-            let words = words.draw(simd, self.key, self.first_index + strip * STRIP as u32, values.len(), time);
+        let (mut words, mut draws) = (Words::<{ Draws::ROOM }>::default(), Draws::default());
+        dispatch!(self.level, simd => for (nth, values) in (0..).zip(values.chunks_mut(Draws::ROOM)) {
+            let words = words.draw(simd, self.key, self.first_index + nth * Draws::ROOM as u32, values.len(), time);
             let words = (words[..values.len()].as_chunks().0, std::convert::identity);
             self.inverse_cdf.draw_each(simd, &mut draws, words, values.as_chunks_mut().0, #[inline(always)] |values, normals| {
                 *values = normals.to_array();

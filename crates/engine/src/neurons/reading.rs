@@ -78,7 +78,7 @@ impl Neurons {
         registers: &mut Vec<Register>,
         values: &mut [f64],
     ) {
-        self.model.observe_strip(recordable, first, step, self.state.columns(first), registers, values);
+        self.model.observe_strip(recordable, first, step, &self.state, registers, values);
         if let Some((receptor, _)) = self.model.late_input(recordable, first) {
             let weights =
                 dispatch!(self.level, _simd => arrivals.weights::<STRIP>(receptor, first, values.len()));

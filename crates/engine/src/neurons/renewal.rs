@@ -14,7 +14,7 @@ use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::signal::Signal;
 use super::sources::SourceRates;
-use super::state::{STRIP, Strip};
+use super::state::{STRIP, StateArrays};
 use super::values::{Members, Values};
 use super::words::Words;
 
@@ -98,8 +98,8 @@ impl NeuronModel for GammaSource {
     }
 
     /// A given moment falls into an interval in proportion to its length, which raises its shape by 1.
-    fn initialize(&self, _: &Dynamics, neurons: Range<usize>, state: Strip) {
-        let [ages, intervals, trials] = state else { return };
+    fn initialize(&self, _: &Dynamics, neurons: Range<usize>, state: &mut StateArrays) {
+        let [ages, intervals, trials] = state.columns_mut(&neurons);
         for (at, place) in neurons.enumerate() {
             intervals[at] = self.intervals(place, 1.0).quantile(self.source.uniform(place, 0, 0));
             (ages[at], trials[at]) = (intervals[at] * self.source.uniform(place, 0, 1), self.trial);
@@ -109,11 +109,11 @@ impl NeuronModel for GammaSource {
     fn step(
         &self,
         neurons: Range<usize>,
-        state: Strip,
+        state: &mut StateArrays,
         input: &mut StripInput,
         StepOutput { fired, .. }: &mut StepOutput,
     ) {
-        let ([ages, intervals, trials], source) = (state, &self.source) else { return };
+        let ([ages, intervals, trials], source) = (state.columns_mut(&neurons), &self.source);
         // Trials that begin from one state share its past, and must not also share each neuron's next spike.
         if trials[0] != self.trial {
             for (at, place) in neurons.clone().enumerate() {
@@ -219,11 +219,11 @@ impl NeuronModel for RefractorySource {
     fn step(
         &self,
         neurons: Range<usize>,
-        state: Strip,
+        state: &mut StateArrays,
         input: &mut StripInput,
         StepOutput { fired, .. }: &mut StepOutput,
     ) {
-        let ([dead_through], source) = (state, &self.source) else { return };
+        let ([dead_through], source) = (state.columns_mut(&neurons), &self.source);
         let (step, mut shares) = (f64::from(input.step), self.shares.borrow_mut());
         source.rates.with(&neurons, input.step, |rates_hz| {
             let dead_shares = shares.at(input.step, &source.rates);

@@ -10,7 +10,7 @@ use ranvier_simd::dispatch;
 
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::signal::Signal;
-use super::state::{STRIP, Strip};
+use super::state::{STRIP, StateArrays};
 use super::values::Values;
 use super::words::Words;
 
@@ -74,7 +74,7 @@ impl NeuronModel for PoissonSource {
     fn step(
         &self,
         neurons: Range<usize>,
-        _: Strip,
+        _: &mut StateArrays,
         input: &mut StripInput,
         StepOutput { fired, .. }: &mut StepOutput,
     ) {
@@ -143,7 +143,7 @@ impl NeuronModel for SpikeSource {
     fn step(
         &self,
         neurons: Range<usize>,
-        _: Strip,
+        _: &mut StateArrays,
         input: &mut StripInput,
         StepOutput { fired, .. }: &mut StepOutput,
     ) {

@@ -2,20 +2,21 @@
 
 use std::ops::Range;
 
+use bytemuck::{Pod, Zeroable};
 use ranvier_equations::LANES;
 use ranvier_model::Step;
 use ranvier_simd::Aligned;
 
-/// Neurons pass through their kernels this many at a time, so that they stay in the first-level cache.
-pub const STRIP: usize = 256;
-/// A kernel asks for the numbers so far ahead of those that it reads. Columns are too short for the CPU to do that itself.
-pub const PREFETCHED_AHEAD: usize = 5 * STRIP;
+/// Neurons pass through their kernels this many at a time, so that their drive stays in the first-level cache.
+pub const STRIP: usize = 1024;
 
 /// One number for each neuron of a strip.
 pub type StripColumn<T> = Aligned<[T; STRIP]>;
 
-/// The variables of up to [`STRIP`] consecutive neurons.
-pub type Strip<'a> = &'a mut [StripColumn<f64>];
+/// Kernels work on whole ones of these, so a column has spare places at its end.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Batch([f64; LANES]);
 
 /// An `iaf_psc` neuron that was refractory in its last step, or has fired in it.
 pub struct RefractoryNeuron {
@@ -28,18 +29,25 @@ pub struct RefractoryNeuron {
 }
 
 pub struct StateArrays {
-    neurons: usize,
     variables: usize,
-    /// All variables of the first strip, then all of the second, and so on.
-    columns: Vec<StripColumn<f64>>,
+    /// The length of a variable's column.
+    stride: usize,
+    /// One column after the other. The CPU fetches such long runs of memory ahead by itself.
+    batches: Vec<Batch>,
     /// In no order.
     pub refractory: Vec<RefractoryNeuron>,
 }
 
 impl StateArrays {
     pub fn new(neurons: usize, variables: usize) -> Self {
-        let columns = vec![Aligned([0.0; STRIP]); neurons.div_ceil(STRIP) * variables];
-        Self { neurons, variables, columns, refractory: Vec::new() }
+        // Columns that lay a multiple of 4 KiB apart would get in each other's way in the cache.
+        let batches = neurons.div_ceil(LANES) | 1;
+        Self {
+            variables,
+            stride: batches * LANES,
+            batches: vec![Batch([0.0; _]); batches * variables],
+            refractory: Vec::new(),
+        }
     }
 
     /// The memory for one neuron, if a sixth of them are refractory.
@@ -47,45 +55,46 @@ impl StateArrays {
         size_of::<RefractoryNeuron>() / 6 + variables * size_of::<f64>()
     }
 
-    /// The strip that has this `neuron`.
-    pub fn strip(&mut self, neuron: usize) -> Strip<'_> {
-        &mut self.columns[neuron / STRIP * self.variables..][..self.variables]
+    #[inline(always)]
+    pub fn column(&self, variable: usize) -> &[f64] {
+        &bytemuck::cast_slice(&self.batches)[variable * self.stride..][..self.stride]
     }
 
-    /// The variables of that strip.
-    pub fn columns(&self, first: usize) -> &[StripColumn<f64>] {
-        &self.columns[first / STRIP * self.variables..][..self.variables]
+    #[inline(always)]
+    pub fn column_mut(&mut self, variable: usize) -> &mut [f64] {
+        &mut bytemuck::cast_slice_mut(&mut self.batches)[variable * self.stride..][..self.stride]
     }
 
-    #[inline]
+    /// These `places` of each of the first variables.
+    #[inline(always)]
+    pub fn columns_mut<const N: usize>(&mut self, places: &Range<usize>) -> [&mut [f64]; N] {
+        let mut columns = bytemuck::cast_slice_mut(&mut self.batches).chunks_mut(self.stride);
+        std::array::from_fn(|_| {
+            &mut columns.next().expect("a model has the variables that it asked for")[places.clone()]
+        })
+    }
+
+    #[inline(always)]
     pub fn variable(&self, neuron: usize, variable: usize) -> f64 {
-        self.columns[neuron / STRIP * self.variables + variable][neuron % STRIP]
+        bytemuck::cast_slice(&self.batches)[variable * self.stride + neuron]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn variable_mut(&mut self, neuron: usize, variable: usize) -> &mut f64 {
-        &mut self.columns[neuron / STRIP * self.variables + variable][neuron % STRIP]
+        &mut bytemuck::cast_slice_mut(&mut self.batches)[variable * self.stride + neuron]
     }
 
     /// Silence would let a variable decay into subnormal numbers, which are a hundred times slower.
     pub fn flush_tiny_values(&mut self) {
-        for column in &mut self.columns {
-            for value in &mut column[..self.neurons.next_multiple_of(LANES).min(STRIP)] {
-                *value = if value.abs() < 1e-50 { 0.0 } else { *value };
-            }
+        for value in bytemuck::cast_slice_mut::<_, f64>(&mut self.batches) {
+            *value = if value.abs() < 1e-50 { 0.0 } else { *value };
         }
         self.renew_refractory();
     }
 
     /// The values of a `variable` at these `places`, as little-endian bytes.
     pub fn read_variable(&self, variable: usize, places: Range<usize>) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(places.len());
-        for (strip, within) in by_strip(places) {
-            bytes.extend(
-                self.columns[strip * self.variables + variable][within].iter().map(|it| it.to_le_bytes()),
-            );
-        }
-        bytes.into_flattened()
+        Vec::from_iter(self.column(variable)[places].iter().map(|value| value.to_le_bytes())).into_flattened()
     }
 
     /// The same for the last steps of their refractory periods, with 0 where that is over.
@@ -98,10 +107,8 @@ impl StateArrays {
     }
 
     pub fn write_variable(&mut self, variable: usize, places: Range<usize>, bytes: &[u8]) {
-        let mut values = bytes.as_chunks().0.iter();
-        for (strip, within) in by_strip(places) {
-            let column = &mut self.columns[strip * self.variables + variable][within];
-            column.iter_mut().zip(&mut values).for_each(|(value, &bytes)| *value = f64::from_le_bytes(bytes));
+        for (value, &bytes) in self.column_mut(variable)[places].iter_mut().zip(bytes.as_chunks().0) {
+            *value = f64::from_le_bytes(bytes);
         }
     }
 
@@ -124,12 +131,4 @@ impl StateArrays {
         self.refractory =
             self.refractory.iter().map(|it| self.as_refractory(it.neuron as usize, it.through)).collect();
     }
-}
-
-/// Cuts `places` at the borders of strips. Gives each strip's number, and the places within it.
-fn by_strip(places: Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> {
-    (places.start / STRIP..places.end.div_ceil(STRIP)).map(move |strip| {
-        let first = strip * STRIP;
-        (strip, places.start.max(first) - first..places.end.min(first + STRIP) - first)
-    })
 }

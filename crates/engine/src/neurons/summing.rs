@@ -164,7 +164,7 @@ impl Neurons {
                 && self.model.is_plain_variable(variable)
                 && let Some(late) = self.late_counts(variable, strip.start, arrivals)
             {
-                sum += adder.add_up(&self.state.columns(strip.start)[variable], strip.len(), late);
+                sum += adder.add_up(&self.state.column(variable)[strip.start..], strip.len(), late);
                 continue;
             }
             for (operand, column) in operands.iter().zip(&mut *columns) {
@@ -190,7 +190,7 @@ impl Neurons {
                     terms[at] = terms[(signal.neurons.index(position) - first) as usize];
                 }
             }
-            sum += adder.add_up(terms, positions.len(), LateCounts::NONE);
+            sum += adder.add_up(&terms[..], positions.len(), LateCounts::NONE);
         }
         Some(sum)
     }
@@ -237,7 +237,7 @@ impl Adder {
     /// Rounds each of the first `count` terms to a multiple of 2⁻⁶⁴, and adds them.
     ///
     /// Each is split into a multiple of 2⁻¹⁶ and a rest, both of which fit the 52 bits of a float's fraction.
-    fn add_up(self, terms: &StripColumn<f64>, count: usize, late: LateCounts) -> ExactSum {
+    fn add_up(self, terms: &[f64], count: usize, late: LateCounts) -> ExactSum {
         const LOW_BITS: u32 = 48;
         // Adding one of these rounds a number to its multiples, and leaves their count in the low bits of the sum.
         const LOW_ROUNDER: f64 = (3u64 << 51) as f64 / (1u128 << ExactSum::FRACTION_BITS) as f64;
@@ -287,13 +287,13 @@ mod tests {
             numbers in proptest::collection::vec((-1.0..1.0, -70..=36), 1..=STRIP),
         ) {
             let numbers = Vec::from_iter(numbers.into_iter().map(|(x, power): (f64, i32)| x * 2f64.powi(power)));
-            let column = Aligned(std::array::from_fn(|at| numbers.get(at).copied().unwrap_or(f64::NAN)));
+            let column = [&numbers[..], &[f64::NAN; 8]].concat();
             let (fitting, others): (Vec<f64>, Vec<_>) = numbers.iter().partition(|x| x.abs() < ExactSum::LARGEST_TERM);
             let quanta = fitting.iter().map(|x| (x * 2f64.powi(64)).round_ties_even() as i128).sum();
             let expected = ExactSum { quanta, is_nan: !others.is_empty() };
             for instructions in [Instructions::Best, Instructions::Avx2, Instructions::Portable] {
                 let adder = Adder { level: instructions.level(), limit: ExactSum::LARGEST_TERM, takes_sizes: false };
-                prop_assert_eq!(adder.add_up(&column, numbers.len(), LateCounts::NONE), expected);
+                prop_assert_eq!(adder.add_up(&column[..], numbers.len(), LateCounts::NONE), expected);
             }
             let mut joined = ExactSum::default();
             expected.parts().for_each(|part| joined += ExactSum::of(part));

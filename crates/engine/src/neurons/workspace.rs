@@ -7,7 +7,9 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8};
 use ranvier_equations::{Executable, LANES, Register, Routine, Slot, StepRoutine};
 use ranvier_model::Step;
-use ranvier_simd::{dispatch, set_bits};
+use ranvier_simd::{dispatch, set_bits, unrolled};
+
+use super::state::StateArrays;
 
 /// So few lanes take no longer than one does.
 const FEW_LANES: usize = 8;
@@ -54,6 +56,14 @@ impl Workspace {
         for (&slot, register) in routine.slots.iter().zip(&mut self.registers) {
             fill(slot, &mut register.0);
         }
+    }
+
+    /// Copies some `registers` to the variables of the batch that begins with the neuron `first`.
+    #[inline(always)]
+    pub fn store(&self, level: Level, registers: &[usize], first: usize, state: &mut StateArrays) {
+        dispatch!(level, simd => for (variable, &register) in registers.iter().enumerate() {
+            copy(simd, &self.registers[register].0, &mut state.column_mut(variable).as_chunks_mut().0[first / LANES]);
+        });
     }
 
     /// Takes substeps in so many `lanes` while most of them need more, and ends the step of those that do not.
@@ -113,6 +123,14 @@ impl Workspace {
         self.slots.truncate(kept * width);
         neurons
     }
+}
+
+/// An assignment would call the system's library, which takes several times as long over so few bytes.
+#[inline(always)]
+pub fn copy<S: Simd>(simd: S, from: &[f64; LANES], to: &mut [f64; LANES]) {
+    unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] {
+        to.as_chunks_mut().0[nth] = f64x8::load_array(simd, from.as_chunks().0[nth]).to_array();
+    });
 }
 
 /// A bit for each of the first so many `lanes` that does not hold 0.
