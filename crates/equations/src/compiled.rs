@@ -79,7 +79,7 @@ impl Definition {
     pub fn compile(&self, usage: Usage) -> Result<Compiled> {
         let graph = &mut Graph::default();
         let system = System::new(graph, self, usage)?;
-        let (step, hidden) = step::programs(graph, &system, self)?;
+        let (step, hidden) = step::programs(graph, &system, self, usage)?;
 
         // These depend on something that is gone when the step is over.
         let is_fleeting =

@@ -37,6 +37,12 @@ pub fn exact(graph: &mut Graph, odes: &Odes) -> Result<Vec<Id>> {
     Ok(odes.equations.iter().enumerate().map(new_value).collect())
 }
 
+/// Whether [`exact`] can solve the equations with a matrix that is worked out once.
+pub fn have_fixed_coefficients(graph: &mut Graph, odes: &Odes) -> bool {
+    coefficients(graph, odes)
+        .is_ok_and(|matrix| matrix.iter().all(|&entry| graph.varies(entry) < Varies::InTime))
+}
+
 /// Solves each equation as if the other variables, and any functions of its own, did not change during the step.
 ///
 /// Holding the factor of noise at the beginning of the step would give it Itô's meaning. So an equation in which that

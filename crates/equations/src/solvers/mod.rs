@@ -5,7 +5,7 @@ mod rkf45;
 mod runge_kutta;
 mod synaptic;
 
-pub use self::exact::{exact, exponential_euler};
+pub use self::exact::{exact, exponential_euler, have_fixed_coefficients};
 pub use self::rkf45::{Attempt, attempt, attempt_whole_step};
 pub use self::runge_kutta::{EULER, HEUN, MIDPOINT, RK4};
 use crate::error::TextLocation;

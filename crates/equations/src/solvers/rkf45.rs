@@ -77,7 +77,7 @@ pub fn attempt(graph: &mut Graph, odes: &Odes, tolerance: Tolerance, elapsed: Id
     Attempt { is_accepted, is_hopeless, values, elapsed: reached, next_length }
 }
 
-/// Tries the whole step, if the `wanted` length is no shorter. Most steps of most neurons end with that.
+/// Tries the whole step. Most steps of most neurons end with that.
 ///
 /// It takes half of the operations of an [`attempt`], and accepts only what that would: errors that are allowed whatever
 /// the final slopes. The next length is then a step or more, and how much more makes no difference. If it does not accept,
@@ -89,7 +89,10 @@ pub fn attempt_whole_step(graph: &mut Graph, system: &System, odes: &Odes, wante
     let [values, differences] =
         [advanced(graph, &odes.values(), length, FEHLBERG.weights, &slopes), differences(graph, &slopes)]
             .map(|expressions| synaptic.collect_terms(graph, expressions));
-    let mut is_accepted = graph.less_or_equal(length, wanted);
+    // After a short last substep NEST wants a short one next, and may never get back to whole steps. Only a model that has
+    // its kind of tolerance needs to follow it in that.
+    let is_wanted = system.tolerance.absolute.map(|_| graph.less_or_equal(length, wanted));
+    let mut is_accepted = is_wanted.unwrap_or_else(|| graph.constant(1.0));
     for (&value, difference) in values.iter().zip(differences) {
         let allowed = allowed_error(graph, system.tolerance, odes.dt_ms, length, value, zero);
         let (size, most) = (graph.abs(difference), graph.multiply(allowed, 1.0 / odes.dt_ms));

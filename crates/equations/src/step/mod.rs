@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use self::neuron::SymbolicNeuron;
 use crate::codegen::SlotUpdates;
-use crate::definition::{Definition, SolverMethod};
+use crate::definition::{Definition, Parameter, SolverMethod, Usage};
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id, Substitution};
 use crate::machine::{Program, Routine, Slot};
@@ -91,9 +91,11 @@ pub fn programs(
     graph: &mut Graph,
     system: &System,
     definition: &Definition,
+    usage: Usage,
 ) -> Result<([SlotUpdates; PROGRAMS], Vec<HiddenVariable>)> {
     let odes = Odes::of(graph, system);
-    let is_adaptive = definition.method == SolverMethod::Rkf45 && !odes.equations.is_empty();
+    let method = if needs_no_substeps(definition, usage) { SolverMethod::Exact } else { definition.method };
+    let is_adaptive = method == SolverMethod::Rkf45 && !odes.equations.is_empty();
     if definition.reset_within_step && !is_adaptive {
         let fix = "remove this, or solve differential equations with the method rkf45";
         return TextLocation::field("reset_within_step", "").refuse("there are no substeps to reset in", fix);
@@ -133,9 +135,9 @@ pub fn programs(
         SymbolicNeuron::new(graph, system)
     } else if takes_sums {
         // Nothing is repeated, so the whole step is one program.
-        solved(graph, system, &odes, definition.method)?
+        solved(graph, system, &odes, method)?
     } else {
-        begin = solved(graph, system, &odes, definition.method)?.assignments();
+        begin = solved(graph, system, &odes, method)?.assignments();
         SymbolicNeuron::new(graph, system)
     }
     .at_end_of_step();
@@ -170,6 +172,21 @@ pub fn programs(
         system.variables.iter().enumerate().filter(|(_, variable)| read.contains(&variable.previous));
     begin.extend(remembered.map(|(nth, variable)| (Slot::Local(1 + nth), variable.value)));
     Ok(([begin, substep, arrival, end], hidden))
+}
+
+/// Whether the adaptive method is asked for, without a tolerance or a use for its substeps, where the exact one will do.
+///
+/// That must hold for any values of the parameters, since the method decides what a neuron's state consists of.
+fn needs_no_substeps(definition: &Definition, usage: Usage) -> bool {
+    let unknown = |it: &Parameter| Parameter { name: it.name.clone(), items: vec![None; it.items.len()] };
+    let (graph, parameters) = (&mut Graph::default(), Vec::from_iter(usage.parameters.iter().map(unknown)));
+    definition.method == SolverMethod::Rkf45
+        && definition.tolerance.is_empty()
+        && !definition.reset_within_step
+        && System::new(graph, definition, Usage { parameters: &parameters, ..usage }).is_ok_and(|system| {
+            let odes = Odes::of(graph, &system);
+            solvers::have_fixed_coefficients(graph, &odes)
+        })
 }
 
 fn any_nonzero(graph: &mut Graph, values: &[Id]) -> Id {

@@ -10,6 +10,27 @@ fn solved(method: SolverMethod, text: &str, initial: &str) -> Definition {
     Definition { method, initial: initial.into(), ..equations(text) }
 }
 
+/// A reset within the step keeps the adaptive method from leaving linear equations to the exact one.
+fn in_substeps(text: &str, initial: &str) -> Definition {
+    Definition { reset_within_step: true, ..solved(SolverMethod::Rkf45, text, initial) }
+}
+
+#[test]
+fn the_default_method_is_exact_if_the_equations_are_linear_for_any_parameters() {
+    let has_substeps = |definition: Definition| {
+        let mut neuron = Neuron::new(&definition, &[("k", &[0.0])]);
+        neuron.run(10);
+        let has_substeps = neuron.model.step.substep().is_some();
+        assert_close(neuron.get("x"), (-3f64).exp(), if has_substeps { 1e-5 } else { 1e-15 });
+        has_substeps
+    };
+    let default = |text| solved(SolverMethod::default(), text, "x = 1");
+    assert!(!has_substeps(default("dx/dt = (k - 3)*x : 1")));
+    assert!(has_substeps(Definition { tolerance: "1e-6".into(), ..default("dx/dt = (k - 3)*x : 1") }));
+    assert!(has_substeps(default("dx/dt = (k*x - 3)*x : 1")));
+    assert!(has_substeps(default("dx/dt = (k + y - 3)*x : 1\ny : 1")));
+}
+
 #[test]
 fn each_method_has_the_error_of_its_order() {
     // A damped rotation, whose radius falls as exp(-t / 5).
@@ -24,7 +45,12 @@ fn each_method_has_the_error_of_its_order() {
         (SolverMethod::Exact, 0.0..1e-14),
     ];
     for (method, range) in errors {
-        let mut neuron = Neuron::new(&solved(method, text, "x = 1"), &[]);
+        let definition = if method == SolverMethod::Rkf45 {
+            in_substeps(text, "x = 1")
+        } else {
+            solved(method, text, "x = 1")
+        };
+        let mut neuron = Neuron::new(&definition, &[]);
         neuron.run(50);
         let error = (neuron.get("x") - 5f64.cos() / E).hypot(neuron.get("y") - 5f64.sin() / E);
         assert!(range.contains(&error), "{method:?} errs by {error:e}");
@@ -35,7 +61,7 @@ fn each_method_has_the_error_of_its_order() {
 fn a_shared_variable_does_not_depend_on_the_substeps_that_a_neuron_needs() {
     let text = "dx/dt = -30*y : 1 (shared)\ndy/dt = 30*x : 1 (shared)\ndv/dt = (x - v)/tau : 1";
     let [slow, quick] = [10.0, 1e-3].map(|tau| {
-        let mut neuron = Neuron::new(&solved(SolverMethod::Rkf45, text, "x = 1"), &[("tau", &[tau])]);
+        let mut neuron = Neuron::new(&in_substeps(text, "x = 1"), &[("tau", &[tau])]);
         neuron.run(10);
         let lag = 30.0 * tau;
         let following = (30f64.cos() + lag * 30f64.sin() - (-1.0 / tau).exp()) / (1.0 + lag * lag);
