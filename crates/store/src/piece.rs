@@ -1,6 +1,8 @@
 //! The output that a rank hands over for saving. A window is handed over in any number of pieces, so a long one needs
 //! no more memory.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use ranvier_model::{Digest, Network, NeuronStates, Population, Sample, Spike, Step};
 use serde::{Deserialize, Serialize};
@@ -61,19 +63,23 @@ impl RankOutput {
     pub fn encode(&self, network: &Network) -> Piece {
         let mut encoded = Piece { step: self.step, ..Piece::default() };
         let activity = &mut encoded.activity;
-        for (index, mut spikes) in by_population(network, &self.spikes).into_iter().enumerate() {
-            let digest = Digest::of_spikes(&spikes);
-            activity.counts.push(spikes.len() as u64);
+        for (index, runs) in by_population(network, &in_order(&self.spikes)).into_iter().enumerate() {
+            let digest = Digest::of_spikes(runs.iter().copied().flatten());
+            activity.counts.push(runs.iter().map(|run| run.len() as u64).sum());
             activity.digest = activity.digest + digest;
-            let Population { record_spikes, recorded_part, neurons, .. } = &network.populations[index];
-            if let Some(part) = recorded_part {
+            let Population { record_spikes: true, recorded_part, neurons, .. } = &network.populations[index]
+            else {
+                continue;
+            };
+            let (kept, section) = if let Some(part) = recorded_part {
+                let mut spikes = runs.concat();
                 spikes.retain(|spike| part.position(spike.neuron - neurons.start).is_some());
-            }
-            if *record_spikes {
-                let kept = if recorded_part.is_some() { Digest::of_spikes(&spikes) } else { digest };
-                activity.kept_digest = activity.kept_digest + kept;
-                encoded.spikes.extend(Section::of_events(&mut spikes).map(|section| (index, section)));
-            }
+                (Digest::of_spikes(&spikes), Section::of_runs(&[&spikes]))
+            } else {
+                (digest, Section::of_runs(&runs))
+            };
+            activity.kept_digest = activity.kept_digest + kept;
+            encoded.spikes.extend(section.map(|section| (index, section)));
         }
         let of_signals =
             network.signal_kinds().into_iter().map(|(name, bin)| SectionKind::of_signal(name, bin));
@@ -150,22 +156,29 @@ impl FromIterator<Self> for Piece {
     }
 }
 
-fn by_population<E: RecordedEvent>(network: &Network, events: &[E]) -> Vec<Vec<E>> {
-    let mut lots = vec![Vec::new(); network.populations.len()];
-    let mut index = 0;
-    for event in events {
-        let (_, neuron) = event.place();
-        // Events come in order, so most belong where the last one did.
-        if !network.populations[index].neurons.contains(&neuron) {
-            index = network.population_of(neuron);
-        }
-        lots[index].push(*event);
+fn in_order<E: RecordedEvent>(events: &[E]) -> Cow<'_, [E]> {
+    let mut events = Cow::from(events);
+    if !events.is_sorted_by_key(|event| u64::from(event.place().0) << 32 | u64::from(event.place().1)) {
+        events.to_mut().sort_by_key(E::place);
     }
-    lots
+    events
+}
+
+/// Each population's runs among some `events`. Fresh memory for copies would take as long as the encoding.
+fn by_population<'a, E: RecordedEvent>(network: &Network, mut events: &'a [E]) -> Vec<Vec<&'a [E]>> {
+    let mut runs = vec![Vec::new(); network.populations.len()];
+    while let Some(first) = events.first() {
+        let index = network.population_of(first.place().1);
+        let neurons = &network.populations[index].neurons;
+        let len = 1 + events[1..].iter().take_while(|event| neurons.contains(&event.place().1)).count();
+        runs[index].extend(events.split_off(..len));
+    }
+    runs
 }
 
 fn sections<E: RecordedEvent>(network: &Network, events: &[E]) -> impl Iterator<Item = Section> {
-    by_population(network, events).into_iter().filter_map(|mut events| Section::of_events(&mut events))
+    Vec::from_iter(by_population(network, &in_order(events)).iter().filter_map(|runs| Section::of_runs(runs)))
+        .into_iter()
 }
 
 fn state_sections(states: &NeuronStates) -> impl Iterator<Item = Section> {

@@ -165,19 +165,27 @@ impl Section {
     /// Sorts the events, which is quick if they are in order. `None` if there are none.
     pub fn of_events<E: RecordedEvent>(events: &mut [E]) -> Option<Self> {
         events.sort_by_key(E::place);
-        let neurons = events.iter().map(|event| event.place().1);
-        let neurons = neurons.clone().min()?..neurons.max()? + 1;
-        let first_step = events[0].place().0;
+        Self::of_runs(&[events])
+    }
+
+    /// The same for events that are in order, and lie in several `runs`.
+    pub fn of_runs<E: RecordedEvent>(runs: &[&[E]]) -> Option<Self> {
+        let (events, count) = (runs.iter().copied().flatten(), runs.iter().map(|run| run.len()).sum());
+        let widen =
+            |(least, most): (u32, u32), event: &E| (least.min(event.place().1), most.max(event.place().1));
+        let (first_step, (least, most)) =
+            (events.clone().next()?.place().0, events.clone().fold((u32::MAX, 0), widen));
         let position = |event: &E| {
             let (step, neuron) = event.place();
-            u64::from(step - first_step) * neurons.len() as u64 + u64::from(neuron - neurons.start)
+            u64::from(step - first_step) * u64::from(most - least + 1) + u64::from(neuron - least)
         };
-        let mut body = Vec::with_capacity(events.len() * (E::VALUE_BYTES + 2));
-        events.iter().for_each(|event| event.put_value(&mut body));
-        let gaps =
-            events.iter().map(position).scan(0, |last, next| Some(next - std::mem::replace(last, next)));
-        rice::encode(gaps, position(events.last()?) / events.len() as u64, &mut body);
-        Some(Self::new(E::KIND, neurons, first_step, events.len(), body.into()))
+        let mut body = Vec::with_capacity(count * (E::VALUE_BYTES + 2));
+        events.clone().for_each(|event| event.put_value(&mut body));
+        let mean_gap = position(events.clone().next_back()?) / count as u64;
+        let mut last = 0;
+        let gaps = events.map(position).map(|next| next - std::mem::replace(&mut last, next));
+        rice::encode(gaps, mean_gap, &mut body);
+        Some(Self::new(E::KIND, least..most + 1, first_step, count, body.into()))
     }
 
     /// The same samples, as those of another recorded variable than the first.
