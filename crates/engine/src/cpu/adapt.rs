@@ -7,7 +7,6 @@ use ranvier_model::Step;
 use super::CpuEngine;
 use super::builder::Keep;
 use super::contention::ThreadLimit;
-use super::sources::LONGEST_ADVANCE;
 use crate::SynapseMode;
 
 /// The blocks' times are taken over at least this long, and over enough steps to hold a batch of each input.
@@ -46,7 +45,7 @@ impl Measurements {
     pub fn new() -> Self {
         Self {
             age: 0,
-            next_count: LONGEST_ADVANCE,
+            next_count: 4 * TIMED_STEPS,
             timed_at: Instant::now(),
             steps: 0,
             advancing: Duration::ZERO,
@@ -65,6 +64,11 @@ impl Measurements {
 
     pub fn is_held_to_one_thread(&self) -> bool {
         self.limit.threads == 1
+    }
+
+    /// How many steps after the last meeting it wants to look at the rates.
+    pub fn steps_to_count(&self) -> Step {
+        self.next_count.saturating_sub(self.age).max(TIMED_STEPS)
     }
 
     /// Call when it has new neurons, whose synapses may be worth storing. It needs some steps to learn the rates anew.

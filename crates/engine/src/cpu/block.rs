@@ -1,7 +1,7 @@
 //! Consecutive neurons of one population with all their input, and what a thread can do to them.
 
 use std::collections::BTreeMap;
-use std::ops::{AddAssign, Range};
+use std::ops::{AddAssign, Range, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -27,6 +27,11 @@ use crate::{FaultKind, StateError};
 const DIVIDED_EVERY: u32 = 17;
 /// A step with the work of this many events takes far longer than it takes to move a block between cores.
 const LARGE_STEP_EVENTS: u64 = 8000;
+/// A block publishes its spikes so many times in a lookahead. Others can then go on before it has finished, so a thread
+/// that is slow for a while holds nobody up...
+const PUBLICATIONS_A_LOOKAHEAD: Step = 3;
+/// ...but only after the work of so many events, which takes far longer than publishing does.
+const PUBLISHING_EVENTS: u64 = 2000;
 
 pub struct Block {
     pub population: usize,
@@ -45,6 +50,8 @@ pub struct Block {
     history_of: BTreeMap<usize, usize>,
     /// How many steps it usually takes at once.
     stride: Step,
+    /// It publishes its spikes at the multiples of this, as the other blocks of its population do.
+    publishing_steps: Step,
     progress: CachePadded<Progress>,
     state: CachePadded<Mutex<BlockState>>,
     fired: CachePadded<Mutex<BlockOutput>>,
@@ -93,9 +100,6 @@ pub struct ThreadScratch {
     neurons: neurons::NeuronScratch,
     ordered: OrderedScratch,
     signals: SignalScratch,
-    /// Whether a block's state has left the cache by the time that the thread comes back to it. If so, it is
-    /// fetched while the block's input is added up.
-    pub state_exceeds_cache: bool,
 }
 
 impl Work {
@@ -179,6 +183,7 @@ impl Block {
             inputs,
             history_of,
             stride,
+            publishing_steps: 1,
             progress,
             state,
             fired: CachePadded::default(),
@@ -195,6 +200,8 @@ impl Block {
             self.history_of.clone_from(context.history_of);
         }
         self.stride = self.inputs.lookahead().map_or(0, |steps| steps.min(STEPS_AHEAD));
+        self.publishing_steps =
+            self.inputs.lookahead().unwrap_or(4 * STEPS_AHEAD).div_ceil(PUBLICATIONS_A_LOOKAHEAD);
         (self.progress, self.fired) = (Progress::at(context.step).into(), CachePadded::default());
         let coming = |place: Step| {
             let step = context.step + 1 + place.wrapping_sub(context.step + 1) % STEPS_AHEAD;
@@ -253,23 +260,19 @@ impl Block {
             let meeting = meeting();
             let (began, mut state) = (Instant::now(), self.state());
             let is_divided = state.advances.is_multiple_of(DIVIDED_EVERY);
-            let mut work = Work::default();
-            (first..=last).for_each(|step| {
-                work += self.take_step(histories, step, meeting, &mut state, is_divided, scratch)
-            });
-            let fault = state.fault();
-            let BlockState { neurons, payloads, work: total, advances, sampled, .. } = &mut *state;
-            if let Some((history, writer)) = self.output {
-                histories[history].payloads.insert(payloads);
-                histories[history].write_block(writer, &neurons.spikes, first..=last);
-            }
-            if !neurons.spikes.is_empty() || fault.is_some() {
-                let mut fired = self.fired();
-                fired.spikes.append(&mut neurons.spikes);
-                fired.payloads.append(payloads);
-                fired.fault = fault;
+            let (mut work, mut unpublished, mut events_then) = (Work::default(), first, 0);
+            let size = self.ids.len() as u64;
+            for step in first..=last {
+                work += self.take_step(histories, step, meeting, &mut state, is_divided, scratch);
+                let events =
+                    work.synaptic_events - events_then + u64::from(step + 1 - unpublished) * size / 2;
+                if step == last || events >= PUBLISHING_EVENTS && step.is_multiple_of(self.publishing_steps) {
+                    self.publish(histories, unpublished..=step, &mut state);
+                    (unpublished, events_then) = (step + 1, work.synaptic_events);
+                }
             }
 
+            let BlockState { work: total, advances, sampled, .. } = &mut *state;
             let busy = work.deliver + began.elapsed();
             if is_divided {
                 *sampled += Work { deliver: busy.saturating_sub(work.update), ..work };
@@ -277,7 +280,7 @@ impl Block {
             let update = busy.mul_f64(sampled.update.div_duration_f64(sampled.busy()).min(1.0));
             *total += Work { update, deliver: busy.saturating_sub(update), ..work };
             *advances = advances.wrapping_add(1);
-            let (events, size) = (work.synaptic_events / u64::from(last + 1 - first), self.ids.len() as u64);
+            let events = work.synaptic_events / u64::from(last + 1 - first);
             self.progress.is_large.store(events + size / 2 >= LARGE_STEP_EVENTS, Relaxed);
             self.progress
                 .has_many_events
@@ -285,6 +288,21 @@ impl Block {
         }
         self.progress.end();
         first <= last
+    }
+
+    /// Passes on what it has fired in its last `steps`: to the blocks that it feeds, and to the engine's caller.
+    fn publish(&self, histories: &[SpikeHistory], steps: RangeInclusive<Step>, state: &mut BlockState) {
+        let (fault, BlockState { neurons, payloads, .. }) = (state.fault(), state);
+        if let Some((history, writer)) = self.output {
+            histories[history].payloads.insert(payloads);
+            histories[history].write_block(writer, &neurons.spikes, steps);
+        }
+        if !neurons.spikes.is_empty() || fault.is_some() {
+            let mut fired = self.fired();
+            fired.spikes.append(&mut neurons.spikes);
+            fired.payloads.append(payloads);
+            fired.fault = fault;
+        }
     }
 
     /// Gives the step's events, the time that went into preparing it, and that of the neurons if it `is_divided`.

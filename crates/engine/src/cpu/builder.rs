@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::thread;
 
 use fearless_simd::Level;
 use ranvier_model::{ModelError, Network, NeuronId, NeuronStates, Projection, Seeds, Step};
@@ -12,6 +11,7 @@ use ranvier_wiring::{self as wiring, FixedPointScale, Listing};
 use super::block::{Block, BlockState};
 use super::scheduler::Shared;
 use super::sources::SourcePopulations;
+use super::thread_pool::ThreadPool;
 use crate::BuildError;
 use crate::delivery::{BlockProjection, InputSpec, InputsContext, SynapseBuilder, TileRun};
 use crate::layout::{BlockLayout, EngineLayout};
@@ -25,6 +25,7 @@ pub struct Builder {
     pub seeds: Seeds,
     pub synapses: SynapseBuilder,
     pub traces: Arc<SourceTraces>,
+    pub pool: ThreadPool,
     /// By population.
     scales: BTreeMap<usize, FixedPointScale>,
     /// The projections whose ordered inputs were made for another network, and are not right for this one.
@@ -48,8 +49,8 @@ type SpareInputs = Mutex<BTreeMap<(NeuronId, Vec<usize>), Box<dyn OrderedInput>>
 
 impl Builder {
     pub fn new(level: Level, seeds: Seeds) -> Self {
-        let (traces, scales, outdated) = Default::default();
-        Self { level, seeds, synapses: SynapseBuilder::new(level, seeds), traces, scales, outdated }
+        let (traces, pool, scales, outdated) = Default::default();
+        Self { level, seeds, synapses: SynapseBuilder::new(level, seeds), traces, pool, scales, outdated }
     }
 
     /// Goes over from an `old` network to a `new` one. Says whether the blocks are of any use for that.
@@ -142,7 +143,7 @@ impl Builder {
         });
         let tasks: Vec<_> = tasks.collect();
         let threads = layout.config.threads.min(with_new_neurons.len());
-        let blocks = in_parallel(threads, tasks, |(planned, block, neurons)| {
+        let blocks = self.pool.map(threads, tasks, |(planned, block, neurons)| {
             let is_stale = block.is_none() || keep < Keep::EventsInFlight;
             let projections = match (block, neurons.is_some()) {
                 (Some(block), false) => return Ok((block, is_stale)),
@@ -179,8 +180,7 @@ impl Builder {
             shares.entry(planned.thread).or_default().push(block);
         }
         let restart = |share: Vec<&mut Block>| share.into_iter().for_each(|block| block.restart(&context));
-        in_parallel(layout.config.threads, shares.into_values().collect(), restart);
-        shared.state_exceeds_cache = layout.state_exceeds_cache(network);
+        self.pool.map(layout.config.threads, shares.into_values().collect(), restart);
         sources.connect(&mut shared.histories, &mut shared.blocks, step);
         Ok(())
     }
@@ -220,9 +220,10 @@ impl Builder {
         let all_synapses: f64 = missing.iter().map(|run| run.synapses).sum();
         let draw = |run: &TileRun| {
             let threads = (layout.config.threads as f64 * run.synapses / all_synapses).round() as usize;
-            self.synapses.draw_tiles(network, run, &|tasks| drop(in_parallel(threads, tasks, |task| task())))
+            self.synapses
+                .draw_tiles(network, run, &|tasks| drop(self.pool.map(threads, tasks, |task| task())))
         };
-        let drawn = in_parallel(layout.config.threads, missing.iter().collect(), draw);
+        let drawn = self.pool.map(layout.config.threads, missing.iter().collect(), draw);
         missing.into_iter().zip(drawn).for_each(|(run, tiles)| self.synapses.add_tiles(run, tiles));
     }
 
@@ -240,7 +241,7 @@ impl Builder {
         let together = blocks.len().div_ceil(layout.config.threads).max(1);
         let groups =
             blocks.chunk_by(|a, b| a.population == b.population).flat_map(|blocks| blocks.chunks(together));
-        let built = in_parallel(layout.config.threads, groups.collect(), |blocks| {
+        let built = self.pool.map(layout.config.threads, groups.collect(), |blocks| {
             let ids: Vec<Range<NeuronId>> = blocks.iter().map(|block| block.neurons.clone()).collect();
             Vec::from_iter(blocks.iter().zip(Neurons::build(
                 self.level,
@@ -251,7 +252,7 @@ impl Builder {
             )))
         });
         // Synapses with a state are most of the work, so the threads share that out block by block.
-        let built = in_parallel(
+        let built = self.pool.map(
             layout.config.threads,
             built.into_iter().flatten().collect(),
             |(planned, neurons)| {
@@ -321,7 +322,7 @@ impl Builder {
         let is_outdated = |wired: &BlockProjection| self.synapses.is_outdated(network, wired, step);
         let tasks =
             blocks.iter_mut().zip(is_stale).filter(|(block, _)| block.projections.iter().any(is_outdated));
-        let outcomes = in_parallel(threads, tasks.collect(), |(block, is_stale)| {
+        let outcomes = self.pool.map(threads, tasks.collect(), |(block, is_stale)| {
             for at in 0..block.projections.len() {
                 let (scale, wired) = (self.scales[&block.population], &mut block.projections[at]);
                 match self.synapses.renew(network, &block.ids, scale, wired, step)? {
@@ -347,7 +348,7 @@ impl Builder {
         }
         // With the longest first, the threads end at about the same time.
         tasks.sort_by(|a, b| b.expected_synapses().total_cmp(&a.expected_synapses()));
-        in_parallel(layout.config.threads, tasks, |projection| self.synapses.store(projection));
+        self.pool.map(layout.config.threads, tasks, |projection| self.synapses.store(projection));
     }
 }
 
@@ -369,21 +370,4 @@ fn static_inputs(layout: &EngineLayout) -> impl Iterator<Item = BlockInput<'_>> 
 fn holding<'a>(states: &'a [NeuronStates], neurons: &Range<NeuronId>) -> &'a [NeuronStates] {
     let later = &states[states.partition_point(|it| it.neurons.end <= neurons.start)..];
     &later[..later.partition_point(|it| it.neurons.start < neurons.end)]
-}
-
-/// Does `work` for each of some `tasks`, on as many of so many `threads` as can be started. The results are in order.
-pub fn in_parallel<T: Send, U: Send>(threads: usize, tasks: Vec<T>, work: impl Fn(T) -> U + Sync) -> Vec<U> {
-    let (threads, queue) = (threads.min(tasks.len()), Mutex::new(tasks.into_iter().enumerate()));
-    let take_tasks =
-        || Vec::from_iter(std::iter::from_fn(|| lock(&queue).next()).map(|(at, task)| (at, work(task))));
-    thread::scope(|scope| {
-        let spawn = |_| thread::Builder::new().name("build".into()).spawn_scoped(scope, take_tasks).ok();
-        let others: Vec<_> = (1..threads).map_while(spawn).collect();
-        let mut results = take_tasks();
-        for thread in others {
-            results.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-        }
-        results.sort_by_key(|&(at, _)| at);
-        results.into_iter().map(|(_, result)| result).collect()
-    })
 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use ranvier_model::{Answer, Change, ChosenPair, Query, Step, SynapseChoice, View, WeightAssignment};
 
 use super::block::{Block, BlockState};
-use super::builder::{Keep, in_parallel};
+use super::builder::Keep;
 use super::{CpuEngine, holding};
 use crate::BuildError;
 use crate::neurons::{Arrivals, Neurons};
 
-/// Working out the parameters of so many neurons takes longer than starting a thread.
+/// Working out the parameters of so many neurons takes longer than waking a thread.
 const NEURONS_FOR_A_THREAD: u32 = 16_384;
 /// What edits have added and is past is dropped at most once in so many steps, since that looks at the whole network.
 const FORGETTING_STEPS: Step = 1024;
@@ -53,7 +53,7 @@ impl CpuEngine {
         let threads = self.measured.threads().min((neurons / NEURONS_FOR_A_THREAD) as usize).max(1);
         let together = blocks.len().div_ceil(threads).max(1);
         let (network, now) = (&*self.network, self.step);
-        in_parallel(threads, blocks.chunks_mut(together).collect(), |blocks| {
+        self.builder.pool.map(threads, blocks.chunks_mut(together).collect(), |blocks| {
             Neurons::edit(blocks, network, population, change, now)
         });
         Ok(())

@@ -13,6 +13,7 @@ mod scheduler;
 mod sources;
 #[cfg(test)]
 mod tests;
+mod thread_pool;
 
 use std::cell::LazyCell;
 use std::ops::Range;
@@ -27,7 +28,7 @@ use ranvier_model::{
 
 use self::adapt::Measurements;
 use self::block::{Block, Work};
-use self::builder::{Builder, Keep, in_parallel};
+use self::builder::{Builder, Keep};
 use self::contention::CoreClock;
 pub use self::contention::time_queued;
 use self::output::collect;
@@ -38,7 +39,9 @@ use crate::neurons::SignalSums;
 use crate::short_term::SourceFactors;
 use crate::{BuildError, Config, Engine, NeuronFault, StateError, SynapseMode, Tally};
 
-/// Sweeping the archived spikes of so many neurons takes longer than starting a thread.
+/// Sorting the spikes of so many steps takes longer than moving the caller's blocks to other threads.
+const LONG_BATCH_STEPS: Step = 32;
+/// Sweeping the archived spikes of so many neurons takes longer than waking a thread.
 const NEURONS_FOR_A_SWEEPING_THREAD: usize = 256;
 
 /// The [`Engine`] for CPUs. The thread that calls it is one of those that work.
@@ -190,19 +193,19 @@ impl CpuEngine {
     fn take_steps(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
         let (now, shared) = (self.step, self.scheduler.read());
         let next_duty = self.next_assignment.min(self.builder.traces.next_sweep(now));
-        self.meeting =
-            until.max(self.allowed).min(next_duty).min(self.set_out.0.saturating_add(LONGEST_ADVANCE));
+        self.meeting = until
+            .max(self.allowed)
+            .min(next_duty)
+            .min(self.set_out.0.saturating_add(self.measured.steps_to_count().min(LONGEST_ADVANCE)));
         self.step = until.min(self.meeting);
         self.sources.permit(&shared.histories, now, self.meeting);
         self.scheduler.advance(&shared, self.step, self.meeting, &mut self.own_worker);
-        collect(
-            &self.network,
-            shared.blocks.iter().map(Block::fired).collect(),
-            now..self.step,
-            fired,
-            &mut self.payloads,
-        )
-        .inspect_err(|_| self.scheduler.advance(&shared, self.meeting, self.meeting, &mut self.own_worker))
+        if self.step - now >= LONG_BATCH_STEPS {
+            self.scheduler.stand_in();
+        }
+        collect(&self.network, &shared.blocks, now..self.step, fired, &mut self.payloads).inspect_err(|_| {
+            self.scheduler.advance(&shared, self.meeting, self.meeting, &mut self.own_worker)
+        })
     }
 
     /// Has the targets of plastic synapses forget old spikes, if that is due at this meeting.
@@ -213,7 +216,7 @@ impl CpuEngine {
                 block.state().ordered.iter_mut().for_each(|input| input.forget(until, traces))
             };
             let neurons: usize = shared.blocks.iter().map(|block| block.ids.len()).sum();
-            in_parallel(
+            self.builder.pool.map(
                 self.measured.threads().min(neurons / NEURONS_FOR_A_SWEEPING_THREAD),
                 shared.blocks.iter().collect(),
                 forget,
@@ -258,12 +261,13 @@ impl Engine for CpuEngine {
         self.layout.assign(&self.network, owned, config);
         self.measured.useful_threads = self.layout.useful_threads().max(self.layout.threads());
         self.measured.count_soon();
+        // Where threads are scarce, these come before those of the pool, which it can do without.
+        self.start_threads()?;
         self.rebuild(match (keeps_state, is_same) {
             (false, _) => Keep::Synapses,
             (true, false) => Keep::SavedState,
             (true, true) => Keep::State,
-        })?;
-        Ok(self.start_threads()?)
+        })
     }
 
     fn edit(&mut self, change: &Change) -> Result<(), BuildError> {
@@ -333,7 +337,7 @@ impl Engine for CpuEngine {
             let (began, steps) = (self.set_out.1, self.step - self.set_out.0);
             self.builder.traces.settle(self.step);
             self.sweep();
-            if self.step % (4 * LONGEST_ADVANCE) < steps {
+            if self.step % (2 * LONGEST_ADVANCE) < steps {
                 self.gather_signals();
             }
             self.adapt(steps, began.elapsed());

@@ -1,11 +1,10 @@
 //! What blocks have fired, on its way to the engine's caller. The caller takes it while the blocks go on.
 
 use std::ops::Range;
-use std::sync::MutexGuard;
 
 use ranvier_model::{Network, NeuronId, Payload, Spike, Step};
-use ranvier_simd::hints::Prefetcher;
 
+use super::block::Block;
 use crate::{FaultKind, NeuronFault};
 
 /// Of one block, in the order of the steps.
@@ -18,38 +17,37 @@ pub struct BlockOutput {
 }
 
 /// Moves the spikes and payloads that the `blocks` have of the steps after `steps.start`, through `steps.end`.
-/// A counting sort by step puts the spikes in order, since the blocks are in the order of their neurons.
+/// The spikes come out in order, since the blocks are in the order of their neurons.
 pub fn collect(
     network: &Network,
-    blocks: Vec<MutexGuard<BlockOutput>>,
+    blocks: &[Block],
     steps: Range<Step>,
     fired: &mut Vec<Spike>,
     payloads: &mut Vec<Payload>,
 ) -> Result<(), NeuronFault> {
-    let faults = blocks.iter().filter_map(|block| block.fault.as_ref());
-    if let Some(first) = faults.filter(|fault| fault.0 <= steps.end).min_by_key(|fault| fault.0) {
-        return Err(NeuronFault::new(network, first.clone()));
-    }
-    let (mut places, nth) = (vec![0; steps.len()], |spike: &Spike| (spike.step - steps.start - 1) as usize);
-    let is_due = |spike: &Spike| spike.step <= steps.end;
-    for spikes in blocks.iter().map(|block| &block.spikes) {
-        // They are in another core's cache. Asked for together, they come together.
-        Prefetcher::new(spikes, &[0u8; 0]).fetch(usize::MAX);
-        spikes.iter().take_while(|spike| is_due(spike)).for_each(|spike| places[nth(spike)] += 1);
-    }
-    let mut end = fired.len();
-    for place in &mut places {
-        end += std::mem::replace(place, end);
-    }
-    fired.resize(end, Spike { step: 0, neuron: 0 });
-    for mut block in blocks {
-        let due = block.spikes.partition_point(is_due);
-        for spike in block.spikes.drain(..due) {
-            fired[places[nth(&spike)]] = spike;
-            places[nth(&spike)] += 1;
-        }
-        let due = block.payloads.partition_point(|payload| is_due(&payload.spike));
+    let (mut taken, mut places, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+    for mut block in blocks.iter().map(Block::fired) {
+        // They are in another core's cache, from which one copy of all is the quickest way.
+        let first = taken.len();
+        taken.extend_from_slice(&block.spikes);
+        let due = taken[first..].partition_point(|spike| spike.step <= steps.end);
+        block.spikes.drain(..due);
+        // No spike has the step 0, so this ends those of the block.
+        taken.push(Spike { step: 0, neuron: 0 });
+        places.extend((due > 0).then_some(first));
+        let due = block.payloads.partition_point(|payload| payload.spike.step <= steps.end);
         payloads.extend(block.payloads.drain(..due));
+        faults.extend(block.fault.clone().filter(|fault| fault.0 <= steps.end));
+    }
+    if let Some(first) = faults.into_iter().min_by_key(|fault| fault.0) {
+        return Err(NeuronFault::new(network, first));
+    }
+    for step in steps.start + 1..=steps.end {
+        for place in &mut places {
+            let before = fired.len();
+            fired.extend(taken[*place..].iter().take_while(|spike| spike.step == step));
+            *place += fired.len() - before;
+        }
     }
     Ok(())
 }

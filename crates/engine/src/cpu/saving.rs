@@ -7,12 +7,11 @@ use std::slice;
 use ranvier_model::{NeuronId, NeuronStates};
 
 use super::block::Block;
-use super::builder::in_parallel;
 use super::{CpuEngine, holding};
 use crate::StateError;
 use crate::ordered::Synapses;
 
-/// Copying so much state takes longer than starting a thread.
+/// Copying so much state takes longer than waking a thread.
 const BYTES_FOR_A_THREAD: usize = 2 << 20;
 
 impl CpuEngine {
@@ -27,7 +26,8 @@ impl CpuEngine {
             .iter()
             .flat_map(|wanted| holding(&shared.blocks, wanted).iter().map(move |block| (block, wanted)));
         let tasks = Vec::from_iter(tasks);
-        let mut saved = in_parallel(threads, tasks.clone(), |(block, wanted)| block.state().save(wanted));
+        let mut saved =
+            self.builder.pool.map(threads, tasks.clone(), |(block, wanted)| block.state().save(wanted));
         let count: usize = saved.iter().flatten().map(|states| states.neurons.len()).sum();
         self.has_room_for_copy |= count == shared.blocks.iter().map(|block| block.ids.len()).sum::<usize>();
         if !self.has_room_for_copy {
@@ -36,7 +36,7 @@ impl CpuEngine {
             }
         }
         let (network, traces) = (&*self.network, &*self.builder.traces);
-        saved.extend(in_parallel(
+        saved.extend(self.builder.pool.map(
             threads,
             by_population(&shared.blocks, supplemented),
             |(blocks, wanted)| {
@@ -91,7 +91,9 @@ impl CpuEngine {
             runs.try_for_each(|run| block.state().load(&NeuronStates::join(run)))
         };
         let threads = self.threads_for(states.iter().map(NeuronStates::bytes).sum());
-        in_parallel(threads, by_block.into_values().collect(), load)
+        self.builder
+            .pool
+            .map(threads, by_block.into_values().collect(), load)
             .into_iter()
             .collect::<Result<(), _>>()?;
         supplements.into_iter().try_for_each(|supplement| self.builder.traces.load(supplement))

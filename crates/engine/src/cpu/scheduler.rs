@@ -45,7 +45,6 @@ pub struct Shared {
     /// In the order of their neurons.
     pub blocks: Vec<Block>,
     pub histories: Vec<SpikeHistory>,
-    pub state_exceeds_cache: bool,
 }
 
 #[derive(Default)]
@@ -125,6 +124,11 @@ impl Scheduler {
         assert!(!is_stopped(), "{PANICKED}");
     }
 
+    /// Lets the other threads take the caller's blocks on to the meeting, until it is back.
+    pub fn stand_in(&self) {
+        self.until.store(self.meeting.load(Relaxed), Release);
+    }
+
     /// Prepares one step of a block, best one of the worker's own, if there is any to prepare.
     pub fn prepare(&self, worker: &mut Worker) -> bool {
         self.turn(&self.read(), worker).prepare(true)
@@ -172,7 +176,6 @@ impl Scheduler {
         if std::mem::replace(&mut worker.generation, generation) != generation {
             worker.own =
                 (0..blocks.len()).filter(|&at| blocks[at].owner.load(Relaxed) == worker.number).collect();
-            worker.scratch.state_exceeds_cache = shared.state_exceeds_cache;
         }
         Turn { scheduler: self, blocks, histories, worker }
     }

@@ -9,7 +9,7 @@ use crate::delivery::{FarSources, STEPS_AHEAD, SpikeHistory};
 use crate::layout::EngineLayout;
 
 /// The threads meet after at most this many steps, which bounds what the histories have to hold.
-pub const LONGEST_ADVANCE: Step = 128;
+pub const LONGEST_ADVANCE: Step = 256;
 /// A history may be complete for so many steps beyond the threads' last meeting.
 const LEAD: Step = LONGEST_ADVANCE + STEPS_AHEAD;
 

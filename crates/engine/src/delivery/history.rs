@@ -172,7 +172,7 @@ impl SpikeHistory {
             return;
         }
         // The rings are in other cores' caches. Asked for together, they come together.
-        self.of_blocks.iter().for_each(|ring| ring.prefetch(last));
+        self.of_blocks.iter().for_each(|ring| ring.prefetch(last.max(self.start), through.max(self.start)));
         let mut writer = self.merged.writer(remote.window.start, last);
         for step in last + 1..=through {
             for ring in self.of_blocks.iter().filter(|_| step > self.start) {

@@ -50,9 +50,12 @@ impl SpikeRing {
         self.count_through(step).load(Relaxed)
     }
 
-    /// Asks for the memory that the spikes after `step` begin in.
-    pub fn prefetch(&self, step: Step) {
-        self.between(step, step).prefetch();
+    /// Asks for the memory of the spikes that are [`between`](Self::between) two steps.
+    pub fn prefetch(&self, after: Step, through: Step) {
+        let Spikes { ring, places } = self.between(after, through);
+        (places.start & !7..places.end)
+            .step_by(8)
+            .for_each(|at| hints::prefetch(ring, at as usize & (ring.len() - 1)));
     }
 
     /// Begins to append to the steps after `last`. Spikes through `expired` may be overwritten.

@@ -26,8 +26,6 @@ const KNOWN_PAYLOAD_BYTES: f64 = 36.0;
 const INPUT_BYTES: f64 = 2048.0;
 /// A thread's stack and working space.
 const THREAD_BYTES: f64 = 256e3;
-/// About what a core's own cache and its share of the common one hold.
-const CACHE_BYTES: f64 = 3e6;
 
 /// The memory that an engine is expected to take.
 #[derive(Clone, Copy, Debug)]
@@ -204,13 +202,6 @@ impl EngineLayout {
             }
         }
         heard
-    }
-
-    /// Whether the state of its neurons is too large to stay in the cache.
-    pub fn state_exceeds_cache(&self, network: &Network) -> bool {
-        let bytes =
-            |block: &BlockLayout| Neurons::bytes(&network.populations[block.population], block.neurons.len());
-        self.blocks.iter().map(bytes).sum::<usize>() > CACHE_BYTES as usize * self.threads()
     }
 
     /// How many threads have blocks.

@@ -19,9 +19,7 @@ pub struct Block {
 }
 
 #[derive(Default)]
-pub struct ThreadScratch {
-    pub state_exceeds_cache: bool,
-}
+pub struct ThreadScratch;
 
 /// The spikes of the block with this `number` in a `step`.
 pub fn fired(number: usize, step: Step) -> Vec<Spike> {
