@@ -12,8 +12,7 @@
 use fearless_simd::Level;
 use ranvier_model::{Projection, Receptor, Value};
 use ranvier_random::{Draws, InverseCdf};
-use ranvier_simd::hints::{self, Prefetcher};
-use ranvier_simd::{Aligned, LANES, dispatch};
+use ranvier_simd::{Aligned, LANES, dispatch, hints};
 use ranvier_wiring::{
     BATCH, ComputedWeights, FixedPointScale, MOST_NEURONS, SynapseBatch, TARGET_MASK, weight_inverse_cdf,
 };
@@ -59,13 +58,11 @@ pub struct WeightScratch {
     draws: Draws,
     /// Those of a batch of entries.
     counts: Aligned<[i64; BATCH]>,
-    /// What to fetch on the side. Adding weights takes long, and hardly uses the memory beyond the caches.
-    pub prefetcher: Prefetcher,
 }
 
 impl Default for WeightScratch {
     fn default() -> Self {
-        Self { draws: Draws::default(), counts: Aligned([0; BATCH]), prefetcher: Prefetcher::default() }
+        Self { draws: Draws::default(), counts: Aligned([0; BATCH]) }
     }
 }
 
@@ -143,16 +140,13 @@ impl Weights {
         let (entries, len) = (&batch.room[..batch.len], batch.len);
         sums.events += if matches!(self, Self::Explicit) { len / 2 } else { len } as u64;
         match (self, receptor) {
-            (&Self::Constant(count), _) => add_each(
-                sums.at(receptor.index(count < 0), entries),
-                batch,
-                move |_| count,
-                &mut scratch.prefetcher,
-            ),
+            (&Self::Constant(count), _) => {
+                add_each(sums.at(receptor.index(count < 0), entries), batch, move |_| count)
+            }
             (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {
                 draw_counts(level, inverse_cdf, batch, scratch);
                 let counts = &*scratch.counts;
-                add_each(sums.at(receptor, entries), batch, move |at| counts[at], &mut scratch.prefetcher);
+                add_each(sums.at(receptor, entries), batch, move |at| counts[at]);
             }
             (Self::Explicit, _) => {
                 batch.prefetch_next(0);
@@ -176,20 +170,16 @@ fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, scratch: 
 }
 
 /// Adds the count at each entry's place. Kept out of line: scalar code is quickest here, and inside a kernel it might be
-/// vectorised. It fetches memory on the side, evenly, since a burst of requests would stall the core.
+/// vectorised. It fetches the next entries on the side, evenly, since a burst of requests would stall the core.
 #[inline(never)]
-fn add_each(sums: &mut [i64], batch: Entries, count_at: impl Fn(usize) -> i64, prefetcher: &mut Prefetcher) {
+fn add_each(sums: &mut [i64], batch: Entries, count_at: impl Fn(usize) -> i64) {
     let Some(mask) = sums.len().checked_sub(1) else { return };
     let (vectors, rest) = batch.room[..batch.len.min(BATCH)].as_chunks::<LANES>();
-    let mut state = prefetcher.take(2 * vectors.len());
     for (nth, entries) in vectors.iter().enumerate() {
         if nth * LANES < batch.next.len() {
             hints::prefetch(batch.next, nth * LANES);
         }
         for (lane, &entry) in entries.iter().enumerate() {
-            if lane % (LANES / 2) == 0 {
-                state.fetch_one();
-            }
             sums[entry as usize & mask] += count_at(nth * LANES % BATCH + lane);
         }
     }
