@@ -126,3 +126,39 @@ def test_a_time_that_cannot_be_kept_is_refused(options: dict[str, Any], message:
     with pytest.raises(rv.RanvierError, match=message):
         rv.run(model(), "run", 10, **options, **QUIET)
     assert not Path("run").exists()
+
+
+def loop(store: str, *, asks: bool, **options: Any) -> tuple[rv.Run, list[list[float]]]:
+    """Edit all that a state does not hold by itself: rates with a past, spikes for later, and lists."""
+    made, answers = rv.Model(), []
+    cells = made.add_population("E", 30, "iaf_psc_alpha", {"I_e": 370})
+    dead = made.add_population("dead", 40, "refractory_source", {"rate": 30, "dead_time": 12})
+    given = made.add_population("given", 2, "spike_source", {"times": [[], []]})
+    made.connect(dead, cells, rv.FixedIndegree(20), weight=30, delay=2, synapse_model="stdp_nn_symm_synapse")
+    made.connect(given, cells, rv.AllToAll(), weight=np.full((30, 2), 50.0), delay=7)
+    cells.record("V_m")
+    with rv.Simulation(made, store, **options, **QUIET) as simulation:
+        for turn in range(12):
+            if asks:
+                answers.append([*cells.get("V_m"), *simulation.weights(dead, cells).weight])
+            simulation.fire(given, times=5 * turn + 8)
+            simulation.scale_weights(1.2, [dead, given][turn % 2], cells)
+            cells[:3].set(V_m=-58, I_e=370 + turn)
+            if turn % 3 == 0:
+                dead.set(rate=20 + 4 * turn)
+            simulation.advance(5)
+    return simulation.results, answers
+
+
+def test_a_closed_loop_gives_the_same_from_its_kept_states() -> None:
+    plain, live_answers = loop("plain", asks=True)
+    loop("kept", asks=False, keep_state_every=7.5)
+    run, computed_answers = loop("kept", asks=True, keep_state_every=7.5)
+    assert computed_answers == live_answers
+    for time in 15, 16, 22.5, 31, 45, 49:
+        np.testing.assert_array_equal(run.replay("E", start=time).values, plain.voltages(start=time).values)
+        ours, theirs = (
+            rv.run(it.at(time), duration=70, start_from=it.at(time), **QUIET) for it in (run, plain)
+        )
+        assert ours.digest == theirs.digest
+        np.testing.assert_array_equal(ours.voltages().values, theirs.voltages().values)

@@ -32,8 +32,8 @@ def model(kind: str = "iaf_psc_exp", *, traced: tuple[str, ...] = ()) -> rv.Mode
     cells.record_signal("v", mean="V_m", bin=2, interval=0.1)
     cells[100:650:7].record_signal("distance", sum="(V_th - V_m)**2", bin=2)
     cells.record_lfp(bin=2)
-    if traced:
-        cells.record(traced)
+    for variable in traced:
+        made.set(f"populations.E.record.{variable}.neurons", SIZE)
     return made
 
 

@@ -240,7 +240,11 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["populations", "currents"] => CURRENT,
         ["populations", "assignments"] => ASSIGNMENT,
         ["populations", "record"] if is_source => &["spikes"],
-        ["populations", "record"] => RECORD,
+        ["populations", "record"] => match model {
+            "iaf_psc_exp" => &["spikes", "V_m", "I_syn_ex", "I_syn_in"],
+            "iaf_psc_alpha" => &["spikes", "V_m", "I_syn_ex", "I_syn_in", "dI_syn_ex", "dI_syn_in"],
+            _ => RECORD,
+        },
         ["populations", "record", "spikes" | "V_m"] => TRACE,
         ["populations", "record", _] => POPULATION_SIGNAL,
         ["neuron_models", _] => NEURON_MODEL,
