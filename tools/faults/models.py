@@ -58,7 +58,7 @@ def areas(count: int = 8, size: int = 3000, inputs: int = 1000) -> Json:
             _projection(after, i, few, 10) | SHORT_TERM[area % 3],
         ]
     # This solver has a state of its own. It is slow, so only one population uses it.
-    populations[-2]["method"] = "rkf45"
+    populations[-2]["model"] = "in_substeps"
     projections[2]["record"] = RECORDED_WEIGHTS
     return _model("areas", populations, projections)
 
@@ -109,7 +109,7 @@ def _projection(source: str, target: object, rule: Json, weight: float) -> Json:
 
 
 def _model(name: str, populations: list[Json], projections: list[Json]) -> Json:
-    neuron_models = {"adapting": ADAPTING}
+    neuron_models = {"adapting": ADAPTING, "in_substeps": ADAPTING | {"method": "rkf45", "tolerance": 1e-6}}
     return {
         "name": name,
         "neuron_models": neuron_models,
