@@ -181,6 +181,6 @@ impl Section {
 
     /// `None` if it is malformed.
     pub(crate) fn into_inputs(self) -> Option<Vec<Input>> {
-        postcard::from_bytes(&self.body.joined()).ok().filter(|_| self.header.kind == SectionKind::Inputs)
+        postcard::from_bytes(&self.body).ok().filter(|_| self.header.kind == SectionKind::Inputs)
     }
 }

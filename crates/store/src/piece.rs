@@ -112,7 +112,7 @@ impl Piece {
     /// The chunks of its state, always in the same order. Whoever sends it to another process may send these
     /// beside it, and so spare them two copies.
     pub fn state_chunks(&mut self) -> impl Iterator<Item = &mut Bytes> {
-        self.state.iter_mut().flat_map(|section| &mut section.body.0)
+        self.state.iter_mut().map(|section| &mut section.body)
     }
 
     /// The same without any state, as a window needs it that is not the last.

@@ -191,15 +191,16 @@ impl StateReader {
 
     /// `None` if a section is malformed.
     fn decode(&self, sections: Vec<Section>) -> Option<SavedState> {
-        let mut found = SavedState { step: self.parts.end, ..SavedState::default() };
-        for section in sections {
-            if section.header.kind == SectionKind::States {
-                found.states.push(section.into_states()?);
-            } else {
-                let mut in_flight = section.into_events::<Spike>();
-                found.in_flight.extend(&mut in_flight);
-                in_flight.is_complete().then_some(())?;
-            }
+        let (states, spikes): (Vec<_>, _) =
+            sections.into_iter().partition(|it| it.header.kind == SectionKind::States);
+        let mut found = SavedState {
+            step: self.parts.end,
+            states: Section::states_of(&states)?,
+            ..SavedState::default()
+        };
+        for mut in_flight in spikes.into_iter().map(Section::into_events::<Spike>) {
+            found.in_flight.extend(&mut in_flight);
+            in_flight.is_complete().then_some(())?;
         }
         found.in_flight.sort_unstable();
         Some(found.slice(self.filter.neurons()))

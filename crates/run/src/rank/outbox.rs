@@ -116,7 +116,7 @@ impl PieceEncoder {
             let phase_times = phase_times.take_if(|_| is_last);
             self.encoded.send(RankPiece { epoch, rank, start, piece, phase_times, awaits_handover_at }).ok();
             self.watch.check_in();
-            // Encoding makes state no smaller. It waits here, where it can still be dropped, and is in the cache when it is sent.
+            // Encoding makes state little smaller. It waits here, where it can still be dropped, and is in the cache when it is sent.
             while !is_last && !self.encoded.is_closed() && self.is_ahead() {
                 thread::park_timeout(LONGEST_WAIT);
                 self.watch.check_in();

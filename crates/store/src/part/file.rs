@@ -147,7 +147,7 @@ impl EncodedPart {
 impl Store {
     /// Makes a part durable. Nobody sees it before a record of the log names it.
     pub async fn write(&self, part: &EncodedPart) -> Result<()> {
-        let bodies = part.sections.iter().flat_map(|section| section.body.0.clone());
+        let bodies = part.sections.iter().map(|section| section.body.clone());
         Ok(self.backend.put(&part.key, [part.index.clone()].into_iter().chain(bodies).collect()).await?)
     }
 

@@ -1,7 +1,7 @@
 //! A part is one file: an index, then checksummed sections, each about a range of neurons.
 
-mod body;
 mod file;
+mod narrowing;
 mod packing;
 mod rice;
 mod section;

@@ -9,9 +9,13 @@ use bytes::{Buf, Bytes};
 use ranvier_model::{Digest, ExactSum, NeuronId, NeuronStates, Sample, Spike, Step};
 use serde::{Deserialize, Serialize};
 
-use super::body::SectionBody;
+use super::narrowing::{narrow, widen};
 use super::rice::{self, Gaps};
 use super::states;
+use crate::PooledBuffer;
+
+/// Narrowing a smaller body of states would gain less than a buffer for widening it costs.
+const LEAST_NARROWED_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SectionKind {
@@ -67,7 +71,7 @@ pub struct SectionHeader {
     pub neuron_count: u32,
     /// The grid's first row. 0 for states.
     pub first_step: Step,
-    /// The number of spikes or samples. 0 for states.
+    /// The number of spikes or samples. For states, the length of the body before it was narrowed, or 0 if it was not.
     pub events: u64,
     pub bytes: u64,
     #[serde(with = "postcard::fixint::le")]
@@ -83,7 +87,7 @@ impl SectionHeader {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Section {
     pub header: SectionHeader,
-    pub body: SectionBody,
+    pub body: Bytes,
 }
 
 /// A spike or a sample: something that happens to a neuron at a step.
@@ -139,7 +143,7 @@ impl Section {
         neurons: Range<NeuronId>,
         first_step: Step,
         events: usize,
-        body: SectionBody,
+        body: Bytes,
     ) -> Self {
         let header = SectionHeader {
             kind,
@@ -148,7 +152,7 @@ impl Section {
             first_step,
             events: events as u64,
             bytes: body.len() as u64,
-            crc32: body.crc32(),
+            crc32: crc32fast::hash(&body),
         };
         Self { header, body }
     }
@@ -159,7 +163,10 @@ impl Section {
     }
 
     pub fn of_states(states: NeuronStates) -> Self {
-        Self::new(SectionKind::States, states.neurons, 0, 0, states::encode(&states.columns))
+        let plain = states::encode(&states);
+        let (widened_bytes, body) =
+            if plain.len() < LEAST_NARROWED_BYTES { (0, plain) } else { (plain.len(), narrow(&plain)) };
+        Self::new(SectionKind::States, states.neurons, 0, widened_bytes, body.into())
     }
 
     /// Sorts the events, which is quick if they are in order. `None` if there are none.
@@ -196,13 +203,34 @@ impl Section {
 
     /// `None` if it is malformed.
     pub fn into_states(self) -> Option<NeuronStates> {
-        let neurons = Some(self.header.neurons()).filter(|neurons| !neurons.is_empty())?;
-        Some(NeuronStates { columns: states::decode(&self.body.joined(), neurons.len())?, neurons })
+        Self::states_of(&[self])?.pop()
+    }
+
+    /// The same for several `sections`, which are widened into one buffer. That takes less than twice their bytes.
+    pub(crate) fn states_of(sections: &[Self]) -> Option<Vec<NeuronStates>> {
+        let narrowed = || {
+            sections.iter().filter(|it| it.header.events > 0).map(|it| (&it.body, it.header.events as usize))
+        };
+        let mut widened = Bytes::new();
+        if let total @ 1.. =
+            narrowed().map(|(body, len)| (len <= 2 * body.len()).then_some(len)).sum::<Option<usize>>()?
+        {
+            let mut buffer = PooledBuffer::new(total);
+            let mut free = &mut buffer[..];
+            narrowed().try_for_each(|(body, len)| widen(body, free.split_off_mut(..len)?))?;
+            widened = Bytes::from_owner(buffer);
+        }
+        let decode = |Self { header, body }: &Self| {
+            let plain = if header.events > 0 { &widened.split_to(header.events as usize) } else { body };
+            let neurons = Some(header.neurons()).filter(|neurons| !neurons.is_empty())?;
+            Some(NeuronStates { columns: states::decode(plain, neurons.len())?, neurons })
+        };
+        sections.iter().map(decode).collect()
     }
 
     pub fn into_events<E: RecordedEvent>(self) -> Events<E> {
         let value_bytes = (self.header.events as usize).saturating_mul(E::VALUE_BYTES);
-        let mut body = self.body.joined();
+        let mut body = self.body;
         let values = body.split_to(value_bytes.min(body.len()));
         Events {
             gaps: Gaps::new(body),

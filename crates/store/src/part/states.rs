@@ -1,16 +1,10 @@
 //! The body of a states section: a list of its columns, and then the columns one after the other.
 
-use std::mem;
-
 use bytes::Bytes;
-use ranvier_model::{ElementType, StateColumn};
+use ranvier_model::{ElementType, NeuronStates, StateColumn};
 use serde::{Deserialize, Serialize};
 
-use super::body::SectionBody;
 use super::packing::{pack, unpack};
-
-/// A column of this size is dearer to copy than to handle as a chunk of its own.
-const LARGE_COLUMN_BYTES: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct ColumnHeader<'a> {
@@ -29,8 +23,7 @@ enum ColumnShape {
     Packed,
 }
 
-/// A large column becomes a chunk of its own, which shares its memory. All else is copied.
-pub fn encode(columns: &[StateColumn]) -> SectionBody {
+pub fn encode(states @ NeuronStates { columns, .. }: &NeuronStates) -> Vec<u8> {
     let headers = columns.iter().map(|column| ColumnHeader {
         name: &column.name,
         element: column.element,
@@ -40,20 +33,17 @@ pub fn encode(columns: &[StateColumn]) -> SectionBody {
             None => ColumnShape::Values,
         },
     });
-    let mut copied = postcard::to_stdvec(&Vec::from_iter(headers)).expect("names and flags can be encoded");
-    let mut chunks = Vec::new();
+    let mut body = postcard::to_stdvec(&Vec::from_iter(headers)).expect("names and flags can be encoded");
+    body.reserve(states.bytes());
     for column in columns {
-        copied.extend(column.list_lengths().into_iter().flatten().flat_map(u32::to_le_bytes));
+        body.extend(column.list_lengths().into_iter().flatten().flat_map(u32::to_le_bytes));
         if column.is_common() {
-            copied = pack(&column.values, column.element.bytes(), copied);
-        } else if column.values.len() >= LARGE_COLUMN_BYTES {
-            chunks.extend([mem::take(&mut copied).into(), column.values.clone()]);
+            body = pack(&column.values, column.element.bytes(), body);
         } else {
-            copied.extend_from_slice(&column.values);
+            body.extend_from_slice(&column.values);
         }
     }
-    chunks.push(copied.into());
-    SectionBody(chunks)
+    body
 }
 
 /// The columns of so many `neurons`, which share the memory of `body`. `None` unless they fill it exactly.

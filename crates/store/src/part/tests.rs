@@ -21,7 +21,7 @@ fn spikes(places: &[(u32, u32)]) -> Vec<Spike> {
 fn the_example_in_the_format_description_holds() {
     let section = Section::of_events(&mut spikes(&[(5, 10), (5, 13), (7, 11)])).unwrap();
     assert_eq!((section.header.neurons(), section.header.first_step), (10..14, 5));
-    assert_eq!(section.body.joined()[..], [0x01, 0x19, 0x01]);
+    assert_eq!(section.body[..], [0x01, 0x19, 0x01]);
     let header = SectionHeader { crc32: 0x0403_0201, first_step: 300, ..section.header };
     assert_eq!(postcard::to_stdvec(&vec![header]).unwrap(), [1, 0, 10, 4, 0xac, 0x02, 3, 3, 1, 2, 3, 4]);
 }
@@ -41,17 +41,21 @@ fn states(first: u32, lists: &[Vec<u32>]) -> NeuronStates {
 
 #[test]
 fn states_are_laid_out_as_the_format_description_says() {
-    let body = Section::of_states(states(2, &[vec![7, 9]])).body.joined();
+    let body = Section::of_states(states(2, &[vec![7, 9]])).body;
     let headers = [2, 1, b'V', 0, 0, 1, b'w', 3, 1];
     assert_eq!(body, [&headers[..], &2f64.to_le_bytes(), &[2, 0, 0, 0], &[7, 0, 0, 0, 9, 0, 0, 0]].concat());
 }
 
 #[test]
-fn a_large_column_is_not_copied_and_gives_the_same_section() {
-    let states = states(2, &[vec![7; 20_000], vec![9; 3]]);
+fn large_columns_of_doubles_are_narrowed_and_come_back() {
+    let weights =
+        |count| Vec::from_iter((0..count).flat_map(|nth| (30.0 + f64::from(nth).sin()).to_le_bytes()));
+    let mut states = states(2, &vec![vec![7; 3]; 600]);
+    states.columns[0] = StateColumn::of_values("V", ElementType::F64, weights(600));
+    states.columns.push(StateColumn::of_lists("weights", ElementType::F64, [100; 600], weights(60_000)));
     let section = Section::of_states(states.clone());
-    assert!(section.body.0.iter().any(|chunk| chunk.as_ptr() == states.columns[1].values.as_ptr()));
-    let body = section.body.joined();
+    let body = section.body.clone();
+    assert!(body.len() < states.bytes() * 7 / 8);
     assert_eq!((section.header.bytes, section.header.crc32), (body.len() as u64, crc32fast::hash(&body)));
     assert_eq!(section.into_states(), Some(states));
 }
@@ -87,7 +91,7 @@ proptest! {
             next = piece.neurons.end;
             let mut section = Section::of_states(piece);
             prop_assert_eq!(section.clone().into_states(), Some(expected));
-            section.body = section.body.joined().slice(..section.body.len() - 1).into();
+            section.body = section.body.slice(..section.body.len() - 1).into();
             prop_assert_eq!(section.into_states(), None);
         }
         prop_assert_eq!(next as usize, 10 + lists.len());
