@@ -35,3 +35,25 @@ Four machines of 8 threads as processes of a quiet EPYC with AVX2, each with a s
 | 3 steps | 1.11 to 1.24 | 0.85 to 0.91 | 2.40 to 2.80 | 2.38 to 2.83 |
 | 2 steps | 1.17 to 1.37 | 0.90 to 0.93 | 2.60 to 3.05 | 2.50 to 2.64 |
 | step | 1.35 to 1.43 | 0.91 to 0.96 | 3.47 to 3.62 | 2.52 to 2.96 |
+
+## Shorter batches, and spinning
+
+**The question,** again written first. Now that a short batch is cheap, does it pay on a real network? And is some of the tail the time that a host takes to wake a sleeping virtual core, which spinning would save?
+The hosts' load drowned the first comparison, so this time the variants take turns within one run, every 300 steps. It needs the same four machines.
+
+These were EPYCs with AVX2, whose speeds differed by half, with round trips of 1.3 to 2.4 ms. Each figure is the mean of 29 to 44 turns, in seconds a biological second. It took 3 core-hours.
+
+| a batch every | | four machines | two of them, with half the neurons | the other two |
+|---|---|--:|--:|--:|
+| 3 steps | threads meet for it | 6.9 | 4.8 | 3.8 |
+| **3 steps** | **threads go on** | 7.1 | 5.3 | 3.8 |
+| 2 steps | | 7.3 | 5.5 | 4.0 |
+| step | | 8.0 | 5.5 | 4.3 |
+| 2 steps | the engine's threads never sleep | 7.4 | 5.1 | 3.9 |
+| 2 steps | nor does the rank's own | 7.4 | 5.3 | 3.8 |
+| 2 steps | nor the progress thread | 8.0 | 6.7 | 4.8 |
+| 2 steps | the engine's threads sleep after 0.1 ms | 8.3 | 6.8 | 4.9 |
+| | the slowest machine's work alone | 4.4 | 3.4 | |
+
+**Nothing gained.** Each further message costs about 40 µs, since the tunnel runs on the same cores, and that outweighs the latency which it hides. Threads that go on gain nothing here either: a rank seldom has the spikes for
+more than one batch. We had expected a quarter. They stay for quick networks, where they do gain that. What is left for such machines is less work, and fewer machines that wait for each other.
