@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
 use ranvier_simd::hints::Zeroed;
 
 /// Sizes are rounded up to a multiple of this, so that pieces of nearly one size fit each other's buffers.
@@ -87,6 +88,17 @@ impl DerefMut for PooledBuffer {
 impl AsRef<[u8]> for PooledBuffer {
     fn as_ref(&self) -> &[u8] {
         self
+    }
+}
+
+/// So many bytes, which are given to `fill` with no particular value. Only a large buffer comes from the pool.
+pub fn filled<T>(len: usize, fill: impl FnOnce(&mut [u8]) -> T) -> (T, Bytes) {
+    if len < GRAIN_BYTES {
+        let mut small = vec![0; len];
+        (fill(&mut small), small.into())
+    } else {
+        let mut large = PooledBuffer::new(len);
+        (fill(&mut large), Bytes::from_owner(large))
     }
 }
 

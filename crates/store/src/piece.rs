@@ -90,7 +90,7 @@ impl RankOutput {
             encoded.samples.extend(sections(network, samples).map(|section| section.of_kind(kind)));
         }
         encoded.state =
-            self.states.iter().flat_map(state_sections).chain(sections(network, &self.in_flight)).collect();
+            state_sections(&self.states).into_iter().chain(sections(network, &self.in_flight)).collect();
         encoded.inputs.extend(Section::of_inputs(&self.inputs));
         encoded.edits = EditSummary::of_all(self.inputs.iter().map(Input::edit_summary));
         encoded
@@ -181,6 +181,6 @@ fn sections<E: RecordedEvent>(network: &Network, events: &[E]) -> impl Iterator<
         .into_iter()
 }
 
-fn state_sections(states: &NeuronStates) -> impl Iterator<Item = Section> {
-    states.split(STATE_SECTION_BYTES).into_iter().map(Section::of_states)
+fn state_sections(states: &[NeuronStates]) -> Vec<Section> {
+    Section::of_states(&Vec::from_iter(states.iter().flat_map(|it| it.split(STATE_SECTION_BYTES))))
 }

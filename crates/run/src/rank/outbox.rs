@@ -9,7 +9,7 @@ use std::{io, mem};
 use ranvier_epoch::{PhaseTimes, RankPiece};
 use ranvier_model::{Network, Step};
 use ranvier_plan::Rank;
-use ranvier_store::{RankOutput, STATE_SECTION_BYTES};
+use ranvier_store::{BufferReuse, RankOutput, STATE_SECTION_BYTES};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::lock::lock;
@@ -97,6 +97,7 @@ impl PieceEncoder {
         let Unencoded { network, epoch, rank, start, output, mut phase_times, awaits_handover_at } =
             unencoded;
         let (step, mut unencoded_bytes, mut unreturned_bytes) = (output.step, output.bytes(), 0);
+        let _reuse = (!output.states.is_empty()).then(BufferReuse::begin);
         let mut outputs = split(output, self.piece_bytes).into_iter();
         while let Some(output) = outputs.next() {
             let (output_bytes, mut piece) = (output.bytes(), output.encode(&network));

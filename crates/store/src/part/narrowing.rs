@@ -2,6 +2,7 @@
 //! of each is written as its distance from the least in its block. The other bits are random. See `journal/narrow-doubles.md`.
 
 use bitpacking::{BitPacker, BitPacker8x};
+use ranvier_simd::{Level, dispatch};
 
 const BLOCK: usize = BitPacker8x::BLOCK_LEN;
 const BLOCK_BYTES: usize = BLOCK * size_of::<u64>();
@@ -10,31 +11,43 @@ const SWAPPED: u8 = 128;
 /// So many words show which of their halves varies less.
 const SAMPLE: usize = 8;
 
-/// Blocks are counted from the end, since a body begins with names of any length.
-pub fn narrow(plain: &[u8]) -> Vec<u8> {
-    let (packer, (first, blocks)) = (BitPacker8x::new(), plain.as_rchunks::<BLOCK_BYTES>());
-    let mut out = Vec::with_capacity(plain.len() + 5 * blocks.len());
-    out.extend_from_slice(first);
-    let (mut halves, mut packed) = ([[0; BLOCK]; 2], [0; BLOCK_BYTES / 2]);
-    for block in blocks {
-        for (nth, word) in block.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).enumerate() {
-            (halves[0][nth], halves[1][nth]) = (word as u32, (word >> 32) as u32);
+/// Gives the length of what it has put at the start of `out`, or `None` if that would be no shorter. Blocks are counted from the
+/// end, since a body begins with names of any length.
+pub fn narrow(plain: &[u8], mut out: &mut [u8]) -> Option<usize> {
+    let (packer, (first, blocks), room) = (BitPacker8x::new(), plain.as_rchunks::<BLOCK_BYTES>(), out.len());
+    out.split_off_mut(..first.len())?.copy_from_slice(first);
+    let mut halves = [[0; BLOCK]; 2];
+    dispatch!(Level::new(), _ => {
+        for block in blocks {
+            narrow_block(packer, block, &mut halves, &mut out)?;
         }
-        let spread = |half: &[u32]| half[..SAMPLE].iter().map(|it| it.abs_diff(half[0])).max();
-        let [lower, upper] = &mut halves;
-        let (kept, narrowed, order) =
-            if spread(lower) < spread(upper) { (upper, lower, SWAPPED) } else { (lower, upper, 0) };
-        let least = narrowed.iter().fold(u32::MAX, |least, &half| least.min(half));
-        narrowed.iter_mut().for_each(|half| *half -= least);
-        let width = packer.num_bits(narrowed);
-        let len = packer.compress(narrowed, &mut packed, width);
-        out.extend(kept.iter().flat_map(|half| half.to_le_bytes()));
-        for bytes in [&least.to_le_bytes(), &[width + order][..], &packed[..len]] {
-            out.extend_from_slice(bytes);
-        }
+        Some(room - out.len()).filter(|&len| len < plain.len())
+    })
+}
+
+#[inline(always)]
+fn narrow_block(
+    packer: BitPacker8x,
+    block: &[u8; BLOCK_BYTES],
+    halves: &mut [[u32; BLOCK]; 2],
+    out: &mut &mut [u8],
+) -> Option<()> {
+    for (nth, word) in block.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).enumerate() {
+        (halves[0][nth], halves[1][nth]) = (word as u32, (word >> 32) as u32);
     }
-    out.shrink_to_fit();
-    out
+    let spread = |half: &[u32]| half[..SAMPLE].iter().map(|it| it.abs_diff(half[0])).max();
+    let [lower, upper] = halves;
+    let (kept, narrowed, order) =
+        if spread(lower) < spread(upper) { (upper, lower, SWAPPED) } else { (lower, upper, 0) };
+    let least = narrowed.iter().fold(u32::MAX, |least, &half| least.min(half));
+    narrowed.iter_mut().for_each(|half| *half -= least);
+    let width = packer.num_bits(narrowed);
+    let written = out.split_off_mut(..BLOCK_BYTES / 2)?.as_chunks_mut().0;
+    written.iter_mut().zip(kept).for_each(|(bytes, half)| *bytes = half.to_le_bytes());
+    out.split_off_mut(..4)?.copy_from_slice(&least.to_le_bytes());
+    *out.split_off_first_mut()? = width + order;
+    packer.compress(narrowed, out.split_off_mut(..BitPacker8x::compressed_block_size(width))?, width);
+    Some(())
 }
 
 /// Fills `plain`. `None` unless that takes just all the `bytes`.
@@ -67,12 +80,19 @@ mod tests {
 
     use super::*;
 
+    fn narrowed(plain: &[u8]) -> Vec<u8> {
+        let mut out = plain.to_vec();
+        let len = narrow(plain, &mut out).unwrap_or(0);
+        out[..len].to_vec()
+    }
+
     proptest! {
         #[test]
-        fn any_bits_come_back(words in vec(any::<u64>(), 1..800), base: u64, shift in 0..64, after in 0..9usize) {
+        fn any_bits_come_back(words in vec(any::<u64>(), 256..800), base: u64, shift in 0..64, after in 0..9usize) {
             let words = words.iter().flat_map(|word| base.wrapping_add(word >> shift).to_le_bytes());
             let plain = Vec::from_iter(words.chain(vec![1; after]));
-            let (narrowed, mut back) = (narrow(&plain), vec![0; plain.len()]);
+            let (narrowed, mut back) = (narrowed(&plain), vec![0; plain.len()]);
+            prop_assume!(!narrowed.is_empty());
             prop_assert_eq!((widen(&narrowed, &mut back), &back), (Some(()), &plain));
             prop_assert_eq!(widen(&narrowed[..narrowed.len() - 1], &mut back), None);
         }
@@ -83,7 +103,7 @@ mod tests {
         let weights = Vec::from_iter((0..9000).flat_map(|nth| f64::from(nth).sin().exp().to_le_bytes()));
         for (before, after) in [(0, 0), (3, 4)] {
             let plain = [&vec![9; before][..], &weights, &vec![9; after]].concat();
-            assert!(narrow(&plain).len() < plain.len() * 7 / 8);
+            assert!((1..plain.len() * 7 / 8).contains(&narrowed(&plain).len()));
         }
     }
 
@@ -94,6 +114,6 @@ mod tests {
         let lanes = (0..8)
             .flat_map(|word| (0..8).flat_map(move |lane| [0, 8, 16, 24].map(|it| 32 * word + lane + it)));
         let expected = [9].into_iter().chain(kept).chain([232, 3, 0, 0, 8]).chain(lanes);
-        assert_eq!(narrow(&Vec::from_iter([9].into_iter().chain(words))), Vec::from_iter(expected));
+        assert_eq!(narrowed(&Vec::from_iter([9].into_iter().chain(words))), Vec::from_iter(expected));
     }
 }

@@ -3,7 +3,7 @@
 //! Spikes and samples are both points on a grid of steps by neurons. Read row by row, the grid is a line,
 //! and the gaps between the points on it are all that is stored: no step or neuron is ever spelled out.
 
-use std::{marker::PhantomData, ops::Range};
+use std::{marker::PhantomData, mem, ops::Range};
 
 use bytes::{Buf, Bytes};
 use ranvier_model::{Digest, ExactSum, NeuronId, NeuronStates, Sample, Spike, Step};
@@ -12,10 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::narrowing::{narrow, widen};
 use super::rice::{self, Gaps};
 use super::states;
-use crate::PooledBuffer;
-
-/// Narrowing a smaller body of states would gain less than a buffer for widening it costs.
-const LEAST_NARROWED_BYTES: usize = 32 << 10;
+use crate::buffer::filled;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SectionKind {
@@ -162,11 +159,24 @@ impl Section {
         self.header.bytes + size_of::<Self>() as u64
     }
 
-    pub fn of_states(states: NeuronStates) -> Self {
-        let plain = states::encode(&states);
-        let (widened_bytes, body) =
-            if plain.len() < LEAST_NARROWED_BYTES { (0, plain) } else { (plain.len(), narrow(&plain)) };
-        Self::new(SectionKind::States, states.neurons, 0, widened_bytes, body.into())
+    /// One for each of the `pieces`. Their bodies share a buffer.
+    pub fn of_states(pieces: &[NeuronStates]) -> Vec<Self> {
+        let mut plain = Vec::new();
+        let (lengths, mut bodies) = filled(pieces.iter().map(states::most_bytes).sum(), |mut free| {
+            Vec::from_iter(pieces.iter().map(|piece| {
+                plain = states::encode(piece, mem::take(&mut plain));
+                let narrowed = narrow(&plain, &mut free[..plain.len()]);
+                let body = free.split_off_mut(..narrowed.unwrap_or(plain.len())).expect("it has room");
+                if narrowed.is_none() {
+                    body.copy_from_slice(&plain);
+                }
+                (body.len(), narrowed.map_or(0, |_| plain.len()))
+            }))
+        });
+        let section = |(piece, (len, widened_len)): (&NeuronStates, _)| {
+            Self::new(SectionKind::States, piece.neurons.clone(), 0, widened_len, bodies.split_to(len))
+        };
+        pieces.iter().zip(lengths).map(section).collect()
     }
 
     /// Sorts the events, which is quick if they are in order. `None` if there are none.
@@ -211,15 +221,12 @@ impl Section {
         let narrowed = || {
             sections.iter().filter(|it| it.header.events > 0).map(|it| (&it.body, it.header.events as usize))
         };
-        let mut widened = Bytes::new();
-        if let total @ 1.. =
-            narrowed().map(|(body, len)| (len <= 2 * body.len()).then_some(len)).sum::<Option<usize>>()?
-        {
-            let mut buffer = PooledBuffer::new(total);
-            let mut free = &mut buffer[..];
-            narrowed().try_for_each(|(body, len)| widen(body, free.split_off_mut(..len)?))?;
-            widened = Bytes::from_owner(buffer);
-        }
+        let total =
+            narrowed().map(|(body, len)| (len <= 2 * body.len()).then_some(len)).sum::<Option<_>>()?;
+        let (outcome, mut widened) = filled(total, |mut free| {
+            narrowed().try_for_each(|(body, len)| widen(body, free.split_off_mut(..len)?))
+        });
+        outcome?;
         let decode = |Self { header, body }: &Self| {
             let plain = if header.events > 0 { &widened.split_to(header.events as usize) } else { body };
             let neurons = Some(header.neurons()).filter(|neurons| !neurons.is_empty())?;

@@ -23,7 +23,16 @@ enum ColumnShape {
     Packed,
 }
 
-pub fn encode(states @ NeuronStates { columns, .. }: &NeuronStates) -> Vec<u8> {
+/// No body of these `states` is longer. Packing can take 10 bytes for a value of 8, or 5 for one of 4.
+pub fn most_bytes(states: &NeuronStates) -> usize {
+    let extra = |column: &StateColumn| {
+        column.name.len() + 40 + usize::from(column.is_common()) * column.values.len() / 4
+    };
+    10 + states.bytes() + states.columns.iter().map(extra).sum::<usize>()
+}
+
+/// It replaces what the `body` holds.
+pub fn encode(NeuronStates { columns, .. }: &NeuronStates, mut body: Vec<u8>) -> Vec<u8> {
     let headers = columns.iter().map(|column| ColumnHeader {
         name: &column.name,
         element: column.element,
@@ -33,8 +42,8 @@ pub fn encode(states @ NeuronStates { columns, .. }: &NeuronStates) -> Vec<u8> {
             None => ColumnShape::Values,
         },
     });
-    let mut body = postcard::to_stdvec(&Vec::from_iter(headers)).expect("names and flags can be encoded");
-    body.reserve(states.bytes());
+    body.clear();
+    body = postcard::to_extend(&Vec::from_iter(headers), body).expect("names and flags can be encoded");
     for column in columns {
         body.extend(column.list_lengths().into_iter().flatten().flat_map(u32::to_le_bytes));
         if column.is_common() {

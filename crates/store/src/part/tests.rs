@@ -39,9 +39,13 @@ fn states(first: u32, lists: &[Vec<u32>]) -> NeuronStates {
     NeuronStates { neurons, columns }
 }
 
+fn section_of(states: NeuronStates) -> Section {
+    Section::of_states(&[states]).remove(0)
+}
+
 #[test]
 fn states_are_laid_out_as_the_format_description_says() {
-    let body = Section::of_states(states(2, &[vec![7, 9]])).body;
+    let body = section_of(states(2, &[vec![7, 9]])).body;
     let headers = [2, 1, b'V', 0, 0, 1, b'w', 3, 1];
     assert_eq!(body, [&headers[..], &2f64.to_le_bytes(), &[2, 0, 0, 0], &[7, 0, 0, 0, 9, 0, 0, 0]].concat());
 }
@@ -53,7 +57,7 @@ fn large_columns_of_doubles_are_narrowed_and_come_back() {
     let mut states = states(2, &vec![vec![7; 3]; 600]);
     states.columns[0] = StateColumn::of_values("V", ElementType::F64, weights(600));
     states.columns.push(StateColumn::of_lists("weights", ElementType::F64, [100; 600], weights(60_000)));
-    let section = Section::of_states(states.clone());
+    let section = section_of(states.clone());
     let body = section.body.clone();
     assert!(body.len() < states.bytes() * 7 / 8);
     assert_eq!((section.header.bytes, section.header.crc32), (body.len() as u64, crc32fast::hash(&body)));
@@ -89,7 +93,7 @@ proptest! {
             prop_assert!(piece.neurons.start == next && (piece.bytes() <= most_bytes || piece.neurons.len() == 1));
             let expected = states(next, &lists[next as usize - 10..][..piece.neurons.len()]);
             next = piece.neurons.end;
-            let mut section = Section::of_states(piece);
+            let mut section = section_of(piece);
             prop_assert_eq!(section.clone().into_states(), Some(expected));
             section.body = section.body.slice(..section.body.len() - 1).into();
             prop_assert_eq!(section.into_states(), None);
