@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{STATE, window_glob};
-use crate::part::{Section, SectionFilter, SectionHeader, SectionKind, damaged, malformed};
+use crate::part::{MOST_WIDENING, Section, SectionFilter, SectionHeader, SectionKind, damaged, malformed};
 use crate::{EncodedPart, History, LogSummary, Part, Parts, Result, Store, StoreError};
 
 /// The checkpoint of some neurons, or a piece of it: all that they need to go on from a step.
@@ -108,7 +108,7 @@ impl StateReader {
         let mut bytes = 0;
         self.unread.iter().take(CALLS_IN_FLIGHT).take_while(move |(_, part)| {
             let is_first = bytes == 0;
-            bytes += part.bytes;
+            bytes += MOST_WIDENING as u64 * part.bytes;
             is_first || bytes <= most_bytes
         })
     }
@@ -225,7 +225,7 @@ struct Portion {
 
 impl Portion {
     fn new(first: usize, most_bytes: u64) -> Self {
-        Self { first, seen: 0, bytes_left: most_bytes, first_left: None }
+        Self { first, seen: 0, bytes_left: most_bytes / MOST_WIDENING as u64, first_left: None }
     }
 
     /// It is asked about each section in turn.

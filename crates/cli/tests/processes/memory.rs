@@ -405,7 +405,8 @@ fn a_state_that_is_saved_bit_by_bit_has_the_traces_of_its_sources_only_once() {
     let folders = fs::read_dir(lab.path("store/state")).unwrap().map(|folder| folder.unwrap().path());
     let parts = folders.flat_map(|folder| fs::read_dir(folder).unwrap());
     let bytes: u64 = parts.map(|part| part.unwrap().metadata().unwrap().len()).sum();
-    assert!((80_000_000..84_000_000).contains(&bytes), "80 MB of weights take {bytes} bytes");
+    // The weights are still equal, so they are narrowed to half their bytes.
+    assert!((40_000_000..44_000_000).contains(&bytes), "80 MB of weights take {bytes} bytes");
 }
 
 /// The same as [`assert_foretold`], for the build of one rank of a model that is too large to run.

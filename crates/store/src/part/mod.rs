@@ -7,6 +7,7 @@ mod rice;
 mod section;
 mod states;
 
+pub use self::narrowing::MOST_WIDENING;
 pub use file::{EncodedPart, SectionFilter, damaged, malformed};
 pub use section::{Events, RecordedEvent, Section, SectionHeader, SectionKind};
 

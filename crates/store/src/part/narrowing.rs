@@ -4,6 +4,9 @@
 use bitpacking::{BitPacker, BitPacker8x};
 use ranvier_simd::{Level, dispatch};
 
+/// No body is more than so many times as long as it was narrowed.
+pub const MOST_WIDENING: usize = 2;
+
 const BLOCK: usize = BitPacker8x::BLOCK_LEN;
 const BLOCK_BYTES: usize = BLOCK * size_of::<u64>();
 /// Added to a block's width if the halves of its words are swapped. A column of doubles can begin in the middle of a word.

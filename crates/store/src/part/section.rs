@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use ranvier_model::{Digest, ExactSum, NeuronId, NeuronStates, Sample, Spike, Step};
 use serde::{Deserialize, Serialize};
 
-use super::narrowing::{narrow, widen};
+use super::narrowing::{MOST_WIDENING, narrow, widen};
 use super::rice::{self, Gaps};
 use super::states;
 use crate::buffer::filled;
@@ -221,8 +221,9 @@ impl Section {
         let narrowed = || {
             sections.iter().filter(|it| it.header.events > 0).map(|it| (&it.body, it.header.events as usize))
         };
-        let total =
-            narrowed().map(|(body, len)| (len <= 2 * body.len()).then_some(len)).sum::<Option<_>>()?;
+        let total = narrowed()
+            .map(|(body, len)| (len <= MOST_WIDENING * body.len()).then_some(len))
+            .sum::<Option<_>>()?;
         let (outcome, mut widened) = filled(total, |mut free| {
             narrowed().try_for_each(|(body, len)| widen(body, free.split_off_mut(..len)?))
         });
