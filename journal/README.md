@@ -92,6 +92,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Spike files](spike-files.md)
 - [S3: failing over without a fixed timeout](s3-gateways.md)
 - [Saving at the rate of the disk, and seldom](saving-at-the-disks-rate.md)
+- [A saved state's doubles are narrowed](narrow-doubles.md)
 - [A machine limits its uploads by the delay of its heartbeats](limiting-uploads.md)
 - [A frozen client stalls CephFS](cephfs.md)
 - [A clock that is hours off](clocks-that-disagree.md)
@@ -143,6 +144,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A kept state is a commit's state that is not collected](kept-states.md)
 - [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
 - [Machines in lock step](lock-step.md)
+- [The whole learning target, on real machines](the-whole-target.md)
 - [The rate limit looks back over short windows](rate-limit.md)
 
 **A lab's many runs**
