@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
-use ranvier_model::{NeuronId, PopulationRange};
+use ranvier_model::PopulationRange;
 use ranvier_wiring::MOST_NEURONS;
 
-use super::{BlockLayout, EngineLayout, FINEST_GRAIN, balance};
+use super::{BlockLayout, EngineLayout, FINEST_GRAIN, Target, balance};
 
 /// Cuts fall on multiples of one of these within a population. Coarser ones give less
 /// even shares, but cut through fewer tiles, each of which both neighbours have to draw.
 const GRAINS: [u32; 4] = [MOST_NEURONS, 2048, 512, FINEST_GRAIN];
+/// Shares of so many whole blocks are even enough.
+const MANY_BLOCKS: usize = 8;
 
 /// Threads cannot share a block's ordered input, and to split it later means building it again. So a thread's share is
 /// cut into so many blocks, which a hot spot can spread over others...
@@ -24,24 +26,32 @@ impl EngineLayout {
         let has_state = |block: &BlockLayout| self.inputs_onto(block).any(|(spec, ..)| spec.is_ordered);
         let (mut kept, uncovered) = keep(blocks, pieces, has_state);
         kept.iter_mut().for_each(|block| block.step_ns = self.estimate_ns(block.population, &block.neurons));
-        let piece_ns = |(population, neurons): &PopulationRange| {
-            let blocks = self.blocks_of(*population, neurons.clone());
-            blocks.map(|block| block.step_ns).sum::<f64>()
-        };
-        let uncovered: Vec<(&PopulationRange, f64)> =
-            uncovered.iter().map(|piece| (piece, piece_ns(piece))).collect();
-        let total_ns =
-            kept.iter().map(|block| block.step_ns).chain(uncovered.iter().map(|piece| piece.1)).sum();
+        let whole = self.shares(&uncovered, f64::INFINITY, MOST_NEURONS);
+        let (uncovered_ns, total_ns) = (sum_ns(&whole), sum_ns(&whole) + sum_ns(&kept));
         let threads = self.threads_for(total_ns);
-        let candidates = GRAINS.into_iter().map(|grain| {
-            let share_ns = total_ns / threads as f64;
-            let shares = self.shares(&uncovered, share_ns, grain);
+        let share_ns = total_ns / threads as f64;
+        let count = (uncovered_ns / share_ns).round().max(1.0);
+        let needs_cuts = count > 1.0 && whole.len() < MANY_BLOCKS * count as usize;
+        let candidates = GRAINS.into_iter().take(if needs_cuts { GRAINS.len() } else { 1 }).map(|grain| {
+            // A cut makes both sides dearer, so the least time that will do for a share has to be searched for.
+            let (mut shares, mut too_little_ns, mut enough_ns) =
+                (whole.clone(), uncovered_ns / count, uncovered_ns);
+            while enough_ns > 1.02 * too_little_ns {
+                let most_ns = (too_little_ns * enough_ns).sqrt().min(1.15 * too_little_ns);
+                match self.shares(&uncovered, most_ns, grain) {
+                    tried if tried.iter().all(|block| block.thread < count as usize) => {
+                        (shares, enough_ns) = (tried, most_ns)
+                    }
+                    _ => too_little_ns = most_ns,
+                }
+            }
             let mut blocks =
                 Vec::from_iter(shares.iter().flat_map(|it| self.parts(it, self.ordered_parts(it, share_ns))));
             blocks.extend(kept.iter().cloned());
             blocks.sort_by_key(|block| block.neurons.start);
             blocks.iter_mut().for_each(|block| block.thread = block.thread.min(threads - 1));
-            (balance::share_out(&mut blocks, threads), blocks)
+            // Threads help each other, so a step takes between the mean share's time and the longest one's.
+            (balance::share_out(&mut blocks, threads) + sum_ns(&blocks) / threads as f64, blocks)
         });
         self.blocks = candidates.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are grains").1;
     }
@@ -56,62 +66,42 @@ impl EngineLayout {
         for_threads.min(synapses / f64::max(sources, 1.0) / LEAST_ORDERED_ROW) as u32
     }
 
-    /// Gives one thread after the other about `share_ns` of some pieces, each of which comes with its time.
-    fn shares(&self, pieces: &[(&PopulationRange, f64)], share_ns: f64, grain: u32) -> Vec<BlockLayout> {
-        let (mut blocks, mut before_ns) = (Vec::new(), 0.0);
-        for &(&(population, ref neurons), piece_ns) in pieces {
-            let (first_neuron, mut next) = (self.targets[&population].first_neuron, neurons.start);
-            let in_a_share = share_ns / piece_ns * neurons.len() as f64;
-            for thread in (before_ns / share_ns) as usize.. {
-                let taken = ((thread + 1) as f64 - before_ns / share_ns) * in_a_share;
-                let grains = ((f64::from(neurons.start - first_neuron) + taken) / f64::from(grain)).round();
-                let end =
-                    first_neuron.saturating_add((grains * f64::from(grain)) as u32).clamp(next, neurons.end);
-                // A sliver would cost more as a block of its own than it could even out.
-                let is_sliver = |len: u32| f64::from(len) < in_a_share / 16.0;
-                let end = if is_sliver(neurons.end - end) {
-                    neurons.end
-                } else if is_sliver(end - next) {
-                    next
+    /// Gives one thread after the other as much of some `pieces` as it can do in `most_ns`, and at least one `grain`.
+    fn shares(&self, pieces: &[PopulationRange], most_ns: f64, grain: u32) -> Vec<BlockLayout> {
+        let (mut blocks, mut thread, mut used_ns) = (Vec::new(), 0, 0.0);
+        for &(population, Range { mut start, end }) in pieces {
+            let Target { first_neuron, inputs, .. } = &self.targets[&population];
+            while start < end {
+                let ns_until = |end| self.estimate_ns(population, &(start..end));
+                let multiple_after = |of: u32| start.saturating_add(of - (start - first_neuron) % of);
+                let furthest = end.min(start.saturating_add(MOST_NEURONS));
+                let (cut, is_full) = if used_ns + ns_until(furthest) <= most_ns {
+                    // A share of several blocks is cut where the widest tiles end.
+                    (Some(if furthest == end { end } else { multiple_after(MOST_NEURONS) }), false)
                 } else {
-                    end
+                    let cuts = Vec::from_iter(
+                        (multiple_after(grain)..furthest).step_by(grain as usize).chain([furthest]),
+                    );
+                    let fitting = cuts.partition_point(|&cut| used_ns + ns_until(cut) <= most_ns);
+                    (cuts[..fitting.max(usize::from(used_ns == 0.0))].last().copied(), true)
                 };
-                blocks.extend(
-                    self.blocks_of(population, next..end).map(|block| BlockLayout { thread, ..block }),
-                );
-                next = end;
-                if next == neurons.end {
-                    break;
+                if let Some(cut) = cut {
+                    let is_stored = inputs.iter().map(|spec| spec.is_ordered || spec.is_list()).collect();
+                    let step_ns = ns_until(cut);
+                    blocks.push(BlockLayout { population, neurons: start..cut, is_stored, thread, step_ns });
+                    (start, used_ns) = (cut, used_ns + step_ns);
+                }
+                if is_full {
+                    (thread, used_ns) = (thread + 1, 0.0);
                 }
             }
-            before_ns += piece_ns;
         }
         blocks
     }
+}
 
-    /// One block if that can hold `neurons`. Else it cuts them where the widest tiles end.
-    fn blocks_of(
-        &self,
-        population: usize,
-        mut neurons: Range<NeuronId>,
-    ) -> impl Iterator<Item = BlockLayout> {
-        let (target, is_one) = (&self.targets[&population], neurons.len() <= MOST_NEURONS as usize);
-        std::iter::from_fn(move || {
-            let room =
-                MOST_NEURONS - if is_one { 0 } else { (neurons.start - target.first_neuron) % MOST_NEURONS };
-            let end = neurons.end.min(neurons.start.saturating_add(room));
-            let neurons =
-                Some(std::mem::replace(&mut neurons.start, end)..end).filter(|it| !it.is_empty())?;
-            let is_stored = target.inputs.iter().map(|spec| spec.is_ordered || spec.is_list()).collect();
-            Some(BlockLayout {
-                step_ns: self.estimate_ns(population, &neurons),
-                population,
-                neurons,
-                is_stored,
-                thread: 0,
-            })
-        })
-    }
+fn sum_ns(blocks: &[BlockLayout]) -> f64 {
+    blocks.iter().map(|block| block.step_ns).sum()
 }
 
 /// The `blocks` that lie inside the `pieces`, and the parts of those that they leave uncovered.
