@@ -29,7 +29,7 @@ pub use config::{BuildError, Config, StateError, SynapseMode};
 pub use cpu::{CpuEngine, time_queued};
 pub use engine::{Engine, Tally, build};
 pub use fault::{FaultKind, NeuronFault};
-pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};
+pub use layout::{CostModel, Footprint, LinearCost, PRICES, PopulationCost, Prices, footprint};
 pub use limits::check;
 pub use neurons::{state_bytes, values_at_start};
 pub use ordered::{

@@ -414,6 +414,12 @@ pub struct PlanArgs {
     /// The round trip between machines, as `ping` gives it [default: 0.2]
     #[arg(long, value_name = "MS", value_parser = positive)]
     pub round_trip: Option<f64>,
+    /// Where the run would save. Only whether that is an s3:// URL counts [default: a directory]
+    #[arg(long, value_name = "STORE")]
+    pub out: Option<String>,
+    /// What the store takes in a second from all machines together, such as 400MB [default: by its kind]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    pub store_rate: Option<u64>,
     /// Really build this one rank, by itself, and report its build time and peak memory
     // Measures what the plan only estimates, to within -9% and +5% for the examples. It is off because it
     // takes the time and memory of a real rank. Turn it on before you ask for a large allocation

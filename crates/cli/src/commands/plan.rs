@@ -23,7 +23,8 @@ pub async fn plan(args: PlanArgs, command: Vec<OsString>) -> Result<Exit> {
         args.window,
         args.round_trip,
     )?
-    .keeping(&keep);
+    .keeping(&keep)
+    .saving_to(args.out.is_some_and(|out| out.starts_with("s3:/")), args.store_rate);
     match (args.dry_run, args.json) {
         (None, true) => print_json(&estimate.forecast()?)?,
         (None, false) => print_table(forecast_table(estimate.forecast()?))?,
@@ -46,6 +47,13 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
     if forecast.always_stored_share > 0.0 {
         storage += "; plastic ones, lists, and what a fixed in-degree draws in place of multapses, are always stored";
     }
+    let mut memory = format!("{mean} a rank; {largest} in the largest, rank {largest_rank}");
+    if forecast.likely_memory_per_rank_mib < 0.9 * forecast.memory_per_rank_mib {
+        memory += &format!(
+            ", or {} if it saves only at its end, as is likely",
+            size(forecast.likely_memory_per_rank_mib)
+        );
+    }
     let rows = [
         ("network", format!("{neurons} neurons, {synapses} synapses, about {:.1} Hz", forecast.mean_rate_hz)),
         (
@@ -56,7 +64,7 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
             ),
         ),
         ("synapses", storage),
-        ("memory", format!("{mean} a rank; {largest} in the largest, rank {largest_rank}")),
+        ("memory", memory),
         ("window", format!("{} ms between commits", forecast.window_ms)),
         (
             "state",

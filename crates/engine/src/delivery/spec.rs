@@ -39,8 +39,8 @@ pub struct InputSpec {
     pub typical_weight: f64,
     /// Whether its synapses have a state of their own. They are then always stored, and not by this module.
     pub is_ordered: bool,
-    /// If they follow equations, the work of one of their events as a multiple of that of a built-in rule. Else it is 1.
-    pub work_an_event: f64,
+    /// If they follow equations, how much those have to do for a spike of the source.
+    pub cost_of_equations: Option<f64>,
     /// If it is a modulator, the synapses of each target that one of its spikes reaches.
     pub modulated_each: f64,
     /// Whether its weights differ from spike to spike.
@@ -82,7 +82,7 @@ impl InputSpec {
             needed_after: network.lookahead_steps(projection),
             reach: network.delay_steps(projection).end() + target.input_lag_steps(),
             is_ordered: projection.has_state(),
-            work_an_event: projection.synapse_equations().map_or(1.0, |it| it.compiled.relative_cost()),
+            cost_of_equations: projection.synapse_equations().map(|it| it.compiled.relative_cost()),
             modulated_each: modulated.map(|it| network.expected_synapses(it)).sum::<f64>()
                 / f64::from(targets),
             // Synapses that fail are told apart by the rest of their entries.

@@ -4,7 +4,7 @@
 //! thread they never wait for each other. Giving a block to another thread costs only the refilling of a cache.
 //! Splitting one means storing its synapses again, so that is for a share that is far too long, as in a hot spot.
 
-use super::{BlockLayout, EngineLayout, FINEST_GRAIN, cost};
+use super::{BlockLayout, EngineLayout, FINEST_GRAIN, PRICES};
 use crate::delivery::InputKind;
 
 /// Measured times vary, so blocks move only if that shortens a step by this share. A split has to gain twice that.
@@ -80,7 +80,7 @@ impl EngineLayout {
         let stored = self
             .inputs_onto(block)
             .filter(|&(spec, _, is_stored)| is_stored || matches!(spec.kind, InputKind::Patches(_)));
-        stored.map(|(spec, targets, _)| cost::storing_ns(spec, &targets)).sum()
+        stored.map(|(spec, targets, _)| PRICES.storing_ns(spec, &targets)).sum()
     }
 }
 

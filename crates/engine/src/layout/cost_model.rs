@@ -3,13 +3,15 @@
 use ranvier_model::Network;
 use ranvier_wiring::{self as wiring, MOST_NEURONS};
 
-use super::{cost, memory, spikes_each};
+use super::{PRICES, Prices, memory, spikes_each};
 use crate::delivery::{InputKind, InputSpec};
 
 /// Says what a step of each population of one network costs, at any rates.
 pub struct CostModel {
     /// By population.
     inputs: Vec<Vec<InputSpec>>,
+    /// [`PRICES`], except while those are being fitted.
+    pub prices: Prices,
 }
 
 /// What consecutive neurons of one population cost a thread in a step.
@@ -45,14 +47,15 @@ impl CostModel {
     pub fn new(network: &Network) -> Self {
         let specs =
             |incoming: Vec<usize>| incoming.into_iter().map(|index| InputSpec::new(network, index)).collect();
-        Self { inputs: wiring::incoming(network).into_iter().map(specs).collect() }
+        Self { inputs: wiring::incoming(network).into_iter().map(specs).collect(), prices: PRICES }
     }
 
     /// For each population, the time that a thread takes to build those synapses onto one neuron that are always stored.
     pub fn building_ns_each(&self, network: &Network) -> Vec<f64> {
         let each = self.inputs.iter().zip(&network.populations).map(|(inputs, population)| {
             let stored = inputs.iter().filter(|spec| spec.is_ordered || matches!(spec.kind, InputKind::List));
-            let times_ns = stored.map(|spec| cost::storing_ns(spec, &spec.targets_in(&population.neurons)));
+            let times_ns =
+                stored.map(|spec| self.prices.storing_ns(spec, &spec.targets_in(&population.neurons)));
             times_ns.sum::<f64>() / population.neurons.len() as f64
         });
         each.collect()
@@ -65,8 +68,8 @@ impl CostModel {
             let all = population.neurons.len() as f64;
             let blocks = (all / f64::from(MOST_NEURONS)).max(1.0);
             // A long range is several blocks, each of which pays the fixed cost again.
-            let fixed_ns = cost::BLOCK_NS + cost::INPUT_NS * inputs.len() as f64;
-            let neuron_ns = cost::neuron_ns(population) + fixed_ns / f64::from(MOST_NEURONS);
+            let fixed_ns = self.prices.block_ns + self.prices.input_ns * inputs.len() as f64;
+            let neuron_ns = self.prices.update_ns(population) + fixed_ns / f64::from(MOST_NEURONS);
             let empty = LinearCost { fixed_ns, neuron_ns };
             let mut total = PopulationCost {
                 procedural: empty,
@@ -79,10 +82,10 @@ impl CostModel {
                 let targets = spec.targets_in(&population.neurons);
                 let in_block = (targets.len() as f64 / blocks).ceil() as usize;
                 let spikes = spec.spikes(&spikes_each, in_block);
-                let stored_ns = blocks * cost::stored_ns(spec, spikes, in_block);
+                let stored_ns = blocks * self.prices.stored_ns(spec, spikes, in_block);
                 // The cost of a block is nearly linear in its size, so two sizes tell the fixed part.
                 let quarter = in_block.div_ceil(4);
-                let quarter_ns = cost::stored_ns(spec, spec.spikes(&spikes_each, quarter), quarter);
+                let quarter_ns = self.prices.stored_ns(spec, spec.spikes(&spikes_each, quarter), quarter);
                 let lookups_ns = ((4.0 * quarter_ns - stored_ns / blocks) / 3.0).max(0.0);
                 total.stored.fixed_ns += lookups_ns;
                 total.stored.neuron_ns +=
@@ -95,12 +98,12 @@ impl CostModel {
                 }
                 let Some(tiling) = spec.tiling() else {
                     total.procedural.neuron_ns +=
-                        blocks * cost::drawn_ns(spec, spikes, &(0..in_block as u32)) / all;
+                        blocks * self.prices.drawn_ns(spec, spikes, &(0..in_block as u32)) / all;
                     continue;
                 };
-                total.procedural.neuron_ns += cost::drawn_ns(spec, spikes, &targets) / all;
+                total.procedural.neuron_ns += self.prices.drawn_ns(spec, spikes, &targets) / all;
                 total.tile_neurons = total.tile_neurons.max(tiling.width);
-                total.cut_tile_ns += cost::drawn_ns(spec, spikes, &(0..1)) / 2.0;
+                total.cut_tile_ns += self.prices.drawn_ns(spec, spikes, &(0..1)) / 2.0;
             }
             total
         });

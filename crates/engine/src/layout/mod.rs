@@ -8,6 +8,7 @@ mod cost;
 mod cost_model;
 mod cut;
 mod memory;
+mod prices;
 mod storing;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use ranvier_wiring as wiring;
 
 pub use self::cost_model::{CostModel, LinearCost, PopulationCost};
 pub use self::memory::{Footprint, footprint};
+pub use self::prices::{PRICES, Prices};
 use crate::delivery::InputSpec;
 use crate::{Config, SynapseMode};
 
@@ -71,7 +73,7 @@ impl EngineLayout {
             let new = || Target {
                 inputs: incoming[population].iter().map(|&index| InputSpec::new(network, index)).collect(),
                 first_neuron: network.populations[population].neurons.start,
-                neuron_ns: cost::neuron_ns(&network.populations[population]),
+                neuron_ns: PRICES.update_ns(&network.populations[population]),
             };
             self.targets.entry(population).or_insert_with(|| known.remove(&population).unwrap_or_else(new));
         }
@@ -119,21 +121,21 @@ impl EngineLayout {
         let input_ns = |spec: &InputSpec| {
             let targets = spec.targets_in(neurons);
             let spikes = spec.spikes(&self.spikes_each, targets.len());
-            let stored_ns = cost::stored_ns(spec, spikes, targets.len());
-            cost::INPUT_NS
+            let stored_ns = PRICES.stored_ns(spec, spikes, targets.len());
+            PRICES.input_ns
                 + match self.config.synapses {
                     _ if targets.is_empty() => return 0.0,
                     _ if spec.is_ordered => stored_ns,
                     SynapseMode::Stored => stored_ns,
-                    SynapseMode::Drawn => cost::drawn_ns(spec, spikes, &targets),
-                    SynapseMode::Auto => cost::drawn_ns(spec, spikes, &targets).min(
+                    SynapseMode::Drawn => PRICES.drawn_ns(spec, spikes, &targets),
+                    SynapseMode::Auto => PRICES.drawn_ns(spec, spikes, &targets).min(
                         stored_ns
-                            + self.storing_factor * cost::storing_ns(spec, &targets)
+                            + self.storing_factor * PRICES.storing_ns(spec, &targets)
                                 / f64::from(self.config.steps_left),
                     ),
                 }
         };
-        cost::BLOCK_NS + neuron_ns * neurons.len() as f64 + inputs.iter().map(input_ns).sum::<f64>()
+        PRICES.block_ns + neuron_ns * neurons.len() as f64 + inputs.iter().map(input_ns).sum::<f64>()
     }
 
     /// The populations that feed the engine's neurons, each with the fewest steps from one of its spikes to a step that

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ranvier_model::{Degree, Network, Step};
 
-use super::{BlockLayout, EngineLayout, cost, memory};
+use super::{BlockLayout, EngineLayout, PRICES, memory};
 use crate::delivery::{InputKind, InputSpec};
 
 /// The rest of the memory is left for bursts and for windows on their way to the store.
@@ -48,10 +48,10 @@ impl EngineLayout {
                 }
                 let spikes = spec.spikes(&self.spikes_each, targets.len());
                 // Where storing is dearer than its estimate, so is each wait for the memory that it fills.
-                let margin_ns = spikes * cost::MISS_NS * (self.storing_factor - 1.0).min(1.0);
-                let stored_ns = cost::stored_ns(spec, spikes, targets.len()) + margin_ns;
-                let gain_ns = cost::drawn_ns(spec, spikes, &targets) - stored_ns;
-                let storing_ns = self.storing_factor * cost::storing_ns(spec, &targets);
+                let margin_ns = spikes * PRICES.miss_ns * (self.storing_factor - 1.0).min(1.0);
+                let stored_ns = PRICES.stored_ns(spec, spikes, targets.len()) + margin_ns;
+                let gain_ns = PRICES.drawn_ns(spec, spikes, &targets) - stored_ns;
+                let storing_ns = self.storing_factor * PRICES.storing_ns(spec, &targets);
                 let saved_ns = gain_ns * f64::from(steps) - storing_ns;
                 if saved_ns > 0.0 {
                     let bytes = memory::stored_bytes(network, spec, targets.len());
@@ -86,7 +86,7 @@ impl EngineLayout {
             self.inputs_onto(block).filter(|(spec, _, is_stored)| spec.bands(*is_stored).rest().is_some());
         let refilling_ns = |(spec, targets, _): (&InputSpec, Range<u32>, bool)| {
             let spikes = spec.spikes(&self.spikes_each, targets.len());
-            f64::from(spec.reach) * cost::drawn_ns(spec, spikes, &targets)
+            f64::from(spec.reach) * PRICES.drawn_ns(spec, spikes, &targets)
         };
         buffered.map(refilling_ns).sum()
     }

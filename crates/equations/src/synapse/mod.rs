@@ -95,14 +95,14 @@ pub struct CompiledSynapse {
 }
 
 impl CompiledSynapse {
-    /// About how many times as long a spike of the source takes as under a built-in rule, if the target fires as often.
+    /// What a spike of the source has to load, compute and store, in about the work of a built-in rule, if the target fires as often.
     pub fn relative_cost(&self) -> f64 {
         /// Nothing tells how often a condition on a target will hold.
         const EVENTS_A_SPIKE: f64 = 4.0;
         let cost =
             |routine: &Routine| 0.08 * routine.slots.len() as f64 + routine.only_program().cost() / 150.0;
         let events = if self.post_event.is_some() { EVENTS_A_SPIKE } else { 1.0 };
-        0.8 + cost(&self.on_pre) + events * self.on_post.as_ref().map_or(0.0, cost)
+        cost(&self.on_pre) + events * self.on_post.as_ref().map_or(0.0, cost)
     }
 }
 

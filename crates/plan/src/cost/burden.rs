@@ -10,11 +10,11 @@ use crate::Machine;
 use crate::graph::PopulationGraph;
 
 /// The rate at which a machine of a cluster writes to an ordinary store or reads from it...
-const NETWORK_BYTES_PER_S: f64 = 2.5e8;
+const NETWORK_BYTES_PER_S: f64 = 4e8;
 /// ...and the rate of that store for all machines together, or of one machine's own disk.
 const STORE_BYTES_PER_S: f64 = 1.5e9;
 /// Neurons are dear to move if building them all and sending their synapses' state takes longer than this.
-const DEAR_S: f64 = 1.0;
+const DEAR_S: f64 = 0.7;
 
 /// Of some neurons, with the synapses onto them.
 #[derive(Clone, Copy, Debug, Default)]

@@ -42,12 +42,17 @@ impl RunForecaster<'_> {
                 self.layout(self.held.iter().cloned().chain(dealt).collect())
             })
         });
-        let score = |layout: &Layout| {
-            let new = self.new_in(layout);
-            let step_s = greatest(mean.machines_s(&mean.segments_s(new.iter().cloned())).into_iter());
-            self.building_s(&self.burdens_by_rank(&new)) + steps_behind * step_s + self.run_s(layout)
-        };
+        let score =
+            |layout: &Layout| self.catching_up_s(&self.new_in(layout), steps_behind) + self.run_s(layout);
         self.least(layouts.collect(), score, options, memory)
+    }
+
+    /// How long heirs take for so many `steps` of the segments that they have `inherited`, and to build those again in their
+    /// own engines.
+    pub(super) fn catching_up_s(&self, inherited: &[Segment], steps: f64) -> f64 {
+        let step_s =
+            greatest(self.mean.machines_s(&self.mean.segments_s(inherited.iter().cloned())).into_iter());
+        self.building_s(&self.burdens_by_rank(inherited)) + steps * step_s
     }
 
     /// Gives each rank of the `heirs` a stretch of the `spans`, in proportion to its power.

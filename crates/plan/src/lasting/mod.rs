@@ -6,24 +6,20 @@ mod dealing;
 mod layers;
 mod pools;
 mod ties;
+mod times;
 
 use std::iter::zip;
 use std::ops::Range;
 
-use ranvier_model::{Network, Step};
-use serde::Serialize;
-
 use self::ties::{Noise, Ties};
+pub use self::times::RunTimes;
 use crate::cost::{Burden, Burdens, sending_s, transfer_s};
 use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
-use crate::phases::{Phase, Phases};
+use crate::phases::Phase;
 use crate::placement::{Group, Layout, Segment};
 use crate::search::Moving;
 use crate::{Costs, Machine, Memory, Options, Placement, Plan};
-
-/// It takes about so long until the others go on without a lost machine.
-const DETECTION_S: f64 = 2.0;
 
 /// A machine with more than this many times its share of the state holds up every save, load and recovery, by more than any
 /// forecast of a store can tell.
@@ -33,19 +29,6 @@ const MOST_UNEVENNESS: f64 = 1.3;
 const LOST_MACHINE: [f64; 2] = [0.25, 0.05];
 /// By about this share the work of a pool differs from what the theory of rates says. The worst of them sets the pace.
 const WRONG_RATES: f64 = 0.05;
-
-/// How long the parts of a run are expected to take.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct RunTimes {
-    /// Building the synapses that are always stored.
-    pub building_s: f64,
-    /// All steps.
-    pub stepping_s: f64,
-    /// Saving all state once, or loading it, with an ordinary store.
-    pub saving_s: f64,
-    /// The share of all work that the largest machine has, over that of the others. `None` if there is no other.
-    lost_share: Option<f64>,
-}
 
 /// The costs in each phase of the rest of a run.
 pub(crate) struct Outlook {
@@ -66,30 +49,6 @@ pub(crate) struct RunForecaster<'a> {
     noise: Noise,
     /// What the ranks own now, in order.
     held: &'a [Segment],
-}
-
-impl RunTimes {
-    /// What the loss of the largest machine costs, if the run has computed for `uncommitted_s` since its last commit. The
-    /// others build its neurons twice, load them and compute them again. A machine that was alone does all that by itself.
-    pub fn recovery_s(&self, uncommitted_s: f64) -> f64 {
-        let again_s = self.building_s + self.saving_s + uncommitted_s;
-        self.lost_share.map_or(again_s, |share| DETECTION_S + share * (self.building_s + again_s))
-    }
-}
-
-impl Plan {
-    /// What to expect of a run of so many `steps` that begins with this plan, if computing takes `work_factor` times the
-    /// engine's estimate.
-    pub fn times(&self, network: &Network, steps: Step, work_factor: f64) -> RunTimes {
-        let graph = PopulationGraph::new(network);
-        let phases = match Burdens::new(&graph).are_dear(&graph, &self.machines) {
-            true => Phases::new(network).outlook(0..steps, None),
-            // Other plans will follow the rates.
-            false => vec![Phase { steps: steps.into(), rates_hz: self.rates_hz().to_vec() }],
-        };
-        let outlook = Outlook::new(&Costs { work_factor, ..self.costs.clone() }, phases);
-        outlook.forecaster(&graph, &self.layout.groups, &self.machines, &[]).times(&self.layout)
-    }
 }
 
 impl Outlook {
@@ -182,18 +141,11 @@ impl RunForecaster<'_> {
     }
 
     pub fn times(&self, layout: &Layout) -> RunTimes {
-        let segments = Vec::from_iter(layout.segments());
-        let (mean, ranks) = (&self.mean, self.burdens_by_rank(&segments));
-        let works =
-            zip(0.., mean.machines_s(&mean.ranks_s(layout))).map(|(at, time_s)| time_s * mean.power(at));
-        let (works, others) = (Vec::from_iter(works), mean.machines.len() - 1);
-        let working = layout.working_machine_count(mean.machines);
-        let largest = greatest(works.iter().copied()) / works.iter().sum::<f64>().max(f64::MIN_POSITIVE);
+        let ranks = self.burdens_by_rank(&Vec::from_iter(layout.segments()));
         RunTimes {
             building_s: self.building_s(&ranks),
             stepping_s: self.stepping_s(layout),
             saving_s: transfer_s(&self.by_machine(&ranks)),
-            lost_share: (others > 0).then(|| largest * working as f64 / others as f64),
         }
     }
 
@@ -220,7 +172,7 @@ impl RunForecaster<'_> {
         Self { noise: ties.noise_of(&machines_s, now.step_s(&present.layout)), ..self }
     }
 
-    /// From now to the last commit. A cluster is taken to lose one machine.
+    /// From now to the last commit.
     pub fn run_s(&self, layout: &Layout) -> f64 {
         let (times, all) = (self.times(layout), self.burdens_by_rank(&Vec::from_iter(layout.segments())));
         self.taking_up_s(&self.new_in(layout))
@@ -228,7 +180,6 @@ impl RunForecaster<'_> {
             // Nobody knows yet whether the store or the largest machine will be the limit.
             + times.saving_s
             + sending_s(&self.by_machine(&all))
-            + times.lost_share.map_or(0.0, |_| times.recovery_s(times.saving_s.min(times.stepping_s)))
     }
 
     /// The share of the steps that surprises are expected to cost, because each pool has to bear its own.

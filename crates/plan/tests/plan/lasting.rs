@@ -58,6 +58,46 @@ fn a_network_that_learns_is_even_in_time_and_memory_wherever_its_hot_spot_is_and
 }
 
 #[test]
+fn on_a_slow_network_only_a_few_machines_share_each_area() {
+    for (seed, areas) in [(2, 13), (3, 20), (4, 16)] {
+        let network = learning_network(seed, areas, 4);
+        let mut tied = world(&network, 32);
+        let mut pooled = world(&network, 32);
+        (tied.round_trip_s, pooled.round_trip_s) = (12e-3, 12e-3);
+        pooled.change_members(&[None; 32]);
+        let widest = pooled.homes().iter().map(|homes| homes.len()).max().unwrap();
+        let [tied_s, pooled_s] = [&mut tied, &mut pooled].map(|world| {
+            let step_s = |phase: u32| {
+                world.step = 20_000 * phase;
+                world.step_s()
+            };
+            (0..5).map(step_s).sum::<f64>()
+        });
+        let figures = (widest, unevenness(&network, &pooled.plan), pooled_s / tied_s);
+        assert!(figures.0 <= 16 && figures.1 < 1.35 && figures.2 < 1.05, "{figures:?} with {areas} areas");
+    }
+}
+
+#[test]
+fn a_newcomer_gets_a_share_and_little_else_moves() {
+    let network = learning_network(2, 13, 4);
+    for count in [4, 8] {
+        let mut world = world(&network, count);
+        world.run(10.0);
+        let moved = world.change_members(&Vec::from_iter((0..count).map(Some).chain([None])));
+        assert!(working(&world.plan) == count + 1 && moved < 1.5 / count as f64, "{moved} on {count}");
+    }
+}
+
+#[test]
+fn a_loss_costs_more_the_longer_ago_the_last_commit_was_and_less_among_more_machines() {
+    let network = learning_network(2, 13, 4);
+    let loss_s = |count, behind| world(&network, count).plan.loss_s(&network, 50_000..100_000, behind, 1.0);
+    assert!(loss_s(16, 1000) < loss_s(4, 1000) && loss_s(4, 1000) < loss_s(4, 40_000));
+    assert_eq!(loss_s(1, 1000), None);
+}
+
+#[test]
 fn it_stays_even_after_losses() {
     let network = learning_network(2, 13, 4);
     let mut world = world(&network, 16);

@@ -16,7 +16,9 @@ use serde::Serialize;
 use self::calibration::measure_work_factor;
 use self::dry_run::DryRunTask;
 pub use self::dry_run::{DRY_RUN_COMMAND, DryRun, serve_dry_run};
-use crate::resources::{LayoutRequest, Need, Resources, end_step, window_for_state};
+use crate::resources::{
+    LayoutRequest, Need, Resources, cost_of_saving_s, end_step, s3_bytes_per_s, window_for_state,
+};
 use crate::results::mib;
 use crate::{Error, host};
 
@@ -27,6 +29,8 @@ pub struct RunEstimate {
     plan: Plan,
     steps: Step,
     window: WindowLength,
+    /// `None` for an ordinary file system.
+    store_bytes_per_s: Option<f64>,
     kept_states: usize,
 }
 
@@ -65,15 +69,18 @@ pub struct Forecast {
     pub kept_states_mib: f64,
     /// Roughly how long the slowest rank takes to build the synapses that are always stored.
     pub build_s: f64,
-    /// Roughly how long an ordinary store takes for all the state.
+    /// Roughly how long the store takes for all the state.
     pub saving_s: f64,
     /// Roughly how long it is from the launch to the last commit.
     pub run_s: f64,
-    /// Roughly how much longer the run takes if its largest machine is lost at an average moment. A run on one machine
-    /// has to be launched again for that.
+    /// Roughly how much longer the run takes if its busiest machine is lost for good halfway through. A run on one
+    /// machine has to be launched again for that.
     pub recovery_s: f64,
-    /// The memory of the largest rank.
+    /// The most memory that the largest rank may take.
     pub memory_per_rank_mib: f64,
+    /// What that rank is likely to take. It is less if the run is forecast to save only at its end, which needs no copy
+    /// of the state.
+    pub likely_memory_per_rank_mib: f64,
     /// The mean memory of a rank.
     pub mean_memory_per_rank_mib: f64,
     /// The rank that needs the most.
@@ -89,8 +96,8 @@ pub struct Forecast {
     pub messages_per_step: f64,
     /// The computing time of the busiest rank, divided by the mean.
     pub busiest_over_mean: f64,
-    /// A rough wall time for each simulated second, on cores like this machine's. Only the times and the window vary
-    /// from one call to the next.
+    /// A rough wall time for each simulated second, on cores like this machine's. Only the times and what follows
+    /// from them vary from one call to the next.
     pub wall_s_per_bio_s: f64,
 }
 
@@ -108,12 +115,18 @@ impl RunEstimate {
         let resources =
             Resources::new(&network, layout, window.steps.unwrap_or(Step::MAX).min(steps), steps)?;
         let plan = resources.first_plan(&network, layout, round_trip_ms);
-        Ok(Self { network, resources, plan, steps, window, kept_states: 0 })
+        Ok(Self { network, resources, plan, steps, window, store_bytes_per_s: None, kept_states: 0 })
     }
 
     /// The same for a run that keeps its state at these steps.
     pub fn keeping(self, keep: &KeepSchedule) -> Self {
         Self { kept_states: keep.within(0..self.steps).count(), ..self }
+    }
+
+    /// The same for a store that `is_on_s3`, or that is known to take so many `bytes_per_s` from all machines together.
+    pub fn saving_to(self, is_on_s3: bool, bytes_per_s: Option<u64>) -> Self {
+        let usual = is_on_s3.then(|| s3_bytes_per_s(self.plan.machines().len() as u32));
+        Self { store_bytes_per_s: bytes_per_s.map(|rate| rate.max(1) as f64).or(usual), ..self }
     }
 
     /// Whether the run would have enough memory.
@@ -128,7 +141,7 @@ impl RunEstimate {
 
     /// Estimates the needs of all ranks, and times this machine's cores for a tenth of a second.
     pub fn forecast(&self) -> Result<Forecast, Error> {
-        let Self { network, resources, plan, steps, window, kept_states } = self;
+        let Self { network, resources, plan, steps, window, store_bytes_per_s, kept_states } = self;
         let summary = plan.summary(network);
         let needs = resources.needs(network, plan, *steps);
         let (largest_rank, largest) = (0..).zip(&needs).max_by_key(|(_, need)| need.expected_bytes).unzip();
@@ -143,13 +156,35 @@ impl RunEstimate {
             measure_work_factor(resources.machine.ranks.saturating_mul(resources.machine.threads))?;
         let times = plan.times(network, *steps, work_factor);
         let step_s = times.stepping_s / f64::from(*steps);
-        let window_steps =
-            window_for_state(*window, network, &resources.machine, plan.machines().len() as u32, false)
-                .expected_steps(step_s.recip(), Duration::from_secs_f64(times.saving_s))
-                .min(*steps);
-        let uncommitted_s =
-            (step_s * f64::from(window_steps) / 2.0 + times.saving_s).min(times.stepping_s / 2.0);
         let state_mib = total(|need| mib(need.state_bytes));
+        let saving_s =
+            store_bytes_per_s.map_or(times.saving_s, |rate| total(|need| need.state_bytes as f64) / rate);
+        let window = window_for_state(
+            *window,
+            network,
+            &resources.machine,
+            plan.machines().len() as u32,
+            *store_bytes_per_s,
+        );
+        let window_steps =
+            window.expected_steps(step_s.recip(), Duration::from_secs_f64(saving_s)).min(*steps);
+        // The clock ends no window unless about as long again is left.
+        let last_window = if window.steps == Some(window_steps) { 1 } else { window_steps };
+        let earlier_saves =
+            f64::from((steps - last_window) / window_steps).max(kept_states.saturating_sub(1) as f64);
+        // Ranks stand still for the part of their state that they have no room to copy.
+        let uncopied = total(|need| need.state_bytes.saturating_sub(need.snapshot_bytes) as f64)
+            / total(|need| need.state_bytes as f64).max(1.0);
+        let machine_bytes = total(|need| need.state_bytes as f64) / summary.working_machines.max(1) as f64;
+        let save_cost_s = cost_of_saving_s(&resources.machine, machine_bytes).max(uncopied * saving_s);
+        let until_last_save_s =
+            (times.stepping_s + earlier_saves * save_cost_s).max(earlier_saves * saving_s);
+
+        let halfway = steps / 2;
+        let usually_behind = (window_steps / 2).saturating_add((saving_s / step_s) as Step);
+        let behind = if earlier_saves > 0.0 { usually_behind.min(halfway) } else { halfway };
+        let relaunch_s =
+            times.building_s + step_s * f64::from(behind) + if behind < halfway { saving_s } else { 0.0 };
         Ok(Forecast {
             neurons: network.neuron_count(),
             synapses: synapses.round() as u64,
@@ -171,11 +206,13 @@ impl RunEstimate {
             kept_states: *kept_states,
             kept_states_mib: state_mib * *kept_states as f64,
             build_s: times.building_s,
-            saving_s: times.saving_s,
-            run_s: times.building_s
-                + (times.stepping_s + times.saving_s).max(times.saving_s * *kept_states as f64),
-            recovery_s: times.recovery_s(uncommitted_s),
+            saving_s,
+            run_s: times.building_s + until_last_save_s + saving_s,
+            recovery_s: plan.loss_s(network, halfway..*steps, behind, work_factor).unwrap_or(relaunch_s),
             memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
+            likely_memory_per_rank_mib: largest.map_or(0.0, |need| {
+                mib(need.expected_bytes - if earlier_saves > 0.0 { 0 } else { need.copy_bytes })
+            }),
             mean_memory_per_rank_mib: needs.iter().map(|need| mib(need.expected_bytes)).sum::<f64>()
                 / needs.len() as f64,
             largest_rank: largest_rank.unwrap_or(0),

@@ -37,7 +37,7 @@ use crate::host::address;
 use crate::local_ranks::MpiNode;
 use crate::resources::{
     HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes, parts_in_flight,
-    window_for_state,
+    s3_bytes_per_s, window_for_state,
 };
 
 /// How often a store that is away is asked again.
@@ -99,7 +99,7 @@ impl Launch {
             &network,
             &resources.machine,
             self.layout.machines,
-            !store.is_directory(),
+            (!store.is_directory()).then(|| s3_bytes_per_s(self.layout.machines)),
         );
         settings.part_bytes = part_bytes(&resources.machine);
         settings.parts_in_flight = parts_in_flight(&resources.machine, self.layout.machines);

@@ -53,21 +53,34 @@ const SAVING_DELAY_S: f64 = 0.1e-9;
 /// Until it is measured, S3 is taken to give each machine the first rate, and a few machines the second together.
 const S3_BYTES_PER_S: [f64; 2] = [5e7, 4e8];
 
-/// Lengthens a `window` by what a save will cost, if so many `machines` like this one share the state.
+/// Lengthens a `window` by what a save will cost, if so many `machines` like this one share the state. A store has no
+/// rate here if it is about as quick as a disk.
 pub fn window_for_state(
     window: WindowLength,
     network: &Network,
     machine: &Machine,
     machines: u32,
-    is_on_s3: bool,
+    store_bytes_per_s: Option<f64>,
 ) -> WindowLength {
     let silent = vec![0.0; network.populations.len()];
     let bytes = StateSizes::of(network, &silent, &silent)
         .bytes(network, slice::from_ref(&(0..network.neuron_count())));
-    let byte_s = SAVING_DELAY_S + SAVING_CORE_S / f64::from(machine.cores.max(1));
-    let window = window.with_saves_that_cost(Duration::from_secs_f64(byte_s * bytes / f64::from(machines)));
-    let bytes_per_s = (S3_BYTES_PER_S[0] * f64::from(machines)).max(S3_BYTES_PER_S[1]);
-    if is_on_s3 { window.with_saves_that_take(Duration::from_secs_f64(bytes / bytes_per_s)) } else { window }
+    let window = window.with_saves_that_cost(Duration::from_secs_f64(cost_of_saving_s(
+        machine,
+        bytes / f64::from(machines),
+    )));
+    let saving_s = store_bytes_per_s.map_or(0.0, |rate| bytes / rate);
+    window.with_saves_that_take(Duration::from_secs_f64(saving_s))
+}
+
+/// What the steps of a `machine` lose while it saves so many `bytes` beside them.
+pub fn cost_of_saving_s(machine: &Machine, bytes: f64) -> f64 {
+    bytes * (SAVING_DELAY_S + SAVING_CORE_S / f64::from(machine.cores.max(1)))
+}
+
+/// The rate to expect of S3 for so many `machines` together.
+pub fn s3_bytes_per_s(machines: u32) -> f64 {
+    (S3_BYTES_PER_S[0] * f64::from(machines)).max(S3_BYTES_PER_S[1])
 }
 
 /// The size of a machine's files.

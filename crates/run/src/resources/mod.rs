@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
 pub use self::buffers::{
-    kept_state_bytes, part_bytes, parts_in_flight, piece_bytes, sample_bytes_a_step, streamed_bytes,
-    window_for_state,
+    cost_of_saving_s, kept_state_bytes, part_bytes, parts_in_flight, piece_bytes, s3_bytes_per_s,
+    sample_bytes_a_step, streamed_bytes, window_for_state,
 };
 use self::description::DescriptionMemory;
 pub use self::handover::HandoverEstimate;
@@ -98,6 +98,8 @@ pub struct Need {
     pub machine_bytes: u64,
     /// How much of its state it copies at once for saving. It stands still while any more is on its way.
     pub snapshot_bytes: u64,
+    /// The part of `expected_bytes` that it takes only if it saves before the run's end.
+    pub copy_bytes: u64,
     /// What it saves with each window.
     pub state_bytes: u64,
     /// The synapses onto its neurons.
@@ -206,6 +208,7 @@ impl Resources {
             // A state is often a little larger than foretold, and its last bytes must not have to wait for the store.
             snapshot_bytes: (output.snapshot_bytes.saturating_add(output.snapshot_bytes / 8))
                 .min(spare_bytes / 2),
+            copy_bytes: snapshot_bytes - streamed_bytes(snapshot_bytes as usize) as u64,
             state_bytes: output.saved_bytes,
             synapses: engine.synapses,
             stored_synapses: engine.synapses * stored_share,

@@ -1,0 +1,130 @@
+"""Fit the engine's prices to the times of many networks on this machine.
+
+    python -m tools.benchmarks.prices [--write] [--networks 48] [--first 1] [--jobs N]
+
+Each core times a piece of one network after another, so use a quiet machine. Every fourth network is held
+out of the fit, and the errors that are printed are theirs. `--write` puts the result into the engine's source.
+"""
+
+import argparse
+import json
+import math
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from statistics import median
+from typing import Any
+
+ROOT = Path(__file__).parents[2]
+SOURCE = ROOT / "crates/engine/src/layout/prices.rs"
+PRICE = re.compile(r"(\w+_ns): ([\d.]+),")
+# In the fit, each old price weighs as much as this many networks.
+INERTIA = 0.05
+RULES_WITH_EQUATIONS = ["stdp_nn_symm_synapse", "stdp_nn_pre_centered_synapse", "stdp_dopamine_synapse"]
+
+Prices = dict[str, float]
+
+
+@dataclass
+class Time:
+    """A measured time, with how often its estimate counts each price."""
+
+    kind: str
+    is_held_out: bool
+    ns: float
+    counts: Prices
+
+    def estimate_ns(self, prices: Prices) -> float:
+        return sum(count * prices[name] for name, count in self.counts.items())
+
+
+def model(kind: str, seed: int) -> dict[str, Any]:
+    options = [] if kind in ("stored", "drawn") else ["--learning"]
+    family = [sys.executable, str(ROOT / "examples/family.py"), str(seed), *options]
+    # In a larger network a source has fewer synapses in the piece.
+    network: dict[str, Any] = json.loads(
+        subprocess.check_output([*family, f"--neurons={300_000 * (1, 3, 12)[seed % 3]}"])
+    )
+    if kind == "equations":
+        rule = RULES_WITH_EQUATIONS[seed // 3 % len(RULES_WITH_EQUATIONS)]
+        network["populations"].append(
+            {"name": "dopamine", "size": 1, "model": "poisson_source", "params": {"rate": 2}}
+        )
+        for projection in (it for it in network["projections"] if "synapse_model" in it):
+            projection |= {"synapse_model": rule, "params": {"Wmax": 1e4, "lambda": 1e-9}}
+            if "dopamine" in rule:
+                projection |= {
+                    "modulator": "dopamine",
+                    "params": {"Wmax": 1e4, "A_plus": 1e-9, "A_minus": 1e-9},
+                }
+    return network
+
+
+def measure(kind: str, seed: int) -> list[Time]:
+    with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
+        json.dump(model(kind, seed), file)
+        file.flush()
+        command = [
+            ROOT / "target/release/examples/price_counts",
+            file.name,
+            "stored" if kind == "stored" else "drawn",
+        ]
+        step, building = json.loads(subprocess.check_output(list(map(str, command))))
+    times = [Time(kind, seed % 4 == 0, **step)]
+    return times + [Time("building", seed % 4 == 0, **building)] * (kind == "plastic")
+
+
+def fit(times: list[Time], old: Prices) -> Prices:
+    """Least squares of the logarithms, one price at a time. A network that is far off counts less."""
+    prices = dict(old)
+    for name in [*old] * 300:
+        slope, curvature = INERTIA * math.log(old[name] / prices[name]), INERTIA
+        for time in (it for it in times if it.counts[name]):
+            estimate_ns = time.estimate_ns(prices)
+            share, error = time.counts[name] * prices[name] / estimate_ns, math.log(time.ns / estimate_ns)
+            weight = 1 / math.hypot(1, error / 0.2)
+            slope, curvature = slope + weight * share * error, curvature + weight * share**2
+        prices[name] *= math.exp(max(-0.3, min(0.3, slope / curvature)))
+    return {name: float(f"{price:.2g}") for name, price in prices.items()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--write", action="store_true")
+    parser.add_argument("--networks", type=int, default=48, help="of each kind; half as many with equations")
+    parser.add_argument("--first", type=int, default=1, help="the first seed")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    arguments = parser.parse_args()
+    subprocess.run(
+        ["cargo", "build", "--quiet", "--release", "--example", "price_counts"], cwd=ROOT, check=True
+    )
+    cases = [
+        (kind, arguments.first + nth)
+        for nth in range(arguments.networks)
+        for kind in ("equations", "plastic", "stored", "drawn")[nth >= arguments.networks / 2 :]
+    ]
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        times = [time for some in pool.map(lambda case: measure(*case), cases) for time in some]
+
+    old = {name: float(price) for name, price in PRICE.findall(SOURCE.read_text())}
+    new = fit([it for it in times if not it.is_held_out], old)
+    print(*(f"{name} {old[name]} -> {new[name]}" for name in old), sep="\n")
+    print("estimate over time: least, median and greatest")
+    held_out = defaultdict(list)
+    for time in (it for it in times if it.is_held_out):
+        held_out[time.kind].append(time)
+    for kind, own in held_out.items():
+        ratios = [[it.estimate_ns(prices) / it.ns for it in own] for prices in (old, new)]
+        print(f"{kind}:", " -> ".join(f"{min(it):.2f} {median(it):.2f} {max(it):.2f}" for it in ratios))
+    if arguments.write:
+        SOURCE.write_text(PRICE.sub(lambda match: f"{match[1]}: {new[match[1]]},", SOURCE.read_text()))
+
+
+if __name__ == "__main__":
+    main()
