@@ -159,6 +159,7 @@ pub struct Assignment {
 
 /// Where the ranks of an epoch get their state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "it lies in an assignment, which is boxed")]
 pub enum Origin {
     /// The run is at time 0.
     Model,

@@ -1,5 +1,9 @@
 //! The windows that have run under the present plan, and how other plans would have done in them.
 
+use std::ops::Range;
+
+use ranvier_model::Step;
+
 use super::backoff::Cause;
 use super::evidence::Observation;
 use super::profile::{StepProfile, ratio};
@@ -100,6 +104,16 @@ impl PlanHistory {
     /// How many it has of the present conditions.
     pub fn windows(&self) -> usize {
         self.windows.len()
+    }
+
+    /// The steps of those.
+    pub fn steps(&self) -> Range<Step> {
+        self.windows[0].steps.start..self.windows[self.windows.len() - 1].steps.end
+    }
+
+    /// No move would repay what challengers have saved so far.
+    pub fn forget_lead(&mut self) {
+        self.lead_s = 0.0;
     }
 
     fn typical(&self) -> StepProfile {

@@ -44,8 +44,11 @@ const WINDOWS_OF_NOTICE: Step = 3;
 
 /// After a loss, neurons that are cheap to move get a better plan within about so many seconds of catching up.
 const SETTLING_S: f64 = 5.0;
-/// A lasting plan is dear to correct if a machine turns out slow or an area hot. So it is made for this many times the work.
+/// A lasting plan is dear to correct if a machine turns out slow or an area hot. So until it is measured, it is made for
+/// this many times the work.
 const CAUTION: f64 = 1.5;
+/// Its challenger must have saved this many times what that of another plan must.
+const PATIENCE: f64 = 2.5;
 /// No plan is made for more steps than this, even if the run has no end.
 const LONGEST_OUTLOOK: Step = 10_000_000;
 
@@ -168,8 +171,9 @@ impl<'a> Balancer<'a> {
             let steps = f64::from(left).min(3.0 * f64::from(behind) + settling);
             vec![Phase { steps, rates_hz: last.rates_hz().to_vec() }]
         };
-        let outlook = Outlook::new(&last.costs, phases);
-        let forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
+        let outlook = Outlook::new(&cautious(&last.costs), phases);
+        let mut forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
+        forecaster.is_uncommitted = behind.saturating_add(left) == self.rest.end;
         let plan = forecaster.plan_after_loss(behind.into(), &self.options, memory)?;
         Some(plan.leaving(last.vacancies_among(members)))
     }
@@ -192,8 +196,7 @@ impl<'a> Balancer<'a> {
                 memory,
             );
         }
-        let cautious = Costs { work_factor: CAUTION * costs.work_factor, ..costs.clone() };
-        let outlook = Outlook::new(&cautious, self.phases.outlook(self.rest.clone(), None));
+        let outlook = Outlook::new(&cautious(costs), self.phases.outlook(self.rest.clone(), None));
         let mut plan =
             outlook.forecaster(&self.graph, groups, machines, held).best_plan(&self.options, memory);
         plan.costs.work_factor = costs.work_factor;
@@ -230,16 +233,36 @@ impl<'a> Balancer<'a> {
         }
         self.now_s += window.wall_s;
         self.rest = window.steps.end..until.min(window.steps.end.saturating_add(LONGEST_OUTLOOK));
-        let saved_s = history.challenger.take().map_or(0.0, |challenger| {
+        let saved_s = history.challenger.as_ref().map_or(0.0, |challenger| {
             let present = history.calibrated(&self.graph, &profile);
-            self.saving_s(&present, &challenger, &window.steps)
+            self.saving_s(&present, challenger, &window.steps)
         });
         let present = history.push(&self.graph, profile, saved_s);
+        let proposal = if self.must_last(&plan.machines) {
+            self.propose_lasting(&mut history, window, memory)
+        } else {
+            self.propose(&mut history, &present, window, until, memory)
+        };
+        history.proposals.extend(proposal.iter().map(|it| it.plan.layout.clone()));
+        history.proposals.truncate(2 * WINDOWS_OF_NOTICE as usize);
+        self.history = Some(history);
+        proposal
+    }
+
+    /// Finds the next challenger, and any plan to change to, where neurons are cheap to move.
+    fn propose(
+        &self,
+        history: &mut PlanHistory,
+        present: &Plan,
+        window: &Measured,
+        until: Step,
+        memory: &dyn Memory,
+    ) -> Option<ProposedPlan> {
         let moving = Moving::after(history.windows());
-        history.challenger = Some(self.refined(&present, moving, &Unlimited).layout);
+        history.challenger = Some(self.refined(present, moving, &Unlimited).layout);
 
         let (now, length, cause) = (window.steps.end, window.steps.len() as Step, history.cause());
-        let repaying = |steps, moving| self.repaying(&present, window, steps, moving, memory);
+        let repaying = |steps, moving| self.repaying(present, window, steps, moving, memory);
         let mut phases = self.phases.coming(now..until, length);
         let is_near = |phase: &Range<Step>| (phase.start - now) / length < WINDOWS_OF_NOTICE;
         let announced =
@@ -255,11 +278,31 @@ impl<'a> Balancer<'a> {
             None
         };
         history.proposed = history.proposed.or(proposal.is_some().then_some(cause));
-        let proposal = proposal.or(announced);
-        history.proposals.extend(proposal.iter().map(|it| it.plan.layout.clone()));
-        history.proposals.truncate(2 * WINDOWS_OF_NOTICE as usize);
-        self.history = Some(history);
-        proposal
+        proposal.or(announced)
+    }
+
+    /// The same where they are dear. A spell of slowness must not pay for such a move, so one challenger stands for as
+    /// long as it is ahead, and has to save much. Announced changes need no move, since the plan was made for them.
+    fn propose_lasting(
+        &self,
+        history: &mut PlanHistory,
+        window: &Measured,
+        memory: &dyn Memory,
+    ) -> Option<ProposedPlan> {
+        let is_due =
+            history.has_lost(PATIENCE * self.backoff.threshold_s(Cause::Times, self.now_s, window.move_s));
+        if history.windows() < 2 || history.has_lost(f64::MIN_POSITIVE) && !is_due {
+            return None;
+        }
+        let best =
+            self.repaying_by_the_end(&history.learnt(&self.graph), &history.steps(), window.move_s, memory);
+        history.challenger = best.as_ref().map(|plan| plan.layout.clone());
+        if best.is_none() {
+            history.forget_lead();
+        }
+        let plan = best.filter(|_| is_due)?;
+        history.proposed = Some(Cause::Times);
+        Some(ProposedPlan { plan, at: window.steps.end })
     }
 
     /// The best plan for the rates that are expected in some `steps`, if they repay the move.
@@ -271,9 +314,6 @@ impl<'a> Balancer<'a> {
         moving: Moving,
         memory: &dyn Memory,
     ) -> Option<ProposedPlan> {
-        if self.must_last(&present.machines) {
-            return self.repaying_by_the_end(present, window, steps.start, memory);
-        }
         let mut present = present.clone();
         present.costs.rates_hz =
             self.phases.expected_rates_hz(steps.start, &window.steps, present.rates_hz());
@@ -287,15 +327,15 @@ impl<'a> Balancer<'a> {
         Some(ProposedPlan { plan, at: steps.start })
     }
 
-    /// The best plan for all steps from `at` on, if they repay the move.
+    /// The best plan for the rest of the run, if that repays the move. The `present` one has been measured in these `steps`.
     fn repaying_by_the_end(
         &self,
         present: &Plan,
-        window: &Measured,
-        at: Step,
+        steps: &Range<Step>,
+        move_s: f64,
         memory: &dyn Memory,
-    ) -> Option<ProposedPlan> {
-        let phases = self.phases.outlook(at..self.rest.end, Some((&window.steps, present.rates_hz())));
+    ) -> Option<Plan> {
+        let phases = self.phases.outlook(self.rest.clone(), Some((steps, present.rates_hz())));
         let (outlook, held) =
             (Outlook::new(&present.costs, phases), Vec::from_iter(present.layout.segments()));
         let forecaster = outlook
@@ -304,7 +344,8 @@ impl<'a> Balancer<'a> {
         let plan = forecaster.best_plan(&self.options, memory);
         let doubt_s = LEAST_GAIN * forecaster.stepping_s(&present.layout);
         let saving_s = forecaster.run_s(&present.layout) - doubt_s - forecaster.run_s(&plan.layout);
-        (saving_s > REPAYMENT * window.move_s && memory.fits(&plan)).then_some(ProposedPlan { plan, at })
+        let cost_s = (REPAYMENT * move_s).max(forecaster.taking_up_s(&forecaster.new_in(&plan.layout)));
+        (saving_s > cost_s && memory.fits(&plan)).then_some(plan)
     }
 
     fn refined(&self, plan: &Plan, moving: Moving, memory: &dyn Memory) -> Plan {
@@ -318,4 +359,10 @@ impl<'a> Balancer<'a> {
         let gain_s = (1.0 - LEAST_GAIN) * forecaster.step_s(&present.layout) - forecaster.step_s(other);
         gain_s * steps.len() as f64
     }
+}
+
+/// The `costs` that a lasting plan is made for.
+fn cautious(costs: &Costs) -> Costs {
+    let caution = if costs.corrections.is_empty() { CAUTION } else { 1.0 };
+    Costs { work_factor: caution * costs.work_factor, ..costs.clone() }
 }

@@ -33,6 +33,7 @@ pub struct Measured {
 /// The mean step of a window, or the typical step of several.
 #[derive(Clone)]
 pub(super) struct StepProfile {
+    pub steps: Range<Step>,
     pub step_s: f64,
     /// By population.
     pub rates_hz: Vec<f64>,
@@ -69,6 +70,7 @@ impl StepProfile {
         let rates_hz = zip(&window.spikes, &network.populations)
             .map(|(&spikes, it)| 1000.0 * spikes as f64 / it.neurons.len() as f64 / (steps * network.dt_ms));
         Some(Self {
+            steps: window.steps.clone(),
             step_s: window.wall_s / steps,
             rates_hz: rates_hz.collect(),
             // Threads also wait for a core while they wait for their peers, so a sum can exceed the whole.
@@ -90,6 +92,7 @@ impl StepProfile {
             .flat_map(|pair| changes_of_shares(&pair[0].busy_s, &pair[1].busy_s))
             .map(f64::abs);
         Self {
+            steps: profiles[0].steps.start..profiles[profiles.len() - 1].steps.end,
             step_s: midmean(profiles.iter().map(|it| it.step_s)),
             rates_hz: each(|it| &it.rates_hz),
             busy_s: each(|it| &it.busy_s),

@@ -13,6 +13,8 @@ use crate::graph::PopulationGraph;
 const NETWORK_BYTES_PER_S: f64 = 4e8;
 /// ...and the rate of that store for all machines together, or of one machine's own disk.
 const STORE_BYTES_PER_S: f64 = 1.5e9;
+/// When many machines send at once, the slowest link carries about this much in a round trip.
+const BYTES_A_ROUND_TRIP: f64 = 1.5e5;
 /// Neurons are dear to move if building them all and sending their synapses' state takes longer than this.
 const DEAR_S: f64 = 0.7;
 
@@ -65,6 +67,11 @@ pub(crate) fn transfer_s(burdens: &[Burden]) -> f64 {
 /// How long the machine with the most of these `burdens` takes to send or receive its own.
 pub(crate) fn sending_s(burdens: &[Burden]) -> f64 {
     burdens.iter().map(|it| it.state_bytes).fold(0.0, f64::max) / NETWORK_BYTES_PER_S
+}
+
+/// The same for state that travels beside a live run, between machines that are `latency_s` apart.
+pub(crate) fn moving_s(burdens: &[Burden], latency_s: f64) -> f64 {
+    sending_s(burdens) * (NETWORK_BYTES_PER_S * 2.0 * latency_s / BYTES_A_ROUND_TRIP).max(1.0)
 }
 
 impl Add for Burden {

@@ -7,7 +7,7 @@ mod workload;
 use ranvier_model::{Network, NeuronId, stationary_rates_hz};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::burden::{Burden, Burdens, sending_s, transfer_s};
+pub(crate) use self::burden::{Burden, Burdens, moving_s, sending_s, transfer_s};
 pub use self::waiting::MeasuredWaits;
 pub(crate) use self::waiting::{JITTER, LockStep, MeasuredWait};
 pub(crate) use self::workload::{KINDS_OF_WORK, UPDATES, Workload};

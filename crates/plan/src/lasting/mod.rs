@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use self::ties::{Noise, Ties};
 pub use self::times::RunTimes;
-use crate::cost::{Burden, Burdens, sending_s, transfer_s};
+use crate::cost::{Burden, Burdens, moving_s, sending_s, transfer_s};
 use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
 use crate::phases::Phase;
@@ -46,6 +46,8 @@ pub(crate) struct RunForecaster<'a> {
     peak: Forecaster<'a>,
     burdens: Burdens,
     is_dear: bool,
+    /// Whether new neurons begin at step 0, so that they have nothing to load.
+    pub is_uncommitted: bool,
     noise: Noise,
     /// What the ranks own now, in order.
     held: &'a [Segment],
@@ -79,6 +81,7 @@ impl Outlook {
             peak: at(&self.peak),
             is_dear: burdens.are_dear(graph, machines),
             burdens,
+            is_uncommitted: false,
             noise: Noise::usual(&self.mean),
             held,
         }
@@ -190,9 +193,14 @@ impl RunForecaster<'_> {
     }
 
     /// How long it takes until the ranks have built these `new` segments and, in a run that has begun, loaded them.
-    fn taking_up_s(&self, new: &[Segment]) -> f64 {
+    pub fn taking_up_s(&self, new: &[Segment]) -> f64 {
         let ranks = self.burdens_by_rank(new);
-        self.building_s(&ranks) + if self.held.is_empty() { 0.0 } else { sending_s(&self.by_machine(&ranks)) }
+        self.building_s(&ranks)
+            + if self.held.is_empty() || self.is_uncommitted {
+                0.0
+            } else {
+                moving_s(&self.by_machine(&ranks), self.mean.costs.latency_s)
+            }
     }
 
     fn building_s(&self, ranks: &[Burden]) -> f64 {
@@ -217,7 +225,7 @@ impl RunForecaster<'_> {
     }
 
     /// What the ranks have in a `layout` and do not hold now.
-    fn new_in(&self, layout: &Layout) -> Vec<Segment> {
+    pub fn new_in(&self, layout: &Layout) -> Vec<Segment> {
         let unheld = layout.segments().flat_map(|segment| {
             let own = self.held.iter().filter(|it| (it.group, it.rank) == (segment.group, segment.rank));
             gaps(&segment.span, own).into_iter().map(move |span| Segment { span, ..segment })

@@ -6,7 +6,7 @@ use std::ops::Range;
 use ranvier_model::{Network, Step};
 
 use super::Outlook;
-use crate::cost::{Burdens, sending_s};
+use crate::cost::Burdens;
 use crate::graph::PopulationGraph;
 use crate::phases::Phases;
 use crate::{Costs, Options, Plan, Unlimited};
@@ -54,16 +54,14 @@ impl Plan {
         let survivors = zip(self.machines.iter().copied(), (0..).map(Some)).filter(|it| it.1 != Some(lost));
         let (machines, held) = self.carried_over(&Vec::from_iter(survivors));
 
-        let [past, future] = [&past, &future].map(|it| it.forecaster(&graph, groups, &machines, &held));
+        let [past, mut future] = [&past, &future].map(|it| it.forecaster(&graph, groups, &machines, &held));
+        future.is_uncommitted = !has_commit;
         let layout = future.plan_after_loss(behind.into(), &Options::default(), &Unlimited)?.layout;
         let inherited = future.new_in(&layout);
-        let loading_s =
-            if has_commit { sending_s(&past.by_machine(&past.burdens_by_rank(&inherited))) } else { 0.0 };
         let slowdown_s = (future.stepping_s(&layout) - undisturbed.stepping_s(&self.layout)).max(0.0);
         Some(
             DETECTION_S
-                + past.building_s(&past.burdens_by_rank(&inherited))
-                + loading_s
+                + future.taking_up_s(&inherited)
                 + past.catching_up_s(&inherited, behind.into())
                 + slowdown_s,
         )

@@ -79,6 +79,18 @@ fn on_a_slow_network_only_a_few_machines_share_each_area() {
 }
 
 #[test]
+fn it_does_not_move_for_stolen_time_that_wanders_among_the_machines() {
+    let network = learning_network(2, 13, 4);
+    let mut world = world(&network, 32);
+    (world.round_trip_s, world.move_s) = (3e-3, 7.0);
+    world.change_members(&[None; 32]);
+    while world.step < world.until {
+        world.speeds = (0..32).map(|_| 1.0 - 0.6 * world.rng.f64().powi(3)).collect();
+        assert_eq!(world.run(20.0), 0);
+    }
+}
+
+#[test]
 fn a_newcomer_gets_a_share_and_little_else_moves() {
     let network = learning_network(2, 13, 4);
     for count in [4, 8] {
