@@ -46,7 +46,7 @@ const WINDOWS_OF_NOTICE: Step = 3;
 const SETTLING_S: f64 = 5.0;
 /// A lasting plan is dear to correct if a machine turns out slow or an area hot. So until it is measured, it is made for
 /// this many times the work.
-const CAUTION: f64 = 1.5;
+const CAUTION: f64 = 1.25;
 /// Its challenger must have saved this many times what that of another plan must.
 const PATIENCE: f64 = 2.5;
 /// No plan is made for more steps than this, even if the run has no end.

@@ -14,7 +14,7 @@ const NETWORK_BYTES_PER_S: f64 = 4e8;
 /// ...and the rate of that store for all machines together, or of one machine's own disk.
 const STORE_BYTES_PER_S: f64 = 1.5e9;
 /// When many machines send at once, the slowest link carries about this much in a round trip.
-const BYTES_A_ROUND_TRIP: f64 = 1.5e5;
+const BYTES_A_ROUND_TRIP: f64 = 1e5;
 /// Neurons are dear to move if building them all and sending their synapses' state takes longer than this.
 const DEAR_S: f64 = 0.7;
 

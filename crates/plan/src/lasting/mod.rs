@@ -11,7 +11,7 @@ mod times;
 use std::iter::zip;
 use std::ops::Range;
 
-use self::ties::{Noise, Ties};
+use self::ties::{Ties, USUAL_STALLS};
 pub use self::times::RunTimes;
 use crate::cost::{Burden, Burdens, moving_s, sending_s, transfer_s};
 use crate::forecast::{Forecaster, greatest};
@@ -48,7 +48,8 @@ pub(crate) struct RunForecaster<'a> {
     is_dear: bool,
     /// Whether new neurons begin at step 0, so that they have nothing to load.
     pub is_uncommitted: bool,
-    noise: Noise,
+    /// The share of its time that a machine loses in stalls.
+    stalls: f64,
     /// What the ranks own now, in order.
     held: &'a [Segment],
 }
@@ -82,7 +83,7 @@ impl Outlook {
             is_dear: burdens.are_dear(graph, machines),
             burdens,
             is_uncommitted: false,
-            noise: Noise::usual(&self.mean),
+            stalls: USUAL_STALLS,
             held,
         }
     }
@@ -158,7 +159,7 @@ impl RunForecaster<'_> {
         let is_played = self.is_dear && layout.working_machine_count(self.mean.machines) > 1;
         let ties = is_played.then(|| Ties::new(&self.mean, layout));
         let step_s = |phase: &Forecaster, seed| match &ties {
-            Some(ties) => ties.step_s(&phase.machines_s(&phase.ranks_s(layout)), self.noise, seed),
+            Some(ties) => ties.step_s(&phase.machines_s(&phase.ranks_s(layout)), self.stalls, seed),
             None => phase.step_s(layout),
         };
         zip(&self.phases, 0..).map(|((steps, phase), seed)| steps * step_s(phase, seed)).sum()
@@ -172,7 +173,7 @@ impl RunForecaster<'_> {
         if present.working_machine_count() == 1 {
             return self;
         }
-        Self { noise: ties.noise_of(&machines_s, now.step_s(&present.layout)), ..self }
+        Self { stalls: ties.stalls_of(&machines_s, now.step_s(&present.layout)), ..self }
     }
 
     /// From now to the last commit.

@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 use ranvier_model::Step;
 
-use crate::Costs;
 use crate::cost::JITTER;
 use crate::forecast::{Forecaster, greatest};
 use crate::placement::Layout;
@@ -24,34 +23,23 @@ const STALL_LATENCIES: f64 = 3.0;
 const VARYING_LATENCY: f64 = 0.8;
 /// Sending a batch to another machine and receiving one from it take a core so long.
 const PEER_S: f64 = 30e-6;
-/// What is left of the differences among machines once their speeds have been measured.
-const MEASURED_SPREAD: f64 = 0.08;
+/// The usual share of the time in stalls.
+pub(super) const USUAL_STALLS: f64 = 0.08;
+/// In a spell a machine may lose up to the first share of its speed. If it shares its host, that may be the second.
+const DEEPEST_SPELL: [f64; 2] = [0.2, 0.6];
+/// Machines that are this far apart are taken to share their hosts.
+const SHARED_LATENCY_S: f64 = 1e-3;
 /// A spell is long beside the delays inside a group.
 const SPELL_STEPS: usize = 100;
 /// So many steps are played, of all machines together. Each takes at least the second number.
 const STEPS: [usize; 2] = [16_000, 100];
-
-/// How unsteady the machines are.
-#[derive(Clone, Copy)]
-pub(super) struct Noise {
-    /// The share of its time that a machine loses in stalls.
-    stalls: f64,
-    /// By what share its work and its latency may differ from the forecast, for a spell.
-    spread: f64,
-}
-
-impl Noise {
-    /// That of virtual machines on shared hosts.
-    pub fn usual(costs: &Costs) -> Self {
-        Self { stalls: 0.08, spread: if costs.corrections.is_empty() { 0.2 } else { MEASURED_SPREAD } }
-    }
-}
 
 /// Who waits for whom in one layout.
 pub(super) struct Ties {
     machines: Vec<TiedMachine>,
     groups: usize,
     latency_s: f64,
+    deepest_spell: f64,
 }
 
 struct TiedMachine {
@@ -106,29 +94,35 @@ impl Ties {
                 extra_latency_s: forecaster.machines[place].extra_latency_s,
             }
         });
-        Self { machines: machines.collect(), groups: groups.len(), latency_s: forecaster.costs.latency_s }
+        let (latency_s, [own, shared]) = (forecaster.costs.latency_s, DEEPEST_SPELL);
+        // Measured times have their spells in them already.
+        let sharing = if forecaster.costs.corrections.is_empty() {
+            (latency_s / SHARED_LATENCY_S).min(1.0)
+        } else {
+            0.0
+        };
+        Self {
+            machines: machines.collect(),
+            groups: groups.len(),
+            latency_s,
+            deepest_spell: own + sharing * (shared - own),
+        }
     }
 
-    /// The mean step, if each machine computes for so long. The same `seed`
+    /// The mean step, if each machine computes for so long and loses this share of its time in `stalls`. The same `seed`
     /// gives each machine the same luck in every layout.
-    pub fn step_s(&self, machines_s: &[f64], Noise { stalls, spread }: Noise, seed: u64) -> f64 {
+    pub fn step_s(&self, machines_s: &[f64], stalls: f64, seed: u64) -> f64 {
         let steps = (STEPS[0] / machines_s.len()).max(STEPS[1]);
         let (stall_s, warm_up) = (STALL_LATENCIES * self.latency_s, steps / 8);
         let chance = (stalls * greatest(machines_s.iter().copied()) / stall_s).max(f64::MIN_POSITIVE);
         let mut arrivals = vec![Arrivals::default(); (steps + 1) * self.groups];
-        let mut clocks = Vec::from_iter(self.machines.iter().map(|it| {
-            let mut rng = Rng::with_seed(seed << 32 | it.place as u64).fork();
-            (0.0, 1.0 + spread * (2.0 * rng.f64() - 1.0), rng)
-        }));
-        let mut began_s = 0.0;
+        let clock = |it: &TiedMachine| (0.0, 1.0, Rng::with_seed(seed << 32 | it.place as u64).fork());
+        let (mut clocks, mut began_s) = (Vec::from_iter(self.machines.iter().map(clock)), 0.0);
         for step in 1..=steps {
-            // No machine may keep its luck, or the choice of a layout would be fitted to that.
-            if step % SPELL_STEPS == 0 {
-                clocks
-                    .iter_mut()
-                    .for_each(|(_, slowness, rng)| *slowness = 1.0 + spread * (2.0 * rng.f64() - 1.0));
-            }
             for (machine, (now_s, slowness, rng)) in self.machines.iter().zip(&mut clocks) {
+                if step == 1 || (step + 37 * machine.place).is_multiple_of(SPELL_STEPS) {
+                    *slowness = 1.0 / (1.0 - self.deepest_spell * rng.f64().powi(3));
+                }
                 for &(group, lookahead, period) in &machine.sources {
                     let needed = step.saturating_sub(lookahead).next_multiple_of(period);
                     let Arrivals(times_s, sender) = arrivals[needed * self.groups + group];
@@ -155,11 +149,10 @@ impl Ties {
         (greatest(clocks.iter().map(|it| it.0)) - began_s) / (steps - warm_up) as f64
     }
 
-    /// The noise with which a step takes `step_s`, if each machine computes for so long.
-    pub fn noise_of(&self, machines_s: &[f64], step_s: f64) -> Noise {
-        let noise = |stalls| Noise { stalls, spread: MEASURED_SPREAD };
-        let is_enough = |stalls| (self.step_s(machines_s, noise(stalls), 0) >= step_s).then_some(());
-        noise(shortest(STALLS[0], STALLS[1], 1.1, is_enough).map_or(STALLS[1], |(stalls, ())| stalls))
+    /// The share of stalls with which a step takes `step_s`, if each machine computes for so long.
+    pub fn stalls_of(&self, machines_s: &[f64], step_s: f64) -> f64 {
+        let is_enough = |stalls| (self.step_s(machines_s, stalls, 0) >= step_s).then_some(());
+        shortest(STALLS[0], STALLS[1], 1.1, is_enough).map_or(STALLS[1], |(stalls, ())| stalls)
     }
 }
 

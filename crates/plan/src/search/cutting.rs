@@ -13,7 +13,8 @@ use crate::placement::Segment;
 
 /// A rank within this share of its quota neither gives nor takes, which keeps crumbs from being moved.
 const SLACK: f64 = 0.02;
-/// A rank gives a small segment up if this share of its work would not be needed beside its neighbours.
+/// A rank gives a small part of a group up if this share of its work goes on looking up spikes, or if it has little else.
+/// So a group that was split while it was hot comes together again.
 const SLIVER: f64 = 0.25;
 /// A measured speed is uncertain. Too much work for a slow machine holds up all others, and too little costs only its own
 /// share. So its speed is multiplied by this power of itself, and half the usual counts as 0.47.
@@ -110,8 +111,13 @@ impl Cutter<'_> {
                 let first_with = |is_wanted: &dyn Fn(&Segment) -> bool| {
                     takers.iter().position(|&taker| shares[taker].segments.iter().any(is_wanted))
                 };
-                let preferred = has_kept
-                    .then(|| first_with(&is_neighbour).or_else(|| first_with(&|it| it.group == group)));
+                let roomiest =
+                    || (0..takers.len()).rev().max_by_key(|&nth| room_s(&shares[takers[nth]]).to_bits());
+                let preferred = has_kept.then(|| {
+                    first_with(&is_neighbour)
+                        .or_else(|| first_with(&|it| it.group == group))
+                        .or_else(roomiest)
+                });
                 let taker = takers.remove(preferred.flatten().unwrap_or(0))?;
                 let share = &mut shares[taker];
                 let neighbour = has_kept.then(|| share.segments.extract_if(.., |it| is_neighbour(it)).next());
@@ -141,7 +147,12 @@ impl Cutter<'_> {
     /// Gives up what is beyond the quota, the cheapest segments first, so that fragments do not pile up.
     fn shed(&self, share: &mut RankLoad, quota_s: f64) {
         let mut priced = Vec::from_iter(share.segments.drain(..).map(|it| (self.work_s(&it), it)));
-        priced.retain(|(work_s, it)| *work_s > quota_s / 4.0 || !self.is_sliver(it, *work_s));
+        let has_cooled = priced.iter().map(|it| it.0).sum::<f64>() < quota_s / 3.0;
+        priced.retain(|(work_s, Segment { group, span, .. })| {
+            let is_small_part = *span != self.0.lines[*group].whole() && *work_s < quota_s / 3.0;
+            !(is_small_part
+                && (has_cooled || self.0.work_s(*group, &(span.start..span.start + 1)) > SLIVER * work_s))
+        });
         priced.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (work_s, mut segment) in priced {
             if share.load_s + work_s <= (1.0 + SLACK) * quota_s {
@@ -155,12 +166,6 @@ impl Cutter<'_> {
             }
             return;
         }
-    }
-
-    /// Whether a segment is only a part of its group, and much of its `work_s` goes on looking up the group's spikes.
-    fn is_sliver(&self, Segment { group, span, .. }: &Segment, work_s: f64) -> bool {
-        *span != self.0.lines[*group].whole()
-            && self.0.work_s(*group, &(span.start..span.start + 1)) > SLIVER * work_s
     }
 
     /// The spans of `groups` that are in no share, in order.

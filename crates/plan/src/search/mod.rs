@@ -17,8 +17,9 @@ use crate::{Machine, Placement};
 
 /// A machine that works already, or a packing that may move fewer neurons, is looked at unless it is worse by this factor.
 const HEAD_START: f64 = 1.35;
-/// Any move counts as this share of the neurons more than it is, so that even the smallest has to be worth something.
-const SMALLEST_MOVE: f64 = 0.03;
+/// Scores within the price of this share of the neurons are equal, as far as a forecast can tell. Then the layout that moves
+/// the fewest wins.
+const TIE: f64 = 0.045;
 /// Near its best a packing gains little from each further move, so one with a step this many times as long is tried too.
 const LOOSER: f64 = 1.117;
 /// Of two layouts with the same bottleneck, the one whose other machines have more time to spare catches up sooner after
@@ -54,6 +55,10 @@ impl Moving {
     /// For new members, of whose power the newcomers have this `share`.
     pub fn for_newcomers(share: f64) -> Self {
         Self { free_share: 1.25 * share, ..Self::after(0) }
+    }
+
+    fn counted(self, moving_share: f64) -> f64 {
+        (moving_share - self.free_share).max(0.0)
     }
 }
 
@@ -120,8 +125,14 @@ impl Search<'_> {
         });
         let layouts = present.filter(|&(machines, _)| machines >= least_machines).into_iter().chain(others);
         let scored = layouts.map(|(machines, layout)| (self.score_of(&layout), layout, machines));
-        let (_, layout, machines) =
-            scored.min_by(|a, b| a.0.total_cmp(&b.0)).expect("all machines can share one bin");
+        let scored = Vec::from_iter(scored);
+        let best = scored.iter().map(|it| it.0).fold(f64::INFINITY, f64::min);
+        let neurons = f64::from(forecaster.graph.network.neuron_count());
+        let tied = scored.into_iter().filter(|it| it.0 <= (1.0 + TIE * self.moving.price) * best);
+        let (_, (_, layout, machines)) = tied
+            .map(|it| (self.moving.counted(1.0 - self.staying(&it.1) as f64 / neurons), it))
+            .min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.0.total_cmp(&b.1.0)))
+            .expect("all machines can share one bin");
         (layout, machines)
     }
 
@@ -260,8 +271,7 @@ impl Search<'_> {
         let price = if self.held.is_empty() { FIRST_PRICE_OF_LOAD } else { PRICE_OF_LOAD };
         let step_s = self.forecaster.step_of_bins_s(bins, machines_s) + price * mean_s;
         let staying_share = staying_neurons as f64 / f64::from(self.forecaster.graph.network.neuron_count());
-        let beyond = 1.0 - staying_share - self.moving.free_share;
-        step_s * if beyond > 0.0 { 1.0 + self.moving.price * (beyond + SMALLEST_MOVE) } else { 1.0 }
+        step_s * (1.0 + self.moving.price * self.moving.counted(1.0 - staying_share))
     }
 
     fn holds_all(&self) -> bool {
