@@ -160,7 +160,7 @@ impl Builder {
         (shared.blocks, is_stale) = blocks.into_iter().collect::<Result<_, BuildError>>()?;
 
         if has_other_synapses {
-            self.trace_sources(network, &mut shared.blocks, step, keep);
+            self.trace_sources(network, layout.config.threads, &mut shared.blocks, step, keep);
         }
         self.renew(network, layout.config.threads, &mut shared.blocks, &mut is_stale, step)?;
         self.store(layout, &mut shared.blocks, &mut is_stale);
@@ -186,13 +186,23 @@ impl Builder {
     }
 
     /// Gives the `blocks` the traces of just the sources that their plastic synapses have.
-    fn trace_sources(&mut self, network: &Network, blocks: &mut [Block], step: Step, keep: Keep) {
+    fn trace_sources(
+        &mut self,
+        network: &Network,
+        threads: usize,
+        blocks: &mut [Block],
+        step: Step,
+        keep: Keep,
+    ) {
         let earlier = std::mem::take(&mut self.traces);
         let earlier = if keep > Keep::Synapses && step > 0 { earlier } else { Arc::default() };
         let states = Vec::from_iter(blocks.iter().map(Block::state));
         let inputs = states.iter().flat_map(|state| &state.ordered);
         let synapses = Vec::from_iter(inputs.flat_map(|input| input.traced_synapses(&(0..NeuronId::MAX))));
-        self.traces = SourceTraces::new(network, &synapses, step, &earlier).into();
+        let (traces, lots) =
+            (SourceTraces::new(network), synapses.chunks(synapses.len() / (4 * threads) + 1));
+        let found = in_parallel(threads, lots.collect(), |lot| traces.sources_of(network, lot));
+        self.traces = traces.with_sources(network, found, step, &earlier).into();
         drop(states);
         blocks.iter_mut().for_each(|block| block.traces = Arc::clone(&self.traces));
     }

@@ -68,6 +68,9 @@ pub struct PresynapticSpike {
     pub previous: TracedSpike,
 }
 
+/// Places in the source population, by the index of their table.
+pub type SourcesByTable = BTreeMap<usize, FixedBitSet>;
+
 /// The synapses of a projection, given by its index, onto some places of a block.
 pub type Synapses<'a> = (usize, &'a SynapseTable, Range<usize>);
 
@@ -81,8 +84,8 @@ impl SourceTraces {
     pub const BYTES_EACH: usize = size_of::<TracedSpike>() + size_of::<u32>();
     pub const SAVED_BYTES_EACH: usize = 24;
 
-    /// For these `synapses` after the step `now`. Sources that it shares with the `earlier` traces keep theirs.
-    pub fn new(network: &Network, synapses: &[Synapses], now: Step, earlier: &Self) -> Self {
+    /// It has no sources yet.
+    pub fn new(network: &Network) -> Self {
         let mut first_with = BTreeMap::new();
         let table_of = network.projections.iter().enumerate().filter_map(|(index, projection)| {
             let (stdp, lookahead) = (projection.trace_rule()?, network.steps_to_sums(projection));
@@ -93,14 +96,30 @@ impl SourceTraces {
         let mut traces = Self { table_of: table_of.collect(), ..Self::default() };
         traces.sweep_steps =
             network.projections.iter().any(|it| it.stdp().is_some()).then(|| sweep_steps(network));
-        for (index, sources) in traces.sources_of(network, synapses) {
+        traces
+    }
+
+    /// For all sources that were [`found`](Self::sources_of), after the step `now`. Those that it shares with the `earlier` traces
+    /// keep theirs.
+    pub fn with_sources(
+        mut self,
+        network: &Network,
+        found: Vec<SourcesByTable>,
+        now: Step,
+        earlier: &Self,
+    ) -> Self {
+        let mut all = SourcesByTable::new();
+        for (index, sources) in found.into_iter().flatten() {
+            all.entry(index).or_default().union_with(&sources);
+        }
+        for (index, sources) in all {
             let table = TraceTable::new(network, &network.projections[index], index, &sources, now);
             if let Some(earlier) = earlier.tables.get(&index) {
                 table.set(earlier.last_spikes(sources.ones()).into_iter());
             }
-            traces.tables.insert(index, table);
+            self.tables.insert(index, table);
         }
-        traces
+        self
     }
 
     /// The table of the projection with this index, which must have synapses here.
@@ -147,7 +166,7 @@ impl SourceTraces {
     }
 
     /// For each table, those of its population that have any of the `synapses`.
-    fn sources_of(&self, network: &Network, synapses: &[Synapses]) -> BTreeMap<usize, FixedBitSet> {
+    pub fn sources_of(&self, network: &Network, synapses: &[Synapses]) -> SourcesByTable {
         let mut sources = BTreeMap::new();
         for (projection, table, places) in synapses {
             let all = &network.populations[network.projections[*projection].source].neurons;
