@@ -103,6 +103,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Windows by the clock](windows-by-the-clock.md), which replaced [a window that grows with the plan](window-and-store.md)
 - [Output streams through the machine, in pieces](streaming-windows.md)
 - [A new plan takes over from running ranks](handing-neurons-over.md)
+- [Neurons move without a save](moving-without-a-save.md)
 - [Keep areas whole, and what many machines then gain](many-machines-measured.md)
 - [Finding an address that other machines can reach](finding-an-address.md)
 - [Timeouts, and whom to blame](timeouts.md)

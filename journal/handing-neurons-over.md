@@ -2,6 +2,7 @@
 
 **Decision.** For a planned change all ranks stand still at a window's end just ahead. The leader then appends an epoch with a *handover*. Each rank keeps its engine, sends the neurons that leave straight to their
 new owners, and goes on while that window is still being saved. Any fault meanwhile leads to an ordinary epoch from the last commit (240ca5d).
+Since then a handover [saves no state, and a fault is an ordinary recovery](moving-without-a-save.md).
 
 **The problem.** A new plan cost about 4 s on 32 machines: all state went through the store, every rank was built again, and the unfinished windows were thrown away. The balancer had to be patient, and so hot spots went unfollowed.
 

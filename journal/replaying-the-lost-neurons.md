@@ -73,7 +73,9 @@ The other aim was to keep 75% of the speed on 16 machines that come back, with a
 than the losses cost. Its standstills add up to 4% of its time. The returns look dearer than the losses: each waits for a commit and then asks for another save, and with 1 GiB a machine four of seven went through the store.
 Two that came back were left idle by the plan, perhaps because waits are long on an overloaded host. We did not look into that.
 
-## What is left
+## What was left
+
+Most of this was [done later](moving-without-a-save.md).
 
 - **A loss before a handover is committed is a rollback,** in which survivors keep only their synapses. With saves of half a minute that is a real exposure, and the first run on real machines met it.
   To close it, kept spikes would have to move with their neurons. The lost machine's earlier neurons would be replayed for their output alone, and those that it had just got without any.

@@ -64,6 +64,5 @@ The rank decides alone, and needs no message. Windows of a fixed length and thos
 
 ## What is left
 
-- The guess is a floor, even once a quick store has been measured. Joiners and the balancer act only at commits, which can now be minutes apart. Timings should travel with heartbeats.
-- A stop is given 25 s, and a save that takes longer loses its window.
+- The guess is a floor, even once a quick store has been measured.
 - Reading does not overlap with the build. The weights' exponents would pack by about an eighth.

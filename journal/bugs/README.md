@@ -306,6 +306,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A URL in a `Path` became a local folder](a-url-in-a-path.md)
 - [The summary left out all that came before a new secret](the-summary-forgot-an-earlier-machine.md)
 - [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
+- [Two keepers could send an heir the same spikes](two-keepers-sent-the-same-spikes.md)
 - [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)
 - [A full store refused the removal that would have made room](a-full-store-refused-a-removal.md)
 - [A power cut brought back the records of a removed run](a-power-cut-undid-a-removal.md)
@@ -320,6 +321,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A stop dropped the window in progress](a-stop-dropped-its-window.md)
 - [A machine that could not read the log left too soon](a-machine-behind-the-log-left-too-soon.md)
 - [A stop took 29 s while the store was away](a-stop-outlasted-its-25-s.md)
+- [A stop gave up on a long save](a-stop-gave-up-on-a-long-save.md)
+- [A stop waited for the instructions of a dead script](a-stop-waited-for-a-dead-script.md)
 - [A store that turned slow during a save was written at a crawl](a-store-that-turned-slow-crawled.md)
 - [Building plastic synapses took a table of all sources](a-table-of-all-sources.md)
 - [A job in a temporary store outlived Python by 25 s](a-temporary-job-outlived-python.md)

@@ -201,7 +201,7 @@ impl Builder {
         let synapses = Vec::from_iter(inputs.flat_map(|input| input.traced_synapses(&(0..NeuronId::MAX))));
         let (traces, lots) =
             (SourceTraces::new(network), synapses.chunks(synapses.len() / (4 * threads) + 1));
-        let found = in_parallel(threads, lots.collect(), |lot| traces.sources_of(network, lot));
+        let found = self.pool.map(threads, lots.collect(), |lot| traces.sources_of(network, lot));
         self.traces = traces.with_sources(network, found, step, &earlier).into();
         drop(states);
         blocks.iter_mut().for_each(|block| block.traces = Arc::clone(&self.traces));

@@ -12,7 +12,7 @@ use super::quarantine::Quarantine;
 use super::view::LeaderView;
 use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
-use crate::heartbeat::{Heartbeat, MachineRole};
+use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 
 /// With the reason, for people.
 #[derive(Debug, PartialEq)]
@@ -146,7 +146,13 @@ impl FailureDiagnosis {
     fn unable_to_save(&mut self, view: &LeaderView, quarantine: &Quarantine) -> Vec<u64> {
         let Some(epoch) = view.epoch else { return Vec::new() };
         let (start, now) = (view.awaited_window(), view.detector.store_time());
-        let has_saved = |id| view.heartbeat(id).is_some_and(|it| it.saved(epoch.number, start).is_some());
+        let handover = view.me.schedule.as_ref().filter(|it| it.awaits_handover).map(|it| (start, it.limit));
+        let is_awaited = |so_far: &Saved| Some((so_far.share.start, so_far.share.end)) == handover;
+        let has_saved = |id| {
+            view.heartbeat(id).is_some_and(|it| {
+                it.saved(epoch.number, start).is_some() || it.saved_so_far.iter().any(is_awaited)
+            })
+        };
         let (saved, mut late): (Vec<_>, Vec<_>) =
             epoch.workers().map(|member| member.process.id).partition(|&id| has_saved(id));
         self.next_window.take_if(|window| window.start != start);

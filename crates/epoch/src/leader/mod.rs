@@ -5,6 +5,7 @@ mod change;
 mod closing;
 mod diagnosis;
 mod lost_messages;
+mod next_epoch;
 mod quarantine;
 mod selection;
 mod survivors;
@@ -31,9 +32,6 @@ use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 use crate::planning::Question;
 use crate::windows::{Situation, WindowScheduler};
 use crate::{Recovery, Schedule, Settings};
-
-/// How long a new run waits for all of its machines: batch systems and people start them unevenly.
-const FIRST_GATHERING: Duration = Duration::from_secs(60);
 
 /// Commits can be minutes apart, so the leader also looks this often for machines that want to join.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -350,80 +348,6 @@ impl Leader {
         })
     }
 
-    fn next_epoch<'a>(&mut self, view: &LeaderView<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
-        let Some((reason, since)) =
-            self.vacancy.clone().filter(|_| !view.me.leaving || self.has_work_to_save)
-        else {
-            return Decision::Wait(None);
-        };
-        let Settings { machines, lost_machines, min_machines, .. } = *view.settings;
-        let machines = machines.saturating_sub(lost_machines);
-        let last =
-            view.epoch.filter(|_| self.has_work_to_save).map(|it| it.while_handing_over(view.committed));
-        let detained = Vec::from_iter(last.iter().flat_map(|last| last.ids()));
-        let mut selection =
-            MemberSelection::of(view, self.since, &detained, |id| self.eligibility(view, id, None));
-        // Among many machines, some are always a little late. Following each such change, no plan would ever be in time.
-        self.planned_for.take_if(|ids| !selection.hold_to(view, ids, &detained));
-        let present = selection.chosen.len();
-
-        let before = view.epoch.map_or(0, |epoch| epoch.ids().count());
-        let may_wait = view.detector.store_time() - since < view.intervals.timeouts.store / 2;
-        // A machine that was lost long ago leaves its heartbeat behind, and must not hold up every later takeover.
-        let is_expected = |id| id == view.me.id() || view.is_member(id) || view.detector.has_shown_life(id);
-        let mut undecided = selection.undecided.iter().map(|heartbeat| heartbeat.id());
-        let is_open = undecided.any(|id| is_expected(id) && view.liveness(id) == Liveness::Alive);
-        if may_wait && is_open && selection.regulars() < machines.max(before) {
-            return Decision::Wait(None);
-        }
-        // Whoever relaunches one machine of a run that goes on is not starting the others.
-        let has_survivor = selection.chosen.iter().any(|heartbeat| view.is_member(heartbeat.id()));
-        let gathering = match view.epoch {
-            None if present < machines => FIRST_GATHERING.max(view.intervals.timeouts.store),
-            Some(epoch) if has_survivor || epoch.involves(view.me.id()) => Duration::ZERO,
-            _ => view.settings.timeouts.store,
-        };
-        if view.me.role != MachineRole::Standalone
-            && view.since_launch() < gathering
-            && selection.regulars() < machines
-        {
-            let started = selection.regulars();
-            return Decision::Wait(Some(format!("for machines to start: {started} of {machines} are here")));
-        }
-        let missing = missing(view, &selection);
-        // An epoch that only saves the work for a stop may have fewer.
-        let only_saves = selection.chosen.iter().chain([&view.me]).any(|heartbeat| heartbeat.leaving);
-        self.has_work_to_save &= present > 0;
-        if present == 0 || present < min_machines && !only_saves {
-            return Decision::Wait(Some(format!(
-                "for machines: {present} here, {min_machines} needed{missing}"
-            )));
-        }
-        let reached = self.recovery(view, &selection.chosen).map(|it| it.reached);
-        let mut plan = plan_with_reserve(&mut selection, plan_for, reached);
-        // The side that a partition left at work may be too small, and the other large enough by itself.
-        let side = self.quarantine.other_side(&selection.chosen).filter(|side| side.len() >= min_machines);
-        if let Some(side) = side.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
-            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, reached)
-        {
-            (plan, selection.chosen) = (alone, side);
-        }
-        self.planned_for = plan.is_pending().then(|| selection.chosen.iter().map(|it| it.id()).collect());
-        let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };
-        match plan {
-            Ok(plan) => {
-                let succession =
-                    self.recovery(view, &selection.chosen).map_or(Succession::Rollback, Succession::Recovery);
-                Decision::NewEpoch { members: selection.chosen, plan, reason, succession }
-            }
-            Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
-            Err(lack) => {
-                self.has_work_to_save = false;
-                Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}")))
-            }
-        }
-    }
-
     fn eligibility(&self, view: &LeaderView, id: u64, just_committed: Option<Step>) -> Eligibility {
         // Right after a commit, the store is known to work.
         let complains = || view.heartbeat(id).is_some_and(|heartbeat| heartbeat.cannot_use_store);
@@ -448,15 +372,4 @@ fn plan_with_reserve(
             return Poll::Ready(plan);
         }
     }
-}
-
-/// Names those whose return would help, as the end of a sentence.
-fn missing(view: &LeaderView, selection: &MemberSelection) -> String {
-    let known =
-        |id| selection.chosen.iter().chain(&selection.quarantined).any(|heartbeat| heartbeat.id() == id);
-    let former = view.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| &member.process);
-    let lost = names(former.filter(|process| !known(process.id)));
-    let quarantined = names(selection.quarantined.iter().map(|heartbeat| &heartbeat.process));
-    let clauses = [("missing", lost), ("to be tried again", quarantined)];
-    clauses.iter().filter(|(_, who)| !who.is_empty()).map(|(what, who)| format!("; {what}: {who}")).collect()
 }

@@ -50,8 +50,8 @@ pub(crate) struct WindowScheduler {
     saving_time: UsualTime,
     /// How long it took from a request to its commit.
     cycle_time: UsualTime,
-    /// The store has failed since the last commit, so the next says nothing of its speed.
-    had_store_trouble: bool,
+    /// The store has failed or the epoch has changed since the last commit, so the next says nothing of the store's speed.
+    was_disturbed: bool,
     /// What the stall of the last window calls for.
     least_time: Duration,
     hold: Hold,
@@ -113,7 +113,7 @@ impl WindowScheduler {
             saving_time: earlier.map(|earlier| earlier.saving_time).unwrap_or_default(),
             cycle_time: earlier.map(|earlier| earlier.cycle_time).unwrap_or_default(),
             least_time: earlier.map_or(Duration::ZERO, |earlier| earlier.least_time),
-            had_store_trouble: false,
+            was_disturbed: false,
             hold: Hold::No,
             is_for_handover: false,
         }
@@ -126,7 +126,7 @@ impl WindowScheduler {
 
     /// The ranks have kept a window that they `began` in an earlier epoch, so it is due no later than it was there.
     pub fn continue_window(&mut self, began: Instant) {
-        self.window_began = Some(began);
+        (self.window_began, self.was_disturbed) = (Some(began), true);
     }
 
     pub fn schedule(&self) -> &Schedule {
@@ -166,7 +166,7 @@ impl WindowScheduler {
     /// A window was committed, for which the ranks stood still for at most `stall`.
     pub fn committed(&mut self, end: Step, stall: Duration, now: Instant) {
         self.last_commit = Some(now);
-        let is_telling = !std::mem::take(&mut self.had_store_trouble);
+        let is_telling = !std::mem::take(&mut self.was_disturbed);
         if let Some(requested) = self.window_began.filter(|_| is_telling && self.schedule.ends == [end]) {
             self.cycle_time.add(now - requested);
         }
@@ -187,7 +187,7 @@ impl WindowScheduler {
 
     /// Brings the schedule up to date.
     pub fn update(&mut self, situation: &Situation) {
-        self.had_store_trouble |= situation.has_store_trouble;
+        self.was_disturbed |= situation.has_store_trouble;
         let Some(position) = situation.position else { return };
         let window_began = *self.window_began.get_or_insert(situation.now);
         if self.schedule.ends.first().is_some_and(|&end| position.step >= end) {

@@ -144,6 +144,33 @@ fn losses_in_the_middle_of_a_handover_and_of_its_recovery_cost_at_most_the_movin
 }
 
 #[test]
+fn a_handover_does_not_wait_for_ever_for_the_output_of_a_machine_whose_uploads_are_stuck() {
+    scenario_with(1, LONG, async |world| {
+        let machines = running(world, &with_windows_of(30, 4)).await;
+        sleep(5 * SECOND).await;
+        world.medium.disk().weather.stuck_uploads.insert(machines[1].process.id);
+        world.launch(&with_windows_of(30, 4));
+        let committed = world.committed();
+        assert!(world.within(90 * SECOND, || world.committed() > committed).await);
+    });
+}
+
+#[test]
+fn a_new_run_does_not_wait_for_a_machine_that_came_and_died() {
+    scenario_with(1, LONG, async |world| {
+        let launch = || world.launch(&with_windows_of(30, 3));
+        launch();
+        sleep(SECOND).await;
+        let second = launch();
+        sleep(3 * SECOND).await;
+        second.end(Fate::Vanished);
+        sleep(3 * SECOND).await;
+        launch();
+        assert!(world.within(10 * SECOND, || world.auditor.furthest.get() > 0).await);
+    });
+}
+
+#[test]
 fn a_loss_during_a_stop_is_recovered_before_the_others_leave() {
     scenario_with(1, LONG, async |world| {
         let machines = after_a_late_join(world).await;
