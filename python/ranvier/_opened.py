@@ -41,6 +41,10 @@ class OpenedRun:
         # The time at which these results end, in ms, if that is not wherever the store has come to.
         self._end: float | None = None
 
+    def status(self) -> dict[str, Any]:
+        """Return what `ranvier status --json` prints: `state`, `rates_hz`, `waiting_for_rank` and more."""
+        return self._log.status()
+
     def _name(self) -> dict[str, Any]:
         """Return how a request names this run at its own time."""
         return {"location": self.store, "at_ms": self._end, "run_id": self._identity()}

@@ -4,12 +4,9 @@ from __future__ import annotations
 
 import contextlib
 import copy
-import json
 import os
-import sys
 import time
 from collections.abc import Callable, Iterator
-from functools import cached_property
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Literal
@@ -18,27 +15,26 @@ import numpy as np
 
 from ranvier import _command
 from ranvier._counting import rates_of, statistics_of
+from ranvier._learning import LearningRun
 from ranvier._lists import point_to_store
 from ranvier._replaying import ReplayableRun
 from ranvier._sampling import neurons_of, samples_of, signal_of
 from ranvier._saving import save_copy
-from ranvier._temporary import TemporaryStore
 from ranvier._tree import parse
 from ranvier._units import plain
 from ranvier.activity import Rates, Samples, Spikes, Voltages
-from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
+from ranvier.errors import DamagedStoreError, NoRunError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window, epochs_of, windows_of
-from ranvier.model import Model, Synapses
-from ranvier.population import Selection, bounds, select, terms
+from ranvier.model import Model
+from ranvier.population import Selection, select, terms
 from ranvier.report import Report
 from ranvier.signals import BinnedSignal, lfp_of
 from ranvier.statistics import Statistics
-from ranvier.weights import WeightHistograms, WeightTraces
 
 POLL_S = 0.05
 
 
-class Run(ReplayableRun):
+class Run(LearningRun, ReplayableRun):
     """The results in a store. Each call sees all that is committed by then.
 
     One that a launch returned ends with that launch, even if the store goes further, and `at` gives any other
@@ -146,10 +142,6 @@ class Run(ReplayableRun):
     def launches(self) -> list[dict[str, Any]]:
         """The `user`, `host`, `command`, `directory` and `git` commit of each launch, in order."""
         return list(self.status()["launches"])
-
-    def status(self) -> dict[str, Any]:
-        """Return what `ranvier status --json` prints: `state`, `rates_hz`, `waiting_for_rank` and more."""
-        return self._log.status()
 
     def spikes(
         self, populations: Selection = None, start: float | None = None, stop: float | None = None
@@ -268,76 +260,6 @@ class Run(ReplayableRun):
             "spectrum_segment": spectrum_segment,
         }
         return statistics_of(self, populations, start, stop, lengths, correlation_sample)
-
-    def weights(
-        self,
-        source: Selection = None,
-        target: Selection = None,
-        *,
-        projection: int | None = None,
-        variable: str = "w",
-    ) -> Synapses:
-        """Read the plastic synapses with their weights at the end of these results. Each takes 24 bytes.
-
-        They are ordered by projection, target, source and delay.
-
-        Args:
-            source: Only those from these neurons.
-            target: Only those onto these. Only their state is fetched.
-            projection: Only those of the projection at this place in the model, from 0.
-            variable: A variable of their equations, which then stands in the place of the weight.
-        """
-        if not all(bounds(select(self.populations, it)) for it in (source, target)):
-            return Synapses(*np.empty((2, 0), np.uint32), *np.empty((2, 0)))
-        if not self._is_passed():
-            synapses = Synapses(*self._weights(source, target, projection, variable).synapses())
-            # The store may have gone further meanwhile, and would then have given later weights.
-            if not self._is_passed():
-                return synapses
-        return self._last_state.weights(source, target, projection=projection, variable=variable)
-
-    def weight_traces(
-        self,
-        source: Selection = None,
-        target: Selection = None,
-        *,
-        projection: int | None = None,
-        variable: str = "w",
-    ) -> WeightTraces:
-        """Read what one projection's `record={"weights": ...}` has kept. Choose it as for `weights`."""
-        (sources, targets, *_), steps, weights = self._weights(source, target, projection, variable).traces(
-            *self._span(None, None)
-        )
-        times = self._clock.all_ms(steps)
-        return WeightTraces(times, sources, targets, weights.reshape(len(steps), len(sources)))
-
-    def weight_histograms(
-        self,
-        source: Selection = None,
-        target: Selection = None,
-        *,
-        projection: int | None = None,
-        variable: str = "w",
-    ) -> WeightHistograms:
-        """Read what one projection's `record={"histogram": ...}` has kept, for all its targets or some."""
-        edges, steps, counts = self._weights(source, target, projection, variable).histograms(
-            *self._span(None, None)
-        )
-        return WeightHistograms(self._clock.all_ms(steps), edges, counts.reshape(len(steps), len(edges) - 1))
-
-    def export_weights(
-        self, path: str | os.PathLike[str], *, projection: int | None = None, variable: str = "w"
-    ) -> None:
-        """Write what `weights` gives as a Parquet table, at any size."""
-        if self._is_passed():
-            return self._last_state.export_weights(path, projection=projection, variable=variable)
-        options = {
-            "out": _command.location(path),
-            "projection": projection,
-            "variable": variable,
-            "no_later_than": self._end,
-        }
-        return self._call("weights", [self.store, *_command.flags(options)])
 
     def follow(
         self,
@@ -469,19 +391,6 @@ class Run(ReplayableRun):
             stop = self._clock.ms(self._span(None, stop)[1])
         flags = [*_command.flags({**options, "to": stop}), *(f"--population={it.name}" for it in chosen)]
         self._call(verb, [self.store, _command.location(path), *flags])
-
-    @cached_property
-    def _last_state(self) -> Run:
-        """A run that has the state at the end of these results, which the store has passed."""
-        if self._end not in self.status()["kept_states_ms"]:
-            message = f"warning: the state at {self._end:g} ms was not kept, so it is computed again"
-            print(message, file=sys.stderr)
-        store, name = TemporaryStore(), self._name()
-        request = {"model": name, "parent": name, "out": store.path, "duration_ms": self._end}
-        _command.call(
-            ["run-request", json.dumps(request | {"may_be_empty": True}), "--progress=none"], StoreError
-        )
-        return Run(store.path)
 
 
 # `wait` spares a script its own polling, which has no gain to measure. It is off because a misspelt store

@@ -1,7 +1,11 @@
 import re
+import time
+from functools import partial
+from typing import Any
 
 import pytest
 
+import ranvier as rv
 from tools.docs import pages
 
 from .support import ROOT
@@ -32,13 +36,42 @@ from .support import ROOT
 )
 def test_the_code_on_a_page_runs(page: str) -> None:
     """All but the blocks with a title, which need a cluster or NEST."""
+    names_after(page)
+
+
+def names_after(page: str) -> dict[str, Any]:
     path = ROOT / "docs" / page
     text = path.read_text()
     blocks = list(re.finditer(r"^```python\n(.*?)^```$", text, re.MULTILINE | re.DOTALL))
     assert blocks
-    names: dict[str, object] = {}
+    names: dict[str, Any] = {}
     for block in blocks:
         exec(compile("\n" * text.count("\n", 0, block.start(1)) + block[1], path, "exec"), names)
+    return names
+
+
+def test_the_format_s_own_reader_gives_the_spikes_of_a_run_whose_neurons_have_moved() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 200, poisson=rv.Poisson(8000, 20))
+    cells.record_signal("rate", mean="spikes")[:2].record(["V_m", "I_syn_ex"], interval=10)
+    options: dict[str, Any] = {
+        "machines": 2,
+        "placement": "interleaved",
+        "threads": 1,
+        "address": "127.0.0.1",
+    }
+    launch = partial(rv.start, model, "run", 1e8, window=1e8, **options)
+    jobs, run = [launch(), launch()], rv.open("run", wait=True)
+    while not any(it["simulated_ms"] for it in run.status()["machines"]):
+        time.sleep(0.02)
+    jobs.append(launch())
+    while run.status()["working_machines"] < 3:
+        time.sleep(0.02)
+    for job in jobs:
+        job.stop()
+    reader, spikes = names_after("store-format.md"), run.spikes()
+    assert any("epoch" in part for it in reader["windows"]("run") for share in it["shares"] for part in share)
+    assert list(reader["spikes"]("run")) == list(zip(spikes.steps, spikes.neurons, strict=True))
 
 
 def test_the_pages_show_the_figures_that_were_measured() -> None:

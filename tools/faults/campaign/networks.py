@@ -35,6 +35,8 @@ def make(name: str, folder: Path) -> Network:
     match name.split("-"):
         case ["mixed"]:
             return with_signals(mixed(4, 500))
+        case ["large"]:
+            return with_signals(mixed(4, 3000))
         case ["wide"]:
             return mixed(12, 250)
         case ["listed"]:
@@ -118,7 +120,10 @@ def with_signals(network: Network) -> Network:
     for it in network.tree["populations"]:
         if it["name"].endswith("/E"):
             it["record"] = it.get("record", {}) | signals
-    network.signals = tuple(signals)
+        elif it["model"] == "iaf_psc_exp":
+            # A sample of this current needs the input of the step after it.
+            it["record"] = it.get("record", {}) | {"current": {"sum": "abs(I_syn_ex)", "bin": 12.1}}
+    network.signals = (*signals, "current")
     return network
 
 

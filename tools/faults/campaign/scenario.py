@@ -29,6 +29,7 @@ class Settings:
     spares: int = 0
     least: int = 1
     ranks: Sequence[int] = (1,)
+    threads: Sequence[int] = (1, 1, 1, 2)
     memories: Sequence[str] = ("2GiB",)
     options: str = "--placement area"
     skew: bool = False
@@ -89,7 +90,7 @@ class Scenario:
             "--machines": settings.machines,
             "--min-machines": settings.least,
             "--ranks": pick(settings.ranks),
-            "--threads": pick([1, 1, 1, 2]),
+            "--threads": pick(settings.threads),
             "--memory": memory or pick(settings.memories),
             "--synapses": pick(["auto", "stored", "drawn"]),
             "--exchange": pick(["auto", "direct", "group"]),

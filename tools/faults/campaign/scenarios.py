@@ -31,6 +31,13 @@ ONE_RUN = {
         options=f"{AREA} --window 2000",
         keep_every_steps=33333,
     ),
+    "threads": Settings(
+        f"{LOSSES} lose_around_a_move one_link one_connection stop",
+        "large",
+        3,
+        threads=(2, 3, 4),
+        options=SLICES,
+    ),
     "slow-stops": Settings("slow_stop", "heavy", machines=3, memories=("160MiB",)),
     "kept": Settings(
         f"{LOSSES} kill stop stop_all blackout repair", "rewarded", 5, changes=1, keep_every_steps=3333

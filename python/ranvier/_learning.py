@@ -1,0 +1,106 @@
+"""Reading what a run's synapses have learnt."""
+
+from __future__ import annotations
+
+import json
+import os
+import sys
+from functools import cached_property
+from typing import Self
+
+import numpy as np
+
+from ranvier import _command
+from ranvier._opened import OpenedRun
+from ranvier._temporary import TemporaryStore
+from ranvier.errors import StoreError
+from ranvier.model import Synapses
+from ranvier.population import Selection, bounds, select
+from ranvier.weights import WeightHistograms, WeightTraces
+
+
+class LearningRun(OpenedRun):
+    """The part of a `Run` that reads weights."""
+
+    def weights(
+        self,
+        source: Selection = None,
+        target: Selection = None,
+        *,
+        projection: int | None = None,
+        variable: str = "w",
+    ) -> Synapses:
+        """Read the plastic synapses with their weights at the end of these results. Each takes 24 bytes.
+
+        They are ordered by projection, target, source and delay.
+
+        Args:
+            source: Only those from these neurons.
+            target: Only those onto these. Only their state is fetched.
+            projection: Only those of the projection at this place in the model, from 0.
+            variable: A variable of their equations, which then stands in the place of the weight.
+        """
+        if not all(bounds(select(self.populations, it)) for it in (source, target)):
+            return Synapses(*np.empty((2, 0), np.uint32), *np.empty((2, 0)))
+        if not self._is_passed():
+            synapses = Synapses(*self._weights(source, target, projection, variable).synapses())
+            # The store may have gone further meanwhile, and would then have given later weights.
+            if not self._is_passed():
+                return synapses
+        return self._last_state.weights(source, target, projection=projection, variable=variable)
+
+    def weight_traces(
+        self,
+        source: Selection = None,
+        target: Selection = None,
+        *,
+        projection: int | None = None,
+        variable: str = "w",
+    ) -> WeightTraces:
+        """Read what one projection's `record={"weights": ...}` has kept. Choose it as for `weights`."""
+        (sources, targets, *_), steps, weights = self._weights(source, target, projection, variable).traces(
+            *self._span(None, None)
+        )
+        times = self._clock.all_ms(steps)
+        return WeightTraces(times, sources, targets, weights.reshape(len(steps), len(sources)))
+
+    def weight_histograms(
+        self,
+        source: Selection = None,
+        target: Selection = None,
+        *,
+        projection: int | None = None,
+        variable: str = "w",
+    ) -> WeightHistograms:
+        """Read what one projection's `record={"histogram": ...}` has kept, for all its targets or some."""
+        edges, steps, counts = self._weights(source, target, projection, variable).histograms(
+            *self._span(None, None)
+        )
+        return WeightHistograms(self._clock.all_ms(steps), edges, counts.reshape(len(steps), len(edges) - 1))
+
+    def export_weights(
+        self, path: str | os.PathLike[str], *, projection: int | None = None, variable: str = "w"
+    ) -> None:
+        """Write what `weights` gives as a Parquet table, at any size."""
+        if self._is_passed():
+            return self._last_state.export_weights(path, projection=projection, variable=variable)
+        options = {
+            "out": _command.location(path),
+            "projection": projection,
+            "variable": variable,
+            "no_later_than": self._end,
+        }
+        return self._call("weights", [self.store, *_command.flags(options)])
+
+    @cached_property
+    def _last_state(self) -> Self:
+        """A run that has the state at the end of these results, which the store has passed."""
+        if self._end not in self.status()["kept_states_ms"]:
+            message = f"warning: the state at {self._end:g} ms was not kept, so it is computed again"
+            print(message, file=sys.stderr)
+        store, name = TemporaryStore(), self._name()
+        request = {"model": name, "parent": name, "out": store.path, "duration_ms": self._end}
+        _command.call(
+            ["run-request", json.dumps(request | {"may_be_empty": True}), "--progress=none"], StoreError
+        )
+        return type(self)(store.path)
