@@ -1,7 +1,10 @@
 """Synapses that follow equations. `tests/against_nest` has those of the library."""
 
+import csv
 import json
 import math
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -168,6 +171,28 @@ def test_any_variable_is_recorded_and_read_as_it_is_at_that_time(tmp_path: Path)
         run.weights(variable="pree")
     with pytest.raises(rv.UsageError, match=r'record\.weights with the variable "own_tau"'):
         run.weight_traces(variable="own_tau")
+
+
+def test_the_command_prints_any_variable() -> None:
+    record = {"weights": {"variable": "c"}, "histogram": {"variable": "c", "min": -9, "max": 9, "bins": 2}}
+    run = rv.run(feedforward(record=record, **DOPAMINE), "rewarded", 100)
+    expected = run.weights(variable="c").weight
+
+    def printed(command: str, *words: str) -> list[str]:
+        line = [sys.executable, "-m", "ranvier", command, "rewarded", *words]
+        return subprocess.check_output(line, text=True).splitlines()
+
+    for lines in (
+        printed("weights", "--variable=c"),
+        printed("weights", "--variable=c", "--traces"),
+        printed("replay", "weights.c", "--population=cells"),
+    ):
+        assert [float(row["c"]) for row in csv.DictReader(lines)] == list(expected)
+    counts = [int(row["count"]) for row in csv.DictReader(printed("weights", "--variable=c", "--histogram"))]
+    assert counts == [np.sum(expected < 0), np.sum(expected >= 0)]
+    choices = [[], ["--target=cells[0]"], ["--target=cells[1:]"]]
+    whole, first, rest = (int(printed("weights", "--variable=c", "--digest", *it)[0], 16) for it in choices)
+    assert (first + rest) % 2**128 == whole != int(printed("weights", "--digest")[0], 16)
 
 
 def test_a_variable_that_is_set_holds_from_then_on() -> None:

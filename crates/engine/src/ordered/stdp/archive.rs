@@ -1,6 +1,7 @@
 //! The spikes of a block's neurons, kept until no synapse onto them can need them any more.
 
 use ranvier_model::{Network, Step};
+use ranvier_simd::hints;
 
 use super::decay::TracedSpike;
 
@@ -26,8 +27,6 @@ pub const SHIFT: Step = 1 << 16;
 pub struct Archives {
     /// By place, oldest first. The first item is a sentinel with the step 0 and no traces, so that each search finds one.
     pub all: Vec<Vec<TracedSpike>>,
-    /// By place, the step of the first spike after the sentinel, or 0.
-    oldest: Vec<Step>,
     steps: ByDepth<Step>,
     traces: ByDepth<f64>,
     /// It has no columns unless a rule needs them.
@@ -64,13 +63,11 @@ impl Archives {
     /// A neuron gets room for so many spikes at a time. Doubling would waste as much as the spikes take.
     pub const GROWTH: usize = 8;
     /// What the columns take for a neuron, at most.
-    pub const COLUMN_BYTES: usize =
-        (DEPTH + 1) * size_of::<Step>() + (DEPTH + TRACED_DEPTH) * size_of::<f64>();
+    pub const COLUMN_BYTES: usize = DEPTH * size_of::<Step>() + (DEPTH + TRACED_DEPTH) * size_of::<f64>();
 
     pub fn new(neurons: usize, has_slow_traces: bool) -> Self {
         Self {
             all: vec![vec![TracedSpike::default()]; neurons],
-            oldest: vec![0; neurons],
             steps: ByDepth::new(DEPTH, neurons),
             traces: ByDepth::new(TRACED_DEPTH, neurons),
             slow_traces: ByDepth::new(if has_slow_traces { DEPTH } else { 0 }, neurons),
@@ -118,7 +115,6 @@ impl Archives {
 
     /// No search goes deeper than the sentinel, so what lies below it does not matter.
     fn update_columns(&mut self, place: usize) {
-        self.oldest[place] = self.all[place].get(1).map_or(0, |it| it.step);
         let spikes = self.all[place].iter().rev();
         self.steps.set(place, spikes.clone().map(|it| if it.step > 0 { it.step + SHIFT } else { 0 }));
         self.traces.set(place, spikes.clone().map(|it| it.trace));
@@ -135,18 +131,32 @@ impl Archives {
         ((spike.step + SHIFT).min(now), spike.trace)
     }
 
+    /// Asks for the memory that [`Self::last_through`] will read, for a `step` before the neuron's newest spike.
+    #[inline(always)]
+    pub fn prefetch(&self, place: usize, step: Step) {
+        let (spikes, guess) = (&self.all[place], self.guess(place, step));
+        [guess.saturating_sub(2), guess, guess + 2].into_iter().for_each(|at| hints::prefetch(spikes, at));
+    }
+
+    /// The index for such a step, if the neuron had always fired as often as it has lately.
+    #[inline(always)]
+    fn guess(&self, place: usize, step: Step) -> usize {
+        let last = self.all[place].len() - 1;
+        let depth = last.min(DEPTH) - 1;
+        let [newest, earlier] = [0, depth].map(|depth| self.steps(depth)[place] - SHIFT);
+        let since = u64::from(newest - step) * depth as u64 / u64::from(newest - earlier).max(1);
+        (last - 1).saturating_sub(since as usize)
+    }
+
     /// The index of its last spike through a `step`, which has the traces of all before it.
     #[inline(never)]
     pub fn last_through(&self, place: usize, step: Step) -> usize {
-        // Spikes are spread about evenly over time, so the search gallops from where that would put the step. It then
-        // touches one or two cache lines, where a bisection would touch many.
-        let spikes = &self.all[place];
-        let (last, [oldest, newest]) =
-            (spikes.len() - 1, [self.oldest[place], self.steps(0)[place].saturating_sub(SHIFT)]);
-        if step < oldest || step >= newest {
-            return if step < oldest { 0 } else { last };
+        // The search gallops from a guess. It then touches one or two cache lines, where a bisection would touch many.
+        let (spikes, last) = (&self.all[place], self.all[place].len() - 1);
+        if step >= self.steps(0)[place].saturating_sub(SHIFT) {
+            return last;
         }
-        let guess = 1 + (u64::from(step - oldest) * (last - 1) as u64 / u64::from(newest - oldest)) as usize;
+        let guess = self.guess(place, step);
         let (mut first, mut end, mut reach) = (guess, guess + 1, 1);
         while spikes[first].step > step {
             (first, end, reach) = (first.saturating_sub(reach), first, 2 * reach);

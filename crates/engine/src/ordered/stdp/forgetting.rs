@@ -19,7 +19,9 @@ pub const USUALLY_AWAITED: usize = 64;
 pub const SYNAPSES_A_SPIKE: usize = 64;
 /// An archive with no more spikes than this is not worth a look at its synapses.
 const FEW_SPIKES: usize = USUALLY_AWAITED / 2;
-/// Nor is one that has grown by less than one part in so many.
+/// Even one archive costs a pass over all silent rows. So while it has room left, only one sweep in so many looks at it.
+const SWEEPS_A_FULL_ONE: Step = 8;
+/// None looks at one that has grown by less than one part in so many.
 const GROWTH_BEFORE_SWEEP: usize = 12;
 
 /// How much of its past a target is expected to keep for so many `sources`, whose last spikes have these `ages` in ms.
@@ -40,6 +42,7 @@ impl StdpInput {
         // Every second sweep looks back twice as far, every fourth four times, and so on. So an archive that grows slowly
         // has its turn rarely, and nobody has to remember when that last was.
         let since = step - (*sweep_steps << (step / *sweep_steps).trailing_zeros());
+        let is_full = (step / *sweep_steps).is_multiple_of(SWEEPS_A_FULL_ONE);
         // Most sources have fired lately. What they await is kept without a look at their synapses.
         let lately = step.saturating_sub(
             projections
@@ -53,7 +56,10 @@ impl StdpInput {
         // For each spike that may be dropped, where the longest run of awaited spikes ends that begins with it.
         let run_ends = archives.all.iter().enumerate().map(|(place, spikes)| {
             let len = spikes.len();
-            let is_due = len > FEW_SPIKES
+            let synapses: usize =
+                projections.iter().map(|it| it.synapses.table.count_onto(&(place..place + 1))).sum();
+            let is_due = len
+                > if is_full { FEW_SPIKES } else { USUALLY_AWAITED + synapses / SYNAPSES_A_SPIKE }
                 && GROWTH_BEFORE_SWEEP * (len - 1 - archives.last_through(place, since)) >= len;
             vec![0u32; if is_due { archives.last_through(place, recent) } else { 0 }]
         });

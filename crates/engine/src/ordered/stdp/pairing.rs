@@ -129,6 +129,9 @@ impl Search {
             }
             len = dispatch!(level, simd => self.round(simd, len, archives, depth, pairings));
         }
+        for (&key, seen) in self.keys[..len].iter().zip(&*self.seen) {
+            archives.prefetch(place_and_slot(key).0, seen.saturating_sub(SHIFT));
+        }
         for at in 0..len {
             let (key, seen) = (self.keys[at], self.seen[at]);
             let (place, _) = place_and_slot(key);
