@@ -31,6 +31,8 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A plastic row is updated once, when its source fires, and saved by target](plastic-synapses.md)
 - [The plastic path, built around what an event touches](the-plastic-path.md)
 - [Plastic synapses find their pairings in vectors](pairing-in-vectors.md)
+- [Thin plastic rows](thin-plastic-rows.md)
+- [Reading billions of weights](reading-weights.md)
 - [Synapses as equations](synapse-equations.md)
 - [An engine that follows what it measures](following-the-run.md)
 - [One kind of delay buffer, and where the engine stands against its aims](one-delay-buffer.md)

@@ -3,8 +3,8 @@
 **Decision.** A synapse model has Brian's notation. Each synapse holds all its variables and a *clock*, the step of its last event. It goes through the rows, the batches and the
 [search](pairing-in-vectors.md) of the built-in rules, and each kind of event is one compiled program. A modulator's spike is an event of all synapses at once.
 
-**Where it stands.** Dopamine and Clopath networks run 33 and about 50 times as fast as in NEST, where the aim was 10. STDP as equations takes 1.7 to 1.9 times as long as the built-in rule, which **misses** the aim of 1.5,
-and three times the memory. So the built-in kernels stay.
+**Where it stands.** Dopamine and Clopath networks run 33 and about 50 times as fast as in NEST, where the aim was 10. STDP as equations computes 1.3 to 1.5 times as long as the built-in rule, where the aim is 1.5.
+It takes three times the memory and saves four times as much, so a short run as a whole **misses** the aim, at 1.8 to 2.0. So the built-in kernels stay.
 
 ## A clock for each synapse
 
@@ -54,12 +54,34 @@ differs in some spikes. It ends with a substep whose length seems to depend on r
 One number for a projection shifts all comparisons alike, and costs nothing. If it differed between the synapses of a row, the slower ones would need spikes of their targets that have not been fired yet,
 so each synapse would have to wait in a queue. That is not built, and Brian's delays that differ by synapse cannot be had.
 
+## Any variable in the place of the weight
+
+Records, assignments, queries and the reader each take a variable's name, and are otherwise as they were. A second set of calls would have repeated all their ways to choose synapses.
+
+Brian shows an event-driven variable as its last event left it. A trace then looks like steps, and differs from the weight in its time. We run the program of an empty event on a copy, so a read changes no bit and needs nothing more in the store.
+Setting runs that event on the synapses themselves first. A lazy synapse may have events yet to take, so neither is possible, and it shows Brian's value.
+
+## Towards the built-in rule's speed
+
+Two networks of 70,000 neurons for 2 s, on 32 quiet cores with AVX2. The figures are the medians of three runs, in seconds. The spikes of the two forms agree in their statistics only.
+
+| | built in | equations, a column for each value | equations, a record for each synapse |
+|---|--:|--:|--:|
+| delivery | 1.07, 1.11 | 1.78, 1.80 | 1.64, 1.62 |
+| with the neurons | 1.35, 1.44 | 2.08, 2.15 | 1.92, 1.96 |
+| the commit | 0.52, 0.52 | 1.84, 1.85 | 2.01, 1.98 |
+| launch to exit | 2.31, 2.47 | 4.72, 4.74 | 4.43, 4.53 |
+
+1. **Records.** On the thin rows of a large network they gain 18%, on one thread. Moved value by value they lost 23% on long rows, so four values of four synapses are now transposed at a time.
+2. **Smaller batches,** whose records stay in the first cache, gained nothing that we could measure.
+
+Traces that belong to a neuron were not built. They would give the built-in layout, memory and commit. But a trace could then no longer be set for one synapse, or have a drawn time constant, and reading a weight could not take the target's events early.
+So they fit only lazy rules, most of which are built in already.
+
 ## What is left
 
-- **Traces that belong to a neuron.** Most of STDP's extra time is copying, gathering and scattering four values in place of one. A variable that only `on_pre` changes, and that reads nothing of the target, could be kept for each source, and
-  likewise for the target. With the clock gone too, that is the built-in layout.
-- Random numbers in statements, `i` and `j`, listed parameters, and reading or setting other variables than `w`.
-- `plan` guesses how often a `post_event` holds. A definition that reads its target is checked only for its syntax until a projection uses it.
+- Random numbers in statements, `i` and `j`, and listed parameters. `ranvier.nest` and the report know only `w`.
+- `plan` foretold 4.5 s for the first run above, and 3.2 s a biological second for a measured 2.7 with dopamine. It guesses how often a `post_event` holds. A definition that reads its target is checked only for its syntax until a projection uses it.
 
 ## A search for wrong answers
 
