@@ -89,6 +89,7 @@ One such rank alone on the Zen 5 took 12 to 26 ns, of which 8 to 15 in delivery.
 | 20,000 with dopamine at 100 spikes a second | 1.08 to 1.19 | 1.25 to 1.30 |
 
 Long rows used to be copied whole, and are now read synapse by synapse. On one thread that costs a small network 4 to 8%, and a modulator's pass over all synapses 16%. We kept one layout for all the same.
+A burst of hundreds of consecutive lines fetched nothing sooner. It has since been cut to a row's first 16, which brought those 16% down to 9.
 
 ## Recording
 

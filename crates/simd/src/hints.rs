@@ -53,7 +53,7 @@ pub struct Burst {
 }
 
 impl Burst {
-    /// Asks for the lines that hold the `items` in some `spans`.
+    /// Asks for the lines that hold the `items` in some `spans`. The CPU finds the rest of a long one by itself.
     #[inline(always)]
     pub fn fetch<T>(&mut self, items: &[T], spans: impl Iterator<Item = Range<usize>>) {
         // So many are listed at a time, which spares most spans a branch on their length.
@@ -62,7 +62,7 @@ impl Burst {
         for span in spans {
             let [start, end] = [span.start, span.end].map(|index| items.as_ptr().wrapping_add(index).addr());
             let (mut line, mut at) = (start / CACHE_LINE * CACHE_LINE, len);
-            len += (end - line).div_ceil(CACHE_LINE);
+            len += (end - line).div_ceil(CACHE_LINE).min(2 * GROUP);
             if self.lines.len() < len + GROUP {
                 self.lines.resize(2 * (len + GROUP), 0);
             }
