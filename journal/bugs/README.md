@@ -237,6 +237,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [Building from a connection list could hang](a-thread-took-a-task-under-a-lock.md)
 - [A dead machine's last heartbeat counted as a sign of life](a-dead-machines-heartbeat-counted-as-life.md)
 - [A loop was refused for a spike that it had fired](a-fired-spike-passed-for-a-missed-one.md)
 - [A script took 8 s to end after a `reset`](a-temporary-store-went-before-its-machines.md)

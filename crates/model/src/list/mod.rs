@@ -33,7 +33,10 @@ fn threads_for(groups: usize) -> usize {
 /// Does `work` in a thread pool that ends with it. The global pool would hang in a process that Python forks later.
 fn with_threads<T: Send>(groups: usize, work: impl FnOnce() -> T + Send) -> T {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads_for(groups)).build();
-    pool.expect("the system has room for a few threads").install(work)
+    let pool = pool.expect("the system has room for a few threads");
+    // A thread of another pool would take that one's tasks while it waits, and they may need a lock that it holds.
+    let outcome = std::thread::scope(|scope| scope.spawn(|| pool.install(work)).join());
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 impl Network {
@@ -140,5 +143,21 @@ impl ConnectionList {
             }
             Some(())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+    use std::time::Duration;
+
+    #[test]
+    fn a_thread_of_another_pool_takes_no_task_while_it_waits() {
+        let (outer, lock) = (rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap(), Mutex::new(()));
+        outer.scope(|scope| {
+            let _held = lock.lock();
+            scope.spawn(|_| assert!(lock.try_lock().is_ok()));
+            super::with_threads(1, || std::thread::sleep(Duration::from_millis(20)));
+        });
     }
 }
