@@ -3,7 +3,8 @@
     python -m tools.benchmarks.prices [--write] [--networks 48] [--first 1] [--jobs N]
 
 Each core times a piece of one network after another, so use a quiet machine. Every fourth network is held
-out of the fit, and the errors that are printed are theirs. `--write` puts the result into the engine's source.
+out of the fit, and the errors that are printed are theirs.
+`--write` puts the result into the engine's source.
 """
 
 import argparse
@@ -16,7 +17,7 @@ import sys
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -102,7 +103,9 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     subprocess.run(
-        ["cargo", "build", "--quiet", "--release", "--example", "price_counts"], cwd=ROOT, check=True
+        ["cargo", "build", "--quiet", "--release", "--bins", "--example", "price_counts"],
+        cwd=ROOT,
+        check=True,
     )
     cases = [
         (kind, arguments.first + nth)
@@ -113,6 +116,10 @@ def main() -> None:
         times = [time for some in pool.map(lambda case: measure(*case), cases) for time in some]
 
     old = {name: float(price) for name, price in PRICE.findall(SOURCE.read_text())}
+    # `plan` and the balancer measure a machine's speed for themselves, so only the prices' proportions are fitted.
+    slowness = median(it.ns / it.estimate_ns(old) for it in times)
+    print(f"this machine takes {slowness:.2f} times the estimate")
+    times = [replace(it, ns=it.ns / slowness) for it in times]
     new = fit([it for it in times if not it.is_held_out], old)
     print(*(f"{name} {old[name]} -> {new[name]}" for name in old), sep="\n")
     print("estimate over time: least, median and greatest")

@@ -15,6 +15,8 @@ pub struct Effort {
     pub step: Step,
     /// See [`Measured::busy_s`].
     pub busy_s: f64,
+    /// See [`Measured::queued_s`].
+    pub queued_s: f64,
     /// With its waiting for other ranks, but not for the store.
     pub wall_s: f64,
     /// Building and storing synapses, which another plan would have to do again.
@@ -38,6 +40,7 @@ pub(crate) fn measured_between(before: &Efforts, after: &Efforts, plan: &Plan) -
         steps: steps.clone(),
         spikes: vec![0; plan.rates_hz().len()],
         busy_s: vec![0.0; plan.ranks() as usize],
+        queued_s: vec![0.0; plan.ranks() as usize],
         synaptic_events: vec![0; plan.ranks() as usize],
         wall_s: 0.0,
         round_trips_s: Vec::new(),
@@ -47,6 +50,7 @@ pub(crate) fn measured_between(before: &Efforts, after: &Efforts, plan: &Plan) -
         let scale = steps.len() as f64 / f64::from(new.step - old.step);
         let scaled = |new: u64, old: u64| (scale * new.saturating_sub(old) as f64) as u64;
         *measured.busy_s.get_mut(rank as usize)? = scale * (new.busy_s - old.busy_s).max(0.0);
+        measured.queued_s[rank as usize] = scale * (new.queued_s - old.queued_s);
         measured.synaptic_events[rank as usize] = scaled(new.synaptic_events, old.synaptic_events);
         for (population, &spikes) in &new.spikes {
             *measured.spikes.get_mut(*population)? +=

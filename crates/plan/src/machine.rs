@@ -23,12 +23,27 @@ pub struct Machine {
     /// How much longer than usual a message to or from it takes, because its link is poor.
     #[serde(default)]
     pub extra_latency_s: f64,
+    /// Whether other programs often keep its ranks from their cores, for milliseconds at a time.
+    #[serde(default)]
+    pub is_crowded: bool,
+    /// The share of its working time that its host had taken before the launch.
+    #[serde(default)]
+    pub stolen_share: f32,
 }
 
 impl Machine {
     /// One of which nothing has been measured yet.
     pub fn new(ranks: u32, threads: u32, cores: u32, memory_bytes: u64) -> Self {
-        Self { ranks, threads, cores, memory_bytes, speed: 1.0, extra_latency_s: 0.0 }
+        Self {
+            ranks,
+            threads,
+            cores,
+            memory_bytes,
+            speed: 1.0,
+            extra_latency_s: 0.0,
+            is_crowded: false,
+            stolen_share: 0.0,
+        }
     }
 
     /// How many of its threads take turns on a core.

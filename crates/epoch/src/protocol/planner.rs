@@ -19,6 +19,8 @@ use crate::{Effort, Settings, Timing};
 
 /// The balancer takes a core from the ranks while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
+/// A move gives a rank about this share of its neurons anew.
+const USUAL_MOVE: f64 = 0.2;
 /// Between commits it looks at stretches of at least this length. The heartbeats that tell of them are a second apart.
 const LEAST_STRETCH_S: f64 = 1.5;
 
@@ -155,7 +157,7 @@ impl<'a> Planner<'a> {
         }
         // Neurons that have moved need their synapses stored again, and all wait for that.
         let storing_s = timing.storing_us.iter().max().map_or(0.0, |&us| us as f64 / 1e6);
-        self.move_s += storing_s;
+        self.move_s += storing_s * if epoch.handover.is_some() { 1.0 } else { USUAL_MOVE };
         let Some(plan) = &epoch.metadata.plan else { return };
         // Such a window was computed under two plans, or has the wait for a lost machine.
         if commit.start < epoch.start
@@ -175,6 +177,9 @@ impl<'a> Planner<'a> {
         let measured = Measured {
             steps: commit.start..commit.end(),
             spikes: commit.activity.counts.clone(),
+            queued_s: (0..busy_s.len())
+                .map(|rank| *timing.queued_us.get(rank).unwrap_or(&0) as f64 / 1e6)
+                .collect(),
             busy_s,
             synaptic_events,
             wall_s: (wall_s - storing_s).max(0.0),
@@ -219,6 +224,7 @@ impl<'a> Planner<'a> {
             measured.wall_s += earlier.wall_s;
             add(&mut measured.spikes, &earlier.spikes);
             add(&mut measured.busy_s, &earlier.busy_s);
+            add(&mut measured.queued_s, &earlier.queued_s);
             add(&mut measured.synaptic_events, &earlier.synaptic_events);
         }
         if Instant::now() < self.rests_until || self.open.is_some() {

@@ -239,6 +239,8 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
             memory_bytes: machine.most_neurons as u64 * NEURON_BYTES,
             speed: 1.0,
             extra_latency_s: 0.0,
+            is_crowded: false,
+            stolen_share: 0.0,
         },
         launched: Instant::now(),
         wall_clock: Box::new(move || (clock.now() + sleeper.slept.get()).as_millis() as u64),

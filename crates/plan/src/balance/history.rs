@@ -7,6 +7,7 @@ use ranvier_model::Step;
 use super::backoff::Cause;
 use super::evidence::Observation;
 use super::profile::{StepProfile, ratio};
+use super::stragglers::StragglerWatch;
 use crate::Plan;
 use crate::graph::PopulationGraph;
 use crate::placement::Layout;
@@ -27,6 +28,7 @@ pub(super) struct PlanHistory {
     pub prior: Plan,
     /// One for each plan of these machines, and for each abrupt change under it.
     observations: Vec<Observation>,
+    pub watch: StragglerWatch,
     first: StepProfile,
     /// Those since the last abrupt change, and how many of them are recent.
     windows: Vec<StepProfile>,
@@ -57,6 +59,7 @@ impl PlanHistory {
             prior: plan.clone(),
             observations,
             proposals: Vec::new(),
+            watch: StragglerWatch::default(),
             first: first.clone(),
             windows: Vec::new(),
             recent: 0,

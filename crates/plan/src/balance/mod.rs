@@ -11,10 +11,12 @@
 
 mod backoff;
 mod calibration;
+mod dear_moves;
 mod evidence;
 mod history;
 mod profile;
 mod regression;
+mod stragglers;
 
 use std::ops::Range;
 
@@ -47,8 +49,6 @@ const SETTLING_S: f64 = 5.0;
 /// A lasting plan is dear to correct if a machine turns out slow or an area hot. So until it is measured, it is made for
 /// this many times the work.
 const CAUTION: f64 = 1.25;
-/// Its challenger must have saved this many times what that of another plan must.
-const PATIENCE: f64 = 2.5;
 /// No plan is made for more steps than this, even if the run has no end.
 const LONGEST_OUTLOOK: Step = 10_000_000;
 
@@ -146,6 +146,11 @@ impl<'a> Balancer<'a> {
                 )
             }
         };
+        if held.is_empty()
+            && let Some(plan) = self.sparing_stragglers(&machines, &costs, memory)
+        {
+            return plan;
+        }
         let new_power: f64 =
             members.iter().filter(|(_, place)| place.is_none()).map(|(it, _)| it.power()).sum();
         let new_share = new_power / machines.iter().map(Machine::power).sum::<f64>();
@@ -173,7 +178,7 @@ impl<'a> Balancer<'a> {
         };
         let outlook = Outlook::new(&cautious(&last.costs), phases);
         let mut forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
-        forecaster.is_uncommitted = behind.saturating_add(left) == self.rest.end;
+        forecaster.is_loading_free = behind.saturating_add(left) == self.rest.end;
         let plan = forecaster.plan_after_loss(behind.into(), &self.options, memory)?;
         Some(plan.leaving(last.vacancies_among(members)))
     }
@@ -239,6 +244,7 @@ impl<'a> Balancer<'a> {
         });
         let present = history.push(&self.graph, profile, saved_s);
         let proposal = if self.must_last(&plan.machines) {
+            history.watch.push(&present, window);
             self.propose_lasting(&mut history, window, memory)
         } else {
             self.propose(&mut history, &present, window, until, memory)
@@ -281,30 +287,6 @@ impl<'a> Balancer<'a> {
         proposal.or(announced)
     }
 
-    /// The same where they are dear. A spell of slowness must not pay for such a move, so one challenger stands for as
-    /// long as it is ahead, and has to save much. Announced changes need no move, since the plan was made for them.
-    fn propose_lasting(
-        &self,
-        history: &mut PlanHistory,
-        window: &Measured,
-        memory: &dyn Memory,
-    ) -> Option<ProposedPlan> {
-        let is_due =
-            history.has_lost(PATIENCE * self.backoff.threshold_s(Cause::Times, self.now_s, window.move_s));
-        if history.windows() < 2 || history.has_lost(f64::MIN_POSITIVE) && !is_due {
-            return None;
-        }
-        let best =
-            self.repaying_by_the_end(&history.learnt(&self.graph), &history.steps(), window.move_s, memory);
-        history.challenger = best.as_ref().map(|plan| plan.layout.clone());
-        if best.is_none() {
-            history.forget_lead();
-        }
-        let plan = best.filter(|_| is_due)?;
-        history.proposed = Some(Cause::Times);
-        Some(ProposedPlan { plan, at: window.steps.end })
-    }
-
     /// The best plan for the rates that are expected in some `steps`, if they repay the move.
     fn repaying(
         &self,
@@ -325,27 +307,6 @@ impl<'a> Balancer<'a> {
                 .filter(|plan| pays(plan) && memory.fits(plan))?;
         }
         Some(ProposedPlan { plan, at: steps.start })
-    }
-
-    /// The best plan for the rest of the run, if that repays the move. The `present` one has been measured in these `steps`.
-    fn repaying_by_the_end(
-        &self,
-        present: &Plan,
-        steps: &Range<Step>,
-        move_s: f64,
-        memory: &dyn Memory,
-    ) -> Option<Plan> {
-        let phases = self.phases.outlook(self.rest.clone(), Some((steps, present.rates_hz())));
-        let (outlook, held) =
-            (Outlook::new(&present.costs, phases), Vec::from_iter(present.layout.segments()));
-        let forecaster = outlook
-            .forecaster(&self.graph, &present.layout.groups, &present.machines, &held)
-            .fitted_to(present);
-        let plan = forecaster.best_plan(&self.options, memory);
-        let doubt_s = LEAST_GAIN * forecaster.stepping_s(&present.layout);
-        let saving_s = forecaster.run_s(&present.layout) - doubt_s - forecaster.run_s(&plan.layout);
-        let cost_s = (REPAYMENT * move_s).max(forecaster.taking_up_s(&forecaster.new_in(&plan.layout)));
-        (saving_s > cost_s && memory.fits(&plan)).then_some(plan)
     }
 
     fn refined(&self, plan: &Plan, moving: Moving, memory: &dyn Memory) -> Plan {

@@ -20,6 +20,8 @@ pub struct Measured {
     pub spikes: Vec<u64>,
     /// By rank: computing, handling messages, and waiting for a core that another program had taken.
     pub busy_s: Vec<f64>,
+    /// By rank: that waiting for a core.
+    pub queued_s: Vec<f64>,
     /// By rank: the spikes that reached its synapses.
     pub synaptic_events: Vec<u64>,
     /// The time that the ranks took for it, with their waiting for each other but not for the store.
@@ -39,6 +41,7 @@ pub(super) struct StepProfile {
     pub rates_hz: Vec<f64>,
     /// By rank, as in [`Measured`].
     pub busy_s: Vec<f64>,
+    pub queued_s: Vec<f64>,
     /// By rank: its neurons' updates and its synaptic events. These are counted, so unlike times they have no noise.
     pub operations: Vec<f64>,
     /// By rank: the events alone.
@@ -53,7 +56,8 @@ impl StepProfile {
     /// `None` if the window is empty, or is not one of this `plan`.
     pub fn new(network: &Network, plan: &Plan, window: &Measured) -> Option<Self> {
         let (steps, hosts) = (window.steps.len() as f64, hosts(plan.machines()));
-        let is_whole = [window.busy_s.len(), window.synaptic_events.len()] == [hosts.len(); 2]
+        let is_whole = [window.busy_s.len(), window.queued_s.len(), window.synaptic_events.len()]
+            == [hosts.len(); 3]
             && window.spikes.len() == network.populations.len();
         if !is_whole || window.steps.is_empty() || network.populations.is_empty() {
             return None;
@@ -75,6 +79,7 @@ impl StepProfile {
             rates_hz: rates_hz.collect(),
             // Threads also wait for a core while they wait for their peers, so a sum can exceed the whole.
             busy_s: window.busy_s.iter().map(|busy_s| busy_s.min(window.wall_s) / steps).collect(),
+            queued_s: window.queued_s.iter().map(|queued_s| queued_s / steps).collect(),
             operations,
             events,
             noise: 0.0,
@@ -96,6 +101,7 @@ impl StepProfile {
             step_s: midmean(profiles.iter().map(|it| it.step_s)),
             rates_hz: each(|it| &it.rates_hz),
             busy_s: each(|it| &it.busy_s),
+            queued_s: each(|it| &it.queued_s),
             operations: each(|it| &it.operations),
             events: each(|it| &it.events),
             noise: midmean(jumps.filter(|jump| jump.is_finite())).max(0.0) / (profiles.len() as f64).sqrt(),

@@ -5,25 +5,49 @@ use std::iter::zip;
 use std::ops::Range;
 
 use super::RunForecaster;
-use crate::forecast::greatest;
+use crate::forecast::{Forecaster, greatest};
 use crate::placement::{Layout, Segment};
+use crate::search::STRAGGLER_SPEED;
 use crate::{Memory, Options, Placement, Plan};
 
 impl RunForecaster<'_> {
     /// The quickest such plan that fits, if the lost neurons have to catch up by so many `steps_behind`.
     pub fn plan_after_loss(&self, steps_behind: f64, options: &Options, memory: &dyn Memory) -> Option<Plan> {
+        // Stragglers inherit only if the others lack the memory.
+        let spares_stragglers = options.placement == Placement::Auto
+            && self.mean.machines.iter().any(|it| it.speed < STRAGGLER_SPEED);
+        let among = |least_speed: f64| {
+            self.dealt_among(&|it| self.mean.machines[it].speed >= least_speed, steps_behind, options, memory)
+        };
+        spares_stragglers.then(|| among(STRAGGLER_SPEED)).flatten().or_else(|| among(0.0))
+    }
+
+    /// The same for heirs that are among the machines for which it `is_heir`.
+    pub fn dealt_among(
+        &self,
+        is_heir: &dyn Fn(usize) -> bool,
+        steps_behind: f64,
+        options: &Options,
+        memory: &dyn Memory,
+    ) -> Option<Plan> {
         let (mean, orphans) = (&self.mean, self.orphans());
-        let loads_s = mean.machines_s(&mean.segments_s(self.held.iter().cloned()));
-        let mut least_loaded = Vec::from_iter(0..mean.machines.len());
+        let loads_s = self.loads_s();
+        let is_quick = |&machine: &usize| is_heir(machine);
+        let mut least_loaded = Vec::from_iter((0..mean.machines.len()).filter(is_quick));
         least_loaded.sort_by(|&a, &b| {
             loads_s[a].total_cmp(&loads_s[b]).then(mean.power(b).total_cmp(&mean.power(a)))
         });
         let idle = loads_s.iter().filter(|&&load_s| load_s == 0.0).count();
-        let counts = (0..=least_loaded.len().ilog2()).map(|bits| 1 << bits).chain([idle, least_loaded.len()]);
+        let counts = (0..=least_loaded.len().checked_ilog2()?)
+            .flat_map(|bits| [1 << bits, 3 << bits])
+            .filter(|&count| count < least_loaded.len())
+            .chain([idle, least_loaded.len()]);
         let mut choices = BTreeSet::from_iter(counts.map(|count| least_loaded[..count].to_vec()));
         // Those that have the rest of the same groups are in lock step with them already.
         let kin = self.held.iter().filter(|it| orphans.iter().any(|&(group, _)| group == it.group));
-        choices.insert(Vec::from_iter(BTreeSet::from_iter(kin.map(|it| mean.hosts[it.rank as usize]))));
+        let kin = BTreeSet::from_iter(kin.map(|it| mean.hosts[it.rank as usize]).filter(is_quick));
+        let with_kin = |count| Vec::from_iter(&kin | &least_loaded.iter().copied().take(count).collect());
+        choices.extend([0, 1, 2, 4].map(with_kin));
         // A user who chooses the placement wants every machine to work.
         let employs_all = |heirs: &Vec<usize>| least_loaded[..idle].iter().all(|it| heirs.contains(it));
         choices.retain(|heirs| {
@@ -37,6 +61,7 @@ impl RunForecaster<'_> {
                     self.deal(
                         orphans.iter().filter(|(group, _)| groups.contains(group)).cloned().collect(),
                         heirs,
+                        &loads_s,
                     )
                 });
                 self.layout(self.held.iter().cloned().chain(dealt).collect())
@@ -55,13 +80,36 @@ impl RunForecaster<'_> {
         self.building_s(&self.burdens_by_rank(inherited)) + steps * step_s
     }
 
-    /// Gives each rank of the `heirs` a stretch of the `spans`, in proportion to its power.
-    fn deal(&self, mut spans: VecDeque<(usize, Range<u32>)>, heirs: &[usize]) -> Vec<Segment> {
+    /// How long each machine computes what it holds, in the phase in which it comes nearest to the busiest. The times are
+    /// scaled to those of the mean phase.
+    fn loads_s(&self) -> Vec<f64> {
+        let of = |phase: &Forecaster| phase.machines_s(&phase.segments_s(self.held.iter().cloned()));
+        let (mut loads_s, scale_s) =
+            (vec![0.0; self.mean.machines.len()], greatest(of(&self.mean).into_iter()));
+        for times_s in self.phases.iter().map(|(_, phase)| of(phase)) {
+            let busiest_s = greatest(times_s.iter().copied());
+            zip(&mut loads_s, times_s)
+                .for_each(|(load_s, time_s)| *load_s = (scale_s * time_s / busiest_s).max(*load_s));
+        }
+        loads_s
+    }
+
+    /// Gives each rank of the `heirs` a stretch of the `spans`, in proportion to the work that it has room for.
+    fn deal(
+        &self,
+        mut spans: VecDeque<(usize, Range<u32>)>,
+        heirs: &[usize],
+        loads_s: &[f64],
+    ) -> Vec<Segment> {
         let mean = &self.mean;
         let ranks = Vec::from_iter(heirs.iter().flat_map(|&heir| mean.ranks[heir].clone()));
+        let orphans_s: f64 = self.orphans().iter().map(|(group, span)| mean.work_s(*group, span)).sum();
+        let sum =
+            |of: &dyn Fn(usize) -> f64| heirs.iter().map(|&heir| of(heir) * mean.power(heir)).sum::<f64>();
+        let level_s = (orphans_s + sum(&|heir| loads_s[heir])) / sum(&|_| 1.0);
         let power = |&rank: &u32| {
             let host = mean.hosts[rank as usize];
-            mean.power(host) / mean.ranks[host].len() as f64
+            (level_s - loads_s[host]).max(0.1 * level_s) * mean.power(host) / mean.ranks[host].len() as f64
         };
         let (mut power_left, mut segments) = (ranks.iter().map(power).sum::<f64>(), Vec::new());
         for (ranks_left, &rank) in zip((0..ranks.len()).rev(), &ranks) {

@@ -22,8 +22,9 @@ use crate::search::Moving;
 use crate::{Costs, Machine, Memory, Options, Placement, Plan};
 
 /// A machine with more than this many times its share of the state holds up every save, load and recovery, by more than any
-/// forecast of a store can tell.
-const MOST_UNEVENNESS: f64 = 1.3;
+/// forecast of a store can tell. In a run that has begun the bound is the second, or a lost machine's neurons would have to
+/// tie all others together.
+const MOST_UNEVENNESS: [f64; 2] = [1.3, 1.8];
 
 /// A machine that is lost or slow costs the first share of the steps over the width of its pool, but at most the second.
 const LOST_MACHINE: [f64; 2] = [0.25, 0.05];
@@ -46,8 +47,8 @@ pub(crate) struct RunForecaster<'a> {
     peak: Forecaster<'a>,
     burdens: Burdens,
     is_dear: bool,
-    /// Whether new neurons begin at step 0, so that they have nothing to load.
-    pub is_uncommitted: bool,
+    /// Whether a rank need not wait for the state of its new neurons, as when they begin at step 0.
+    pub is_loading_free: bool,
     /// The share of its time that a machine loses in stalls.
     stalls: f64,
     /// What the ranks own now, in order.
@@ -82,7 +83,7 @@ impl Outlook {
             peak: at(&self.peak),
             is_dear: burdens.are_dear(graph, machines),
             burdens,
-            is_uncommitted: false,
+            is_loading_free: false,
             stalls: USUAL_STALLS,
             held,
         }
@@ -109,7 +110,16 @@ impl RunForecaster<'_> {
         }
         layouts.extend(self.layered());
         if self.orphans().is_empty() {
-            layouts.insert(0, self.layout(self.held.to_vec()));
+            let present = self.layout(self.held.to_vec());
+            // Most would take too long to be worth a closer look.
+            let most_s = self.stepping_s(&present) / 4.0;
+            let is_near = |layout: &Layout| self.taking_up_s(&self.new_in(layout)) < most_s;
+            if memory.fits(&Plan::of(&self.mean, present.clone(), options))
+                && options.placement == Placement::Auto
+            {
+                layouts.retain(is_near);
+            }
+            layouts.insert(0, present);
         }
         self.least(layouts, |layout| self.run_s(layout), options, memory).unwrap_or(plain)
     }
@@ -122,7 +132,8 @@ impl RunForecaster<'_> {
         options: &Options,
         memory: &dyn Memory,
     ) -> Option<Plan> {
-        let score = |layout: Layout| (self.unevenness(&layout).max(MOST_UNEVENNESS), score(&layout), layout);
+        let bound = MOST_UNEVENNESS[usize::from(!self.held.is_empty())];
+        let score = |layout: Layout| (self.unevenness(&layout).max(bound), score(&layout), layout);
         layouts.dedup();
         let mut scored = Vec::from_iter(layouts.into_iter().map(score));
         scored.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
@@ -132,13 +143,14 @@ impl RunForecaster<'_> {
             .find(|plan| memory.fits(plan))
     }
 
-    /// The most state that a working machine has for its power, over the mean. That of light neurons counts as even.
+    /// The most state that a working machine has for its cores, over the mean. That of light neurons counts as even.
     fn unevenness(&self, layout: &Layout) -> f64 {
         if !self.is_dear {
             return 1.0;
         }
         let states = self.by_machine(&self.burdens_by_rank(&Vec::from_iter(layout.segments())));
-        let working = zip(states, self.mean.machines).map(|(it, machine)| (it.state_bytes, machine.power()));
+        let working = zip(states, self.mean.machines)
+            .map(|(it, machine)| (it.state_bytes, f64::from(machine.cores_used())));
         let working = Vec::from_iter(working.filter(|&(bytes, _)| bytes > 0.0));
         let (bytes, power) = working.iter().fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         greatest(working.iter().map(|(bytes, power)| bytes / power)) * power / bytes
@@ -197,11 +209,17 @@ impl RunForecaster<'_> {
     pub fn taking_up_s(&self, new: &[Segment]) -> f64 {
         let ranks = self.burdens_by_rank(new);
         self.building_s(&ranks)
-            + if self.held.is_empty() || self.is_uncommitted {
+            + if self.held.is_empty() || self.is_loading_free {
                 0.0
             } else {
                 moving_s(&self.by_machine(&ranks), self.mean.costs.latency_s)
             }
+    }
+
+    /// How long it takes until a few machines have handed over all their segments, which are `leaving`, for a new `layout`.
+    pub fn emptying_s(&self, leaving: &[Segment], layout: &Layout) -> f64 {
+        let building_s = self.building_s(&self.burdens_by_rank(&self.new_in(layout)));
+        2.0 * (building_s + sending_s(&self.by_machine(&self.burdens_by_rank(leaving))))
     }
 
     fn building_s(&self, ranks: &[Burden]) -> f64 {

@@ -16,7 +16,7 @@ use crate::routes::Cadence;
 use crate::search::shortest;
 
 /// The least and the greatest share of the time that is put down to stalls.
-const STALLS: [f64; 2] = [0.005, 0.5];
+const STALLS: [f64; 2] = [0.005, 1.0];
 /// The mean length of a stall, in latencies. A network that is far from its hardware has both long paths and long stalls.
 const STALL_LATENCIES: f64 = 3.0;
 /// The share of the latency that differs from message to message.
@@ -114,7 +114,9 @@ impl Ties {
     pub fn step_s(&self, machines_s: &[f64], stalls: f64, seed: u64) -> f64 {
         let steps = (STEPS[0] / machines_s.len()).max(STEPS[1]);
         let (stall_s, warm_up) = (STALL_LATENCIES * self.latency_s, steps / 8);
-        let chance = (stalls * greatest(machines_s.iter().copied()) / stall_s).max(f64::MIN_POSITIVE);
+        // The busiest machine has about half as much work again as the mean.
+        let step_s = 1.5 * machines_s.iter().sum::<f64>() / machines_s.len() as f64;
+        let chance = (stalls * step_s / stall_s).max(f64::MIN_POSITIVE);
         let mut arrivals = vec![Arrivals::default(); (steps + 1) * self.groups];
         let clock = |it: &TiedMachine| (0.0, 1.0, Rng::with_seed(seed << 32 | it.place as u64).fork());
         let (mut clocks, mut began_s) = (Vec::from_iter(self.machines.iter().map(clock)), 0.0);

@@ -55,7 +55,7 @@ impl Plan {
         let (machines, held) = self.carried_over(&Vec::from_iter(survivors));
 
         let [past, mut future] = [&past, &future].map(|it| it.forecaster(&graph, groups, &machines, &held));
-        future.is_uncommitted = !has_commit;
+        future.is_loading_free = !has_commit;
         let layout = future.plan_after_loss(behind.into(), &Options::default(), &Unlimited)?.layout;
         let inherited = future.new_in(&layout);
         let slowdown_s = (future.stepping_s(&layout) - undisturbed.stepping_s(&self.layout)).max(0.0);

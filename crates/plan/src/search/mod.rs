@@ -28,8 +28,8 @@ const PRICE_OF_LOAD: f64 = 0.1;
 /// It counts more in a run's first plan, since any of its machines may turn out to be slow.
 const FIRST_PRICE_OF_LOAD: f64 = 0.5;
 /// A machine below this speed most often stalls, because it shares its cores, and giving it less to do does not cure that.
-/// So the slowest of those stand by, up to the second share of all the power.
-const STRAGGLER_SPEED: f64 = 0.65;
+/// So the slowest of those stand by, up to the second share of all the power, and beyond that if they are known to share.
+pub(crate) const STRAGGLER_SPEED: f64 = 0.65;
 const DISPENSABLE: f64 = 0.03;
 /// The ranks of a machine need not be even if they take less than this share of the slowest machine's time.
 const UNHURRIED: f64 = 0.97;
@@ -211,7 +211,7 @@ impl Search<'_> {
         while let Some(slowest) = order.last().map(|&slowest| &machines[slowest])
             && order.len() > least_machines
             && slowest.speed < STRAGGLER_SPEED
-            && slowest.power() < spare_power
+            && (slowest.power() < spare_power || slowest.is_crowded)
         {
             spare_power -= slowest.power();
             order.pop();

@@ -193,6 +193,18 @@ fn a_run_keeps_most_of_its_speed_if_one_of_four_machines_has_half_its_own() {
 }
 
 #[test]
+fn does_without_one_of_four_machines_if_another_program_has_half_of_each_of_its_cores() {
+    let network = ordinary_network(1, 1, 0);
+    let mut world = World::new(&network, machines(4, 1, 8, 8), 100e-6);
+    world.run(10.0);
+    (world.speeds[1], world.crowded) = (0.4, Some(1));
+    assert_eq!((world.run(5.0), world.machines_used()), (1, vec![0, 2, 3]));
+    (world.speeds[1], world.crowded) = (1.0, None);
+    world.run(220.0);
+    assert_eq!(world.machines_used().len(), 4);
+}
+
+#[test]
 fn goes_back_from_moves_that_do_harm_for_no_known_reason() {
     let network = ordinary_network(2, 50, 0);
     let mut world = World::new(&network, machines(32, 1, 8, 8), SLOW_S).with_uneven_speeds();

@@ -79,15 +79,50 @@ fn on_a_slow_network_only_a_few_machines_share_each_area() {
 }
 
 #[test]
-fn it_does_not_move_for_stolen_time_that_wanders_among_the_machines() {
+fn it_moves_little_for_stolen_time_that_wanders_among_the_machines() {
     let network = learning_network(2, 13, 4);
     let mut world = world(&network, 32);
     (world.round_trip_s, world.move_s) = (3e-3, 7.0);
     world.change_members(&[None; 32]);
     while world.step < world.until {
         world.speeds = (0..32).map(|_| 1.0 - 0.6 * world.rng.f64().powi(3)).collect();
-        assert_eq!(world.run(20.0), 0);
+        world.run(20.0);
     }
+    let moved: f64 = world.moves.iter().map(|(_, share)| share).sum();
+    assert!(moved < 0.15 && working(&world.plan) >= 28, "{:?}", world.moves);
+}
+
+#[test]
+fn machines_that_keep_stalling_give_up_their_neurons_and_inherit_none() {
+    let network = learning_network(2, 13, 4);
+    let mut world = world(&network, 32);
+    (world.round_trip_s, world.move_s, world.until) = (3e-3, 7.0, 400_000);
+    world.change_members(&[None; 32]);
+    let (stall_s, quick) =
+        (1.5 * world.busy_s()[0], Vec::from_iter((0..32).filter(|it| ![15, 28].contains(it))));
+    (world.stalls_s[15], world.stalls_s[28]) = (stall_s, stall_s);
+    assert_eq!((world.run(25.0), world.machines_used()), (1, quick));
+    assert!(world.moves[0].1 < 0.1, "{:?}", world.moves);
+    let next =
+        world.balancer.plan_after_loss(&without(&world.plan, 31).0, &world.plan, 10_000, 90_000, &Unlimited);
+    assert_eq!(working(&next.unwrap()), 29);
+}
+
+#[test]
+fn a_few_machines_whose_hosts_have_been_stalling_them_stand_by_from_the_start_if_the_rest_have_room() {
+    let network = learning_network(2, 13, 4);
+    let balancer = Balancer::new(&network, Options::default(), Carrier::Tcp).until(100_000);
+    let idle = |usual, needed| {
+        let mut members = Vec::from_iter(
+            machines(16, 2, 4, 8).into_iter().map(|it| (Machine { stolen_share: usual, ..it }, None)),
+        );
+        [(0, 0.2), (5, 0.3), (9, 0.25)]
+            .into_iter()
+            .for_each(|(place, share)| members[place].0.stolen_share = share);
+        let works = balancer.plan_for(&members, None, Some(1e-3), &MemoryOf(needed)).working_machines();
+        Vec::from_iter((0..16).filter(|&place| !works[place]))
+    };
+    assert_eq!([idle(0.03, 1), idle(0.03, 16), idle(0.2, 1)], [vec![5, 9], vec![], vec![]]);
 }
 
 #[test]

@@ -247,6 +247,7 @@ proptest! {
                 steps: 0..100,
                 spikes: spikes[..network.populations.len()].to_vec(),
                 busy_s: (0..new.ranks()).map(|rank| (1 + spikes[rank as usize % 40]) as f64 / 1e3).collect(),
+                queued_s: vec![0.0; new.ranks() as usize],
                 synaptic_events: vec![1000; new.ranks() as usize],
                 wall_s: 2.0,
                 round_trips_s: Vec::new(),

@@ -82,6 +82,8 @@ pub struct World<'a> {
     pub speeds: Vec<f64>,
     /// What each machine loses in a step if it has any neurons, however few.
     pub stalls_s: Vec<f64>,
+    /// A machine that reports half of its time as spent in the queue for a core.
+    pub crowded: Option<usize>,
     /// Between any two machines, and what each of them adds to that.
     pub round_trip_s: f64,
     pub poor_links_s: Vec<f64>,
@@ -125,6 +127,7 @@ impl<'a> World<'a> {
             hot_patch: (0..0, 1.0),
             speeds: vec![1.0; machines.len()],
             stalls_s: vec![0.0; machines.len()],
+            crowded: None,
             round_trip_s,
             poor_links_s: vec![0.0; machines.len()],
             round: |machines| 0.4 * machines.powf(0.45),
@@ -334,6 +337,9 @@ impl<'a> World<'a> {
         let measured = Measured {
             steps: start..end,
             spikes,
+            queued_s: (0..self.plan.ranks())
+                .map(|it| if self.crowded == Some(self.plan.machine_of(it)) { wall_s / 2.0 } else { 0.0 })
+                .collect(),
             busy_s,
             synaptic_events,
             wall_s,

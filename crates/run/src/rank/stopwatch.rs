@@ -136,12 +136,13 @@ impl Stopwatch {
         self.effort_due = self.last_lap + EFFORT_INTERVAL;
         let tally = tally();
         let [building, working, waiting] = self.totals_at(&tally);
-        let busy = match self.core {
-            Core::Own { .. } => working + ranvier_engine::time_queued(),
-            Core::Shared { .. } => host::thread_cpu_time(),
+        let (busy, queued) = match self.core {
+            Core::Own { .. } => (working, ranvier_engine::time_queued()),
+            Core::Shared { .. } => (host::thread_cpu_time(), Duration::ZERO),
         };
         Some(Effort {
-            busy_s: busy.as_secs_f64(),
+            busy_s: (busy + queued).as_secs_f64(),
+            queued_s: queued.as_secs_f64(),
             wall_s: (working + waiting).as_secs_f64(),
             building_s: building.as_secs_f64(),
             synaptic_events: tally.synaptic_events,
