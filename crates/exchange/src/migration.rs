@@ -1,32 +1,36 @@
 //! The neurons that change their owner with a new plan, on their way between ranks.
 //!
-//! They use the links of the new epoch, ahead of its spikes: the first frames from an old owner to a new one are a
-//! single message, after its length. Frames arrive in order, so nothing has to mark them.
+//! They use the links of the new epoch, ahead of its spikes: the first frames from an old owner to a new one are
+//! some messages, each after its length. Frames arrive in order, so nothing has to mark them.
 
 use std::collections::BTreeMap;
-use std::iter;
+use std::{iter, mem};
 
 use bytes::Bytes;
 use ranvier_plan::Rank;
 
 use crate::MAX_FRAME_BYTES;
 
+/// This bit of a length is set unless the message is its sender's last.
+const MORE_FOLLOW: u64 = 1 << 63;
+
 /// Puts together the messages that one rank awaits. It has no I/O, and does not look inside them.
 #[derive(Debug)]
 pub struct Migration {
-    /// What has arrived from each sender whose message is not yet whole.
+    /// What has arrived of the next message, from each sender that has more to say.
     partial: BTreeMap<Rank, Vec<u8>>,
 }
 
 impl Migration {
-    /// For a rank that gets one message from each of these `senders`.
+    /// For a rank that gets messages from each of these `senders`.
     pub fn new(senders: impl IntoIterator<Item = Rank>) -> Self {
         Self { partial: senders.into_iter().map(|sender| (sender, Vec::new())).collect() }
     }
 
-    /// The frames that carry a message. They must be sent before any others to that rank.
-    pub fn frames(message: Bytes) -> impl Iterator<Item = Bytes> {
-        let length = Bytes::from((message.len() as u64).to_le_bytes().to_vec());
+    /// The frames that carry a message. No others may be sent to that rank before the one that `is_last`.
+    pub fn frames(message: Bytes, is_last: bool) -> impl Iterator<Item = Bytes> {
+        let length = message.len() as u64 | if is_last { 0 } else { MORE_FOLLOW };
+        let length = Bytes::from(length.to_le_bytes().to_vec());
         let starts = (0..message.len()).step_by(MAX_FRAME_BYTES);
         iter::once(length)
             .chain(starts.map(move |at| message.slice(at..message.len().min(at + MAX_FRAME_BYTES))))
@@ -37,7 +41,7 @@ impl Migration {
         self.partial.contains_key(&sender)
     }
 
-    /// A sender whose message is not yet whole, if there is one.
+    /// A sender whose last message is not yet whole, if there is one.
     pub fn waiting_for(&self) -> Option<Rank> {
         self.partial.keys().next().copied()
     }
@@ -47,10 +51,15 @@ impl Migration {
         let received = self.partial.get_mut(&sender)?;
         received.extend_from_slice(frame);
         let (length, message) = received.split_first_chunk()?;
-        if (message.len() as u64) < u64::from_le_bytes(*length) {
+        let length = u64::from_le_bytes(*length);
+        if (message.len() as u64) < length & !MORE_FOLLOW {
             return None;
         }
-        self.partial.remove(&sender).map(|received| Bytes::from(received).slice(size_of::<u64>()..))
+        let whole = Bytes::from(mem::take(received)).slice(size_of::<u64>()..);
+        if length & MORE_FOLLOW == 0 {
+            self.partial.remove(&sender);
+        }
+        Some(whole)
     }
 }
 
@@ -63,11 +72,13 @@ mod tests {
         for length in [0, 1, MAX_FRAME_BYTES, 2 * MAX_FRAME_BYTES + 1] {
             let message = Bytes::from_iter((0..length).map(|at| (at % 251) as u8));
             let (mut migration, mut whole) = (Migration::new([3, 5]), None);
-            for frame in Migration::frames(message.clone()) {
-                assert!(migration.awaits(5) && frame.len() <= MAX_FRAME_BYTES);
-                whole = migration.handle(5, &frame);
+            for is_last in [false, true] {
+                for frame in Migration::frames(message.clone(), is_last) {
+                    assert!(migration.awaits(5) && frame.len() <= MAX_FRAME_BYTES);
+                    whole = migration.handle(5, &frame);
+                }
+                assert!(whole.as_ref() == Some(&message) && migration.awaits(5) != is_last);
             }
-            assert!(whole == Some(message) && !migration.awaits(5));
             assert_eq!(migration.waiting_for(), Some(3));
         }
     }

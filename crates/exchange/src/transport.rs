@@ -20,6 +20,11 @@ pub trait Transport {
         frames.iter().try_for_each(|(to, frame)| self.send(*to, frame.clone()))
     }
 
+    /// The size of the copies that it holds of frames which have yet to leave.
+    fn unsent_bytes(&self) -> usize {
+        0
+    }
+
     /// Works off the queues and hands `each` the frames that have arrived.
     ///
     /// Returns once there was a frame, or `wait` has passed, or another thread has woken it.

@@ -323,18 +323,19 @@ mod tests {
 
     #[test]
     fn an_end_that_is_long_in_coming_gives_way_to_an_earlier_one_and_never_to_a_later() {
-        for is_held in [false, true] {
+        for (is_held, for_handover) in [(false, false), (true, false), (true, true)] {
             let length = WindowLength { steps: None, time: Some(WINDOW_TIME) };
             let mut scheduler = WindowScheduler::new(length, OPEN_END - 1, Schedule::default(), None);
             let began = Instant::now();
             assert!(ends_after(&mut scheduler, began, 0, 1).is_empty());
             if is_held {
-                scheduler.hold(0, true);
+                scheduler.hold(0, for_handover);
             }
             for (windows, step, proposed, end) in
                 [(1, 0, 900, 900), (2, 10, 50, 50), (3, 20, 50, 50), (4, 45, 47, 50)]
             {
-                assert_eq!(ends_after(&mut scheduler, began + windows * WINDOW_TIME, step, proposed), [end]);
+                let ends = ends_after(&mut scheduler, began + windows * WINDOW_TIME, step, proposed);
+                assert_eq!(ends, Vec::from_iter((!for_handover).then_some(end)));
                 assert_eq!(scheduler.held_at(), is_held.then_some(end));
             }
         }

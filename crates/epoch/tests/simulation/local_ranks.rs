@@ -128,7 +128,7 @@ impl RunningRanks {
                 let past = before.kept.past_of(&[&neurons]).remove(0);
                 let mut state = before.state_of(world, &neurons);
                 state.in_flight.retain(|_| world.bug != Some(Bug::ForgetTail));
-                let frames = Migration::frames(postcard::to_stdvec(&(state, past)).unwrap().into());
+                let frames = Migration::frames(postcard::to_stdvec(&(state, past)).unwrap().into(), true);
                 worker.leaving.extend(frames.map(|frame| (receiver, frame)));
             }
             (before.epoch, before.rank, before.windows) = (worker.epoch, rank, worker.windows.clone());

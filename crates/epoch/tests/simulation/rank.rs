@@ -139,7 +139,7 @@ impl SimulatedRank {
             if heir == self.rank {
                 self.copies.push(copies);
             } else {
-                let frames = Migration::frames(postcard::to_stdvec(&copies).unwrap().into());
+                let frames = Migration::frames(postcard::to_stdvec(&copies).unwrap().into(), true);
                 self.leaving.extend(frames.map(|frame| (heir, frame)));
             }
         }

@@ -349,7 +349,7 @@ fn a_stop_waits_for_a_save_of_minutes_as_long_as_that_makes_progress() {
             world.ballast_bytes.set(count << 18);
             world.medium.disk().weather.narrow_links.insert(machines[slow].process.id, (count << 14) as u32);
             let stops = Vec::from_iter(machines.iter().map(|machine| Stop::of(world, machine)));
-            sleep(60 * SECOND).await;
+            sleep(30 * SECOND).await;
             assert_eq!(world.alive().len(), count);
             if gets_stuck {
                 world.medium.disk().weather = Weather { is_away: true, ..Weather::default() };

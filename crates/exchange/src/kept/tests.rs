@@ -52,7 +52,9 @@ fn an_heir_knows_its_part_of_a_burst_and_notices_if_that_comes_out_otherwise() {
     let from_two_keepers = keeper.copies_for(&[vec![500..600, 600..650], vec![inherited.clone()]], 0);
     let mut heir = rank(&inherited, &from_two_keepers, usize::MAX);
     assert_eq!(heir.0.known, 3, "so many spikes end a chunk at once");
-    assert!(heir.0.to_publish.clone().take_through(1) == all_fire(500..700, 1));
+    let mut known = heir.0.to_publish.clone().take_through(1);
+    known.payloads.sort_by_key(|payload| payload.spike);
+    assert!(known == all_fire(500..700, 1));
     assert_eq!(take_step(&mut heir, 1, &all_fire(500..700, 1)), Ok(()));
     assert_eq!(take_step(&mut heir, 2, &all_fire(500..699, 2)), Err(Divergence { after: 1, through: 2 }));
 }

@@ -169,6 +169,10 @@ impl TcpLink {
         self.flush()
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
     pub fn wake_if_asleep(&mut self, flushed: &Flushed) -> io::Result<()> {
         if self.rings.as_ref().and_then(|rings| rings.wake_peer(flushed)) != Some(Sleep::InPoller) {
             return Ok(());

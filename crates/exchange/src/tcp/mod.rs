@@ -333,6 +333,10 @@ impl Transport for Tcp<'_> {
         }
     }
 
+    fn unsent_bytes(&self) -> usize {
+        self.links.iter().map(TcpLink::unsent_bytes).sum()
+    }
+
     fn take_round_trips(&mut self) -> Vec<(Rank, Duration)> {
         let now = Instant::now();
         self.links.iter_mut().filter_map(|link| Some((link.peer, link.take_round_trip(now)?))).collect()

@@ -20,6 +20,7 @@ use super::context::{Interruption, RankContext};
 use super::fabric::Fabric;
 use super::handover::NeuronTransfer;
 use crate::control::{Message, Setup};
+use crate::host;
 use crate::resources::streamed_bytes;
 
 /// The wait for a handover counts as part of its cost, but only this much of it. A rank that has stood still for longer
@@ -42,8 +43,8 @@ pub(super) enum EngineSource {
     /// The engine was built before the links were made, since none of its state comes from a peer. Only copies of its
     /// neurons' spikes may, beside those that the rank has itself.
     Built(Box<dyn Engine>, NeuronTransfer, Vec<Chunk>),
-    /// The engine is built once the links are there. The neurons that stay have these kept spikes.
-    Handover(Box<Build>, NeuronTransfer, PastSpikes),
+    /// The engine is built once the links are there.
+    Handover(Box<Build>, NeuronTransfer),
 }
 
 /// An engine with the state of all its neurons.
@@ -96,11 +97,9 @@ impl Beginning<'_> {
                 began,
             ));
         }
-        let (mut handover, mut past) =
-            (NeuronTransfer::new(assignment.moves(network, rank)), PastSpikes::default());
+        let handover = NeuronTransfer::new(assignment.moves(network, rank));
         match earlier.as_mut().filter(|earlier| earlier.epoch == epoch) {
             Some(earlier) => {
-                past = handover.leave(earlier, &build.owned);
                 self.in_flight = earlier.recorder.in_flight_of(start, &build.owned).in_flight;
                 let earliest = began.checked_sub(LONGEST_STANDSTILL).unwrap_or(began);
                 (began, build.keeps_state) = (earlier.stepped_at.max(earliest), true);
@@ -109,7 +108,7 @@ impl Beginning<'_> {
             None if handover.had_neurons() => return Err(Interruption::LinkBroken(rank)),
             None => build.earlier = earlier.take().map(|earlier| earlier.engine),
         }
-        Ok((EngineSource::Handover(Box::new(build), handover, past), began))
+        Ok((EngineSource::Handover(Box::new(build), handover), began))
     }
 
     /// Has the neurons of an earlier computation wait, so that only the others are left to `build`.
@@ -149,12 +148,15 @@ impl Beginning<'_> {
                 }
                 (engine, KnownSpikes::Copies(copies))
             }
-            EngineSource::Handover(mut build, mut handover, own) => {
+            EngineSource::Handover(mut build, mut handover) => {
                 // The neurons that stay must outlast a loss, so their engine is left alone until the others are here.
                 let (keeps_state, mut built) = (build.keeps_state, None);
                 let mut arrived: Vec<(SavedState, PastSpikes)> = Vec::new();
-                if keeps_state {
-                    arrived = self.migrate(&mut handover, transport, exchange, || ())?;
+                let mut own = None;
+                if let Some(Computation { engine, recorder, kept, .. }) = earlier {
+                    let departure = handover.departure(self.assignment.ranks.start, self.room_for_state());
+                    let leave = || own = departure.run((&mut **engine, recorder, kept), &build.owned);
+                    arrived = self.migrate(&mut handover, transport, exchange, leave)?;
                     build.earlier = earlier.take().map(|earlier| earlier.engine);
                 }
                 match self.migrate(&mut handover, transport, exchange, || built = Some(build.run())) {
@@ -166,9 +168,11 @@ impl Beginning<'_> {
                     return Err(interruption.expect("its thread has not started"));
                 };
                 let mut engine = built.map_err(|error| self.failure(error))?;
-                let (states, mut pasts): (_, Vec<_>) = arrived.into_iter().unzip();
+                let (states, mut pasts): (Vec<_>, Vec<_>) = arrived.into_iter().unzip();
+                let bytes = states.iter().flat_map(|it| &it.states).map(NeuronStates::bytes).sum();
                 self.load(&mut *engine, states)?;
-                pasts.push(own);
+                host::keep_no_freed_state(bytes);
+                pasts.extend(own);
                 (engine, KnownSpikes::Pasts(pasts))
             }
         };
@@ -195,13 +199,17 @@ impl Beginning<'_> {
         })
     }
 
-    /// The engine loads its blocks side by side, and is quickest with whole ones. So the state is gathered first, in the room
-    /// that the rank has for a snapshot. Half of that is left for the engine's copies.
+    /// How much state it holds at a time as that comes or goes. It has the room of a snapshot, less half for the engine's copies.
+    fn room_for_state(&self) -> usize {
+        let (Setup { network, resources, .. }, Assignment { plan, ranks, .. }) =
+            (&self.context.setup, self.assignment);
+        streamed_bytes(resources.outbox_bytes(network, plan, ranks.start) / 2)
+    }
+
+    /// The engine loads its blocks side by side, and is quickest with whole ones. So the state is gathered first.
     fn load_from_store(&mut self, engine: &mut dyn Engine) -> Result<(), Interruption> {
-        let (context, &Assignment { epoch, start, ref plan, ref ranks, .. }) =
-            (self.context, self.assignment);
-        let Setup { network, resources, .. } = &context.setup;
-        let room = streamed_bytes(resources.outbox_bytes(network, plan, ranks.start) / 2);
+        let (context, &Assignment { epoch, start, .. }, room) =
+            (self.context, self.assignment, self.room_for_state());
         let (mut gathered, mut bytes, _reuse) = (Vec::new(), 0, BufferReuse::begin());
         loop {
             let command = self.commands.pop_front().or_else(|| context.watch.receive(&context.commands));

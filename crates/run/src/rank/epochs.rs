@@ -88,7 +88,7 @@ impl Beginning<'_> {
         let neighbours = pace_neighbours(&assignment.working, rank);
         let mut peers = BTreeSet::from_iter(routes.peers());
         peers.extend(&neighbours);
-        let (EngineSource::Built(_, transfer, _) | EngineSource::Handover(_, transfer, _)) = &source;
+        let (EngineSource::Built(_, transfer, _) | EngineSource::Handover(_, transfer)) = &source;
         let (keeper, wards) = (assignment.keeper(rank), assignment.wards(rank));
         peers.extend(transfer.peers().chain(keeper).chain(wards.iter().copied()));
         let mut links = match fabric.connect(&context.setup, assignment, &routes, &Vec::from_iter(peers)) {

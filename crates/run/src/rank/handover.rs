@@ -2,33 +2,104 @@
 //! of lost neurons' spikes take the same way to their heirs.
 
 use std::ops::Range;
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::time::Duration;
 use std::{mem, thread};
 
 use bytes::Bytes;
+use ranvier_engine::Engine;
 use ranvier_epoch::{Assignment, Moves};
 use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Migration, PastSpikes, Transport};
 use ranvier_model::{Network, NeuronId};
 use ranvier_plan::Rank;
+use ranvier_store::SavedState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::computation::Computation;
+use super::catching_up::count;
 use super::context::Interruption;
 use super::rank_progress::RankProgress;
+use super::recorder::Recorder;
 
 /// How often a rank looks whether its engine is built.
 const POLL: Duration = Duration::from_millis(1);
 
+/// The allocator uses the memory of messages of this size again.
+const MESSAGE_BYTES: usize = 384 << 10;
+
+/// So many frames can wait between the thread that makes them and the one that serves the links.
+const FRAMES_AHEAD: usize = 16;
+
 pub struct NeuronTransfer {
     moves: Moves,
-    /// For each new owner, the frames with the state of the neurons that go to it, or with their spikes.
+    /// For each heir, the frames with the copies of its neurons' spikes.
     frames: Vec<(Rank, Bytes)>,
+    /// Those with the neurons that leave, and how many bytes of them may wait in the links.
+    leaving: Option<(Receiver<(Rank, Bytes)>, usize)>,
+}
+
+/// Copies the neurons that leave out of their engine, a lot at a time, while the links carry the lot before. Fresh memory for
+/// all of them would take longer to get than they take to send.
+pub struct Departure {
+    outgoing: Vec<(Rank, Vec<Range<NeuronId>>)>,
+    frames: SyncSender<(Rank, Bytes)>,
+    lot_bytes: usize,
+}
+
+impl Departure {
+    /// Gives the kept spikes of the neurons that are still `owned`, or `None` if the transfer was given up.
+    pub fn run(
+        self,
+        (engine, recorder, kept): (&mut dyn Engine, &Recorder, &mut KeptSpikes),
+        owned: &[Range<NeuronId>],
+    ) -> Option<PastSpikes> {
+        let mut lots = Vec::new();
+        for (receiver, neurons) in &self.outgoing {
+            let lot_count = engine.state_bytes(neurons).div_ceil(self.lot_bytes).max(1);
+            let own = in_lots_of(count(neurons).div_ceil(lot_count), neurons).into_iter();
+            lots.extend(own.enumerate().map(|(nth, lot)| (nth, *receiver, lot)));
+        }
+        // The receivers take turns, so that several links are busy.
+        lots.sort_by_key(|&(nth, ..)| nth);
+        for (_, receiver, lot) in lots {
+            for states in engine.save(&lot).into_iter().flat_map(|states| states.split(MESSAGE_BYTES)) {
+                let state = SavedState { step: engine.step(), states: vec![states], in_flight: Vec::new() };
+                self.send(receiver, (state, PastSpikes::default()), false)?;
+            }
+        }
+        let sets = Vec::from_iter(self.outgoing.iter().map(|(_, neurons)| &neurons[..]).chain([owned]));
+        let mut pasts = kept.past_of(&sets).into_iter();
+        for ((receiver, neurons), past) in self.outgoing.iter().zip(&mut pasts) {
+            self.send(*receiver, (recorder.in_flight_of(engine.step(), neurons), past), true)?;
+        }
+        pasts.next()
+    }
+
+    fn send(&self, receiver: Rank, message: (SavedState, PastSpikes), is_last: bool) -> Option<()> {
+        frames(&message, is_last).try_for_each(|frame| self.frames.send((receiver, frame))).ok()
+    }
+}
+
+fn frames(message: &impl Serialize, is_last: bool) -> impl Iterator<Item = Bytes> {
+    Migration::frames(postcard::to_stdvec(message).expect("it is plain data").into(), is_last)
+}
+
+/// Cuts some `neurons` into lots of this `size`. The last may be smaller.
+fn in_lots_of(size: usize, neurons: &[Range<NeuronId>]) -> Vec<Vec<Range<NeuronId>>> {
+    let (mut lots, mut taken) = (vec![Vec::new(); count(neurons).div_ceil(size)], 0);
+    for mut rest in neurons.iter().cloned() {
+        while !rest.is_empty() {
+            let part = rest.start..rest.start + rest.len().min(size - taken % size) as NeuronId;
+            lots[taken / size].push(part.clone());
+            (taken, rest.start) = (taken + part.len(), part.end);
+        }
+    }
+    lots
 }
 
 impl NeuronTransfer {
     pub fn new(moves: Moves) -> Self {
-        Self { moves, frames: Vec::new() }
+        Self { moves, frames: Vec::new(), leaving: None }
     }
 
     /// For the copies in a recovery, from those that the rank has `kept`. Also gives those that it inherits itself.
@@ -38,14 +109,13 @@ impl NeuronTransfer {
             Self::new(Moves { senders: assignment.copy_senders(rank).collect(), ..Moves::default() });
         let neurons = Vec::from_iter(assignment.heirs(rank).map(|heir| assignment.plan.owned(network, heir)));
         for (heir, copies) in assignment.heirs(rank).zip(kept.copies_for(&neurons, assignment.start)) {
-            if heir == rank { own = copies } else { transfer.pack(heir, &copies) }
+            if heir == rank {
+                own = copies
+            } else {
+                transfer.frames.extend(frames(&copies, true).map(|frame| (heir, frame)))
+            }
         }
         (transfer, own)
-    }
-
-    fn pack(&mut self, receiver: Rank, message: &impl Serialize) {
-        let message = postcard::to_stdvec(message).expect("it is plain data");
-        self.frames.extend(Migration::frames(message.into()).map(|frame| (receiver, frame)));
     }
 
     pub fn had_neurons(&self) -> bool {
@@ -54,32 +124,30 @@ impl NeuronTransfer {
 
     /// The ranks with which it exchanges neurons.
     pub fn peers(&self) -> impl Iterator<Item = Rank> {
-        self.frames.iter().map(|&(receiver, _)| receiver).chain(self.moves.senders.iter().copied())
+        let receivers = self.frames.iter().map(|it| it.0).chain(self.moves.outgoing.iter().map(|it| it.0));
+        receivers.chain(self.moves.senders.iter().copied())
     }
 
-    /// Packs the neurons that leave the `earlier` computation, each lot with its kept spikes. Gives the kept spikes of those that
-    /// are still `owned`.
-    pub fn leave(&mut self, earlier: &mut Computation, owned: &[Range<NeuronId>]) -> PastSpikes {
-        let outgoing = mem::take(&mut self.moves.outgoing);
-        let sets = Vec::from_iter(outgoing.iter().map(|(_, neurons)| &neurons[..]).chain([owned]));
-        let mut pasts = earlier.kept.past_of(&sets);
-        let staying = pasts.pop().expect("each set has one");
-        for ((receiver, neurons), past) in outgoing.iter().zip(pasts) {
-            self.pack(*receiver, &(earlier.recorder.state_of(&mut *earlier.engine, neurons), past));
-        }
-        staying
+    /// What has to run during the next call of [`migrate`](Self::migrate). It holds about `most_bytes` of state at a time.
+    pub fn departure(&mut self, rank: Rank, most_bytes: usize) -> Departure {
+        let ((frames, leaving), lot_bytes) = (sync_channel(FRAMES_AHEAD), most_bytes / 2);
+        self.leaving = Some((leaving, lot_bytes));
+        let mut outgoing = mem::take(&mut self.moves.outgoing);
+        // Otherwise all ranks would begin with the same receiver.
+        outgoing.sort_by_key(|&(receiver, _)| receiver.wrapping_sub(rank));
+        Departure { outgoing, frames, lot_bytes }
     }
 
-    /// Sends the neurons that leave and receives those that come, while another thread runs `build`. Spikes from
+    /// Sends the neurons that leave and receives those that come, while another thread does some `work`. Spikes from
     /// peers that are quicker go into the `exchange`. A later call only serves the links.
     ///
-    /// `meanwhile` is called now and then, with whether the build is done and whose neurons are awaited.
+    /// `meanwhile` is called now and then, with whether the work is done and whose neurons are awaited.
     pub fn migrate<M: DeserializeOwned>(
         &mut self,
         transport: &mut dyn Transport,
         exchange: &mut Exchange,
         progress: &RankProgress,
-        build: impl FnOnce() + Send,
+        work: impl FnOnce() + Send,
         mut meanwhile: impl FnMut(bool, Option<Rank>) -> Result<(), Interruption>,
     ) -> Result<Vec<M>, Interruption> {
         let (frames, senders) = (mem::take(&mut self.frames), mem::take(&mut self.moves.senders));
@@ -87,13 +155,30 @@ impl NeuronTransfer {
         drop(frames);
         let (mut migration, mut arrived) = (Migration::new(senders), Vec::new());
         thread::scope(|scope| {
-            let building = thread::Builder::new().name("build".to_owned()).spawn_scoped(scope, build);
+            // Dropping this ends a departure, so the scope need not wait for all of it.
+            let mut leaving = self.leaving.take();
+            let building = thread::Builder::new().name("build".to_owned()).spawn_scoped(scope, work);
             let building =
                 building.map_err(|error| Interruption::Failed(format!("cannot start a thread: {error}")))?;
-            while !building.is_finished() || migration.waiting_for().is_some() {
-                meanwhile(building.is_finished(), migration.waiting_for())?;
+            while !building.is_finished() || leaving.is_some() || migration.waiting_for().is_some() {
+                let is_held_up = leaving.as_ref().is_some_and(|(_, most)| transport.unsent_bytes() >= *most);
+                meanwhile(building.is_finished() || is_held_up, migration.waiting_for())?;
+                let mut wait = POLL;
+                for _ in 0..if is_held_up { 0 } else { FRAMES_AHEAD } {
+                    match leaving.as_ref().map(|(frames, _)| frames.try_recv()) {
+                        Some(Ok((receiver, frame))) => {
+                            transport
+                                .send(receiver, frame)
+                                .map_err(|error| Interruption::LinkBroken(error.peer))?;
+                            progress.hear();
+                            wait = Duration::ZERO;
+                        }
+                        Some(Err(TryRecvError::Disconnected)) => leaving = None,
+                        _ => break,
+                    }
+                }
                 let mut refused = None;
-                let received = transport.receive(POLL, &mut |from, frame| {
+                let received = transport.receive(wait, &mut |from, frame| {
                     progress.hear();
                     let is_sound = if !migration.awaits(from) {
                         exchange.handle(from, frame).is_ok()
@@ -111,5 +196,18 @@ impl NeuronTransfer {
             building.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             Ok(arrived)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lots_have_each_neuron_once_and_never_join_two_ranges() {
+        assert_eq!(
+            in_lots_of(4, &[0..3, 3..5, 9..16, 20..22]),
+            [vec![0..3, 3..4], vec![4..5, 9..12], vec![12..16], vec![20..22]]
+        );
     }
 }
