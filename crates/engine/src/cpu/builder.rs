@@ -98,22 +98,39 @@ impl Builder {
         step: Step,
         keep: Keep,
     ) -> Result<(), BuildError> {
-        let (mut kept, mut states, mut spare) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
-        let outdated = std::mem::take(&mut self.outdated);
-        for block in shared.blocks.drain(..) {
+        let stays = |block: &Block| {
             let at = layout.blocks.binary_search_by_key(&block.ids.start, |planned| planned.neurons.start);
-            let stays = at.is_ok_and(|at| layout.blocks[at].neurons == block.ids);
-            if step > 0 && (keep == Keep::SavedState || keep >= Keep::State && !stays) {
-                states.extend(block.state().save(&block.ids));
-            }
-            if stays && keep < Keep::State {
+            at.is_ok_and(|at| layout.blocks[at].neurons == block.ids)
+        };
+        let has_heir = |block: &Block| {
+            let next = layout.blocks.partition_point(|planned| planned.neurons.end <= block.ids.start);
+            layout.blocks.get(next).is_some_and(|planned| planned.neurons.start < block.ids.end)
+        };
+        // A block that goes is dropped as soon as its state is copied, and one whose neurons all leave needs no copy.
+        let take_apart = |block: Block| {
+            let is_cut = keep >= Keep::State && !stays(&block);
+            let is_saved = step > 0 && has_heir(&block) && (keep == Keep::SavedState || is_cut);
+            let state = is_saved.then(|| block.state().save(&block.ids)).flatten();
+            (state, Some(block).filter(stays))
+        };
+        let going = shared.blocks.iter().filter(|block| keep == Keep::SavedState || !stays(block)).count();
+        let (states, staying): (Vec<_>, Vec<_>) = self
+            .pool
+            .map(layout.config.threads.min(going), std::mem::take(&mut shared.blocks), take_apart)
+            .into_iter()
+            .unzip();
+        let states = Vec::from_iter(states.into_iter().flatten());
+        let (mut kept, mut spare) = (BTreeMap::new(), BTreeMap::new());
+        let outdated = std::mem::take(&mut self.outdated);
+        for block in staying.into_iter().flatten() {
+            if keep < Keep::State {
                 // Only a state can give them other weights than they have learnt. The rest make room for their successors.
                 let inputs = std::mem::take(&mut block.state().ordered).into_iter();
                 let inputs = inputs
                     .filter(|input| step > 0 && !input.projections().iter().any(|it| outdated.contains(it)));
                 spare.extend(inputs.map(|input| ((block.ids.start, input.projections()), input)));
             }
-            kept.extend(stays.then_some((block.ids.start, block)));
+            kept.insert(block.ids.start, block);
         }
         let is_new = |block: &&BlockLayout| !kept.contains_key(&block.neurons.start);
         let new: Vec<_> = layout.blocks.iter().filter(is_new).collect();
