@@ -99,7 +99,7 @@ def run(
             threading.Thread(target=follow, args=(machine.stderr, began_s, progress), daemon=True).start()
             return machine
 
-        killed, returns_s = [], list[float]()
+        killed, returns_s = list[tuple[float, int]](), list[float]()
         machines = [launch() for _ in range(args.machines)]
         spares = [launch("--spare") for _ in range(args.spares)]
         next_kill_s = next(kills_s, None)

@@ -206,8 +206,8 @@ mod tests {
     #[test]
     fn lots_have_each_neuron_once_and_never_join_two_ranges() {
         assert_eq!(
-            in_lots_of(4, &[0..3, 3..5, 9..16, 20..22]),
-            [vec![0..3, 3..4], vec![4..5, 9..12], vec![12..16], vec![20..22]]
+            in_lots_of(4, &[0..3, 3..5, 9..14, 20..21]),
+            [vec![0..3, 3..4], vec![4..5, 9..12], vec![12..14, 20..21]]
         );
     }
 }
