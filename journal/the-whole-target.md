@@ -23,3 +23,18 @@ Runs of 20 s without hot spots, one after the other, may point at the messages, 
 | the same with 4 threads | 16.0 | 6.0 |
 | a batch only every 6 steps | 12.3 | 3.2 |
 | `--exchange group` | 11.3 | 2.2 |
+
+## Fewer messages
+
+**The question,** written first. Was that the messages? It would be a quarter of the target. Four machines have too few peers to show it, so this takes the 32 again, but no large store. The two kinds of exchange take turns, and so do the periods within each run.
+
+**It was the hosts.** On these machines, three runs of each took 18.5 to 20.6 s a biological second with direct exchange, and 19.0 to 22.0 by groups. Seed 5303 took 31 and 26. Halving the batches between areas changed nothing,
+and halving those within areas cost a tenth. It took 20 core-hours.
+
+The traces show what a round waits for. At any time two or three machines take 10 to 13 s in their engines, with threads that work for 3.5 of them. The eighth slowest takes 5.
+One variant helped in seven runs of eight, by 7%: idle threads that sleep after 0.2 ms, and not after 3.
+
+## Cores that the host takes away
+
+**The question,** written first. On such a machine each waking of a core, and each thread that holds a block, risks a wait of milliseconds. What helps most: fewer threads, sooner sleep, none, or no progress thread?
+Of four machines usually none is that bad, so it takes the 32 once more.
