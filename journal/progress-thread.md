@@ -1,6 +1,6 @@
 # Tracing real rounds, and a thread that moves the spikes
 
-**Decision.** A rank that talks to other machines, or forwards spikes and has cores to spare, leaves its transport to a second thread.
+**Decision.** A rank that talks to other machines, or forwards spikes and has cores to spare, leaves its transport to a second thread. [Later](the-whole-target.md), only ranks that forward did.
 `--trace` shows every round, and whose frame ended each wait.
 
 **The problem.** We had inferred why ranks waited, and never looked. `--trace` now writes each rank's phases in the format that Perfetto opens, and

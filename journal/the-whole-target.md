@@ -38,3 +38,19 @@ One variant helped in seven runs of eight, by 7%: idle threads that sleep after 
 
 **The question,** written first. On such a machine each waking of a core, and each thread that holds a block, risks a wait of milliseconds. What helps most: fewer threads, sooner sleep, none, or no progress thread?
 Of four machines usually none is that bad, so it takes the 32 once more.
+
+Ten variants took 22 turns each in one run, on machines of which four lost 16 to 34% to their hosts. It took 17 core-hours. The first row may be up to 5% too high, since it followed the variant with four threads.
+
+| s a biological second | with a progress thread | the rank moves its frames itself |
+|---|--:|--:|
+| threads as they were | 21.1 | 18.7 |
+| idle threads sleep after 0.2 ms | 20.0 | |
+| that, and they are woken only if a block is ready | 19.9 | **17.5** |
+| the same after 0.04 ms | 19.6 | |
+| they never sleep | 19.3 | 18.3, with 6 threads |
+| 6 threads that sleep after 0.2 ms, and 4 | | 19.0, 18.3 |
+
+So a rank that forwards nothing now moves its own frames. [The progress thread](progress-thread.md) had won where ranks forward, and stays there. Elsewhere a thread only stands in during long steps.
+Pings wait for steps again, so a link's round trip is their lower quartile and not their median.
+
+Sleeping soon [costs an eighth to a fifth on quiet hosts](lock-step.md), so an engine does it only while it loses over 5% of its time to the host. In the table all machines did it. That rule was not timed by itself.

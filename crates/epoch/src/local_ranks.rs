@@ -406,7 +406,7 @@ pub struct PhaseTimes {
     pub queued_s: f64,
     /// The few peers that it waited for longest, each with that part of `wait_s`.
     pub awaited_s: Vec<(Rank, f64)>,
-    /// Its peers on other machines, each with the median round trip to it.
+    /// Its peers on other machines, each with the lower quartile of the round trips to it.
     pub round_trips_s: Vec<(Rank, f64)>,
     /// Spikes that reached a synapse in this window.
     pub synaptic_events: u64,

@@ -30,7 +30,7 @@ pub trait Transport {
     /// Returns once there was a frame, or `wait` has passed, or another thread has woken it.
     fn receive(&mut self, wait: Duration, each: &mut dyn FnMut(Rank, &[u8])) -> Result<(), LinkError>;
 
-    /// For each peer on another machine whose link has carried frames: the median round trip since the last call,
+    /// For each peer on another machine whose link has carried frames: the lower quartile of its round trips since the last call,
     /// or, if no ping came back, how long one has been overdue.
     ///
     /// A round trip includes the wait behind earlier frames, and until either end next calls `receive`.

@@ -34,8 +34,8 @@ const MOST_COMPARED: usize = 16;
 const YIELD_AFTER: Duration = Duration::from_micros(50);
 /// While it waits for the engine's other threads it goes on for this long, and only then sleeps.
 const SLEEP_AFTER: Duration = Duration::from_millis(3);
-/// While the engine's caller waits, the core is better left to whatever brings the spikes.
-const SLEEP_AFTER_BETWEEN_CALLS: Duration = Duration::from_micros(200);
+/// While the engine's caller waits, the core is better left to whatever brings the spikes. So is it to an overbooked host.
+const SLEEP_SOON_AFTER: Duration = Duration::from_micros(200);
 
 const PANICKED: &str = "no thread of the engine has panicked";
 
@@ -303,8 +303,14 @@ impl<'a> Turn<'a> {
     /// Spins until it has work of its own again, or has done some for another thread. Returns `false` if it gives up.
     fn idle(&mut self, is_over: impl Fn() -> bool) -> bool {
         let (began, mut seen_ready) = (Instant::now(), None::<(usize, Step)>);
-        let sleep_after =
-            || if self.scheduler.is_called.load(Relaxed) { SLEEP_AFTER } else { SLEEP_AFTER_BETWEEN_CALLS };
+        let Scheduler { is_called, contention, .. } = self.scheduler;
+        let sleep_after = || {
+            if is_called.load(Relaxed) && !contention.is_overbooked() {
+                SLEEP_AFTER
+            } else {
+                SLEEP_SOON_AFTER
+            }
+        };
         while began.elapsed() < sleep_after() {
             let last_look = Instant::now();
             while last_look.elapsed() < STEAL_AFTER {

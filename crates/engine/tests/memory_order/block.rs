@@ -83,6 +83,10 @@ pub struct CoreClock;
 
 impl ContentionMeter {
     pub fn add(&self, _: CoreClock) {}
+
+    pub fn is_overbooked(&self) -> bool {
+        false
+    }
 }
 
 impl CoreClock {

@@ -244,7 +244,7 @@ impl TcpLink {
     }
 
     pub fn take_round_trip(&mut self, now: Instant) -> Option<Duration> {
-        self.round_trips.as_mut()?.take_median(now)
+        self.round_trips.as_mut()?.take_quartile(now)
     }
 
     pub fn close(&mut self) {

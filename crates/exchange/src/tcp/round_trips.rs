@@ -35,14 +35,14 @@ impl RoundTripTimer {
         self.samples.push_back(age);
     }
 
-    /// The median since the last call. The worst links answer no ping in that time: for them it is how long the
-    /// answer has been overdue.
-    pub fn take_median(&mut self, now: Instant) -> Option<Duration> {
+    /// The lower quartile since the last call, as many pings wait for a rank that is in a step. The worst links answer no ping
+    /// in that time: for them it is how long the answer has been overdue.
+    pub fn take_quartile(&mut self, now: Instant) -> Option<Duration> {
         let samples = self.samples.make_contiguous();
         samples.sort_unstable();
-        let median = samples.get(samples.len() / 2).copied();
+        let quartile = samples.get(samples.len() / 4).copied();
         self.samples.clear();
-        median.or_else(|| self.age_of_unanswered(now).filter(|&age| age >= PING_INTERVAL))
+        quartile.or_else(|| self.age_of_unanswered(now).filter(|&age| age >= PING_INTERVAL))
     }
 
     fn age_of_unanswered(&self, now: Instant) -> Option<Duration> {
@@ -55,7 +55,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pings_are_spaced_and_one_at_a_time_and_their_median_is_given_once() {
+    fn pings_are_spaced_and_one_at_a_time_and_their_quartile_is_given_once() {
         let (mut trips, start) = (RoundTripTimer::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
         for (sent_ms, answered_ms) in [(0, 3), (50, 150), (150, 151)] {
@@ -65,16 +65,16 @@ mod tests {
             trips.receive_pong(at(answered_ms + 40));
         }
         assert!(!trips.start_ping(at(199)));
-        assert_eq!(trips.take_median(at(199)), Some(Duration::from_millis(3)));
-        assert_eq!(trips.take_median(at(999)), None);
+        assert_eq!(trips.take_quartile(at(199)), Some(Duration::from_millis(1)));
+        assert_eq!(trips.take_quartile(at(999)), None);
     }
 
     #[test]
     fn an_overdue_ping_counts_for_its_age() {
         let (mut trips, start) = (RoundTripTimer::default(), Instant::now());
         trips.start_ping(start);
-        assert_eq!(trips.take_median(start + PING_INTERVAL / 2), None);
-        assert_eq!(trips.take_median(start + 9 * PING_INTERVAL), Some(9 * PING_INTERVAL));
+        assert_eq!(trips.take_quartile(start + PING_INTERVAL / 2), None);
+        assert_eq!(trips.take_quartile(start + 9 * PING_INTERVAL), Some(9 * PING_INTERVAL));
     }
 
     #[test]

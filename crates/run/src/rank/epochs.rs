@@ -16,6 +16,7 @@ use super::context::{Interruption, RankContext};
 use super::fabric::{Fabric, Links};
 use super::lock::lock;
 use super::progress::{Inline, LinkDriver, ProgressThread};
+use super::stand_in::SharedLinks;
 use super::stepper::Stepper;
 use crate::control::{Message, Setup, decode};
 use crate::resources::lead_bytes;
@@ -182,19 +183,21 @@ fn step(
         computation.kept.take_copies(&mut lock(exchange));
         interruption
     };
-    match links {
-        Links::Inline(transport) => rank_loop(&mut Inline { exchange, transport: &mut **transport }),
-        Links::Threaded(transport, waker) => {
-            let links = Inline { exchange, transport: &mut **transport };
-            let ended = ProgressThread::during(
-                links,
-                &|| waker.wake(),
-                context.watchdog.watch("progress"),
-                rank_loop,
-            );
-            ended.unwrap_or_else(|error| {
-                Interruption::Failed(format!("rank {rank} cannot start a thread: {error}"))
-            })
-        }
-    }
+    let watch = || context.watchdog.watch("progress");
+    let ended = match links {
+        Links::Inline(transport) => Ok(rank_loop(&mut Inline { exchange, transport: &mut **transport })),
+        Links::Threaded(transport, waker) => ProgressThread::during(
+            Inline { exchange, transport: &mut **transport },
+            &|| waker.wake(),
+            watch(),
+            rank_loop,
+        ),
+        Links::Shared(transport, waker) => SharedLinks::during(
+            Inline { exchange, transport: &mut **transport },
+            &|| waker.wake(),
+            watch(),
+            rank_loop,
+        ),
+    };
+    ended.unwrap_or_else(|error| Interruption::Failed(format!("rank {rank} cannot start a thread: {error}")))
 }

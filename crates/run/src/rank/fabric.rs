@@ -19,13 +19,15 @@ pub enum Links<'a> {
     Inline(Box<dyn Transport + 'a>),
     /// A progress thread serves them, and this ends its waits.
     Threaded(Box<dyn Transport + Send + 'a>, Waker),
+    /// The rank's own thread serves them, and another stands in for it.
+    Shared(Box<dyn Transport + Send + 'a>, Waker),
 }
 
 impl Links<'_> {
     pub fn transport(&mut self) -> &mut dyn Transport {
         match self {
             Self::Inline(transport) => &mut **transport,
-            Self::Threaded(transport, _) => &mut **transport,
+            Self::Threaded(transport, _) | Self::Shared(transport, _) => &mut **transport,
         }
     }
 }
@@ -83,10 +85,14 @@ impl Fabric for Listener {
         // Where ranks take turns on the cores, a second thread would wait for one just as long as the rank does.
         let forwards_promptly = routes.forwards() && setup.resources.own_cores;
         let needs_thread = forwards_promptly || routes.peers().iter().any(|peer| !local.contains(peer));
-        // A progress thread has no core of its own to spin on.
+        // A progress thread has no core of its own to spin on, and another machine is too far away for it.
         let spin = if needs_thread { Duration::ZERO } else { setup.resources.spin_for_frames(plan) };
         let waker = self.waker();
         let tcp = Box::new(Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, spin));
-        Ok(if needs_thread { Links::Threaded(tcp, waker) } else { Links::Inline(tcp) })
+        Ok(match (needs_thread, routes.forwards()) {
+            (false, _) => Links::Inline(tcp),
+            (true, true) => Links::Threaded(tcp, waker),
+            (true, false) => Links::Shared(tcp, waker),
+        })
     }
 }

@@ -13,6 +13,7 @@ mod progress;
 mod rank_progress;
 mod recorder;
 mod spike_counter;
+mod stand_in;
 mod steered;
 mod stepper;
 mod stopwatch;

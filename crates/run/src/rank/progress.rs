@@ -2,7 +2,7 @@
 //!
 //! A rank that only sends its own spikes does that itself, between its steps. One that forwards the spikes of others
 //! has a *progress thread* for it, so that nobody waits for this rank's step, unless ranks take turns on the cores
-//! anyway. So has one that talks to other machines.
+//! anyway.
 
 use std::iter;
 use std::sync::atomic::AtomicBool;

@@ -83,8 +83,10 @@ impl<'a> Stepper<'a> {
         self.context.watch.set_building(false);
         loop {
             self.context.watch.check_in();
+            // Receiving uses up the waking that comes with a command, so the commands are looked at after it.
+            let received = self.receive(Duration::ZERO, Phase::Exchange);
             self.context.obey(&mut self.computation.windows, self.computation.engine.step())?;
-            self.receive(Duration::ZERO, Phase::Exchange)?;
+            received?;
             self.catch_up()?;
             let lacking = self.follow_instructions()?;
             self.computation.flush_for_handover(self.context, || lock(self.exchange).messages_sent());
