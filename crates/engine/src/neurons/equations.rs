@@ -301,7 +301,7 @@ impl NeuronModel for EquationNeurons {
         }
         for batch in batches(neurons) {
             let (workspace, neuron_in) = (&mut output.workspace, |lane| (batch.start + lane) as u32);
-            self.load(&batch, &state, input, workspace);
+            self.load(&batch, state, input, workspace);
             step.begin.run(&mut workspace.registers, batch.len());
             let unfinished = self.advance(workspace, batch.len(), neuron_in);
             // What this writes for the unfinished neurons is overwritten when they finish.

@@ -219,7 +219,7 @@ fn cut_sections(key: &str, spans: &[(Range<u64>, SectionHeader)], bytes: Bytes) 
         if crc32fast::hash(&body) != header.crc32 {
             return Err(damaged(key, format!("fails its checksum in bytes {span:?}")));
         }
-        Ok(Section { header: header.clone(), body: body.into() })
+        Ok(Section { header: header.clone(), body })
     };
     spans.iter().map(cut).collect()
 }

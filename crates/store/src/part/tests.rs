@@ -95,7 +95,7 @@ proptest! {
             next = piece.neurons.end;
             let mut section = section_of(piece);
             prop_assert_eq!(section.clone().into_states(), Some(expected));
-            section.body = section.body.slice(..section.body.len() - 1).into();
+            section.body = section.body.slice(..section.body.len() - 1);
             prop_assert_eq!(section.into_states(), None);
         }
         prop_assert_eq!(next as usize, 10 + lists.len());
