@@ -28,6 +28,8 @@ pub struct StalledThread {
     /// What the thread does, for messages.
     pub thread: String,
     pub is_building: bool,
+    /// Whether it never waits for another thread.
+    pub is_independent: bool,
     pub duration: Duration,
     /// The time in which all the rank's threads slept or were stopped, minus the time in which any of them worked.
     pub blocked: Duration,

@@ -46,9 +46,12 @@ impl HangDetector {
 
     /// Says what is wrong, if the stall is taken for a hang.
     pub fn judge(&mut self, stall: &StalledThread) -> Option<String> {
-        self.seen.blocked = self.seen.blocked.max(stall.blocked);
-        let seen = if stall.is_building { &mut self.seen.building } else { &mut self.seen.stepping };
-        *seen = stall.duration.max(*seen);
+        // Commits can go on beside such a thread, and do not show that its stall has ended.
+        if !stall.is_independent {
+            self.seen.blocked = self.seen.blocked.max(stall.blocked);
+            let seen = if stall.is_building { &mut self.seen.building } else { &mut self.seen.stepping };
+            *seen = stall.duration.max(*seen);
+        }
 
         let (activity, allowed) = if stall.is_building {
             ("its build", self.allowance(BUILDING_TIMEOUTS, self.outlived.building))
@@ -108,7 +111,14 @@ mod tests {
             let blocked = if kind == Kind::Blocked { duration } else { Duration::ZERO };
             let is_building = kind == Kind::Building;
             detector
-                .judge(&StalledThread { pid: 1, thread: String::new(), is_building, duration, blocked })
+                .judge(&StalledThread {
+                    is_independent: false,
+                    pid: 1,
+                    thread: String::new(),
+                    is_building,
+                    duration,
+                    blocked,
+                })
                 .is_some()
         })
     }

@@ -44,6 +44,7 @@ impl<'a> SharedLinks<'a> {
         thread::scope(|scope| {
             let (_until_dropped, ended) = mpsc::channel::<()>();
             thread::Builder::new().name("progress".to_owned()).spawn_scoped(scope, move || {
+                watch.set_independent();
                 while ended.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
                     watch.check_in();
                     shared.stand_in(wake);

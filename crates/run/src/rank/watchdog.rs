@@ -82,6 +82,7 @@ impl Watched {
             pid: std::process::id(),
             thread: self.name.to_owned(),
             is_building: flags.is_building.load(Relaxed),
+            is_independent: flags.independent_thread.get().is_some(),
             duration: self.stalled,
             blocked: self.blocked,
         })
