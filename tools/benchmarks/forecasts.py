@@ -72,7 +72,7 @@ def compare(model: Path, machines: int, arguments: argparse.Namespace) -> str:
         }
         if last := max(Path(store).glob("state/*"), default=None, key=os.path.getmtime):
             figures["state MiB"] = plan["state_mib"], sum(it.stat().st_size for it in last.iterdir()) / 2**20
-        more = []
+        more = [f"waited {summary['wait_s']:.1f} s, {summary['epochs']} epochs"]
         if arguments.resume:
             _, resumed = run([*layout, f"--duration={arguments.duration + 1}", "--out", store], machines)
             more.append(f"resumed in {resumed['build_s']:.1f} s")

@@ -116,7 +116,7 @@ def main() -> None:
         times = [time for some in pool.map(lambda case: measure(*case), cases) for time in some]
 
     old = {name: float(price) for name, price in PRICE.findall(SOURCE.read_text())}
-    # `plan` and the balancer measure a machine's speed for themselves, so only the prices' proportions are fitted.
+    # `plan` and the balancer measure a machine's speed, so only the prices' proportions are fitted.
     slowness = median(it.ns / it.estimate_ns(old) for it in times)
     print(f"this machine takes {slowness:.2f} times the estimate")
     times = [replace(it, ns=it.ns / slowness) for it in times]

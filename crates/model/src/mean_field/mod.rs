@@ -4,7 +4,7 @@
 mod silence;
 mod spread;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::f64::consts::{E, PI};
 use std::ops::Range;
 
@@ -20,11 +20,19 @@ const STIMULUS_HORIZON_MS: f64 = 200.0;
 const ASSUMED_HZ: f64 = 10.0;
 /// Few, because a model can have ten thousand projections.
 const WEIGHT_QUANTILES: u32 = 12;
+/// The quantiles of so many distributions are kept.
+const RECENT_WEIGHTS: usize = 16;
 const ITERATIONS: u32 = 600;
 /// The greatest part of the way to its transfer function's value that a rate moves in one iteration.
 const MAX_STRIDE: f64 = 0.1;
 /// `|zeta(1/2)| / sqrt(2)`.
 const FILTERED_NOISE_SHIFT: f64 = 1.0326;
+
+type WeightQuantiles = [f64; WEIGHT_QUANTILES as usize];
+
+fn quantiles(weight: &Value) -> WeightQuantiles {
+    std::array::from_fn(|point| weight.quantile((point as f64 + 0.5) / f64::from(WEIGHT_QUANTILES)))
+}
 
 /// The mean rate of each population, relaxed from silence. Where the rates do not settle, it gives their mean over the last iterations.
 pub fn stationary_rates_hz(network: &Network) -> Vec<f64> {
@@ -74,11 +82,19 @@ pub fn rates_after_hz(network: &Network, steps: Range<Step>) -> Vec<f64> {
             }
         }
     }
+    let mut recent = VecDeque::<(Value, WeightQuantiles)>::new();
     for projection in &network.projections {
         if let Ok(at) = cells.binary_search_by_key(&projection.target, |cell| cell.population) {
             let targets = network.populations[projection.target].neurons.len() as f64;
-            let input = cells[at].input(&projection.estimated_weight())
-                * (network.expected_synapses(projection) / targets);
+            // Quantiles of a cut distribution are dear, and many projections have the same weights.
+            let weight = projection.estimated_weight();
+            let known = recent.iter().find(|it| it.0 == weight).map(|it| it.1);
+            let weights = known.unwrap_or_else(|| {
+                recent.truncate(RECENT_WEIGHTS - 1);
+                recent.push_front((weight, quantiles(&weight)));
+                recent[0].1
+            });
+            let input = cells[at].input_of(weights) * (network.expected_synapses(projection) / targets);
             cells[at].recurrent.push((projection.source, input));
         }
     }
@@ -242,10 +258,13 @@ impl MeanNeuron {
 
     /// Of one event a second with this weight.
     fn input(&self, weight: &Value) -> InputMoments {
+        self.input_of(quantiles(weight))
+    }
+
+    fn input_of(&self, weights: WeightQuantiles) -> InputMoments {
         let jump_mv = |weight: f64| weight * self.jumps_mv[usize::from(weight < 0.0)];
         let mut sum = InputMoments::default();
-        for point in 0..WEIGHT_QUANTILES {
-            let jump_mv = jump_mv(weight.quantile((f64::from(point) + 0.5) / f64::from(WEIGHT_QUANTILES)));
+        for jump_mv in weights.map(jump_mv) {
             sum += InputMoments { mean_mv: jump_mv, variance_mv2: jump_mv * jump_mv };
         }
         sum * (self.tau_m_ms / 1000.0 / f64::from(WEIGHT_QUANTILES))

@@ -22,6 +22,9 @@ use crate::resources::{
 use crate::results::mib;
 use crate::{Error, host};
 
+/// Opening a store on S3 and appending the first epoch take some dozens of requests, one after another.
+const LAUNCH_ON_S3_S: f64 = 2.0;
+
 /// The plan that a run would begin with, if all its machines were like this one.
 pub struct RunEstimate {
     network: Arc<Network>,
@@ -31,6 +34,8 @@ pub struct RunEstimate {
     window: WindowLength,
     /// `None` for an ordinary file system.
     store_bytes_per_s: Option<f64>,
+    /// Until the ranks begin to build.
+    launch_s: f64,
     kept_states: usize,
 }
 
@@ -115,7 +120,16 @@ impl RunEstimate {
         let resources =
             Resources::new(&network, layout, window.steps.unwrap_or(Step::MAX).min(steps), steps)?;
         let plan = resources.first_plan(&network, layout, round_trip_ms);
-        Ok(Self { network, resources, plan, steps, window, store_bytes_per_s: None, kept_states: 0 })
+        Ok(Self {
+            network,
+            resources,
+            plan,
+            steps,
+            window,
+            store_bytes_per_s: None,
+            launch_s: 0.0,
+            kept_states: 0,
+        })
     }
 
     /// The same for a run that keeps its state at these steps.
@@ -126,7 +140,11 @@ impl RunEstimate {
     /// The same for a store that `is_on_s3`, or that is known to take so many `bytes_per_s` from all machines together.
     pub fn saving_to(self, is_on_s3: bool, bytes_per_s: Option<u64>) -> Self {
         let usual = is_on_s3.then(|| s3_bytes_per_s(self.plan.machines().len() as u32));
-        Self { store_bytes_per_s: bytes_per_s.map(|rate| rate.max(1) as f64).or(usual), ..self }
+        Self {
+            store_bytes_per_s: bytes_per_s.map(|rate| rate.max(1) as f64).or(usual),
+            launch_s: if is_on_s3 { LAUNCH_ON_S3_S } else { 0.0 },
+            ..self
+        }
     }
 
     /// Whether the run would have enough memory.
@@ -141,7 +159,7 @@ impl RunEstimate {
 
     /// Estimates the needs of all ranks, and times this machine's cores for a tenth of a second.
     pub fn forecast(&self) -> Result<Forecast, Error> {
-        let Self { network, resources, plan, steps, window, store_bytes_per_s, kept_states } = self;
+        let Self { network, resources, plan, steps, window, store_bytes_per_s, launch_s, kept_states } = self;
         let summary = plan.summary(network);
         let needs = resources.needs(network, plan, *steps);
         let (largest_rank, largest) = (0..).zip(&needs).max_by_key(|(_, need)| need.expected_bytes).unzip();
@@ -207,7 +225,7 @@ impl RunEstimate {
             kept_states_mib: state_mib * *kept_states as f64,
             build_s: times.building_s,
             saving_s,
-            run_s: times.building_s + until_last_save_s + saving_s,
+            run_s: launch_s + times.building_s + until_last_save_s + saving_s,
             recovery_s: plan.loss_s(network, halfway..*steps, behind, work_factor).unwrap_or(relaunch_s),
             memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
             likely_memory_per_rank_mib: largest.map_or(0.0, |need| {

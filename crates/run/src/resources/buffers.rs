@@ -50,6 +50,9 @@ const SAVING_CORE_S: f64 = 2e-9;
 /// ...and so much more of the run, since all threads wait for one that saving has pushed off its core.
 const SAVING_DELAY_S: f64 = 0.1e-9;
 
+/// A store takes this share of the bytes of a state's doubles.
+const NARROWED: f64 = 0.875;
+
 /// Until it is measured, S3 is taken to give each machine the first rate, and a few machines the second together.
 const S3_BYTES_PER_S: [f64; 2] = [5e7, 4e8];
 
@@ -149,7 +152,7 @@ impl StateSizes {
 
     /// In the store.
     pub fn packed_bytes(&self, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
-        self.with_traces_of(TracedSources::PACKED_BYTES_EACH, network, neurons)
+        NARROWED * self.with_traces_of(TracedSources::PACKED_BYTES_EACH / NARROWED, network, neurons)
     }
 
     fn with_traces_of(&self, trace_bytes: f64, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
