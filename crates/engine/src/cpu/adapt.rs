@@ -129,7 +129,7 @@ impl CpuEngine {
         stored_ns
     }
 
-    /// Takes the blocks' times, and splits those that keep the threads' shares uneven. Says whether it has split any.
+    /// Takes the blocks' times, and splits those that the threads wait for. Says whether it has split any.
     fn balance(&mut self) -> bool {
         let busy = self.take_work();
         let Self { layout, measured, .. } = self;
@@ -151,8 +151,7 @@ impl CpuEngine {
             block.step_ns = now_ns.min(*earlier_ns);
         }
         if self.measured.threads() == working {
-            // The threads even out their shares by stealing. The layout's shares only tell which blocks are too large.
-            self.layout.rebalance(working);
+            // The threads even out their shares by stealing. This only has them report how long they had a core.
             self.scheduler.reshare(working);
         } else {
             self.reshare();

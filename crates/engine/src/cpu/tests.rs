@@ -127,13 +127,31 @@ fn a_hot_spot_is_spread_over_the_threads_and_even_shares_are_left_alone() {
     assert!(layout.split(8).is_none());
 
     layout.blocks[5].step_ns *= 12.0;
+    layout.blocks = layout.split(8).unwrap().blocks;
     layout.rebalance(8);
-    let blocks = layout.split(8).unwrap().blocks;
+    let blocks = layout.blocks;
     let share_ns = |thread| blocks.iter().filter(|it| it.thread == thread).map(|it| it.step_ns).sum::<f64>();
     let (longest_ns, all_ns) = ((0..8).map(share_ns).fold(0.0, f64::max), (0..8).map(share_ns).sum::<f64>());
     assert!(longest_ns < 1.33 * all_ns / 8.0, "{longest_ns} of {all_ns}");
     assert!(blocks.is_sorted_by_key(|block| block.thread));
     assert_eq!(blocks.iter().filter(|it| it.population != 5).count(), 15);
+}
+
+#[test]
+fn a_busy_population_is_split_and_a_block_on_a_slow_core_is_not() {
+    let populations = Vec::from_iter(
+        (0..4).map(|nth| json!({"name": format!("P{nth}"), "size": 16_384, "model": "iaf_psc_exp"})),
+    );
+    let network = Model::from_tree(json!({"populations": populations})).unwrap().check().unwrap();
+    let blocks_after = |slow: [usize; 4]| {
+        let (mut layout, all) = (EngineLayout::default(), 0..network.neuron_count());
+        layout.assign(&network, &[all], &Config { threads: 16, ..Config::default() });
+        assert_eq!(layout.blocks.len(), 16);
+        slow.into_iter().for_each(|at| layout.blocks[at].step_ns *= 1.5);
+        layout.split(16).map(|split| split.blocks.len())
+    };
+    assert_eq!(blocks_after([0, 1, 2, 3]), Some(20));
+    assert_eq!(blocks_after([0, 4, 8, 12]), None);
 }
 
 /// Reports the spikes that it finds of the population 0 with a delay of 3 steps.

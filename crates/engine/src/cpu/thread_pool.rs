@@ -13,6 +13,8 @@ pub struct ThreadPool(Mutex<Option<Arc<rayon::ThreadPool>>>);
 impl ThreadPool {
     /// Does `work` for each of some `tasks`, on so many `threads` with the caller's, or on that alone if no others can be
     /// started. The tasks are begun in order, and the results are in order.
+    ///
+    /// A task that waits for any pool takes other tasks meanwhile, so it must hold no lock then.
     pub fn map<T: Send, U: Send>(
         &self,
         threads: usize,

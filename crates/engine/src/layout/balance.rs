@@ -2,13 +2,21 @@
 //!
 //! A share is always a run of consecutive blocks. Neighbours mostly feed each other over short delays, and on one
 //! thread they never wait for each other. Giving a block to another thread costs only the refilling of a cache.
-//! Splitting one means storing its synapses again, so that is for a share that is far too long, as in a hot spot.
+//! Splitting one means storing its synapses again, so that is for a block that takes longer than a whole share, as in a hot spot.
 
 use super::{BlockLayout, EngineLayout, FINEST_GRAIN, PRICES};
 use crate::delivery::InputKind;
 
-/// Measured times vary, so blocks move only if that shortens a step by this share. A split has to gain twice that.
+/// Measured times vary, so blocks move only if that shortens a step by this share.
 const LEAST_GAIN: f64 = 0.12;
+/// Blocks are split once one takes this many times the mean share, and then all that take more than the second.
+const TOO_LONG: [f64; 2] = [1.25, 1.1];
+/// A split has to shorten a step to this share of its time.
+const MOST_AFTER_SPLIT: f64 = 0.92;
+/// Even with small blocks, a step takes this many times the mean share.
+const LEAST_STEP: f64 = 1.05;
+/// A core is up to this many times as slow as others, as when its other hyperthread is busy.
+const SLOWEST_CORE: f64 = 1.5;
 
 /// Blocks that would take the place of a layout's.
 pub struct Split {
@@ -25,34 +33,43 @@ impl EngineLayout {
         share_out(&mut self.blocks, threads);
     }
 
-    /// The blocks with those cut that keep the shares uneven, if that would clearly help.
+    /// The blocks with those cut that the threads wait for, if that would clearly help. Stealing evens out the rest.
     pub fn split(&self, threads: usize) -> Option<Split> {
-        let (shares_ns, mean_ns) = (shares_ns(&self.blocks, threads), mean_ns(&self.blocks, threads));
-        let longest_ns = shares_ns.iter().copied().fold(0.0, f64::max);
-        let into_parts_of = |part_ns: f64| {
-            let (mut blocks, mut storing_ns) = (Vec::new(), Vec::new());
-            for block in &self.blocks {
-                let is_overloaded = shares_ns[block.thread] * (1.0 - 2.0 * LEAST_GAIN) > mean_ns;
-                // A list would have to be read again.
-                let may_split = is_overloaded && !self.inputs(block).iter().any(|spec| spec.is_list());
-                let parts =
-                    self.parts(block, if may_split { (block.step_ns / part_ns).ceil() as u32 } else { 1 });
-                storing_ns.extend(parts.iter().filter(|_| parts.len() > 1).map(|part| self.storing_ns(part)));
-                blocks.extend(parts);
+        let (mean_ns, [longest_ns, long_ns]) =
+            (mean_ns(&self.blocks, threads), TOO_LONG.map(|it| it * mean_ns(&self.blocks, threads)));
+        if step_ns(&self.blocks, threads) < longest_ns {
+            return None;
+        }
+        let (old, mut blocks, mut storing_ns) = (self.on_equal_cores(), Vec::new(), Vec::new());
+        for block in &old {
+            // A list would have to be read again.
+            let may_split = block.step_ns > long_ns && !self.inputs(block).iter().any(|spec| spec.is_list());
+            let parts =
+                self.parts(block, if may_split { (block.step_ns / mean_ns).ceil() as u32 } else { 1 });
+            storing_ns.extend(parts.iter().filter(|_| parts.len() > 1).map(|part| self.storing_ns(part)));
+            blocks.extend(parts);
+        }
+        let (before_ns, after_ns) = (step_ns(&old, threads), step_ns(&blocks, threads));
+        (before_ns >= longest_ns && after_ns < MOST_AFTER_SPLIT * before_ns).then(|| Split {
+            blocks,
+            gain_ns: before_ns - after_ns,
+            stall_ns: self.storing_factor * storing_ns.iter().sum::<f64>()
+                / storing_ns.len().min(threads) as f64,
+        })
+    }
+
+    /// The blocks, without those differences between the times within a population that their cores can explain.
+    fn on_equal_cores(&self) -> Vec<BlockLayout> {
+        let mut all = self.blocks.clone();
+        for blocks in all.chunk_by_mut(|a, b| a.population == b.population) {
+            let estimates_ns =
+                Vec::from_iter(blocks.iter().map(|it| self.estimate_ns(it.population, &it.neurons)));
+            let factor = sum_ns(blocks) / estimates_ns.iter().sum::<f64>();
+            for (block, estimate_ns) in blocks.iter_mut().zip(estimates_ns) {
+                block.step_ns = (factor * estimate_ns).max(block.step_ns / SLOWEST_CORE);
             }
-            let stall_ns =
-                self.storing_factor * storing_ns.iter().sum::<f64>() / storing_ns.len().min(threads) as f64;
-            (!storing_ns.is_empty()).then(|| Split {
-                gain_ns: longest_ns - share_out(&mut blocks, threads),
-                blocks,
-                stall_ns,
-            })
-        };
-        // Whole shares have the longest rows, and halves are easier to fit in.
-        let splits = [mean_ns, mean_ns / 2.0].into_iter().filter_map(into_parts_of);
-        splits
-            .max_by(|a, b| a.gain_ns.total_cmp(&b.gain_ns))
-            .filter(|split| split.gain_ns > 2.0 * LEAST_GAIN * longest_ns)
+        }
+        all
     }
 
     /// About `count` equal parts of a block. Their times follow from its own, in proportion to the estimates.
@@ -101,7 +118,7 @@ pub fn share_out(blocks: &mut [BlockLayout], threads: usize) -> f64 {
         enough_ns *= 1.02;
     }
     if blocks.is_sorted_by_key(|block| block.thread) && blocks.iter().all(|block| block.thread < threads) {
-        let old_ns = shares_ns(blocks, threads).into_iter().fold(0.0, f64::max);
+        let old_ns = blocks.chunk_by(|a, b| a.thread == b.thread).map(sum_ns).fold(0.0, f64::max);
         if enough_ns >= old_ns * (1.0 - LEAST_GAIN) {
             return old_ns;
         }
@@ -111,12 +128,15 @@ pub fn share_out(blocks: &mut [BlockLayout], threads: usize) -> f64 {
     enough_ns
 }
 
-fn shares_ns(blocks: &[BlockLayout], threads: usize) -> Vec<f64> {
-    let mut shares_ns = vec![0.0; threads];
-    blocks.iter().for_each(|block| shares_ns[block.thread] += block.step_ns);
-    shares_ns
+/// What a step of these `blocks` takes on so many `threads`.
+fn step_ns(blocks: &[BlockLayout], threads: usize) -> f64 {
+    blocks.iter().map(|block| block.step_ns).fold(LEAST_STEP * mean_ns(blocks, threads), f64::max)
 }
 
 fn mean_ns(blocks: &[BlockLayout], threads: usize) -> f64 {
-    blocks.iter().map(|block| block.step_ns).sum::<f64>() / threads as f64
+    sum_ns(blocks) / threads as f64
+}
+
+pub fn sum_ns(blocks: &[BlockLayout]) -> f64 {
+    blocks.iter().map(|block| block.step_ns).sum()
 }

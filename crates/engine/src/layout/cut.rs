@@ -5,7 +5,8 @@ use std::ops::Range;
 use ranvier_model::PopulationRange;
 use ranvier_wiring::MOST_NEURONS;
 
-use super::{BlockLayout, EngineLayout, FINEST_GRAIN, Target, balance};
+use super::balance::{self, sum_ns};
+use super::{BlockLayout, EngineLayout, FINEST_GRAIN, Target};
 
 /// Cuts fall on multiples of one of these within a population. Coarser ones give less
 /// even shares, but cut through fewer tiles, each of which both neighbours have to draw.
@@ -98,10 +99,6 @@ impl EngineLayout {
         }
         blocks
     }
-}
-
-fn sum_ns(blocks: &[BlockLayout]) -> f64 {
-    blocks.iter().map(|block| block.step_ns).sum()
 }
 
 /// The `blocks` that lie inside the `pieces`, and the parts of those that they leave uncovered.
