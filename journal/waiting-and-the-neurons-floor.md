@@ -1,7 +1,7 @@
 # What threads wait for, and how near the neurons are to their floor
 
 **Decision.** A thread keeps a block that it has stolen, steals the one that is furthest behind, and goes through its own back and forth. Drives, sources and noise use the cheap
-generator. The `iaf_psc` kernel stays as it is.
+generator. The `iaf_psc` kernel stayed as it was, until [a later account](whole-runs-on-32-threads.md).
 
 ## Waiting
 
