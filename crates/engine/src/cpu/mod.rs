@@ -203,9 +203,14 @@ impl CpuEngine {
         if self.step - now >= LONG_BATCH_STEPS {
             self.scheduler.stand_in();
         }
-        collect(&self.network, &shared.blocks, now..self.step, fired, &mut self.payloads).inspect_err(|_| {
-            self.scheduler.advance(&shared, self.meeting, self.meeting, &mut self.own_worker)
-        })
+        collect(
+            &self.network,
+            shared.blocks.iter().map(Block::fired),
+            now..self.step,
+            fired,
+            &mut self.payloads,
+        )
+        .inspect_err(|_| self.scheduler.advance(&shared, self.meeting, self.meeting, &mut self.own_worker))
     }
 
     /// Has the targets of plastic synapses forget old spikes, if that is due at this meeting.

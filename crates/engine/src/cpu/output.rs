@@ -1,10 +1,10 @@
 //! What blocks have fired, on its way to the engine's caller. The caller takes it while the blocks go on.
 
 use std::ops::Range;
+use std::sync::MutexGuard;
 
 use ranvier_model::{Network, NeuronId, Payload, Spike, Step};
 
-use super::block::Block;
 use crate::{FaultKind, NeuronFault};
 
 /// Of one block, in the order of the steps.
@@ -18,15 +18,15 @@ pub struct BlockOutput {
 
 /// Moves the spikes and payloads that the `blocks` have of the steps after `steps.start`, through `steps.end`.
 /// The spikes come out in order, since the blocks are in the order of their neurons.
-pub fn collect(
+pub fn collect<'a>(
     network: &Network,
-    blocks: &[Block],
+    blocks: impl Iterator<Item = MutexGuard<'a, BlockOutput>>,
     steps: Range<Step>,
     fired: &mut Vec<Spike>,
     payloads: &mut Vec<Payload>,
 ) -> Result<(), NeuronFault> {
     let (mut taken, mut places, mut faults) = (Vec::new(), Vec::new(), Vec::new());
-    for mut block in blocks.iter().map(Block::fired) {
+    for mut block in blocks {
         // They are in another core's cache, from which one copy of all is the quickest way.
         let first = taken.len();
         taken.extend_from_slice(&block.spikes);
