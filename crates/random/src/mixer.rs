@@ -96,10 +96,21 @@ impl Key {
     /// Each row walks through all words with an odd stride of its own, so no row repeats a stretch of another.
     #[inline(always)]
     pub fn mixed<W: Lanes>(self, [row, place]: [W; 2]) -> [W; 2] {
-        let salt = (row ^ row.each(self.0[0])).times(row.each(FACTORS[0])).folded(16);
-        let walk = place.plus(row.each(self.0[1])).folded(16).times(salt | row.each(1));
-        let middle = walk.folded(16).times(row.each(FACTORS[1])).plus(salt).folded(15);
-        let first = middle.times(row.each(FACTORS[2])).folded(15);
-        [first, first.plus(walk).folded(16).times(row.each(FACTORS[3])).folded(16)]
+        self.mixed_with(self.salt(row), place)
+    }
+
+    /// The part of [`Self::mixed`] that all items of a `row` share.
+    #[inline(always)]
+    pub fn salt<W: Lanes>(self, row: W) -> W {
+        (row ^ row.each(self.0[0])).times(row.each(FACTORS[0])).folded(16)
+    }
+
+    /// The rest of it.
+    #[inline(always)]
+    pub fn mixed_with<W: Lanes>(self, salt: W, place: W) -> [W; 2] {
+        let walk = place.plus(salt.each(self.0[1])).folded(16).times(salt | salt.each(1));
+        let middle = walk.folded(16).times(salt.each(FACTORS[1])).plus(salt).folded(15);
+        let first = middle.times(salt.each(FACTORS[2])).folded(15);
+        [first, first.plus(walk).folded(16).times(salt.each(FACTORS[3])).folded(16)]
     }
 }

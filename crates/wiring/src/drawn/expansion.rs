@@ -1,14 +1,18 @@
 //! From rows to a lane for each of their synapses, in order.
 //!
-//! Most rows have a handful of synapses. A loop over rows would spend more on each row than on its synapses, and would
-//! mispredict their ends. So a row only marks its last lane, and each vector finds its rows by counting those marks.
+//! A row of a single delay has a handful of synapses. A loop over such rows would spend more on each row than on its synapses, and would
+//! mispredict their ends. So each only marks its last lane, and each vector finds its rows by counting those marks.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use ranvier_simd::{self as simd, Aligned, LANES};
+use fearless_simd::u32x16;
+use ranvier_simd::{self as simd, Aligned, LANES, WIDE};
 
 use crate::batch::{BATCH, BatchColumn, RowBatch, column, vectors};
+
+/// Rows with more lanes than this, on average, are written one by one.
+const LONG_ROW: usize = 12;
 
 /// Some rows that all have synapses. They are handed out a batch of lanes at a time.
 pub struct Expansion {
@@ -19,7 +23,7 @@ pub struct Expansion {
     /// The count of each row's last lane. Counts wrap around.
     lasts: BatchColumn,
     /// The count of the batch's first lane, and that of the next batch's.
-    pub lanes: Range<u32>,
+    lanes: Range<u32>,
     pub len: usize,
     /// The row of the batch's first lane, and that of the next batch's.
     first: usize,
@@ -79,22 +83,47 @@ impl Expansion {
         len as usize
     }
 
-    /// Gives each of the batch's `len` lanes the values that its row has in some columns.
+    /// Gives each lane of the batch the values that its row has in some columns. To the first it adds the lane's count
+    /// times a `stride`.
     #[inline(always)]
     pub fn spread<S: Simd, const N: usize>(
         &self,
         simd: S,
-        len: usize,
+        stride: u32,
         by_row: [&BatchColumn; N],
         mut by_lane: [&mut BatchColumn; N],
     ) {
-        let mut row = self.first;
-        for (at, marks) in (0..len).step_by(LANES).zip(&*self.marks) {
-            let spreader = simd::Spreader::new(marks);
-            for (by_row, by_lane) in by_row.iter().zip(&mut by_lane) {
-                simd::store(spreader.spread(simd, &by_row[row % BATCH..][..2 * LANES]), &mut by_lane[..], at);
+        let (start, len) = (self.lanes.start, self.lanes.end.wrapping_sub(self.lanes.start) as usize);
+        let mut counts = (simd::lane_numbers(simd) + start) * stride;
+        if len <= LONG_ROW * (self.next - self.first) {
+            let mut row = self.first;
+            for (at, marks) in vectors(len).zip(&*self.marks) {
+                let spreader = simd::Spreader::new(marks);
+                for (nth, (by_row, by_lane)) in by_row.iter().zip(&mut by_lane).enumerate() {
+                    let values = spreader.spread(simd, &by_row[row % BATCH..]);
+                    simd::store(if nth == 0 { values + counts } else { values }, &mut by_lane[..], at);
+                }
+                (row, counts) = (row + spreader.passed(), counts + LANES as u32 * stride);
             }
-            row += spreader.passed();
+            return;
+        }
+        // Always writing two vectors spares the branch predictor most lengths.
+        let (mut row, mut at) = (self.first, 0);
+        while at < len.min(BATCH) {
+            for (nth, (by_row, by_lane)) in by_row.iter().zip(&mut by_lane).enumerate() {
+                let value = u32x16::splat(
+                    simd,
+                    by_row[row].wrapping_add(if nth == 0 { at as u32 * stride } else { 0 }),
+                );
+                let values = if nth == 0 {
+                    [value + counts, value + (counts + LANES as u32 * stride)]
+                } else {
+                    [value; 2]
+                };
+                simd::store_wide(values, &mut by_lane[..], at);
+            }
+            let end = self.lasts[row].wrapping_sub(start) as usize + 1;
+            (row, at) = (row + usize::from(end <= at + WIDE), end.min(at + WIDE));
         }
     }
 }

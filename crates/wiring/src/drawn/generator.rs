@@ -13,7 +13,7 @@ use super::expansion::Expansion;
 use super::rule::TargetRule;
 use super::targets::OrderScratch;
 use super::tile::Tile;
-use crate::batch::{BATCH, Detail, RowBatch, SynapseBatch, TileSynapse, vectors};
+use crate::batch::{BATCH, BatchColumn, Detail, RowBatch, SynapseBatch, TileSynapse, vectors};
 use crate::entry::TARGET_MASK;
 
 /// A thread's working space.
@@ -49,23 +49,29 @@ impl Tile {
     ) {
         let TileScratch { rows, expansion, batch, delays, order } = scratch;
         let (is_paired, has_steps) = (self.is_paired(request.is_rest), request.detail >= Detail::Events);
+        let has_sources = request.detail == Detail::Synapses
+            || self.rejects_autapses
+            || self.lengths.group_bits() > 0
+            || !self.repeats.is_empty()
+            || self.tiling().rule.targets == TargetRule::Diagonal;
         self.lengths.find(self.level, rows);
         dispatch!(self.level, simd => {
             expansion.begin(simd, rows, is_paired);
             self.find_orders(simd, expansion, order);
+            // Unless a synapse needs its source, it only gets the salt that its words are drawn with.
+            self.find_salts(simd, &expansion.sources, &mut rows.spare[0], if has_sources { 0 } else { expansion.len });
             while let len @ 1.. = expansion.advance(BATCH >> u32::from(is_paired)) {
-                let (Expansion { sources, bases, steps, .. }, to) = (&*expansion, &mut *batch);
+                let (SynapseBatch { sources, numbers, steps, words: [salts, _], .. }, stride) = (&mut *batch, 1 + u32::from(is_paired));
+                let (from, to) = if has_sources { (&expansion.sources, sources) } else { (&rows.spare[0], salts) };
                 match has_steps {
-                    true => expansion.spread(simd, len, [sources, bases, steps], [&mut to.sources, &mut to.numbers, &mut to.steps]),
-                    false => expansion.spread(simd, len, [sources, bases], [&mut to.sources, &mut to.numbers]),
+                    true => expansion.spread(simd, stride, [&expansion.bases, from, &expansion.steps], [numbers, to, steps]),
+                    false => expansion.spread(simd, stride, [&expansion.bases, from], [numbers, to]),
                 }
                 batch.len = len;
-                let mut places = (simd::lane_numbers(simd) + expansion.lanes.start) << u32::from(is_paired);
-                for at in vectors(len) {
-                    simd::store(simd::load(simd, &batch.numbers[..], at) + places, &mut batch.numbers[..], at);
-                    places += (LANES as u32) << u32::from(is_paired);
+                if has_sources {
+                    self.drop_unowned(simd, request.detail, batch);
+                    self.find_salts(simd, &batch.sources, &mut batch.words[0], batch.len);
                 }
-                self.drop_unowned(simd, request.detail, batch);
                 self.find_targets(simd, expansion, batch, order);
                 self.draw_words(simd, request, is_paired, batch);
                 if is_paired {
@@ -188,21 +194,30 @@ impl Tile {
         }
     }
 
-    /// Gives each lane those of its two random words that are of any use.
+    #[inline(always)]
+    fn find_salts<S: Simd>(&self, simd: S, sources: &BatchColumn, salts: &mut BatchColumn, len: usize) {
+        let key = self.key;
+        for at in vectors(len) {
+            simd::store(key.salt(simd::load(simd, &sources[..], at)), &mut salts[..], at);
+        }
+    }
+
+    /// Gives each lane those of its two random words that are of any use. The first takes the place of its salt.
     #[inline(always)]
     fn draw_words<S: Simd>(&self, simd: S, request: Request, is_paired: bool, batch: &mut SynapseBatch) {
-        let (SynapseBatch { sources, numbers, words: [firsts, seconds], len, .. }, key) = (batch, self.key);
+        let (SynapseBatch { numbers, words: [firsts, seconds], len, .. }, key) = (batch, self.key);
         if is_paired || request.is_rest {
             for at in vectors(*len) {
                 let counters = simd::load(simd, &numbers[..], at) | u32::from(is_paired);
-                let [first, second] = key.mixed([simd::load(simd, &sources[..], at), counters]);
+                let [first, second] = key.mixed_with(simd::load(simd, &firsts[..], at), counters);
                 simd::store(first, &mut firsts[..], at);
                 simd::store(second, &mut seconds[..], at);
             }
         } else if request.detail > Detail::Targets {
             for at in vectors(*len) {
-                let counters = [simd::load(simd, &sources[..], at), simd::load(simd, &numbers[..], at)];
-                simd::store(key.mixed(counters)[0], &mut firsts[..], at);
+                let [first, _] =
+                    key.mixed_with(simd::load(simd, &firsts[..], at), simd::load(simd, &numbers[..], at));
+                simd::store(first, &mut firsts[..], at);
             }
         }
     }

@@ -55,7 +55,7 @@ impl Tile {
         match self.tiling().rule.targets {
             TargetRule::Uniform => {}
             TargetRule::Distinct => {
-                rows.spread(simd, *len, [rows_firsts, rows_seconds], [firsts, seconds]);
+                rows.spread(simd, 0, [rows_firsts, rows_seconds], [firsts, seconds]);
                 shuffle.at_each(
                     simd,
                     (numbers, *len),
