@@ -145,32 +145,39 @@ impl SynapseBatch {
         }
     }
 
-    /// Keeps some `detail` of the synapses that `wanted` picks from each vector of them. It is told where the vector starts.
+    /// Keeps the words and some `detail` of the synapses that `wanted` picks from each vector of them. It is told where the
+    /// vector starts.
     #[inline(always)]
-    pub fn retain<S: Simd>(
+    pub(crate) fn retain<S: Simd>(
         &mut self,
         simd: S,
         detail: Detail,
+        has_entries: bool,
         wanted: impl Fn(&Self, usize) -> mask32x16<S>,
     ) {
-        let (mut kept, len) = (0, self.len);
+        let (mut masks, mut kept, len) = ([0; BATCH / LANES], 0, self.len);
         for at in vectors(len) {
-            let keep = wanted(self, at) & simd::first_lanes(simd, len - at);
-            macro_rules! keep {
-                ($column:expr) => {
-                    simd::store_kept(simd::load(simd, &$column[..], at), keep, &mut $column[..], kept % BATCH)
-                };
-            }
-            if detail == Detail::Synapses {
-                keep!(self.sources);
-                keep!(self.numbers);
-            }
-            if detail >= Detail::Events {
-                keep!(self.steps);
-                keep!(self.words[1]);
-            }
-            kept += keep!(self.entries);
+            let (keep, words) =
+                (wanted(self, at) & simd::first_lanes(simd, len - at), &mut self.words[0][..]);
+            masks[at / LANES] = keep.to_bitmask() as u16;
+            kept += simd::store_kept(simd::load(simd, words, at), keep, words, kept % BATCH);
         }
         self.len = kept;
+        let Self { sources, numbers, steps, entries, words: [_, delay_words], .. } = self;
+        let end = match detail {
+            Detail::Targets | Detail::Entries => 1,
+            Detail::Events => 3,
+            Detail::Synapses => 5,
+        };
+        for column in [entries, steps, delay_words, sources, numbers][usize::from(!has_entries)..end]
+            .iter_mut()
+            .filter(|_| kept < len)
+        {
+            let (column, mut done) = (&mut column[..], 0);
+            for (at, &mask) in vectors(len).zip(&masks) {
+                let keep = mask32x16::from_bitmask(simd, mask.into());
+                done += simd::store_kept(simd::load(simd, column, at), keep, column, done % BATCH);
+            }
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::{End, Receptor, Step};
 use ranvier_simd::hints::CacheLines;
-use ranvier_wiring::{BATCH, Detail, Patch, Request, RowBatch, SynapseBatch, Tile};
+use ranvier_wiring::{BATCH, Detail, Patch, Request, RowBatch, SpatialScratch, SynapseBatch, Tile};
 
 use super::history::SpikeHistory;
 use super::positions::{SourcePositions, TargetPlaces};
@@ -97,24 +97,34 @@ impl Input {
     /// Asks for what each of some `inputs` will read first of the spikes that are [due](Self::due) after its step in `afters`.
     /// They then wait for memory together, and not one after the other.
     pub fn prefetch(inputs: &[Self], histories: &[SpikeHistory], afters: &[Step], step: Step) {
-        let mut stored = [None; 16 * EARLY_ROWS];
-        let mut room = stored.iter_mut();
+        let mut has_stored = false;
         for (input, &after) in inputs.iter().zip(afters) {
             let spikes = input.due(histories, after, step).1;
             if spikes.len() > 0 {
                 spikes.prefetch();
                 input.memory.prefetch();
-            }
-            if let (1.., Rows::Stored(rows), SourcePositions::Same) =
-                (spikes.len(), &input.rows, &input.sources)
-            {
-                for (source, place) in spikes.sources().take(EARLY_ROWS).zip(&mut room) {
-                    rows.index.prefetch(source);
-                    *place = Some((rows, source));
+                if let Some(rows) = input.stored_by_neuron() {
+                    spikes.sources().take(EARLY_ROWS).for_each(|source| rows.index.prefetch(source));
+                    has_stored = true;
                 }
             }
         }
-        stored.iter().map_while(|&it| it).for_each(|(rows, source)| rows.prefetch(rows.index.of(source)));
+        for (input, &after) in inputs.iter().zip(afters).take_while(|_| has_stored) {
+            if let Some(rows) = input.stored_by_neuron() {
+                let sources = input.due(histories, after, step).1.sources().take(EARLY_ROWS);
+                sources.for_each(|source| rows.prefetch(rows.index.of(source)));
+            }
+        }
+    }
+
+    /// Its rows, if they are stored and a spike's neuron is the number of its row.
+    #[inline(always)]
+    fn stored_by_neuron(&self) -> Option<&StoredRows> {
+        if let (Rows::Stored(rows), SourcePositions::Same) = (&self.rows, &self.sources) {
+            Some(rows)
+        } else {
+            None
+        }
     }
 
     /// Adds to the `sums` of `step` what the known spikes bring, except for those through `added_through`,
@@ -193,11 +203,7 @@ impl Input {
                         });
                     }
                 }
-                Rows::Spatial(patch) => {
-                    let RowBatch { sources, steps, len, .. } = &scratch.rows;
-                    let spikes = sources[..*len].iter().copied().zip(steps.iter().copied());
-                    patch.generate(spikes, spatial.get_or_insert_default(), &mut pass_on);
-                }
+                Rows::Spatial(patch) => draw_near(patch, &scratch.rows, spatial, &mut pass_on),
                 Rows::Stored(rows) => rows.read(detail >= Detail::Events, scratch, &mut pass_on),
             }
         }
@@ -240,4 +246,16 @@ impl Rows {
         }
         lines
     }
+}
+
+/// Kept out of line, since making the working space takes a large stack frame, which every call would pay for.
+#[inline(never)]
+fn draw_near(
+    patch: &Patch,
+    rows: &RowBatch,
+    scratch: &mut Option<Box<SpatialScratch>>,
+    consume: &mut dyn FnMut(&mut SynapseBatch),
+) {
+    let spikes = rows.sources[..rows.len].iter().copied().zip(rows.steps.iter().copied());
+    patch.generate(spikes, scratch.get_or_insert_default(), consume);
 }

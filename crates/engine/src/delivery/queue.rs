@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex};
 
 use bytemuck::Pod;
 use ranvier_model::{Receptor, Step};
-use ranvier_wiring::BATCH;
 
 use super::delay_buffer::DelayBuffer;
 use super::input::{Events, Input, Rows};
@@ -205,10 +204,8 @@ fn push<T: Pod>(
         buffer.prefetch_ends(0..buffer.buckets() as Step);
     }
     let Some(past) = past else { return buffer.push_each(events, steps) };
-    let (mut coming, mut their_steps, mut len) = ([T::zeroed(); BATCH], [0; BATCH], 0);
-    for (&event, &step) in events.iter().zip(steps) {
-        (coming[len], their_steps[len]) = (event, step);
-        len += usize::from(step > past);
-    }
-    buffer.push_each(&coming[..len], &their_steps);
+    let coming = events.iter().copied().zip(steps.iter().copied()).filter(|&(_, step)| step > past);
+    let mut kept = (Vec::with_capacity(events.len()), Vec::with_capacity(events.len()));
+    kept.extend(coming);
+    buffer.push_each(&kept.0, &kept.1);
 }

@@ -77,6 +77,7 @@ impl Tile {
                 if is_paired {
                     self.add_seconds(simd, request.detail, expansion, batch);
                 }
+                self.sift(simd, request, batch);
                 self.make_entries(simd, request, batch);
                 if let Some(sampler) = self.shared.rest_delays.as_ref().filter(|_| request.is_rest) {
                     sampler.add_each(simd, delays, batch);
@@ -168,6 +169,7 @@ impl Tile {
                 batch.retain(
                     simd,
                     Detail::Synapses,
+                    false,
                     #[inline(always)]
                     |batch, at| {
                         simd::load(simd, &batch.entries[..], at).simd_eq(simd::load(
@@ -183,6 +185,7 @@ impl Tile {
             batch.retain(
                 simd,
                 Detail::Synapses,
+                false,
                 #[inline(always)]
                 |batch, at| {
                     let is_first = |lane: usize| {
@@ -253,72 +256,86 @@ impl Tile {
         }
     }
 
-    /// Makes the entries from the targets and the first words, and drops the synapses that are not wanted.
+    /// Drops the synapses that end outside the block, and forbidden autapses.
+    #[inline(always)]
+    fn sift<S: Simd>(&self, simd: S, Request { block, detail, .. }: Request, batch: &mut SynapseBatch) {
+        let (width, is_uniform) = (self.width(), self.tiling().rule.targets == TargetRule::Uniform);
+        let ends = [block.start, block.end].map(|end| end.saturating_sub(self.targets.start).min(width));
+        if ends != [0, width] {
+            // A uniform target rises with its word, so the words of a block are a range too.
+            let first_word = |target: u32| (u64::from(target) << 32).div_ceil(width.into()) as u32;
+            let [first, end] = if is_uniform { ends.map(first_word) } else { ends };
+            batch.retain(
+                simd,
+                if self.rejects_autapses { Detail::Synapses } else { detail },
+                !is_uniform,
+                #[inline(always)]
+                |batch, at| {
+                    let column = if is_uniform { &batch.words[0] } else { &batch.entries };
+                    (simd::load(simd, &column[..], at) - first).simd_lt(end.wrapping_sub(first))
+                },
+            );
+        }
+        if self.rejects_autapses {
+            batch.retain(
+                simd,
+                detail,
+                !is_uniform,
+                #[inline(always)]
+                |batch, at| {
+                    let targets = match is_uniform {
+                        true => {
+                            simd::multiply_wide(
+                                simd::load(simd, &batch.words[0][..], at),
+                                u32x16::splat(simd, width),
+                            )
+                            .0
+                        }
+                        false => simd::load(simd, &batch.entries[..], at),
+                    };
+                    self.own_sources.of_each(targets).simd_ne(simd::load(simd, &batch.sources[..], at))
+                },
+            );
+        }
+    }
+
+    /// Makes the entries from the targets and the first words.
     #[inline(always)]
     fn make_entries<S: Simd>(
         &self,
         simd: S,
-        Request { block, is_rest, detail }: Request,
+        Request { block, is_rest, .. }: Request,
         batch: &mut SynapseBatch,
     ) {
-        let (SynapseBatch { entries, words: [words, delay_words], len, .. }, keys) =
-            (&mut *batch, self.value_keys);
+        let (SynapseBatch { entries, words: [words, delay_words], len, .. }, keys) = (batch, self.value_keys);
         let (width, shift) = (self.width(), self.targets.start.wrapping_sub(block.start));
-        let is_uniform = self.tiling().rule.targets == TargetRule::Uniform;
-        let is_sifted =
-            self.rejects_autapses || self.targets.start < block.start || block.end < self.targets.end;
         if let Some(key) = keys.delay.filter(|_| is_rest) {
             for at in vectors(*len) {
                 simd::store(simd::load(simd, &words[..], at).scramble(key), &mut delay_words[..], at);
             }
         }
-        // Times a power of two, the halves of a word's product are its high and its low bits.
-        if is_uniform && width.is_power_of_two() && width > 1 && keys.weight.is_none() && !is_sifted {
-            for at in vectors(*len) {
-                let word = simd::load(simd, &words[..], at);
-                let entry =
-                    ((word << width.ilog2()) & !TARGET_MASK) | ((word >> (32 - width.ilog2())) + shift);
-                simd::store(entry, &mut entries[..], at);
-            }
-            return;
-        }
-        if is_uniform || keys.weight.is_some() {
-            for at in vectors(*len) {
-                let word = simd::load(simd, &words[..], at);
-                let (targets, rest) = simd::multiply_wide(word, u32x16::splat(simd, width));
-                if is_uniform {
-                    simd::store(targets, &mut entries[..], at);
+        macro_rules! for_each {
+            (|$word:ident, $at:ident| $target_and_weight:expr) => {
+                for $at in vectors(*len) {
+                    let $word = simd::load(simd, &words[..], $at);
+                    let (target, weight) = $target_and_weight;
+                    simd::store(
+                        (keys.weight_bits($word, weight) & !TARGET_MASK) | (target + shift),
+                        &mut entries[..],
+                        $at,
+                    );
                 }
-                simd::store(keys.weight_bits(word, rest), &mut words[..], at);
+            };
+        }
+        match self.tiling().rule.targets {
+            // Times a power of two, the halves of a word's product are its high and its low bits.
+            TargetRule::Uniform if width.is_power_of_two() && width > 1 && keys.weight.is_none() => {
+                for_each!(|word, at| (word >> (32 - width.ilog2()), word << width.ilog2()))
             }
-        }
-        // The places take over the column of the words, since one outside the block may not fit in an entry.
-        for at in vectors(*len) {
-            let places = simd::load(simd, &entries[..], at) + shift;
-            simd::store((simd::load(simd, &words[..], at) & !TARGET_MASK) | places, &mut entries[..], at);
-            simd::store(places, &mut words[..], at);
-        }
-        if is_sifted {
-            let (size, rejects_autapses) = (block.end - block.start, self.rejects_autapses);
-            batch.retain(
-                simd,
-                detail,
-                #[inline(always)]
-                |batch, at| {
-                    let places = simd::load(simd, &batch.words[0][..], at);
-                    match rejects_autapses {
-                        true => {
-                            places.simd_lt(size)
-                                & self.own_sources.of_each(places - shift).simd_ne(simd::load(
-                                    simd,
-                                    &batch.sources[..],
-                                    at,
-                                ))
-                        }
-                        false => places.simd_lt(size),
-                    }
-                },
-            );
+            TargetRule::Uniform => {
+                for_each!(|word, at| simd::multiply_wide(word, u32x16::splat(simd, width)))
+            }
+            _ => for_each!(|word, at| (simd::load(simd, &entries[..], at), word)),
         }
     }
 }

@@ -154,7 +154,7 @@ impl Patch {
                     let places = simd::load(simd, &candidates.columns.targets[..], at) - self.cells.targets.start;
                     simd::store(simd::load(simd, &batch.entries[..], at) | places, &mut batch.entries[..], at);
                 }
-                batch.retain(simd, Detail::Synapses, #[inline(always)] |_, at| candidates.are_kept(simd, at));
+                batch.retain(simd, Detail::Synapses, true, #[inline(always)] |_, at| candidates.are_kept(simd, at));
             });
             for (slot, step) in batch.sources[..batch.len].iter_mut().zip(&mut batch.steps[..]) {
                 (*slot, *step) = (sources[*slot as usize], *step + steps[*slot as usize]);
