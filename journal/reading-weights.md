@@ -18,7 +18,8 @@ The engine had had the same fault, and joins its pieces since.
 | the four faults mended | 16.7 | 222 |
 | and the pieces joined | 3.3 | 13 |
 
-The digests of the first two, and of the third's code on the same store, were equal. On 32 quiet cores with AVX2, 340 million weights of a learning network took 2.2 to 2.3 s.
+All three gave one digest of one store. On 32 quiet cores with AVX2, 340 million weights of a learning network took 2.2 to 2.3 s.
+With `fixed_outdegree` on four busy cores, 85 and 340 million took 49 and 45 ns of processor time each. So 7 billion should take about 50 s from a local disk, which is not measured.
 
 ## What is left
 
