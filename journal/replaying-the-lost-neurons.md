@@ -69,7 +69,7 @@ and all gave the undisturbed spikes and weights. A killed process is found withi
 
 The aim was 5 s plus twice the lost work over the survivors. One pair of runs had a quiet host: with 16 × 2 and a spare, a kill after 15 s without a commit made a run of 19.3 s take 22.7 s.
 
-The other aim was to keep 75% of the speed on 16 machines that come back, with a fault every 30 s. **That has not been shown on a quiet host.** The last row took 236 s and its undisturbed twin 252 s, which says only that the load varied more
+The other aim was to keep 75% of the speed on 16 machines that come back, with a fault every 30 s. That was [shown only later](moving-without-a-save.md#machines-that-come-back). The last row took 236 s and its undisturbed twin 252 s, which says only that the load varied more
 than the losses cost. Its standstills add up to 4% of its time. The returns look dearer than the losses: each waits for a commit and then asks for another save, and with 1 GiB a machine four of seven went through the store.
 Two that came back were left idle by the plan, perhaps because waits are long on an overloaded host. We did not look into that.
 

@@ -143,6 +143,19 @@ fn machines_join_and_are_lost_without_any_save_or_rollback() {
 }
 
 #[test]
+fn a_loss_while_a_large_state_is_on_its_way_changes_no_weight() {
+    let lab = crate::memory::plastic(20_000, 5, 8000, 2500);
+    let mut cluster = Cluster::start(&lab, 3, "--window 50 --memory 2GiB");
+    for is_leader in [false, true] {
+        assert!(cluster.join().handover.is_some());
+        thread::sleep(Duration::from_millis(fastrand::u64(..20).pow(2)));
+        cluster.lose(is_leader);
+    }
+    cluster.finish();
+    assert_same(&lab, "weights STORE --digest");
+}
+
+#[test]
 fn a_spare_takes_part_in_a_recovery() {
     let lab = crate::plasticity::lab();
     let mut cluster = Cluster::start(&lab, 3, "");
