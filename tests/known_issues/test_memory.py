@@ -16,7 +16,7 @@ def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rar
     ]
     relay = fast("S", "P", 1, rule="one_to_one", weight=20)
     model = network(populations, [relay, fast("P", "N", 50, **stdp(1e-4, 1e-3))], dt=1.0)
-    options = ["--duration", 15_000, "--threads", 1, "--memory", "32MiB"]
+    options = ["--duration", 60_000, "--threads", 1, "--memory", "32MiB"]
     planned_mib = lab.plan(model, *options)["memory_per_rank_mib"]
     ranvier("run", lab.file_of(model), "--out", lab.store, *options)
     saved_mib = sum(part.stat().st_size for part in lab.store.glob("state/*/*.part")) / 2**20
