@@ -8,7 +8,7 @@
 const LEAST_MOVE_S: f64 = 0.25;
 const GROWTH: f64 = 2.5;
 /// How long a move counts as recent, by its cause. Rates are certain, so only a hot spot that jumps to and fro has to be waited out.
-const MEMORY_S: [f64; 2] = [20.0, 600.0];
+const MEMORY_S: [f64; 2] = [30.0, 600.0];
 
 /// Why another plan is better. Each cause has a backoff of its own, so that noisy machines do not delay the
 /// response to a hot spot.

@@ -1,5 +1,6 @@
 //! When to change a plan whose neurons are dear to move.
 
+use std::iter::zip;
 use std::ops::Range;
 
 use ranvier_model::Step;
@@ -7,7 +8,7 @@ use ranvier_model::Step;
 use super::backoff::Cause;
 use super::history::PlanHistory;
 use super::stragglers::{STRAGGLING, known_stragglers};
-use super::{Balancer, LEAST_GAIN, Measured, ProposedPlan, REPAYMENT};
+use super::{Balancer, Measured, ProposedPlan, REPAYMENT};
 use crate::forecast::Forecaster;
 use crate::lasting::Outlook;
 use crate::placement::Layout;
@@ -16,6 +17,10 @@ use crate::{Costs, Machine, Memory, Placement, Plan};
 
 /// A challenger must have saved this many times what it must where moves are cheap.
 const PATIENCE: f64 = 2.5;
+/// This share of the steps' time is within the error of their forecast.
+const DOUBT: f64 = 0.15;
+/// What a straggler costs is not measured, so doing without it must promise this many times the cost of the move.
+const HOPE: f64 = 10.0;
 
 impl Balancer<'_> {
     /// Finds any plan to change to.
@@ -37,6 +42,9 @@ impl Balancer<'_> {
         let is_due =
             history.has_lost(PATIENCE * self.backoff.threshold_s(Cause::Times, self.now_s, window.move_s));
         if history.windows() < 2 || history.has_lost(f64::MIN_POSITIVE) && !is_due {
+            return None;
+        }
+        if is_due && !history.watch.has_bottleneck() {
             return None;
         }
         let best =
@@ -103,7 +111,7 @@ impl Balancer<'_> {
         let harm: f64 = stragglers.iter().map(|it| it.harm).sum();
         let saving_s = forecaster.stepping_s(&present.layout) / (1.0 - harm.min(0.5))
             - forecaster.stepping_s(&plan.layout);
-        let pays = saving_s > forecaster.emptying_s(&leaving, &plan.layout);
+        let pays = saving_s > HOPE * forecaster.emptying_s(&leaving, &plan.layout);
         pays.then_some(plan)
     }
 
@@ -122,9 +130,12 @@ impl Balancer<'_> {
             .forecaster(&self.graph, &present.layout.groups, &present.machines, &held)
             .fitted_to(present);
         let plan = forecaster.best_plan(&self.options, memory);
-        let doubt_s = LEAST_GAIN * forecaster.stepping_s(&present.layout);
+        let doubt_s = DOUBT * forecaster.stepping_s(&present.layout);
         let saving_s = forecaster.run_s(&present.layout) - doubt_s - forecaster.run_s(&plan.layout);
         let cost_s = (REPAYMENT * move_s).max(forecaster.taking_up_s(&forecaster.new_in(&plan.layout)));
-        (saving_s > cost_s && memory.fits(&plan)).then_some(plan)
+        // Nothing has measured a machine that stands by for being slow.
+        let recalls = zip(zip(present.working_machines(), plan.working_machines()), &present.machines)
+            .any(|((works, would_work), machine)| would_work && !works && machine.speed < STRAGGLER_SPEED);
+        (saving_s > cost_s && !recalls && memory.fits(&plan)).then_some(plan)
     }
 }

@@ -39,7 +39,7 @@ use crate::{Carrier, Costs, Machine, Memory, Options, Plan, Unlimited};
 const LEAST_GAIN: f64 = 0.03;
 /// A plan must promise to save the cost of so many moves: one there and one back, even if only half of the promise comes true.
 const REPAYMENT: f64 = 4.0;
-/// Machines that stand by get a new chance at such intervals, since nothing measures them.
+/// Machines that stand by get a new chance at such intervals, since nothing measures them, unless moves are dear.
 const RETRY_S: f64 = 200.0;
 /// An announced change is planned for when it is at most this many windows ahead, so that no rank has passed it.
 const WINDOWS_OF_NOTICE: Step = 3;
@@ -233,7 +233,7 @@ impl<'a> Balancer<'a> {
             self.backoff.record(earlier.as_ref().and_then(|it| it.proposed), self.now_s);
             PlanHistory::new(plan, &profile, earlier)
         });
-        if self.now_s % RETRY_S + window.wall_s >= RETRY_S {
+        if self.now_s % RETRY_S + window.wall_s >= RETRY_S && !self.must_last(&plan.machines) {
             history.prior.forget_idle_machines(self.carrier);
         }
         self.now_s += window.wall_s;

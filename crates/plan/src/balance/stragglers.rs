@@ -15,6 +15,8 @@ use crate::{Machine, Plan};
 pub(super) const STRAGGLING: [f64; 2] = [0.64, 0.75];
 /// That time is at least the first, and at most about the second.
 const EVIDENCE_S: [f64; 2] = [16.0, 40.0];
+/// A machine that computes for this share of that time is what the others wait for.
+const BOTTLENECK: f64 = 0.9;
 /// At most one machine in this many stands by for it.
 const ONE_IN: usize = 8;
 /// This share of the time that it loses is lost to the whole run. In the rest some other machine stalls too.
@@ -91,6 +93,15 @@ impl StragglerWatch {
         let idle = plan.machines.len() - plan.working_machine_count();
         stragglers.truncate((plan.machines.len() / ONE_IN).saturating_sub(idle));
         stragglers
+    }
+
+    /// Whether one machine has hardly had to wait. Otherwise the time goes on stalls and latency, which no forecast knows well
+    /// enough to risk a dear move.
+    pub fn has_bottleneck(&self) -> bool {
+        let busy_s = |machine: usize| self.windows.iter().map(|it| it.machines[machine].1).sum::<f64>();
+        let wall_s = self.wall_s();
+        wall_s >= EVIDENCE_S[0]
+            && (0..self.windows[0].machines.len()).any(|it| busy_s(it) > BOTTLENECK * wall_s)
     }
 
     fn wall_s(&self) -> f64 {

@@ -29,7 +29,7 @@ const MOST_UNEVENNESS: [f64; 2] = [1.3, 1.8];
 /// A machine that is lost or slow costs the first share of the steps over the width of its pool, but at most the second.
 const LOST_MACHINE: [f64; 2] = [0.25, 0.05];
 /// By about this share the work of a pool differs from what the theory of rates says. The worst of them sets the pace.
-const WRONG_RATES: f64 = 0.05;
+const WRONG_RATES: f64 = 0.065;
 
 /// The costs in each phase of the rest of a run.
 pub(crate) struct Outlook {

@@ -79,7 +79,7 @@ fn on_a_slow_network_only_a_few_machines_share_each_area() {
 }
 
 #[test]
-fn it_moves_little_for_stolen_time_that_wanders_among_the_machines() {
+fn it_does_not_move_for_stolen_time_that_wanders_among_the_machines() {
     let network = learning_network(2, 13, 4);
     let mut world = world(&network, 32);
     (world.round_trip_s, world.move_s) = (3e-3, 7.0);
@@ -88,15 +88,14 @@ fn it_moves_little_for_stolen_time_that_wanders_among_the_machines() {
         world.speeds = (0..32).map(|_| 1.0 - 0.6 * world.rng.f64().powi(3)).collect();
         world.run(20.0);
     }
-    let moved: f64 = world.moves.iter().map(|(_, share)| share).sum();
-    assert!(moved < 0.15 && working(&world.plan) >= 28, "{:?}", world.moves);
+    assert_eq!(world.moves, []);
 }
 
 #[test]
 fn machines_that_keep_stalling_give_up_their_neurons_and_inherit_none() {
     let network = learning_network(2, 13, 4);
     let mut world = world(&network, 32);
-    (world.round_trip_s, world.move_s, world.until) = (3e-3, 7.0, 400_000);
+    (world.round_trip_s, world.move_s, world.until) = (3e-3, 7.0, 4_000_000);
     world.change_members(&[None; 32]);
     let (stall_s, quick) =
         (1.5 * world.busy_s()[0], Vec::from_iter((0..32).filter(|it| ![15, 28].contains(it))));
@@ -123,6 +122,17 @@ fn a_few_machines_whose_hosts_have_been_stalling_them_stand_by_from_the_start_if
         Vec::from_iter((0..16).filter(|&place| !works[place]))
     };
     assert_eq!([idle(0.03, 1), idle(0.03, 16), idle(0.2, 1)], [vec![5, 9], vec![], vec![]]);
+}
+
+/// On 32 virtual machines the slowest computed for half of the time, and each move cost over a minute.
+#[test]
+fn nor_for_machines_that_stay_slow_while_all_of_them_mostly_wait() {
+    let network = learning_network(2, 13, 4);
+    let mut world = world(&network, 32);
+    (world.move_s, world.until, world.round) = (3.0, 30_000, |_| 100.0);
+    [3, 12, 20, 29].into_iter().for_each(|machine| world.speeds[machine] = 0.35);
+    assert!(world.busy_s()[3] < 0.7 * world.step_s());
+    assert_eq!(world.run(150.0), 0);
 }
 
 #[test]
