@@ -56,7 +56,10 @@ On 32 real machines the balancer once moved nearly all of 46 GB, and the run sto
 A sender copied all that left three times before the first byte went, and a receiver decoded whole messages while its links stood.
 
 Now another thread copies the state out a lot at a time, and it travels in small messages. On one busy host, 0.4 GB leave a rank of 4 threads in about 1 s. A whole join took as long as before there, within the noise,
-since fresh memory is cheap on that host. Blocks that a move cuts are now taken apart on all threads, which shortened a giver's rebuild from 0.9 to 1.5 s to 0.7 to 0.9. **Neither was timed by itself on real machines.**
+since fresh memory is cheap on that host. Blocks that a move cuts are now taken apart on all threads, which shortened a giver's rebuild from 0.9 to 1.5 s to 0.7 to 0.9. Neither was timed by itself on real machines.
+
+The next real run moved 645,000 of 4 million neurons. Most had arrived within 8 s, but a machine that lost much time to its host was not rid of its 2.3 GB after 10. Then a loss cut the move short, and the replay took 37 s, of which 10 to 13 were work.
+**We had taken a loss during a move to be too rare to need the known spikes,** so its heirs went in lock step. Now givers and their keepers hold those spikes until the run is two leads beyond the handover, and send them too.
 
 ## The rest of recovery
 

@@ -3,10 +3,11 @@
 //! To the log it is an ordinary epoch. Each machine decides for itself whether it can keep what it has. One that cannot
 //! loads its neurons from the commit, as all do in a rollback, and the others notice only that it takes longer.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ranvier_model::{Network, Step};
-use ranvier_plan::{Rank, neurons_among};
+use ranvier_plan::{Rank, Transfer, neurons_among};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Member};
@@ -42,28 +43,54 @@ pub(crate) fn keeper_of(working: &[Range<Rank>], rank: Rank) -> Option<Rank> {
     Some(keepers.start + slot % keepers.len() as Rank)
 }
 
-/// [`Recovery::copies`] for the epoch that comes `next` after the `last`.
-pub(crate) fn copies(network: &Network, last: &Epoch, next: &Epoch) -> Vec<(Rank, Rank)> {
-    let (Some(old), Some(plan)) = (&last.metadata.plan, &next.metadata.plan) else { return Vec::new() };
-    let places = Vec::from_iter(last.members.iter().map(|was| {
-        let goes_on = |is: &Member| is.restarts == was.restarts && !is.stands_by;
-        next.place_of(was.process.id).filter(|&place| goes_on(&next.members[place]))
-    }));
-    let working = Vec::from_iter(last.workers_with_ranks().map(|(_, ranks)| ranks));
-    let renumbered = |rank: Rank| {
-        let machine = old.machine_of(rank);
-        Some(plan.ranks_of(places[machine]?).start + (rank - old.ranks_of(machine).start))
-    };
-    let mut inherited = plan.transfers(network, old, &places);
-    inherited.retain(|transfer| transfer.from.is_none());
-    let mut copies = Vec::new();
-    for lost in last.working_ranks().filter(|&rank| renumbered(rank).is_none()) {
-        let Some(keeper) = keeper_of(&working, lost).and_then(renumbered) else { continue };
-        let neurons = old.owned(network, lost);
-        let heirs = inherited.iter().filter(|it| !neurons_among(&it.neurons, &neurons).is_empty());
-        copies.extend(heirs.map(|transfer| (keeper, transfer.to)));
+/// [`Recovery::copies`] for the epoch that comes `next` after the `last`. If that one has taken over from an `earlier` one, its
+/// neurons may not have arrived, and their owners and keepers of that time send what they have too.
+pub(crate) fn copies(
+    network: &Network,
+    earlier: Option<&Epoch>,
+    last: &Epoch,
+    next: &Epoch,
+) -> Vec<(Rank, Rank)> {
+    let Some(plan) = &next.metadata.plan else { return Vec::new() };
+    let mut wanted = Vec::from_iter(transfers(network, last, next).into_iter().map(|it| (it.to, it.neurons)));
+    let moves = earlier.into_iter().flat_map(|earlier| transfers(network, earlier, last));
+    let mut moved = Vec::from_iter(moves.flat_map(|it| it.neurons));
+    moved.sort_unstable_by_key(|range| range.start);
+    let on_their_way = next
+        .working_ranks()
+        .filter(|_| !moved.is_empty())
+        .map(|rank| (rank, neurons_among(&plan.owned(network, rank), &moved)));
+    wanted.extend(on_their_way.filter(|(_, neurons)| !neurons.is_empty()));
+
+    let mut copies = BTreeSet::new();
+    for (epoch, old) in
+        earlier.into_iter().chain([last]).filter_map(|it| Some((it, it.metadata.plan.as_ref()?)))
+    {
+        let (places, working) =
+            (places(epoch, next), Vec::from_iter(epoch.workers_with_ranks().map(|(_, ranks)| ranks)));
+        let renumbered = |rank: Rank| {
+            let machine = old.machine_of(rank);
+            Some(plan.ranks_of(places[machine]?).start + (rank - old.ranks_of(machine).start))
+        };
+        for ward in epoch.working_ranks().filter(|&rank| earlier.is_some() || renumbered(rank).is_none()) {
+            let senders = keeper_of(&working, ward).into_iter().chain([ward]).filter_map(renumbered);
+            let neurons = old.owned(network, ward);
+            let heirs = wanted.iter().filter(|(_, wanted)| !neurons_among(wanted, &neurons).is_empty());
+            copies.extend(heirs.flat_map(|&(heir, _)| senders.clone().map(move |sender| (sender, heir))));
+        }
     }
-    copies.sort_unstable();
-    copies.dedup();
-    copies
+    copies.into_iter().collect()
+}
+
+/// For each member of an `old` epoch, its place in a `new` one, if it works there with the same ranks.
+fn places(old: &Epoch, new: &Epoch) -> Vec<Option<usize>> {
+    Vec::from_iter(old.members.iter().map(|was| {
+        let goes_on = |is: &Member| is.restarts == was.restarts && !is.stands_by;
+        new.place_of(was.process.id).filter(|&place| goes_on(&new.members[place]))
+    }))
+}
+
+fn transfers(network: &Network, old: &Epoch, new: &Epoch) -> Vec<Transfer> {
+    let plans = old.metadata.plan.as_ref().zip(new.metadata.plan.as_ref());
+    plans.map(|(before, after)| after.transfers(network, before, &places(old, new))).unwrap_or_default()
 }

@@ -242,7 +242,11 @@ impl<'a> Leadership<'a> {
         match (succession, &log.epoch) {
             (Succession::Handover { so_far, .. }, Some(last)) => epoch.carry(last, log.committed, &so_far),
             (Succession::Recovery(recovery), Some(last)) => {
-                let copies = recovery::copies(known.network, last, &epoch);
+                let earlier = log
+                    .earlier_epoch
+                    .as_ref()
+                    .filter(|it| it.number + 1 == last.number && log.committed < last.start);
+                let copies = recovery::copies(known.network, earlier, last, &epoch);
                 epoch.metadata.recovery = Some(Recovery { copies, ..recovery });
                 epoch.carry(last, log.committed, &[]);
             }

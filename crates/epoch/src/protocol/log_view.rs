@@ -64,7 +64,9 @@ impl LogView {
 
     /// Notes an epoch that may be over already. The `previous` one is given if it came with the same read.
     pub(super) fn pass_epoch(&mut self, epoch: &Epoch, previous: Option<Epoch>) {
-        self.earlier_epoch = epoch.handover.and_then(|_| previous.or_else(|| self.epoch.clone()));
+        if !epoch.members.is_empty() {
+            self.earlier_epoch = epoch.handover.and_then(|_| previous.or_else(|| self.epoch.clone()));
+        }
         self.meter.standing_by = epoch.standing_by();
     }
 

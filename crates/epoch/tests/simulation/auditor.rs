@@ -39,6 +39,8 @@ pub struct Auditor {
     pub read: Cell<Step>,
     /// By all neurons together, also those that were rolled back.
     pub neuron_steps: Cell<u64>,
+    /// The most steps before a handover that a rank has taken again without knowing its spikes.
+    pub longest_blind_replay: Cell<Step>,
     /// The furthest step that any rank has taken.
     pub furthest: Cell<Step>,
     /// Whether the run has been removed, so that the store is another's.
@@ -57,6 +59,7 @@ impl Auditor {
             acknowledged: Cell::new(0),
             read: Cell::new(0),
             neuron_steps: Cell::new(0),
+            longest_blind_replay: Cell::default(),
             furthest: Cell::new(0),
             is_dismissed: Cell::new(false),
             breaches: RefCell::default(),

@@ -139,6 +139,8 @@ fn losses_in_the_middle_of_a_handover_and_of_its_recovery_cost_at_most_the_movin
             world.settle().await;
             assert!(wasted(world) <= lost, "{} for {lost}", wasted(world));
             assert!(world.epochs().await.pop().unwrap().carried.is_some(), "all went back");
+            let blind = world.auditor.longest_blind_replay.get();
+            assert!(delay % 2 == 1 || blind < 50, "{blind} steps were replayed in lock step");
         });
     }
 }

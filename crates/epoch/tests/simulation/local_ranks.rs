@@ -65,12 +65,14 @@ impl RunningRanks {
             if world.bug == Some(Bug::KeepOldModel) { &world.experiment } else { &machine.experiment };
         let (network, Assignment { plan, start, .. }) = (&experiment.network, &assignment);
         let is_handover = matches!(assignment.origin, Origin::Handover { .. });
-        let mut earlier = earlier.filter(|it| {
+        let mut dropped = earlier;
+        let mut earlier = dropped.take_if(|it| {
             let epoch = it.assignment.epoch;
             is_handover && epoch + 1 == assignment.epoch || assignment.keeps_work_of(epoch)
         });
         let mut earlier_ranks =
             earlier.as_mut().map(|it| std::mem::take(&mut it.ranks)).unwrap_or_default().into_iter();
+        let mut dropped = dropped.into_iter().flat_map(|it| it.ranks);
         let worker = |rank| {
             let (owned, routes, moves) =
                 (plan.owned(network, rank), plan.routes(network, rank), assignment.moves(network, rank));
@@ -112,9 +114,12 @@ impl RunningRanks {
             };
             if !is_handover {
                 // A rank that had not begun has only what it kept from the epochs before.
-                let begun = before
-                    .and_then(|it| if it.has_begun { Some(it.into()) } else { it.waiting.or(it.unmoved) });
-                worker.recover(world, machine, &assignment, begun);
+                let begun = |it: SimulatedRank| {
+                    if it.has_begun { Some(Box::new(it)) } else { it.waiting.or(it.unmoved) }
+                };
+                let mut left_over = dropped.next().and_then(begun).map(|it| it.kept).unwrap_or_default();
+                left_over.retain(&[]);
+                worker.recover(world, machine, &assignment, before.and_then(begun), &left_over);
                 return worker;
             }
             let Some(mut before) = before.filter(|it| it.has_begun && it.neurons.step == *start) else {
@@ -123,9 +128,10 @@ impl RunningRanks {
                 return worker;
             };
             worker.load(&before.state_of(world, &worker.owned.clone()));
-            worker.pasts = Some(before.kept.past_of(&[&worker.owned]));
-            for (receiver, neurons) in moves.outgoing {
-                let past = before.kept.past_of(&[&neurons]).remove(0);
+            let sets = Vec::from_iter(moves.outgoing.iter().map(|it| &it.1[..]).chain([&worker.owned[..]]));
+            let mut pasts = before.kept.past_of(&sets);
+            worker.pasts = Some(Vec::from_iter(pasts.pop()));
+            for ((receiver, neurons), past) in moves.outgoing.into_iter().zip(pasts) {
                 let mut state = before.state_of(world, &neurons);
                 state.in_flight.retain(|_| world.bug != Some(Bug::ForgetTail));
                 let frames = Migration::frames(postcard::to_stdvec(&(state, past)).unwrap().into(), true);
@@ -305,6 +311,11 @@ impl RunningRanks {
                     worker.is_broken = true;
                     return machine
                         .report(RankEvent::DeadEnd(DeadEnd { step: step + 1, reason: "NaN".into() }));
+                }
+                if !worker.kept.is_replaying() && !worker.owned.is_empty() && step < worker.windows.carried()
+                {
+                    let unknown = &world.auditor.longest_blind_replay;
+                    unknown.set(unknown.get().max(worker.windows.carried() - step));
                 }
                 let of_waiting = worker.kept.of_waiting(step + 1).spikes;
                 worker.neurons.hear(&of_waiting);

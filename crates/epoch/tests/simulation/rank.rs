@@ -111,6 +111,7 @@ impl SimulatedRank {
         machine: &Machine,
         assignment: &Assignment,
         waiting: Option<Box<Self>>,
+        left_over: &KeptSpikes,
     ) {
         let (network, &Assignment { epoch, start, ref plan, .. }) =
             (self.neurons.network.clone(), assignment);
@@ -134,7 +135,7 @@ impl SimulatedRank {
         self.neurons = Neurons::new(&network, &self.owned, start);
         let heirs = Vec::from_iter(assignment.heirs(self.rank).map(|heir| plan.owned(&network, heir)));
         let copies =
-            self.waiting.as_ref().map_or(&self.kept, |waiting| &waiting.kept).copies_for(&heirs, start);
+            self.waiting.as_ref().map_or(left_over, |waiting| &waiting.kept).copies_for(&heirs, start);
         for (heir, copies) in assignment.heirs(self.rank).zip(copies) {
             if heir == self.rank {
                 self.copies.push(copies);

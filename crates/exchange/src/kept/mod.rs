@@ -21,6 +21,7 @@ mod chunk;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -48,6 +49,8 @@ pub struct Divergence {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct PastSpikes {
     chunks: Vec<Chunk>,
+    /// Beside the past of the neurons that stay with a rank: what it has of any others.
+    copies: Vec<Chunk>,
     /// They have all that an epoch needs which starts at this step or later.
     whole_from: Step,
 }
@@ -72,6 +75,10 @@ pub struct KeptSpikes {
     whole_from: Step,
     /// Of the ranks whose keeper it is.
     copies: Vec<Chunk>,
+    /// Those from before a handover, and the spikes of the neurons that left. If a loss cuts that short, nobody else may have them.
+    earlier_copies: Vec<Chunk>,
+    /// Their part of `bytes`.
+    earlier_bytes: usize,
     /// The neurons of the engine that takes steps, and its last step.
     neurons: Arc<[Range<NeuronId>]>,
     step: Step,
@@ -105,35 +112,44 @@ impl KeptSpikes {
 
     /// Whether half of its room is taken. The rest has to last until the next window is committed.
     pub fn is_short_of_room(&self) -> bool {
-        self.bytes > self.most_bytes / 2
+        self.bytes - self.earlier_bytes > self.most_bytes / 2
     }
 
     /// What its copies have of the neurons of each of some `heirs`, since the `committed` step.
     pub fn copies_for(&self, heirs: &[Vec<Range<NeuronId>>], committed: Step) -> Vec<Vec<Chunk>> {
-        let mut all = vec![Vec::new(); heirs.len()];
-        for copy in &self.copies {
-            let parts = copy.parts(heirs.iter().map(Vec::as_slice), (committed, Step::MAX));
-            all.iter_mut().zip(parts).for_each(|(chunks, part)| chunks.extend(part));
+        let (mut all, mut lacking) = (vec![Vec::new(); heirs.len()], heirs.to_vec());
+        for copies in [&self.copies, &self.earlier_copies] {
+            for copy in copies {
+                let parts = copy.parts(lacking.iter().map(Vec::as_slice), (committed, Step::MAX));
+                all.iter_mut().zip(parts).for_each(|(chunks, part)| chunks.extend(part));
+            }
+            lacking =
+                lacking.into_iter().zip(&all).map(|(neurons, chunks)| not_in(neurons, chunks)).collect();
         }
         all
     }
 
-    /// What each of some `sets` of its neurons has fired. All of them must have taken the same step.
+    /// What each of some `sets` of its neurons has fired. All must have taken the same step. The last set is the one that stays.
     pub fn past_of(&mut self, sets: &[&[Range<NeuronId>]]) -> Vec<PastSpikes> {
         let last = self.close_chunk();
         self.own.extend(last);
-        let empty = |_| PastSpikes { chunks: Vec::new(), whole_from: self.whole_from };
+        let empty = |_| PastSpikes { whole_from: self.whole_from, ..PastSpikes::default() };
         let mut all = Vec::from_iter(sets.iter().map(empty));
         for chunk in &self.own {
             let parts = chunk.parts_through(sets.iter().copied(), self.step);
             all.iter_mut().zip(parts).for_each(|(past, part)| past.chunks.extend(part));
+        }
+        if let [leaving @ .., staying] = &mut all[..] {
+            staying.copies =
+                leaving.iter().flat_map(|past| &past.chunks).chain(&self.copies).cloned().collect();
         }
         all
     }
 
     /// Forgets all but these `neurons`, before the next epoch begins.
     pub fn retain(&mut self, neurons: &[Range<NeuronId>]) {
-        self.own = self.past_of(&[neurons]).remove(0).chunks;
+        let staying = self.past_of(&[&neurons_without(&self.neurons, neurons), neurons]).remove(1);
+        (self.own, self.copies) = (staying.chunks, staying.copies);
     }
 
     /// Like [`begin`](Self::begin), for the epoch after a handover. The `neurons` have come with these `pasts`.
@@ -141,11 +157,16 @@ impl KeptSpikes {
         &mut self,
         exchange: &mut Exchange,
         (neurons, in_flight): (&[Range<NeuronId>], &Fired),
-        pasts: Vec<PastSpikes>,
+        mut pasts: Vec<PastSpikes>,
         most_bytes: usize,
     ) {
-        let start = exchange.start();
+        let (start, earlier_copies) =
+            (exchange.start(), Vec::from_iter(pasts.iter_mut().flat_map(|past| past.copies.drain(..))));
+        let earlier_bytes = earlier_copies.iter().map(Chunk::bytes).sum();
         *self = Self {
+            bytes: earlier_bytes,
+            earlier_copies,
+            earlier_bytes,
             most_bytes,
             whole_from: pasts.iter().map(|past| past.whole_from).fold(0, Step::max),
             neurons: neurons.into(),
@@ -176,11 +197,12 @@ impl KeptSpikes {
         let last = self.close_chunk();
         self.own.extend(last);
         let start = exchange.start();
-        // A keeper that never began the last epoch has the copies of the one before, so two may have the same neurons.
-        let mut lacking = neurons.to_vec();
+        // Keepers of different epochs may have the same neurons. The copy that reaches furthest counts.
+        let (mut lacking, mut copies) = (neurons.to_vec(), Vec::from_iter(copies));
+        copies.sort_by_cached_key(|of_keeper| Reverse(of_keeper.iter().map(|copy| copy.through).max()));
         for of_keeper in copies {
             self.own.extend(of_keeper.iter().filter_map(|copy| copy.part(&lacking, (start, Step::MAX))));
-            lacking = of_keeper.iter().fold(lacking, |rest, copy| neurons_without(&rest, &copy.neurons));
+            lacking = not_in(lacking, of_keeper);
         }
         let all = count(neurons) + waiting.iter().map(|(_, neurons)| count(neurons)).sum::<i64>();
         let known = whole_through(&self.own, all, start);
@@ -314,11 +336,17 @@ impl KeptSpikes {
     pub fn forget_before(&mut self, committed: Step) {
         if committed > self.whole_from {
             self.whole_from = committed;
+            self.drop_earlier_copies();
             for chunks in [&mut self.own, &mut self.copies] {
                 chunks.retain(|chunk| chunk.through.saturating_add(self.memory_steps) > committed);
             }
             self.bytes = self.own.iter().chain(&self.copies).map(Chunk::bytes).sum();
         }
+    }
+
+    fn drop_earlier_copies(&mut self) {
+        self.earlier_copies = Vec::new();
+        self.bytes -= mem::take(&mut self.earlier_bytes);
     }
 
     fn close_chunk(&mut self) -> Option<Chunk> {
@@ -334,6 +362,10 @@ impl KeptSpikes {
         exchange.send_copy(&chunk);
         self.bytes += chunk.bytes();
         self.own.push(chunk);
+        // A rank that is two leads beyond a handover knows that all have begun, and have long sent their copies anew.
+        if self.bytes > self.most_bytes || self.step - exchange.start() > 2 * crate::LONGEST_LEAD {
+            self.drop_earlier_copies();
+        }
         while self.bytes > self.most_bytes
             && let Some(copy) = self.copies.pop()
         {
@@ -344,4 +376,9 @@ impl KeptSpikes {
             self.forget_before(self.whole_from.midpoint(last.saturating_add(self.memory_steps)) + 1);
         }
     }
+}
+
+/// Those of some `neurons` that none of the `chunks` is about.
+fn not_in(neurons: Vec<Range<NeuronId>>, chunks: &[Chunk]) -> Vec<Range<NeuronId>> {
+    chunks.iter().fold(neurons, |rest, chunk| neurons_without(&rest, &chunk.neurons))
 }

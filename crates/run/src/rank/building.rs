@@ -80,14 +80,21 @@ impl Beginning<'_> {
             keeps_state: false,
         };
         if !matches!(assignment.origin, Origin::Handover { .. }) {
+            let mut left_over = KeptSpikes::default();
             if let Some(waiting) = earlier.as_mut().filter(|earlier| assignment.keeps_work_of(earlier.epoch))
             {
                 self.keep(waiting, &mut build)?;
-            } else {
-                build.earlier = earlier.take().map(|earlier| earlier.engine);
+            } else if let Some(dropped) = earlier.take() {
+                build.earlier = Some(dropped.engine);
+                // Its kept spikes are as good as any copy, if they are of this launch.
+                if assignment.heirs(rank).next().is_some()
+                    && context.setup.epoch_of_run(dropped.epoch).is_some()
+                {
+                    left_over = dropped.kept;
+                    left_over.retain(&[]);
+                }
             }
-            let nothing = KeptSpikes::default();
-            let kept = earlier.as_ref().map_or(&nothing, |waiting| &waiting.kept);
+            let kept = earlier.as_ref().map_or(&left_over, |waiting| &waiting.kept);
             let (transfer, copies) = NeuronTransfer::of_copies(network, assignment, kept);
             let built = fabric
                 .build(|| build.run(), || context.messages.is_closed())
