@@ -54,3 +54,8 @@ So a rank that forwards nothing now moves its own frames. [The progress thread](
 Pings wait for steps again, so a link's round trip is their lower quartile and not their median.
 
 Sleeping soon [costs an eighth to a fifth on quiet hosts](lock-step.md), so an engine does it only while it loses over 5% of its time to the host. In the table all machines did it. That rule was not timed by itself.
+
+## The second try
+
+**The question,** written first. The balancer now moves stored state only on lasting evidence, moves are streamed, ranks move their own frames, and heirs are chosen by their busiest phase. None of that has run on real machines.
+Is the target met with default options and a loss, also for a seed with few large areas? And does that run give the digest of the first try?
