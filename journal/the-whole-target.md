@@ -59,3 +59,15 @@ Sleeping soon [costs an eighth to a fifth on quiet hosts](lock-step.md), so an e
 
 **The question,** written first. The balancer now moves stored state only on lasting evidence, moves are streamed, ranks move their own frames, and heirs are chosen by their busiest phase. None of that has run on real machines.
 Is the target met with default options and a loss, also for a seed with few large areas? And does that run give the digest of the first try?
+
+Each run was made once, on other EPYCs with AVX-512, and it all took 71 core-hours. The machines had run nothing but their set-up before the first. **The target of 240 s was missed.**
+
+| | launch to last commit, s | a biological second, before and after the loss | standstill | the save |
+|---|--:|--:|--:|--:|
+| seed 5305, default options, a machine destroyed at 83 s | 286 | 14, 23 | about 50 | 35 |
+| seed 5303, with 7 areas and `--no-replan`, one destroyed at 120 s | no commit; the last step at 249 | 19, 24 | about 24 | |
+
+The first gave the digest of the first try, `bc27a45e…`, although the loss fell into a handover. Until 75 s it was on course for about 195 s, with the four machines standing by whose hosts took most.
+Then the balancer took three of those back. The loss cut that move short, and the heirs lacked the known spikes, so they replayed in lock step.
+
+In the second, the store stopped answering all machines 30 s into the save, and we gave up a minute later. We had left the first run's 46 GB in it, so a server's disk may have been full. **We gave the machines back without looking,** so the cause is not known.

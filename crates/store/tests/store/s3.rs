@@ -241,7 +241,7 @@ async fn a_run_outlives_a_paused_and_a_killed_member() {
 #[ignore = "needs Ceph"]
 async fn a_part_too_large_for_one_put_is_saved_and_loaded() {
     let _shared = CLUSTER.read().await;
-    let neurons = env::var("RANVIER_TEST_NEURONS").map_or(9_000_000, |count| count.parse().unwrap());
+    let neurons = env::var("RANVIER_TEST_NEURONS").map_or(18_000_000, |count| count.parse().unwrap());
     let (location, script) = (fresh_location(), Script::new(&[neurons], 1, 1e-7));
     let store = Store::open(&location).unwrap();
     let mut history = store.create_run(script.header()).await.unwrap();
