@@ -46,12 +46,12 @@ impl HangDetector {
 
     /// Says what is wrong, if the stall is taken for a hang.
     pub fn judge(&mut self, stall: &StalledThread) -> Option<String> {
-        // Commits can go on beside such a thread, and do not show that its stall has ended.
+        // Commits can go on beside such a thread, and do not show that it is no longer blocked.
         if !stall.is_independent {
             self.seen.blocked = self.seen.blocked.max(stall.blocked);
-            let seen = if stall.is_building { &mut self.seen.building } else { &mut self.seen.stepping };
-            *seen = stall.duration.max(*seen);
         }
+        let seen = if stall.is_building { &mut self.seen.building } else { &mut self.seen.stepping };
+        *seen = stall.duration.max(*seen);
 
         let (activity, allowed) = if stall.is_building {
             ("its build", self.allowance(BUILDING_TIMEOUTS, self.outlived.building))
