@@ -71,3 +71,6 @@ The first gave the digest of the first try, `bc27a45e…`, although the loss fel
 Then the balancer took three of those back. The loss cut that move short, and the heirs lacked the known spikes, so they replayed in lock step.
 
 In the second, the store stopped answering all machines 30 s into the save, and we gave up a minute later. We had left the first run's 46 GB in it, so a server's disk may have been full. **We gave the machines back without looking,** so the cause is not known.
+
+Since then, stored state moves only away from a machine that all others wait for, and heirs get the known spikes also after a move that was cut short. **Neither has run on real machines.**
+Even so, a seed with few large areas would take about 285 s. Its ranks work for a quarter of that.
