@@ -26,7 +26,7 @@ ROOT = Path(__file__).parents[2]
 SOURCE = ROOT / "crates/engine/src/layout/prices.rs"
 PRICE = re.compile(r"(\w+_ns): ([\d.]+),")
 # In the fit, each old price weighs as much as this many networks.
-INERTIA = 0.05
+INERTIA = 0.2
 RULES_WITH_EQUATIONS = ["stdp_nn_symm_synapse", "stdp_nn_pre_centered_synapse", "stdp_dopamine_synapse"]
 
 Prices = dict[str, float]

@@ -49,7 +49,7 @@ pub struct Prices {
 /// `python -m tools.benchmarks.prices --write` fits these anew.
 pub const PRICES: Prices = Prices {
     neuron_ns: 1.3,
-    instruction_ns: 0.06,
+    instruction_ns: 0.083,
     block_ns: 600.0,
     input_ns: 150.0,
     add_ns: 1.2,
@@ -62,9 +62,9 @@ pub const PRICES: Prices = Prices {
     near_source_ns: 80.0,
     near_synapse_ns: 25.0,
     store_ns: 18.0,
-    plastic_row_ns: 90.0,
+    plastic_row_ns: 53.0,
     plastic_ns: 19.0,
-    equations_ns: 4.0,
-    equation_cost_ns: 12.0,
-    plastic_build_ns: 50.0,
+    equations_ns: 2.8,
+    equation_cost_ns: 9.5,
+    plastic_build_ns: 36.0,
 };

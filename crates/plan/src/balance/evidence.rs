@@ -73,7 +73,7 @@ impl Observation {
     pub fn new(graph: &PopulationGraph, plan: &Plan, profile: &StepProfile, earlier: &[Self]) -> Self {
         let (network, number) = (graph.network, earlier.last().map_or(0, |last| last.number + 1));
         let machines = Vec::from_iter(plan.machines.iter().map(|&it| Machine { speed: 1.0, ..it }));
-        let costs = Costs::at_rates(profile.rates_hz.clone());
+        let costs = Costs { latency_s: plan.costs.latency_s, ..Costs::at_rates(profile.rates_hz.clone()) };
         let estimate = Forecaster::new(graph, &plan.layout.groups, &machines, &costs);
         let group_of = graph.group_of(plan.layout.groups.iter().map(|it| &it.populations));
         let mut this = Self {

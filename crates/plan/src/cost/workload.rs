@@ -9,8 +9,10 @@ use crate::graph::PopulationGraph;
 use crate::placement::ALIGNMENT;
 use crate::{Costs, Machine};
 
-/// A rank with peers takes only a few steps at a time. Its batches of plastic events are short, and cost so much more.
-const SHORT_BATCHES: f64 = 0.9;
+/// A rank with peers takes only a few steps at a time. Its batches of plastic events are short, and cost the first share more.
+/// If its threads fall asleep between them, as they do at this latency, it is the second.
+const SHORT_BATCHES: [f64; 2] = [0.25, 0.8];
+const SLEEPY_LATENCY_S: f64 = 1e-3;
 
 /// A neuron costs its update, its static events, the drawing or the reading of their rows, and its plastic events. A piece
 /// costs the looking up of all spikes, and the drawing of the rest of a tile that it cuts.
@@ -52,8 +54,9 @@ impl Workload {
             prices().map(|(cost, it)| cost.stored_bytes_each * it.neurons.len() as f64).sum();
         let may_store =
             2.0 * stored_bytes <= machines.iter().map(|machine| machine.memory_bytes as f64).sum();
-        let has_peers = machines.iter().map(|machine| machine.ranks).sum::<u32>() > 1;
-        let surcharge = if has_peers { SHORT_BATCHES } else { 0.0 };
+        let ranks: u32 = machines.iter().map(|machine| machine.ranks).sum();
+        let ([awake, asleep], sleep) = (SHORT_BATCHES, (costs.latency_s / SLEEPY_LATENCY_S).min(1.0));
+        let surcharge = if ranks > 1 { awake + sleep * (asleep - awake) } else { 0.0 };
         let in_s =
             |kind: usize, ns: f64| 1e-9 * ns * costs.price_factors.get(kind).map_or(1.0, |&it| it.into());
         let populations =
