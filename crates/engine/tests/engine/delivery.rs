@@ -157,6 +157,27 @@ fn the_heaviest_weight_of_a_short_list_may_be_a_power_of_two() {
     }
 }
 
+#[test]
+fn a_list_s_weights_are_delivered_from_long_rows_with_one_few_or_many_delays() {
+    let folder = tempfile::tempdir().unwrap();
+    let rows = || (0..60_000u32).map(|row| row.wrapping_mul(0x9e37_79b1) >> 8);
+    let [source, target] = [90, 701].map(|size| Vec::from_iter(rows().map(|row| row % size)));
+    let source = Vec::from_iter(source.into_iter().map(|source| 7 * source));
+    let weights = Vec::from_iter(rows().map(|row| f64::from(row % 1009) - 400.3));
+    for delays in [1, 13, 1999] {
+        let list = folder.path().join(format!("{delays}.parquet"));
+        let delays_ms = Vec::from_iter(rows().map(|row| f64::from(row % delays + 2) * 0.1));
+        ListColumns { source: &source, target: &target, weight: Some(&weights), delay_ms: Some(&delays_ms) }
+            .write(&list)
+            .unwrap();
+        assert_delivered_every_way(
+            metered(630, json!({"rate": 500}), 701, &[json!({"rule": {"list": list}})]),
+            [0, 60],
+            2,
+        );
+    }
+}
+
 /// The longest delay is then a step that the rounding allows for, and that no synapse has.
 #[test]
 fn delays_may_crowd_just_under_half_a_step() {
