@@ -43,6 +43,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [What was left to gain on the large models](tuning-the-large-models.md)
 - [How far static synapses are from the hardware](roofline-of-static-synapses.md)
 - [A cheaper generator and cheaper permutations for drawn synapses](cheap-drawing.md)
+- [What binds the large models, and fewer instructions for an event](fewer-instructions-an-event.md)
 - [Thousands of populations, and where a static step spends its time](many-populations.md)
 - [Sums, weights and the precision of neurons](sums-and-weights.md)
 - [Long schedules of input](long-schedules.md)

@@ -88,6 +88,6 @@ It was run whole later, on the final bits of numerics 7, and all five models are
   instructions and a weight's 10 to 15, against 20 for the row, the permutation and the generator together. Stored rows move whole runs, and take 1.2 ns where drawn ones take 3.3.
 - **The large models.** A slice of halvard-full takes 2.0 ns an event by itself with AVX-512, and 3.3 with AVX2, but the whole about 8 on the other machine. No kernel has more than a sixth. By estimate, the neurons' state and
   the buffers move 40 to 46 GB/s in both models, so the memory is probably the limit. That was not measured. The probe has no buffers, since its tiles of 65,536 let far synapses be drawn at arrival too.
-  That needs three more bits for the target, which an entry's weight now has, and blocks eight times as large. It was not built, and is the next thing to try.
+  That needs three more bits for the target, which an entry's weight now has, and blocks eight times as large. It was not built, and [the memory turned out not to be the limit](fewer-instructions-an-event.md).
 - **Spatial rules** have ten passes, of which gathering positions takes a fifth and the gaps an eighth. Rows lie side by side, so each candidate is in another cell, and its position misses the first cache.
   Going through one cell at a time would cure that.
