@@ -65,6 +65,19 @@ All of them together, against e3e709c5:
 | short-term plasticity, 25,000 neurons with 800 inputs | 8.3 | 7.9 |
 | a static network of that size as lists | 6.0 | 3.5 |
 
+**Whole runs** on 32 threads of the Zen 3, from launch to exit, with three fresh seeds. They include the gains of the neurons and of the scheduler. The host was busy during each first run of 7a0b10e0.
+
+| seconds | 7a0b10e0 | now | times as fast, by the medians |
+|---|--:|--:|--:|
+| halvard-full, 300 ms | 31.3, 26.2, 26.5 | 18.1, 18.1, 19.1 | **1.46** |
+| the macaque's ground state, 700 ms | 27.3, 23.6, 23.7 | 20.5, 21.3, 20.4 | **1.16** |
+| `examples/sheet.toml`, 1.5 s | 24.7, 17.4, 17.9 | 9.2, 9.7, 8.7 | 1.94 |
+| `examples/adex.toml`, 5 s | 4.1, 4.3, 4.3 | 1.3, 1.4, 1.3 | 3.2 |
+| the same with `--scale 10`, 1 s | 5.6, 5.5, 5.5 | 2.0, 2.1, 2.0 | 2.7 |
+
+**After those runs** the neurons' state is again fetched while their input is added up, but only above 100,000 neurons a thread, since smaller networks had lost by it. In the same series it took halvard-full
+from 19.1 to 17.5 s with one seed and from 18.1 to 19.3 with another, and the macaque from 21.3 to 19.3. The neurons' time fell each time, by 10 to 26%. Four slices on Zen 5 took 1 to 12% less.
+
 **Small ranks.** These are ranks of halvard-full on 1,024 processes, in processor seconds for a biological one with the build, on Zen 5 with AVX-512, three runs each. The others' spikes
 are evenly spaced at 7a0b10e0, and random now.
 
@@ -95,7 +108,7 @@ The last row is probably the price of the single expansion and of the wider tile
 | all lines | 7,419 | 8,383 | 8,741 |
 | without the table of plastic synapses, editing in place, streams of values and `old.rs` | 7,151 | 7,707 | 7,820 |
 
-So **they are longer than they were, by 18% and by 9%**. The queue of pairs, the two types of input and the prefetcher of state are gone, and all that older numerics need is one table in `old.rs`.
+So **they are longer than they were, by 18% and by 9%**. The queue of pairs and the two types of input are gone, and all that older numerics need is one table in `old.rs`.
 Two more deletions were tried, and undone. Without the list of an input's cache lines the macaque's delivery took 6 to 13% longer. Without the filter of sources that have no stored row, sparse networks took 3 to 7% longer.
 
 ## Next

@@ -76,6 +76,27 @@ impl Burst {
     }
 }
 
+/// Memory that will be needed soon, to be fetched a line at a time while the core computes something else.
+/// Asked for all at once, it would stall the core just as reading it does.
+#[derive(Clone, Default)]
+pub struct Prefetcher(Range<usize>);
+
+impl Prefetcher {
+    /// Will fetch `items`.
+    pub fn new<T>(items: &[T]) -> Self {
+        Self(items.as_ptr().addr()..items.as_ptr().addr() + size_of_val(items))
+    }
+
+    /// Asks for the next line, if any is left.
+    #[inline(always)]
+    pub fn fetch_one(&mut self) {
+        if !self.0.is_empty() {
+            prefetch_at::<u8>(std::ptr::without_provenance(self.0.start));
+            self.0.start += CACHE_LINE;
+        }
+    }
+}
+
 /// An empty vector that gets huge pages as it fills: far fewer faults then, and fewer page walks later.
 pub fn with_huge_pages<T>(capacity: usize) -> Vec<T> {
     let mut items = Vec::with_capacity(capacity);

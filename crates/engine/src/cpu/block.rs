@@ -100,6 +100,9 @@ pub struct ThreadScratch {
     neurons: neurons::NeuronScratch,
     ordered: OrderedScratch,
     signals: SignalScratch,
+    /// Whether a block's state has left all caches by the time that the thread comes back to it. If so, it is
+    /// fetched while the block's input is added up.
+    pub state_exceeds_cache: bool,
 }
 
 impl Work {
@@ -259,6 +262,9 @@ impl Block {
         if first <= last {
             let meeting = meeting();
             let (began, mut state) = (Instant::now(), self.state());
+            if scratch.state_exceeds_cache {
+                scratch.delivery.weights.prefetcher = state.neurons.prefetcher();
+            }
             let is_divided = state.advances.is_multiple_of(DIVIDED_EVERY);
             let (mut work, mut unpublished, mut events_then) = (Work::default(), first, 0);
             let size = self.ids.len() as u64;

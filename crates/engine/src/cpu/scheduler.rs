@@ -36,6 +36,8 @@ const YIELD_AFTER: Duration = Duration::from_micros(50);
 const SLEEP_AFTER: Duration = Duration::from_millis(3);
 /// While the engine's caller waits, the core is better left to whatever brings the spikes. So is it to an overbooked host.
 const SLEEP_SOON_AFTER: Duration = Duration::from_micros(200);
+/// The state of more neurons than this, for each thread, comes from memory in each step. With fewer, prefetching it is a loss.
+const MOST_CACHED_NEURONS: usize = 100_000;
 
 const PANICKED: &str = "no thread of the engine has panicked";
 
@@ -174,6 +176,8 @@ impl Scheduler {
     fn turn<'a>(&'a self, shared: &'a Shared, worker: &'a mut Worker) -> Turn<'a> {
         let (generation, Shared { blocks, histories, .. }) = (self.generation.load(Acquire), shared);
         if std::mem::replace(&mut worker.generation, generation) != generation {
+            let neurons: usize = blocks.iter().map(|block| block.ids.len()).sum();
+            worker.scratch.state_exceeds_cache = neurons > MOST_CACHED_NEURONS * self.threads.load(Relaxed);
             worker.own =
                 (0..blocks.len()).filter(|&at| blocks[at].owner.load(Relaxed) == worker.number).collect();
         }

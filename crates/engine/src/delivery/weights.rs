@@ -58,11 +58,17 @@ pub struct WeightScratch {
     draws: Draws,
     /// Those of a batch of entries.
     counts: Aligned<[i64; BATCH]>,
+    /// What to fetch on the side.
+    pub prefetcher: hints::Prefetcher,
 }
 
 impl Default for WeightScratch {
     fn default() -> Self {
-        Self { draws: Draws::default(), counts: Aligned([0; BATCH]) }
+        Self {
+            draws: Draws::default(),
+            counts: Aligned([0; BATCH]),
+            prefetcher: hints::Prefetcher::default(),
+        }
     }
 }
 
@@ -140,13 +146,16 @@ impl Weights {
         let (entries, len) = (&batch.room[..batch.len], batch.len);
         sums.events += if matches!(self, Self::Explicit) { len / 2 } else { len } as u64;
         match (self, receptor) {
-            (&Self::Constant(count), _) => {
-                add_each(sums.at(receptor.index(count < 0), entries), batch, move |_| count)
-            }
+            (&Self::Constant(count), _) => add_each(
+                sums.at(receptor.index(count < 0), entries),
+                batch,
+                move |_| count,
+                &mut scratch.prefetcher,
+            ),
             (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {
                 draw_counts(level, inverse_cdf, batch, scratch);
                 let counts = &*scratch.counts;
-                add_each(sums.at(receptor, entries), batch, move |at| counts[at]);
+                add_each(sums.at(receptor, entries), batch, move |at| counts[at], &mut scratch.prefetcher);
             }
             (Self::Explicit, _) => {
                 batch.prefetch_next(0);
@@ -172,19 +181,29 @@ fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, scratch: 
 /// Adds the count at each entry's place. Kept out of line: scalar code is quickest here, and inside a kernel it might be
 /// vectorised. It fetches the next entries on the side, evenly, since a burst of requests would stall the core.
 #[inline(never)]
-fn add_each(sums: &mut [i64], batch: Entries, count_at: impl Fn(usize) -> i64) {
+fn add_each(
+    sums: &mut [i64],
+    batch: Entries,
+    count_at: impl Fn(usize) -> i64,
+    prefetcher: &mut hints::Prefetcher,
+) {
     let Some(mask) = sums.len().checked_sub(1) else { return };
+    let mut ahead = prefetcher.clone();
     let (vectors, rest) = batch.room[..batch.len.min(BATCH)].as_chunks::<LANES>();
     for (nth, entries) in vectors.iter().enumerate() {
         if nth * LANES < batch.next.len() {
             hints::prefetch(batch.next, nth * LANES);
         }
         for (lane, &entry) in entries.iter().enumerate() {
+            if lane % (LANES / 2) == 0 {
+                ahead.fetch_one();
+            }
             sums[entry as usize & mask] += count_at(nth * LANES % BATCH + lane);
         }
     }
     for (at, &entry) in (vectors.len() * LANES..).zip(rest) {
         sums[entry as usize & mask] += count_at(at);
     }
+    *prefetcher = ahead;
     batch.prefetch_next(vectors.len() * LANES);
 }

@@ -30,6 +30,7 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::{Dynamics, Network, NeuronId, Population, Seeds, Span, Spike, Step};
 use ranvier_random::Purpose;
+use ranvier_simd::hints::Prefetcher;
 use ranvier_simd::{Aligned, dispatch};
 use ranvier_wiring::FixedPointScale;
 
@@ -187,6 +188,11 @@ impl Neurons {
     /// Stops them, unless something has done so already.
     pub fn fail(&mut self, fault: (Step, NeuronId, FaultKind)) {
         self.fault.get_or_insert(fault);
+    }
+
+    /// It will fetch their state.
+    pub fn prefetcher(&self) -> Prefetcher {
+        self.state.prefetcher()
     }
 
     pub fn ids(&self) -> &Range<NeuronId> {

@@ -6,6 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use ranvier_equations::LANES;
 use ranvier_model::Step;
 use ranvier_simd::Aligned;
+use ranvier_simd::hints::Prefetcher;
 
 /// Neurons pass through their kernels this many at a time, so that their drive stays in the first-level cache.
 pub const STRIP: usize = 1024;
@@ -48,6 +49,10 @@ impl StateArrays {
             batches: vec![Batch([0.0; _]); batches * variables],
             refractory: Vec::new(),
         }
+    }
+
+    pub fn prefetcher(&self) -> Prefetcher {
+        Prefetcher::new(&self.batches)
     }
 
     /// The memory for one neuron, if a sixth of them are refractory.

@@ -1,5 +1,6 @@
 //! A block without neurons, for the real scheduler to advance. It claims its steps as the engine's block does.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use ranvier_model::{NeuronId, Spike, Step};
@@ -12,6 +13,7 @@ const NEURONS: NeuronId = 16;
 
 pub struct Block {
     number: usize,
+    pub ids: Range<NeuronId>,
     pub owner: AtomicUsize,
     progress: Progress,
     /// The step that it has really taken. Loom does not see this atomic, so it orders nothing.
@@ -19,7 +21,9 @@ pub struct Block {
 }
 
 #[derive(Default)]
-pub struct ThreadScratch;
+pub struct ThreadScratch {
+    pub state_exceeds_cache: bool,
+}
 
 /// The spikes of the block with this `number` in a `step`.
 pub fn fired(number: usize, step: Step) -> Vec<Spike> {
@@ -28,7 +32,13 @@ pub fn fired(number: usize, step: Step) -> Vec<Spike> {
 
 impl Block {
     pub fn at(step: Step, number: usize) -> Self {
-        Self { number, owner: number.into(), progress: Progress::at(step), taken: step.into() }
+        Self {
+            number,
+            ids: 0..NEURONS,
+            owner: number.into(),
+            progress: Progress::at(step),
+            taken: step.into(),
+        }
     }
 
     pub fn step(&self) -> Step {
