@@ -74,6 +74,9 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A balancer that stays put](a-balancer-that-stays.md)
 - [A machine that shares its cores, and spells of slowness](shared-cores.md)
 - [Refine the plan by measured time, and try how many machines help](refining-plans.md)
+- [Pools of a few machines](pools.md), and stragglers
+- [One regression explains the ranks' times](one-regression.md), and timings without a commit
+- [The prices are fitted by a command](fitting-the-prices.md), and how close `plan` comes
 - [Plans that last](plans-that-last.md), and one slow machine of four
 - [Test a challenger on the next window](testing-a-challenger.md)
 - [A thousand ranks that take turns on the cores](ranks-that-take-turns.md)

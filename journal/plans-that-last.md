@@ -2,6 +2,7 @@
 
 **Decision.** Where building and sending the stored synapses would take more than a second, a plan is judged by the whole rest of the run: building, the steps of each announced phase, the last save, and one loss.
 Groups that are busy together form a layer, and each layer may be cut among all ranks. No machine gets over 1.3 times its share of the state.
+The layers are now cut within [pools](pools.md), and the balancer [has been made robust](one-regression.md).
 
 **The problem.** For 4 million neurons that learn, on 32 machines 2 ms apart, six seeds used 18 to 26 machines, and the largest rank had 2.2 to 3.8 times the mean memory. The plan was made for the first phase and left hot spots to the balancer.
 But such a move takes many seconds, and the balancer hears nothing between commits.

@@ -1,0 +1,52 @@
+# The prices are fitted by a command, and `plan` knows the store
+
+**Decision.** The engine's prices are one struct. `python -m tools.benchmarks.prices --write` times one block of each of about 200 networks, on all cores at once, and fits the prices' proportions. It takes 25 s on 32 cores.
+`plan` takes `--out` and `--store-rate`, counts the saves before the last, and prices a loss by the plan that would follow it.
+
+**The problem.** Prices were set by hand after each change of a kernel, or not at all. Those of synapse equations were guesses. `plan` foretold 9 s for a save of 40 s on S3, and 1.6 times the memory that a short run took.
+
+| option | |
+|---|---|
+| a probe for each price | The script would repeat the engine's formulas |
+| time a piece of the user's own model in `plan` | It needs a gigabyte and some seconds to get out of the caches |
+| **counts from the engine's own formulas** | The estimate is linear, so setting one price to 1 and the others to 0 gives its count |
+
+Prices that the networks cannot tell apart stay near their old values. The prices of spatial rules and of storing are not fitted. The scale is left alone, since `plan` and the balancer measure a machine's speed for themselves.
+
+Two fits were made on an EPYC with AVX2, with 64 seeds each. This is the estimate over the time for the held-out networks of the second: the least, the median and the greatest.
+
+| | old prices | fitted |
+|---|---|---|
+| drawn synapses | 0.57, 1.03, 1.85 | 0.73, 1.05, 2.11 |
+| stored | 0.59, 0.90, 1.66 | 0.75, 0.97, 1.87 |
+| plastic | 0.13, 0.91, 1.16 | 0.14, 0.95, 1.25 |
+| with equations | 0.11, 0.84, 1.44 | 0.10, 0.77, 1.35 |
+| building plastic ones | 0.63, 1.43, 1.96 | 0.48, 1.09, 1.49 |
+
+The values near 0.1 were not looked into. In the first fit plastic synapses were within 0.83 to 1.33, and equations within 0.52 to 1.41. Clopath's rule is not among the networks, so its four events a spike are still a guess.
+
+**Only some prices were taken,** as the geometric mean of both fits: those of equations, plastic rows and building. A plastic event stays at 19 ns where the fits say 21, since whole runs were already foretold too slow.
+The static ones are as they were. The two fits disagree on them (a row 2.2 or 12 ns, an addition 2.0 or 1.2), they hardly narrow the errors, and they would change what the engine stores, which there was no time to measure.
+With their means, the balancer's test of a slow machine also moved 13% of the neurons against its bound of 12.5%, on its own seed and on others: 7 of 18 failed.
+
+**Memory.** The excess was the copy of the state that a rank saves from while it computes. A run that commits only at its end never makes it. But a slow store or a fault can bring a commit, so `memory_per_rank_mib` stays the bound,
+and `likely_memory_per_rank_mib` is new.
+
+## Foretold and measured
+
+`tools/benchmarks/forecasts.py` on 32 cores, with machines as processes. Each is one run, foretold over measured, and **before** the prices above were taken.
+
+| seed, machines | run, s | steps, s | a save, s | a rank, MiB | state, MiB | a loss, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 8502, 1 | 9.5 / 8.2 | 6.6 / 5.4 | 1.8 / 1.9 | 4324 / 4034 | 2301 / 2164 | |
+| 8505, 1 | 8.2 / 6.9 | 5.4 / 4.7 | 1.8 / 1.5 | 4355 / 4014 | 2287 / 2106 | |
+| 8501, 1, an earlier build | 14.0 / 15.2 | 9.7 / 11.0 | 2.7 / 3.0 | 7166 / 6729 | 3918 / 3208 | 6.4 / 5.1 |
+| 8503, 2 | 18.7 / 12.1 | 14.1 / 9.9 | 3.5 / 1.2 | 3747 / 2484 | 2298 / 2361 | 9.9 / 7.4 |
+| 8502, 4 | 13.5 / 8.7 | 10.6 / 6.7 | 1.8 / 1.0 | 1718 / 1203 | 2312 / 2172 | |
+| 8505, 4 | 11.4 / 7.9 | 8.6 / 6.2 | 1.8 / 0.9 | 1697 / 1174 | 2291 / 2110 | |
+| 8503, 4 | 18.3 / 14.0 | 15.1 / 11.5 | 1.8 / 1.4 | 1909 / 1822 | 2308 / 2371 | 7.0 / 3.7 |
+| 8503, 1, on a local Ceph, that earlier build | 6.0 / 9.2 | 2.0 / 2.2 | 3.4 / 3.6 | 2651 / 2514 | | |
+| the same, 4 | 7.8 / 13.4 | 3.8 / 7.6 | 3.5 / 3.4 | 909 / 853 | | |
+
+Several machines were foretold too slow, so a rank with peers now pays a quarter more for a plastic event, and not nine tenths. On S3 the launch now counts for 2 s. **Neither change has been measured again on a quiet machine.**
+Processes of one host share a disk and notice a killed peer within a second, so their saves and losses are cheaper than `plan` says of real machines.
