@@ -35,3 +35,39 @@ So were 84,263 bins of signals in 158 random scripts: to the bit on other ranks,
 
 In the first pass, the scenario `unequal` read its state from the store three times on a join or a new plan, against G13, and once in the last. Its machines have little memory, and that a handover
 then goes through the store is [known](../docs/known-issues.md). The judge says so beside the finding, but cannot tell whether that was the cause.
+
+## Later: moves without saves, slow stops and kept states
+
+The checker of this round wrote the kept states, and none of the rest of the protocol. Again all ran on one busy host.
+
+| promise | fault | what is compared |
+|---|---|---|
+| a loss around a move is a recovery (G2) | the joiner, the leader or any machine is lost 0 to 2 s after a handover, two to five times in a row, with long windows | as above, and no machine goes back |
+| a stop waits for a save that makes progress (S1, S4) | each part takes up to 15 s to create | the last commit has every step that was reported |
+| each state that is asked for is kept (K1) | losses, stops, power cuts, repairs, changes and forks | the list of states; a replay from each; forks from five |
+| a rank's threads go on while it sends (B1) | losses and broken links, with 2 to 4 threads a rank | every commit, and every bin of a summed current |
+
+| build | scenarios | faults | recoveries | commits compared | wrong or lost |
+|---|--:|--:|--:|--:|---|
+| edb69e6c | 6, with `many` and `forty` | 182 | 56 | 284 | none |
+| db5ba171 | 32, three on S3 | 512 | 321 | 3,417 | none |
+| shortly before e9d68ce7 | 20, three on S3 | 314 | 180 | 866 | none |
+| shortly before 1956cae6 | 2 | 44 | 43 | 119 | none |
+| 165d3ed6 | 20, one on S3 | 280 | 191 | 2,488 | none |
+
+No machine said that it went back to a commit. Of the losses, 53 came just after a move, where going back would have been a finding. Four stops took more than 25 s, and lost no step.
+
+Three scenarios on db5ba171 reported other signals. The judge had compared a fork's parent beyond the end of the undisturbed parent. With that mended, the same build and seeds gave no finding.
+With a planted difference of 0.5 pA in the undisturbed run, the judge complains of commits, readers, signals or weights, and the forks of kept states.
+
+Apart from the campaign, these found no wrong answer on 2d68a730:
+
+| what | against |
+|---|---|
+| 282 models on 1 to 3 ranks of 2 to 4 threads, three layouts each | one thread: spikes, samples, and for small ones every column of the state. Of several neurons that become NaN in one step, several ranks may name another |
+| narrowed states | a decoder that was written from the format's description alone |
+| 21 systems of equations: forced, stiff, degenerate and piecewise | SciPy |
+| 250 models whose `iaf_psc` neurons are set and changed while refractory | e3e709c5 |
+| 120 pairs of laws for weights and delays, 96 million synapses | SciPy's distributions, by Kolmogorov and Smirnov's test |
+
+The reader in `docs/store-format.md` was wrong for stores with signals, and for parts that had outlived their epoch. No test ran it, and now one does.
