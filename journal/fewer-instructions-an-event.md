@@ -65,7 +65,7 @@ All of them together, against e3e709c5:
 | short-term plasticity, 25,000 neurons with 800 inputs | 8.3 | 7.9 |
 | a static network of that size as lists | 6.0 | 3.5 |
 
-**Whole runs** on 32 threads of the Zen 3, from launch to exit, with three fresh seeds. They include the gains of the neurons and of the scheduler. The host was busy during each first run of 7a0b10e0.
+**Whole runs** on 32 threads of the Zen 3, from launch to exit, with three fresh seeds. They include the gains of the neurons and of the scheduler. The host was busy during the first round of 7a0b10e0.
 
 | seconds | 7a0b10e0 | now | times as fast, by the medians |
 |---|--:|--:|--:|
@@ -105,10 +105,10 @@ The last row is probably the price of the single expansion and of the wider tile
 
 | `wiring` and the engine's `delivery` | 7a0b10e0 | e3e709c5 | now |
 |---|--:|--:|--:|
-| all lines | 7,419 | 8,383 | 8,741 |
-| without the table of plastic synapses, editing in place, streams of values and `old.rs` | 7,151 | 7,707 | 7,820 |
+| all lines | 7,419 | 8,383 | 8,760 |
+| without the table of plastic synapses, editing in place, streams of values and `old.rs` | 7,151 | 7,707 | 7,839 |
 
-So **they are longer than they were, by 18% and by 9%**. The queue of pairs and the two types of input are gone, and all that older numerics need is one table in `old.rs`.
+So **they are longer than they were, by 18% and by 10%**. The queue of pairs and the two types of input are gone, and all that older numerics need is one table in `old.rs`.
 Two more deletions were tried, and undone. Without the list of an input's cache lines the macaque's delivery took 6 to 13% longer. Without the filter of sources that have no stored row, sparse networks took 3 to 7% longer.
 
 ## Next
