@@ -81,7 +81,7 @@ A drive whose rate changes only in time now compares its words with whole number
 halvard-full took 6.8 ns for a neuron's step, and the macaque 5.4. A loop in C with 30 blocks for each thread took 6.3 to 6.9 ns at two steps a visit, and 2.6 at ten. So that is the memory.
 Whole columns, which the CPU fetches ahead by itself, and the other changes brought the engine to 4.7 and 4.5 ns.
 
-Asking for a block's state in its first step gained a lone thread of a Zen 5 about 5%. On the whole Zen 3 it gained the macaque nothing, and cost two networks of 320,000 and 500,000 neurons 7 to 18%.
+Asking for a block's state in its first step gained a lone thread of a Zen 5 about 5%. On the whole Zen 3 it gained the macaque nothing, and cost two networks of 320,000 and 500,000 neurons 7 to 18%. So it is [done only for large shares](fewer-instructions-an-event.md).
 
 The areas of halvard-full are 1 ms apart. We let all threads go through the areas in one order, each keeping two to four blocks open until they had taken eight steps.
 A simulation of that rule had 61% of the advances find their block in the cache, where simpler rules had 17 to 45%. The real steps gained 3%, which is within the noise, and the macaque's lost 4%.
