@@ -23,7 +23,16 @@ Two fits were made on an EPYC with AVX2, with 64 seeds each. This is the estimat
 | with equations | 0.11, 0.84, 1.44 | 0.10, 0.77, 1.35 |
 | building plastic ones | 0.63, 1.43, 1.96 | 0.48, 1.09, 1.49 |
 
-The values near 0.1 were not looked into. In the first fit plastic synapses were within 0.83 to 1.33, and equations within 0.52 to 1.41. Clopath's rule is not among the networks, so its four events a spike are still a guess.
+The values near 0.1 are probably the benchmark's own fault. The fit does not name its networks, so eight of the held-out plastic ones were timed again on a busy host. Seeds 120 and 108 gave 0.22 and 0.39, and the others 0.64 to 1.35.
+For both, the piece is a third of its population, and has 15,000 or 28,000 events a step where about 4,000 is usual. So it seems to run away, since no inhibitory neuron hears it. An event then takes 50 to 90 ns, perhaps for
+the many spikes of its target, which the estimate does not count. The outlier with equations was not timed again. To see it:
+
+```sh
+python examples/family.py 120 --learning --neurons=300000 > model.json
+cargo run --release --example price_counts -- model.json drawn
+```
+
+In the first fit plastic synapses were within 0.83 to 1.33, and equations within 0.52 to 1.41. Clopath's rule is not among the networks, so its four events a spike are still a guess.
 
 **Only some prices were taken,** as the geometric mean of both fits: those of equations, plastic rows and building. A plastic event stays at 19 ns where the fits say 21, since whole runs were already foretold too slow.
 The static ones are as they were. The two fits disagree on them (a row 2.2 or 12 ns, an addition 2.0 or 1.2), they hardly narrow the errors, and they would change what the engine stores, which there was no time to measure.
