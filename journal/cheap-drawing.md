@@ -73,7 +73,7 @@ those cache lines and asks for them together. Run at once on one core, two slice
 
 The validation of COBA, COBAHH and AdEx was remade, and is within its limits. On the busy machine NEST did not finish the others, so `make validate` was not run whole then.
 In its place, Ranvier's new mean rates were set beside those that NEST had given before. The microcircuit's eight populations are within 0.6% over three seeds, and the four groups of halvard-small within 1.2% over two.
-It was run whole later, on the final bits of numerics 7, and all five models are within their limits.
+It was run whole later, on the final bits of numerics 7, and all five models are within their limits. The macaque's ground state had a mean of 2.65 Hz from 500 to 1,300 ms, as before. Its single populations were not compared again.
 
 ## Tried, and not kept
 
