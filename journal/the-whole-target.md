@@ -52,6 +52,7 @@ Ten variants took 22 turns each in one run, on machines of which four lost 16 to
 
 So a rank that forwards nothing now moves its own frames. [The progress thread](progress-thread.md) had won where ranks forward, and stays there. Elsewhere a thread only stands in during long steps.
 Pings wait for steps again, so a link's round trip is their lower quartile and not their median.
+A fault test then failed: commits went on beside a stand-in that was stopped, and each taught the hang detector that so long a stall was harmless. Such a thread's blocked time now teaches it nothing.
 
 Sleeping soon [costs an eighth to a fifth on quiet hosts](lock-step.md), so an engine does it only while it loses over 5% of its time to the host. In the table all machines did it. That rule was not timed by itself.
 
@@ -70,7 +71,7 @@ Each run was made once, on other EPYCs with AVX-512, and it all took 71 core-hou
 The first gave the digest of the first try, `bc27a45e…`, although the loss fell into a handover. Until 75 s it was on course for about 195 s, with the four machines standing by whose hosts took most.
 Then the balancer took three of those back. The loss cut that move short, and the heirs lacked the known spikes, so they replayed in lock step.
 
-In the second, the store stopped answering all machines 30 s into the save, and we gave up a minute later. We had left the first run's 46 GB in it, so a server's disk may have been full. **We gave the machines back without looking,** so the cause is not known.
+In the second, the store stopped answering all machines 30 s into the save, and we gave up a minute later. We had left the first run's 50 GB in it, so a server's disk may have been full. **We gave the machines back without looking,** so the cause is not known.
 
 Since then, stored state moves only away from a machine that all others wait for, and heirs get the known spikes also after a move that was cut short. **Neither has run on real machines.**
 Even so, a seed with few large areas would take about 285 s. Its ranks work for a quarter of that.
