@@ -87,6 +87,14 @@ The areas of halvard-full are 1 ms apart. We let all threads go through the area
 A simulation of that rule had 61% of the advances find their block in the cache, where simpler rules had 17 to 45%. The real steps gained 3%, which is within the noise, and the macaque's lost 4%.
 Delivery has three quarters of their time, and did not gain. `git log -- journal/cached-areas.patch` finds the code.
 
+## Where that leaves the family
+
+**The aim of twice the speed is missed.** On the plain family's fresh seeds 773603 to 773618, 40206e82 is 1.30 times as fast as 7a0b10e0 in the geometric mean, and 1.01 to 1.73 times by seed.
+Those are medians of three runs of 5 s, from launch to exit. Against e3e709c5, in one run each, it is 1.22 times as fast.
+So on these seeds e3e709c5 had gained only about 7%, where [1.5 times](cheap-drawing.md) was measured on others. We have not found why.
+
+The worst seed, 773613, stores its synapses and takes 8.6 s. With `--synapses drawn` it takes 6.1 s, so storing is priced too low where the rows are far from the cache.
+
 ## Left
 
 - 5,000 populations of 20 neurons take 1.1 µs a block and step, as before. A third of that goes on looking at inputs that bring nothing. The cost is linear, and only blocks of several populations would change it much.
