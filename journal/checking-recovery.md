@@ -54,6 +54,7 @@ The checker of this round wrote the kept states, and none of the rest of the pro
 | shortly before e9d68ce7 | 20, three on S3 | 314 | 180 | 866 | none |
 | shortly before 1956cae6 | 2 | 44 | 43 | 119 | none |
 | 165d3ed6 | 20, one on S3 | 280 | 191 | 2,488 | none |
+| 6da5de7f | 24, two on S3, with `many` and `forty` | 367 | 176 | 657 | none; G13 twice under tight memory |
 
 No machine said that it went back to a commit. Of the losses, 53 came just after a move, where going back would have been a finding. Four stops took more than 25 s, and lost no step.
 
