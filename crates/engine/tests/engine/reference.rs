@@ -204,7 +204,9 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
         while let Some(sample) = samples.next_if(|sample| sample.step == step) {
             let Some(neuron) = &neurons[sample.neuron as usize] else { continue };
             let expected = neuron.v_m_mv();
-            assert!((sample.value - expected).abs() < neuron.allowed_error_mv, "{sample:?}, not {expected}");
+            // Runaway inhibition can take a voltage to -100 V, and its rounding grows with it.
+            let allowed_mv = neuron.allowed_error_mv.max(2e-13 * expected.abs());
+            assert!((sample.value - expected).abs() < allowed_mv, "{sample:?}, not {expected}");
         }
     }
     assert_same_spikes(&engine.spikes, &spikes, "the engine and the reference");
