@@ -21,7 +21,7 @@ use crate::ordered::{self, OrderedInput, SourceTraces};
 use crate::short_term::SourceFactors;
 
 pub struct Builder {
-    level: Level,
+    pub level: Level,
     pub seeds: Seeds,
     pub synapses: SynapseBuilder,
     pub traces: Arc<SourceTraces>,
@@ -53,22 +53,18 @@ impl Builder {
         Self { level, seeds, synapses: SynapseBuilder::new(level, seeds), traces, pool, scales, outdated }
     }
 
-    /// Goes over from an `old` network to a `new` one. Says whether the blocks are of any use for that.
-    pub fn change_network(&mut self, [old, new]: [&Network; 2], seeds: Seeds) -> bool {
-        let incoming = wiring::incoming(new);
+    /// Whether the blocks of an `old` network are of any use for a `new` one.
+    pub fn suits(&self, [old, new]: [&Network; 2], seeds: Seeds) -> bool {
         let form = |it: &Projection| (it.source, it.target, it.has_state(), std::mem::discriminant(&it.rule));
-        let are_alike = (old.dt_ms, self.seeds.seed, wiring::incoming(old))
-            == (new.dt_ms, seeds.seed, incoming.clone())
-            && old
-                .populations
-                .iter()
-                .map(|it| (&it.neurons, &it.positions))
-                .eq(new.populations.iter().map(|it| (&it.neurons, &it.positions)))
-            && old.projections.iter().map(form).eq(new.projections.iter().map(form));
-        if !are_alike {
-            *self = Self::new(self.level, seeds);
-            return false;
-        }
+        let [were, are] = [old, new].map(|it| it.populations.iter().map(|it| (&it.neurons, &it.positions)));
+        (old.dt_ms, self.seeds.seed, wiring::incoming(old)) == (new.dt_ms, seeds.seed, wiring::incoming(new))
+            && were.eq(are)
+            && old.projections.iter().map(form).eq(new.projections.iter().map(form))
+    }
+
+    /// Goes over from an `old` network to a `new` one that it [suits](Self::suits).
+    pub fn change_network(&mut self, [old, new]: [&Network; 2], seeds: Seeds) {
+        let incoming = wiring::incoming(new);
         let scale_of = |population: usize| wiring::fixed_point_scale(new, &incoming[population]);
         self.scales.retain(|&population, scale| scale.quantum() == scale_of(population).quantum());
         self.synapses.change_network([old, new], seeds, |population| self.scales.contains_key(&population));
@@ -85,7 +81,6 @@ impl Builder {
             is.has_state() && !is_same()
         }));
         self.seeds = seeds;
-        true
     }
 
     /// Gives `shared` the blocks of `layout`, at `step`. Neurons without a state there wait to be loaded.

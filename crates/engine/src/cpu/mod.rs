@@ -244,6 +244,14 @@ impl Engine for CpuEngine {
             assert_eq!(step, self.step, "a state is good for one step only");
             self.check_loaded()?;
         }
+        let is_same =
+            seeds == self.builder.seeds && (Arc::ptr_eq(&network, &self.network) || network == self.network);
+        let keeps_blocks = is_same || self.builder.suits([&self.network, &network], seeds);
+        if keeps_state && !keeps_blocks {
+            let states = if step > 0 { self.save(owned) } else { Vec::new() };
+            self.restart(network, seeds, owned, config, step, false)?;
+            return Ok(self.load(&states)?);
+        }
         self.gather_samples();
         self.samples = vec![Vec::new(); network.sample_names().count() + network.signal_kinds().len()];
         self.payloads.clear();
@@ -252,15 +260,12 @@ impl Engine for CpuEngine {
         self.take_work();
 
         let old = std::mem::replace(&mut self.network, network);
-        let is_same =
-            seeds == self.builder.seeds && (Arc::ptr_eq(&old, &self.network) || old == self.network);
-        if !is_same {
+        if !keeps_blocks {
+            self.scheduler.write().blocks.clear();
+            (self.builder, self.layout) = (Builder::new(self.builder.level, seeds), EngineLayout::default());
+        } else if !is_same {
             self.layout.targets.clear();
-            if !self.builder.change_network([&old, &self.network], seeds) {
-                assert!(!keeps_state, "a state is good for one circuit only");
-                self.scheduler.write().blocks.clear();
-                self.layout = EngineLayout::default();
-            }
+            self.builder.change_network([&old, &self.network], seeds);
         }
         drop(old);
         self.layout.assign(&self.network, owned, config);

@@ -307,3 +307,28 @@ fn a_long_loop_leaves_its_model_as_small_as_it_was() {
         assert_eq!((living.editor.model(), living.editor.network()), (before.model(), before.network()));
     }
 }
+
+/// A weight by distance makes `all_to_all` a rule in space, so this change of weights leaves none of the blocks.
+#[test]
+fn a_state_outlasts_a_change_between_weights_by_distance_and_plain_ones() {
+    let with_weight = |weight: Json| {
+        network(json!({
+            "populations": [{"name": "E", "size": 70, "model": "iaf_psc_exp", "positions": {"extent": [2, 1]},
+                "params": {"I_e": {"uniform": {"min": 500, "max": 900}}}}],
+            "projections": [
+                {"source": "E", "target": "E", "rule": "all_to_all", "weight": weight, "delay": 1},
+                {"source": "E", "target": "E", "rule": {"fixed_indegree": 9}, "weight": 5, "delay": 2,
+                    "synapse_model": "stdp_synapse"},
+            ],
+        }))
+    };
+    let [by_distance, plain] = [json!("3 * exp(-distance)"), json!(2)].map(with_weight);
+    let kept = [Member { origin: Origin::Reassigned, ..Member::sole(&plain, Config::default()) }];
+    let (mut living, mut reference) = (Record::default(), Record::default());
+    for (network, until) in [(&by_distance, 300), (&plain, 600), (&by_distance, 900)] {
+        living = living.continued(network, 1, &kept, until);
+        reference = reference.continued(network, 1, &sole(network), until);
+        living.assert_same(&reference, &format!("through step {until}"));
+    }
+    assert!(living.spikes.len() > 300);
+}
