@@ -1,4 +1,4 @@
-"""Changing the parameters and the variables of neurons, in a model and in its living simulation."""
+"""Changing the parameters, variables and recording of neurons, in a model and in its running simulation."""
 
 from __future__ import annotations
 
@@ -16,13 +16,14 @@ from ranvier._by_neuron import ByNeuron, distributions_in, is_distribution
 from ranvier._clock import Clock
 from ranvier._contents import Contents
 from ranvier._indices import Places, as_array
+from ranvier._recording import Recording, SignalTerms, by_variable, has_region, with_recording
 from ranvier._stand_ins import MOST_RECEPTORS, SOURCES, of_few
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, as_tree, checked, given, to_json
 from ranvier._values import by_neuron, held_numbers, names_of
-from ranvier._worked_out import note_limits, note_values
+from ranvier._worked_out import forget, note_joined, note_limits, note_values
 from ranvier.errors import ModelError
-from ranvier.population import Neurons, Population
+from ranvier.population import Neurons, Population, select
 from ranvier.stimulus import as_signal, share_of
 from ranvier.values import reusable
 
@@ -54,6 +55,30 @@ def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) 
     if feed:
         feed.keep(of_variables)
     note_limits(model._entries, neurons, members)
+
+
+def set_recording(
+    model: Contents, neurons: Neurons, variables: Recording, interval: float | None, terms: SignalTerms | None
+) -> None:
+    """Record variables of these neurons, or with `terms` signals. If any is refused, none is recorded."""
+    # An iterator would be used up by the first member of a union.
+    members, variables, records = model._members(neurons), by_variable(variables), {}
+    for part in select(model._populations, members):
+        entry = model._entries[part.name]
+        record = with_recording(entry, variables, part._spelt, interval)["record"]
+        if terms:
+            known = names_of(model, part.name)
+            record |= {it: record[it] | more for it, more in terms(known.variables | known.params).items()}
+        [alone] = model._stand_ins([part.name], with_positions=has_region(record))
+        records[part.name] = model._checked_alone([{**alone, "record": record}])["populations"][0]["record"]
+    for name, record in records.items():
+        model._entries[name]["record"] = record
+        forget(model._entries[name], [f"record.{it}" for it in variables])
+    for name in variables:
+        # All spikes are recorded unless the model says otherwise.
+        note_joined(model._entries, [it for it in members if name in records[it.name]], [f"record.{name}"])
+    note_limits(model._entries, neurons, members)
+    model._note_change()
 
 
 def make_initial(model: Contents) -> None:

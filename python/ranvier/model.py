@@ -17,13 +17,12 @@ from ranvier import _connecting, _native, _overrides
 from ranvier._assignments import with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
-from ranvier._recording import Recording, SignalTerms, by_variable, has_region, recording, with_recording
+from ranvier._recording import Recording, SignalTerms, by_variable, recording
 from ranvier._saving import save_text
-from ranvier._setting import make_initial, set_values
+from ranvier._setting import make_initial, set_recording, set_values
 from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import holds_unit, plain
 from ranvier._values import get_values, names_of
-from ranvier._worked_out import forget, note_joined, note_limits
 from ranvier.equations import Method, NeuronModel, SynapseModel
 from ranvier.errors import ModelError, UsageError
 from ranvier.population import Neurons, Population, Selection, bounds, select
@@ -409,28 +408,7 @@ class Model(Contents):
     def _record(
         self, neurons: Neurons, variables: Recording, interval: float | None, terms: SignalTerms | None = None
     ) -> None:
-        # An iterator would be used up by the first member of a union.
-        members, variables, records = self._members(neurons), by_variable(variables), {}
-        for part in select(self._populations, members):
-            entry = self._entries[part.name]
-            record = with_recording(entry, variables, part._spelt, interval)["record"]
-            if terms:
-                known = names_of(self, part.name)
-                record |= {
-                    it: record[it] | more for it, more in terms(known.variables | known.params).items()
-                }
-            [alone] = self._stand_ins([part.name], with_positions=has_region(record))
-            records[part.name] = self._checked_alone([{**alone, "record": record}])["populations"][0][
-                "record"
-            ]
-        for name, record in records.items():
-            self._entries[name]["record"] = record
-            forget(self._entries[name], [f"record.{it}" for it in variables])
-        for name in variables:
-            # All spikes are recorded unless the model says otherwise.
-            note_joined(self._entries, [it for it in members if name in records[it.name]], [f"record.{name}"])
-        note_limits(self._entries, neurons, members)
-        self._note_change()
+        set_recording(self, neurons, variables, interval, terms)
 
     def _for_run(self, start: float) -> Self:
         """Return a model for a run from `start`, which sets the variables that wait."""

@@ -1,0 +1,61 @@
+//! The options of the commands that inspect and maintain one store.
+
+use clap::{Args, value_parser};
+use ranvier_store::ExpectedRun;
+
+#[derive(Debug, Args)]
+pub struct StatusArgs {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `LaunchArgs::json`.
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct RestoreArgs {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// The run's name as `ranvier status` lists it, or the start of that [default: the latest retired run]
+    pub run: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct RemoveArgs {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// Delete only the retired runs, and keep the current one
+    #[arg(long, conflicts_with = "force")]
+    pub retired: bool,
+    /// Take machines that fell silent without signing off to have ended, and not to be paused
+    // Frees a store whose machines died on other hosts; there is no gain to measure. It is off because a
+    // paused machine looks the same. Turn it on once the scheduler says that the job has ended
+    // (journal/running-again.md).
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct VerifyArgs {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// Compute damaged or missing parts again
+    // Saves a damaged run; the time that it takes was not measured. It is off because it writes to the store,
+    // and may simulate the whole run again. Turn it on once `verify` has found damage
+    // (journal/commit-log.md).
+    #[arg(long)]
+    pub repair: bool,
+    /// Also compute so many neurons again, chosen at random, and compare their spikes
+    // Finds a machine that computed wrongly, which no checksum shows. It is off because it reads every spike again and
+    // draws the rows of each chosen neuron. Turn it on before publishing a run (journal/replaying-neurons.md).
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub sample: Option<u32>,
+    /// The identity that the run has to have. Only a script gives this
+    #[arg(long, hide = true)]
+    pub run_id: Option<ExpectedRun>,
+    /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `LaunchArgs::json`.
+    #[arg(long)]
+    pub json: bool,
+}
