@@ -360,6 +360,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The plan left out the spikes of a rank that is ahead](the-plan-left-out-the-spikes-of-a-rank-that-is-ahead.md)
 - [Python did not show the warnings of a launch](warnings-of-a-launch-in-python.md)
 - [After a region was recorded, Python refused to record anything else of its population](a-recorded-region-blocked-later-recordings.md)
+- [A killed script left its model files behind](a-killed-script-left-its-model-files.md)
 
 ## Tests that failed now and then
 

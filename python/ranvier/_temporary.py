@@ -1,12 +1,15 @@
-"""The store of a run that was given none."""
+"""Folders that must not outlast the script, such as the store of a run that was given none."""
 
 from __future__ import annotations
 
+import contextlib
 import os
 import shutil
 import tempfile
 import weakref
+from collections.abc import Iterator
 from pathlib import Path
+from subprocess import DEVNULL, PIPE, Popen
 from typing import ClassVar
 
 from ranvier.errors import StoreError
@@ -46,3 +49,18 @@ def _remove(path: str, owner_pid: int) -> None:
     # A forked process has a copy of the object, but the directory is still its parent's.
     if os.getpid() == owner_pid:
         shutil.rmtree(path, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def removed_if_killed(folder: str) -> Iterator[None]:
+    """Remove a folder if the script dies meanwhile, as at a job's time limit or a notebook's restart.
+
+    A shell waits for the end of a pipe from the script, and outlasts the signals that end a whole job.
+    """
+    command = ["/bin/sh", "-c", 'trap "" HUP INT TERM USR1; read -r _; exec rm -rf -- "$0"', folder]
+    with Popen(command, stdin=PIPE, stdout=DEVNULL, stderr=DEVNULL, start_new_session=True) as shell:
+        try:
+            yield
+        finally:
+            # A forked process may hold the pipe open, so closing it would not end the shell.
+            shell.kill()

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ranvier import _command, _native, _request
-from ranvier._temporary import TemporaryStore
+from ranvier._temporary import TemporaryStore, removed_if_killed
 from ranvier._time_grid import on_grid
 from ranvier._tree import parse
 from ranvier._units import plain
@@ -101,7 +101,7 @@ class Options(Layout, total=False):
     """
 
     # `overwrite`, `no_shared_memory`, `spare`, `no_replan` and `trace` are off, as for the command.
-    # crates/cli/src/args/mod.rs says for each what it gains, why it is off, when to turn it on, and its entry
+    # crates/cli/src/args/run.rs says for each what it gains, why it is off, when to turn it on, and its entry
     # in the journal.
     seed: int
     overwrite: bool
@@ -294,6 +294,8 @@ def _inputs_folder(inputs: contextlib.ExitStack, shared_store: str | None) -> Pa
             inputs.enter_context(_folder_unless_unused(shared))
         # Unlike a `TemporaryDirectory`, it is not removed at exit while a simulation is still committing.
         folder = tempfile.mkdtemp(prefix=".ranvier-inputs-", dir=shared or None)
+    if shared:
+        inputs.enter_context(removed_if_killed(folder))
     inputs.callback(shutil.rmtree, folder, ignore_errors=True)
     return Path(folder)
 

@@ -209,6 +209,25 @@ def test_ctrl_c_ends_a_started_job_only_while_it_is_waited_for(model: rv.Model, 
     assert processes_with(mark) == []
 
 
+def test_a_killed_script_leaves_no_model_files_in_the_store(model: rv.Model) -> None:
+    model.save("model.json")
+    mark = str(Path("mark").absolute())
+    script = """if True:
+        import glob, os, signal, ranvier
+        model = ranvier.Model.load("model.json")
+        simulation = ranvier.Simulation(model, "store", threads=1, launcher=["env"])
+        simulation.run(10)
+        assert glob.glob("store/.ranvier-inputs-*/*")
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    done = subprocess.run([sys.executable, "-c", script], env={**os.environ, "MARK": mark}, timeout=300)
+    assert done.returncode == -signal.SIGKILL
+    deadline = time.monotonic() + 300
+    while list(Path("store").glob(".ranvier-*")) or processes_with(mark):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
 def test_a_run_stops_when_its_script_is_killed(model: rv.Model) -> None:
     model.save("model.json")
     script = (
