@@ -75,3 +75,10 @@ In the second, the store stopped answering all machines 30 s into the save, and 
 
 Since then, stored state moves only away from a machine that all others wait for, and heirs get the known spikes also after a move that was cut short. **Neither has run on real machines.**
 Even so, a seed with few large areas would take about 285 s. Its ranks work for a quarter of that.
+
+## Three fresh seeds
+
+**The question,** written first. What do the network, the store and a real loss add at full size, with default options and seeds that nobody has seen? One host has neither the memory for a copy of the weights nor
+32 hosts that each take cores away, so it takes the target's own 32 machines and its store of 16. Also open: are the weights equal after a loss, does a killed job resume on 24 machines, and why did the store stop?
+
+The seeds were drawn before anything was run: 103597, 427529 and 695492.
