@@ -120,6 +120,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers
 
+- [An old run listed other weights and delays where a formula of distance had a draw](an-old-run-listed-other-draws-of-a-formula.md)
 - [A sampled current depended on the layout in the step of an assignment](a-sampled-current-saw-the-next-weights.md)
 - [A recorded synaptic current was too low](a-recorded-current-was-too-low.md)
 - [Input that could never act was dropped in silence](input-that-never-acted.md)

@@ -50,6 +50,21 @@ fn every_rule_still_gives_the_synapses_of_numerics_6() {
     assert_eq!(digest.to_string(), "f62efc02edc060df674789035c8ff75e");
 }
 
+/// This digest is that release's too.
+#[test]
+fn the_draws_of_a_formula_are_still_those_of_numerics_6() {
+    let population =
+        json!({"name": "A", "size": 100, "model": "iaf_psc_exp", "positions": {"extent": [1, 1]}});
+    let projection = json!({"source": "A", "target": "A", "rule": {"fixed_indegree": 20},
+        "weight": {"formula": "draw * dx", "draw": {"normal": {"mean": 1, "std": 1}}},
+        "delay": {"formula": "1 + distance + draw", "draw": {"exponential": {"mean": 2}}}});
+    let model = Model::from_tree(json!({"populations": [population], "projections": [projection]}));
+    let (mut network, mut digest) = (model.unwrap().check().unwrap(), Digest::default());
+    wire_as_in(6, &mut network);
+    synapses(&network, 1, 0..100, |it| digest = digest + synapse_digest(&it)).unwrap();
+    assert_eq!(digest.to_string(), "7493aaae29d9c587e6e7bfd8cf465458");
+}
+
 #[test]
 fn numerics_5_differs_from_6_only_in_the_heaviest_lognormal_weights() {
     let differing =

@@ -61,14 +61,15 @@ impl SynapseValues {
         let delay = match &sampler.rule.delay_ms {
             _ if steps.start() == steps.end() => Delay::Constant(*steps.start()),
             Some(formula) => Delay::Computed {
-                in_ms: Computed::new(formula, &projection.delay_ms).into(),
+                in_ms: Computed::new(formula, &projection.delay_ms, sampler.numerics).into(),
                 steps_a_ms: 1.0 / network.dt_ms,
             },
             None => Delay::Drawn(DelaySampler::new(network, projection, steps).into()),
         };
         let weight = sampler.rule.weight.as_ref().zip(ComputedWeights::of(projection));
-        let weight =
-            weight.map(|(formula, weights)| (Computed::new(formula, &projection.weight), weights.to_unit()));
+        let weight = weight.map(|(formula, weights)| {
+            (Computed::new(formula, &projection.weight, sampler.numerics), weights.to_unit())
+        });
         let own_keys = ValueKeys::of(projection, seed);
         Self {
             level: sampler.level,
@@ -137,14 +138,14 @@ pub fn nearest_step(ms: f64, steps_a_ms: f64) -> Step {
 
 impl Computed {
     /// `bounds` is uniform between bounds on the formula.
-    fn new(ByDistance { formula, draw, .. }: &ByDistance, bounds: &Value) -> Self {
+    fn new(ByDistance { formula, draw, .. }: &ByDistance, bounds: &Value, numerics: &Numerics) -> Self {
         let draw = match *draw {
             Value::Constant(constant) => Draw::Constant(constant),
             Value::Drawn(_) => {
                 let unit =
                     (draw.quantile(0.999) - draw.quantile(0.001)).max(draw.quantile(0.5).abs()).max(1e-30)
                         / 2f64.powi(32);
-                Draw::Drawn { inverse_cdf: InverseCdf::new(draw, unit).into(), unit }
+                Draw::Drawn { inverse_cdf: (numerics.inverse_cdf)(draw, unit, None).into(), unit }
             }
         };
         let extremes = match *bounds {
