@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision. It begins with what stands today, and goes on to the problem, what was tried, the numbers, and the wrong guesses.
-[The bugs that were fixed](bugs/README.md) have a list of their own.
+[The bugs that were fixed](bugs/README.md) have a list of their own. The authors, reviewers and testers whom the entries mention were language models.
 
 **Where we started**
 

@@ -157,11 +157,6 @@ impl Plan {
         self.layout.working_machines(&self.machines)
     }
 
-    /// How many ranks own any neurons.
-    pub fn working_rank_count(&self, network: &Network) -> usize {
-        self.ownership(network).working_ranks().len()
-    }
-
     pub(crate) fn working_machine_count(&self) -> usize {
         self.layout.working_machine_count(&self.machines)
     }

@@ -159,7 +159,7 @@ pub struct DiffArgs {
     /// A directory or an s3:// URL
     #[arg(value_name = "STORE")]
     pub first: String,
-    /// Another
+    /// The store to compare it with
     #[arg(value_name = "OTHER")]
     pub second: String,
     /// Print one JSON object

@@ -29,9 +29,13 @@ pub use self::store::{RemoveArgs, RestoreArgs, StatusArgs, VerifyArgs};
 use self::values::{positive, request};
 pub use self::weights::WeightsArgs;
 
+const TERMS: &str = "A STORE is the directory or s3:// URL that holds a run. About once a second the run \
+    commits: it saves its results and a checkpoint there. A window is the simulated time between two commits, \
+    and a rank is one process of a run.";
+
 /// Simulates very large spiking networks on one machine or many. Times are in ms.
 #[derive(Debug, Parser)]
-#[command(name = "ranvier", bin_name = "ranvier", version)]
+#[command(name = "ranvier", bin_name = "ranvier", version, after_help = TERMS)]
 pub struct Cli {
     #[command(subcommand)]
     pub command: CliCommand,
@@ -39,11 +43,11 @@ pub struct Cli {
 
 #[derive(Debug, Subcommand)]
 pub enum CliCommand {
-    /// Simulate a model and commit its spikes; the same command again resumes
+    /// Simulate a model and save its results; the same command again resumes
     Run(Box<RunArgs>),
     /// Run a model over parameters, seeds and trials, here or by Slurm; the same command again resumes
     Sweep(Box<SweepArgs>),
-    /// Be one of the machines of a script's `Simulation`, until that ends
+    /// Add this machine to a script's `Simulation`, until that ends
     Join(JoinArgs),
     /// Say how far a run has come, and whom it waits for
     Status(StatusArgs),
@@ -67,7 +71,7 @@ pub enum CliCommand {
     Weights(WeightsArgs),
     /// Say what a run would need, before anything is allocated
     Plan(PlanArgs),
-    /// Check every committed part of a store
+    /// Check a store for damage, and with --repair mend it
     Verify(VerifyArgs),
     /// Bring back a run that --overwrite has retired
     Restore(RestoreArgs),
@@ -123,7 +127,7 @@ pub struct ModelArgs {
     /// A model file in JSON or TOML, or STORE or STORE@MS for the model of a run
     #[arg(value_name = "MODEL")]
     pub path: PathBuf,
-    /// With the model, this decides every synapse and every spike [default: that of the run that is named, or 1]
+    /// With the model, this decides every synapse and every spike [default: that of a store given as MODEL or --from, or 1]
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,
     /// Override part of the model; names may hold wildcards. Can be repeated

@@ -12,10 +12,10 @@ use super::values::{not_negative, positive};
 pub struct SelectionArgs {
     /// A directory or an s3:// URL
     pub store: String,
-    /// Only what is stamped later than this
+    /// Only what happened after this time
     #[arg(long, value_name = "MS", value_parser = not_negative, allow_negative_numbers = true)]
     pub from: Option<f64>,
-    /// Only what is stamped at or before this
+    /// Only what happened at or before this time
     #[arg(long, value_name = "MS", value_parser = not_negative, allow_negative_numbers = true)]
     pub to: Option<f64>,
     /// Only this population; can be repeated. `spikes`, `voltages` and `samples` also take a part: E[10:50], E[3,17]

@@ -38,7 +38,7 @@ pub struct LayoutArgs {
     /// Keep densely wired populations together, or give each rank a slice of all. Only auto lets machines stand by
     #[arg(long, value_name = "auto|area|interleaved", default_value = "auto")]
     pub placement: Placement,
-    /// How the ranks of a group share their spikes
+    /// Whether the ranks of a group share their spikes through one of them, or each with each
     #[arg(long, value_name = "auto|hub|mesh", default_value = "auto")]
     pub pattern: Pattern,
 }
@@ -47,7 +47,7 @@ pub struct LayoutArgs {
 pub struct RunArgs {
     #[command(flatten)]
     pub model: ModelArgs,
-    /// A directory or an s3:// URL [default: a new directory, named after the model file]
+    /// Where to save the run: a directory or an s3:// URL [default: a new directory, named after the model file]
     #[arg(long, value_name = "STORE", value_parser = NonEmptyStringValueParser::new())]
     pub out: Option<String>,
     /// If the store holds another run, retire it; `ranvier restore` brings it back
@@ -59,7 +59,7 @@ pub struct RunArgs {
     /// The end time; a later one extends a finished run
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub duration: f64,
-    /// Repeat the same network with other drives, sources and noise [default: that of the run that is named, or 0]
+    /// Repeat the same network with other drives, sources and noise [default: that of a store given as --from or MODEL, or 0]
     #[arg(long, value_name = "N")]
     pub trial: Option<u32>,
     /// Begin from another run, at its end or at a time; the trial, parameters, weights, stimulus and recording may differ
@@ -94,13 +94,13 @@ pub struct LaunchArgs {
     pub progress: ProgressStyle,
     #[command(flatten)]
     pub layout: LayoutArgs,
-    /// Keep the first plan, however uneven the load turns out
+    /// Never move neurons between ranks to balance the load
     // Spares the run every change of plan. It is off because new plans usually pay: in the simulated cluster
     // 17.2 s became 14.3, although the worst seed lost a tenth (journal/refining-plans.md). Turn it on to
     // compare timings, or if the plan keeps changing (journal/checking-from-outside.md).
     #[arg(long)]
     pub no_replan: bool,
-    /// Write a timeline of every rank's rounds into this directory, for https://ui.perfetto.dev
+    /// Write a timeline of every rank's work and waits into this directory, for https://ui.perfetto.dev
     // Shows whose frame ended each wait. It is off because it writes a few hundred bytes for each round of
     // each rank; its cost in time was not measured. Turn it on for about 100 ms of a run that is slower than
     // you expect (journal/progress-thread.md).
@@ -132,7 +132,7 @@ pub struct ClusterArgs {
     // journal/bugs/a-relieved-spare-went-through-the-store.md).
     #[arg(long)]
     pub spare: bool,
-    /// Go on without a machine or a process that has been silent for this long [default: 2 and 8]
+    /// Go on without a machine or a process that has been silent for this long [default: 2 for a machine, 8 for a process]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub timeout: Option<Duration>,
     /// Listen on this network interface [default: that of this machine's name, or else of the default route]

@@ -28,7 +28,7 @@ pub struct RemoveArgs {
     /// Delete only the retired runs, and keep the current one
     #[arg(long, conflicts_with = "force")]
     pub retired: bool,
-    /// Take machines that fell silent without signing off to have ended, and not to be paused
+    /// Delete even if the run's machines fell silent and may only be paused
     // Frees a store whose machines died on other hosts; there is no gain to measure. It is off because a
     // paused machine looks the same. Turn it on once the scheduler says that the job has ended
     // (journal/running-again.md).

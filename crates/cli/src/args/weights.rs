@@ -44,10 +44,10 @@ pub struct WeightsArgs {
     // Off, and when to turn it on, as for `traces`.
     #[arg(long)]
     pub histogram: bool,
-    /// Of those two, only what is stamped later than this
+    /// With --traces or --histogram, only the samples after this time
     #[arg(long, value_name = "MS", value_parser = not_negative, requires = "over_time")]
     pub from: Option<f64>,
-    /// Only what is stamped at or before this
+    /// Only those at or before this time
     #[arg(long, value_name = "MS", value_parser = not_negative, requires = "over_time")]
     pub to: Option<f64>,
     /// The identity that the run has to have. Only a script gives this
