@@ -369,5 +369,6 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A test of the secret's renewal waited in vain](a-test-of-the-secret-waited-for-ever.md)
 - [A test of Ctrl-C sent its signal several times](a-test-sent-its-signal-twice.md)
 - [A test stopped the wrong rank when process ids wrapped round](a-test-stopped-the-wrong-rank.md)
+- [`mpirun` signalled another test](mpirun-signalled-another-test.md)
 - [The pretended nodes of an MPI test raced for one folder](pretended-nodes-raced-for-a-folder.md)
 - [The checker of fault tests needed a spike in the run's last steps](the-checker-needed-a-last-spike.md)

@@ -111,7 +111,7 @@ class Job:
         for number, grace_s in ESCALATION:
             if not self._background:
                 self._process.send_signal(number)
-            elif self.running:
+            elif self._process.returncode is None:
                 # To the whole group, as a terminal would, since a launcher may not pass the signal on.
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(self.pid, number)

@@ -162,7 +162,8 @@ def test_machines_whose_clocks_are_hours_off_make_one_run(model: rv.Model) -> No
         assert status["state"] == "running"
     finally:
         for machine in machines:
-            os.killpg(machine.pid, signal.SIGKILL)
+            if machine.poll() is None:
+                os.killpg(machine.pid, signal.SIGKILL)
             machine.wait()
     subprocess.run(with_clock("-2h", "verify", url), check=True)
     there = rv.open(url)

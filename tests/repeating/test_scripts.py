@@ -11,7 +11,6 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
 from functools import cache
 from itertools import count
 from pathlib import Path
@@ -119,8 +118,7 @@ class Attempts:
             for reached in map(int, process.stdout):
                 if kill and reached == kill[0]:
                     time.sleep(kill[1])
-                    was_struck = process.poll() is None
-                    with suppress(ProcessLookupError):
+                    if was_struck := process.poll() is None:
                         os.killpg(process.pid, kill[2])
         # A script that has failed by itself must not pass for one that was killed.
         assert was_struck or process.returncode == 0, f"the line {reached} failed: {said.read_text()}"

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from tools.faults import models
@@ -199,7 +199,7 @@ class Lab:
 
     def _signal(self, hosts: str, number: signal.Signals) -> None:
         for host in hosts:
-            with suppress(ProcessLookupError):
+            if self._runs[host].poll() is None:
                 os.killpg(self._runs[host].pid, number)
 
     def _faults(self, record: str, *arguments: object) -> list[object]:

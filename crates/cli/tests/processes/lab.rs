@@ -228,6 +228,11 @@ fn processes_keep_their_order_when_pids_wrap_round() {
 
 impl Drop for Job {
     fn drop(&mut self) {
+        if thread::panicking()
+            && let Ok(Some(status)) = self.0.try_wait()
+        {
+            eprintln!("the job with pid {} had ended with {status}", self.pid());
+        }
         // Once the job has been waited for, a process with its pid is someone else's.
         let is_reused = matches!(self.0.try_wait(), Ok(Some(_))) && Process::new(self.pid().as_raw()).is_ok();
         if !is_reused && !self.processes().is_empty() {

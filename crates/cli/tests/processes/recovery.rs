@@ -75,14 +75,27 @@ impl<'a> Cluster<'a> {
         self.compare();
     }
 
-    fn compare(self) {
-        let lab = self.lab;
-        drop(self.machines);
-        for machine in 0..self.started {
-            let messages = fs::read_to_string(lab.path(&format!("messages-{machine}"))).unwrap();
+    /// What each machine has said, also those that were lost.
+    fn messages(&self) -> impl Iterator<Item = String> {
+        (0..self.started)
+            .map(|machine| fs::read_to_string(self.lab.path(&format!("messages-{machine}"))).unwrap())
+    }
+
+    fn compare(mut self) {
+        self.machines.clear();
+        for messages in self.messages() {
             assert!(!["goes back", "afresh", "error"].iter().any(|it| messages.contains(it)), "{messages}");
         }
-        lab.finish_and_compare("store", "");
+        self.lab.finish_and_compare("store", "");
+    }
+}
+
+impl Drop for Cluster<'_> {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.messages().for_each(|messages| eprintln!("a machine said:\n{messages}"));
+            eprintln!("status: {}", self.lab.status("store"));
+        }
     }
 }
 
