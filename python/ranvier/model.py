@@ -264,7 +264,7 @@ class Model(Contents):
         learning: bool = True,
         record: Mapping[str, Mapping[str, object]] | None = None,
     ) -> None:
-        """Add a projection. The order of these calls keys their random numbers.
+        """Add a projection. The order of these calls decides their random numbers.
 
         A matrix, of NumPy or SciPy, has a row for each target and a column for each source, as in NEST.
         So `connect(E, I, weight=W, delay=1)` makes a synapse from `E[j]` to `I[i]` unless `W[i, j]` is 0.

@@ -220,7 +220,7 @@ class Run(LearningRun, ReplayableRun):
             stop: Until when.
             bin: The bins' length, rounded to the grid. The default is the windows, cut to the range.
                 Whole windows are counted already, so no spike of theirs is read, and none need have
-                been recorded. With a `bin`, populations that were not are left out with a warning.
+                been recorded. With a `bin`, unrecorded populations are left out with a warning.
             by: Whether the populations of an area are taken together. With a `bin`, the recorded part of
                 each stands for all of it.
         """
@@ -270,7 +270,7 @@ class Run(LearningRun, ReplayableRun):
     ) -> Iterator[Spikes]:
         """Yield the spikes of each window, and wait for more until the run is finished.
 
-        It sits out crashes, relaunches and a store that is away, and gives each spike once.
+        It waits through crashes, relaunches and a store that is away, and gives each spike once.
 
         Args:
             populations: Whose.

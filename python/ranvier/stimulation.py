@@ -17,7 +17,7 @@ from ranvier.stimulus import Current, Poisson, share_of
 
 
 class Stimulation:
-    """What `Model.stimulate` returns. Keep it to change the stimulus later, as NEST's generators are.
+    """What `Model.stimulate` returns. Keep it to change the stimulus later, like a generator in NEST.
 
     Attributes:
         stimulus: The `Poisson` or the `Current`, as it is now.

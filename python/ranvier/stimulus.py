@@ -41,7 +41,7 @@ class Sampled(Part):
 class Sine(Part):
     """`offset + amplitude * sin(2π * frequency * t + phase)`, in Hz and degrees.
 
-    The time t counts from 0, whenever the input starts. A rate is 0 while its sine is below that.
+    The time t counts from 0, whenever the input starts. A rate is 0 while its sine is negative.
     """
 
     key = "sine"

@@ -10,7 +10,7 @@ from ranvier.values import Part
 
 
 class Mask(Part):
-    """The base of the shapes. Each has its edge, and is moved by its `anchor`. Angles are in degrees.
+    """The base of the shapes. Each includes its edge, and is moved by its `anchor`. Angles are in degrees.
 
     As the `mask` of a projection it lies around each source, or around each target for `FixedIndegree`.
     As an index, in `E[Circular(0.5, anchor=(1, 1))]`, it chooses the neurons of a region.

@@ -28,7 +28,7 @@ class Random(Positions):
         center: Of the extent. The default is the origin.
         wrap: Whether opposite edges meet, for all axes or for each.
         drawn: A number or a distribution for each coordinate, in the place of an even spread.
-        seed: Another gives other positions. The population's name keys them too.
+        seed: Change it for other positions. They also depend on the population's name.
     """
 
     extent: ArrayLike | None = None
