@@ -73,6 +73,28 @@ The other aim was to keep 75% of the speed on 16 machines that come back, with a
 than the losses cost. Its standstills add up to 4% of its time. The returns look dearer than the losses: each waits for a commit and then asks for another save, and with 1 GiB a machine four of seven went through the store.
 Two that came back were left idle by the plan, perhaps because waits are long on an overloaded host. We did not look into that.
 
+## Where a loss's time goes on the target
+
+[Seed 5303](the-whole-target.md#the-second-try) stood still for 25 s, against an aim of 20, and seemed slower afterwards. Its ranks had noted the time of each call of their engines. The loss came 5.6 biological seconds after the start, with no commit.
+
+| | s |
+|---|--:|
+| noticing the loss, and planning | 2.0 |
+| building the inherited neurons, about 10,000 on each of 12 heirs | 0.9 |
+| the replay. Eleven heirs computed for 5.7 to 9.5 s, and one for 17 | 18.5 |
+| joining the engines | 3.8 |
+
+The slow heir had been as quick as the others before the loss, so no plan could have avoided it. The joins came in two turns: some heirs had stopped 12 steps ahead, and needed spikes from those that were joining.
+
+**The loss did not slow the run.** A biological second took 21.8 s just before it, and 22.5 s in the two after. Most of the machines that all waited for were no heirs. We had compared means over stretches with other rates and other bad hosts.
+
+Two remedies were tried in `copy_or_replay`, changed to inherit a twelfth of a share, on a shared host at a load of 20 to 40. Neither was kept.
+
+| | | |
+|---|---|---|
+| fewer threads for the replay | 8 take 1.7 and 1.8 s a biological second, 4 take 1.6 and 2.1, and 2 take 2.1 and 2.5 | Of a profile with 8, a third is idle threads, and a sixth looks up each spike's rows and traces. More heirs would shorten neither |
+| cutting the joined neurons for more threads | For one, three joins take 1.3 to 1.6 s. For 4 they take 0.9, and for 8, 0.7 to 0.9 | That is 1 s of a loss, and the steps afterwards took up to 3% longer for 4, and up to 19% for 8 |
+
 ## What was left
 
 Most of this was [done later](moving-without-a-save.md).
