@@ -43,6 +43,8 @@ impl BlockTiles {
 
 /// So many of an input's first rows are fetched ahead of its turn. The rows of a busier input wait for memory together anyway.
 const EARLY_ROWS: usize = 4;
+/// Batches with fewer synapses than this are joined, where an input has more rows than this in a step.
+const THIN_BATCH: usize = BATCH / 4;
 
 /// The rows of some of a projection's bands. Those of a *direct* input have single delays, and are added to the sums of the
 /// step in which they arrive. In a *buffered* one each synapse has a delay of its own, and its events wait in a delay buffer.
@@ -136,20 +138,35 @@ impl Input {
         step: Step,
         added_through: &mut Step,
         sums: &mut Sums,
-        DeliveryScratch { rows, weights, .. }: &mut DeliveryScratch,
+        DeliveryScratch { rows, weights, joined, .. }: &mut DeliveryScratch,
     ) {
         let spikes;
         (*added_through, spikes) = self.due(histories, *added_through, step);
-        if spikes.len() > 0 {
-            self.events(level, histories, spikes, step, rows, &mut |events| match events {
-                Events::Entries(batch) => {
-                    self.weights.add(level, Entries::of(batch), self.receptor, sums, weights)
+        if spikes.len() == 0 {
+            return;
+        }
+        // A small part of a tile keeps few synapses of each batch. Their weights are quicker to draw together.
+        let thin = if spikes.len() > THIN_BATCH { THIN_BATCH } else { 0 };
+        let mut add = |batch: &mut SynapseBatch, sums: &mut Sums| {
+            self.weights.add(level, Entries::of(batch), self.receptor, sums, weights);
+            batch.len = 0;
+        };
+        self.events(level, histories, spikes, step, rows, &mut |events| match events {
+            Events::Entries(batch) if batch.len < thin => {
+                joined.entries[joined.len..][..batch.len].copy_from_slice(&batch.entries[..batch.len]);
+                joined.len += batch.len;
+                if joined.len > BATCH - THIN_BATCH {
+                    add(joined, sums);
                 }
-                Events::Lines(lines, _) => {
-                    sums.events += lines.len() as u64;
-                    Weights::add_lines(lines.iter().copied(), self.receptor, sums);
-                }
-            });
+            }
+            Events::Entries(batch) => add(batch, sums),
+            Events::Lines(lines, _) => {
+                sums.events += lines.len() as u64;
+                Weights::add_lines(lines.iter().copied(), self.receptor, sums);
+            }
+        });
+        if joined.len > 0 {
+            add(joined, sums);
         }
     }
 

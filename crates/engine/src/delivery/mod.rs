@@ -119,6 +119,8 @@ pub struct PartialInput {
 #[derive(Default)]
 pub struct DeliveryScratch {
     rows: RowScratch,
+    /// The entries of several thin batches. It is empty between two inputs.
+    joined: wiring::SynapseBatch,
     pub weights: WeightScratch,
     pub sums: SumsPool,
 }

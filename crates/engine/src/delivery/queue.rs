@@ -144,7 +144,7 @@ impl InputQueue {
         scratch: &mut DeliveryScratch,
     ) {
         let QueueState { buffer, overflow, buffered_through, horizon } = state;
-        let DeliveryScratch { rows, weights, sums } = scratch;
+        let DeliveryScratch { rows, weights, sums, .. } = scratch;
         let mut add_up_overfull = |buffer: &mut DelayBuffer| {
             while let Some(bucket) = buffer.overfull.pop() {
                 let early_sums = overflow.entry(bucket).or_insert_with(|| block.sums(sums));
