@@ -56,6 +56,12 @@ macro_rules! wide {
 #[repr(align(64))]
 pub struct Aligned<T>(pub T);
 
+impl<T: Copy + Default, const N: usize> Default for Aligned<[T; N]> {
+    fn default() -> Self {
+        Self([T::default(); N])
+    }
+}
+
 impl<T> Deref for Aligned<T> {
     type Target = T;
 

@@ -12,10 +12,6 @@ pub const BATCH: usize = Draws::ROOM;
 /// Kernels write whole vectors, so a column has some to spare.
 pub type BatchColumn = Aligned<[u32; BATCH + 2 * LANES]>;
 
-pub fn column() -> BatchColumn {
-    Aligned([0; _])
-}
-
 /// Where the vectors start that cover so many items of a column.
 #[inline(always)]
 pub fn vectors(len: usize) -> impl Iterator<Item = usize> {
@@ -55,6 +51,7 @@ pub enum Detail {
 }
 
 /// Rows of one tile.
+#[derive(Default)]
 pub struct RowBatch {
     /// Their positions.
     pub sources: BatchColumn,
@@ -73,6 +70,7 @@ pub struct RowBatch {
 }
 
 /// Synapses, or the events of spikes on them.
+#[derive(Default)]
 pub struct SynapseBatch {
     /// The position of the source of each synapse.
     pub sources: BatchColumn,
@@ -101,20 +99,6 @@ pub struct TileSynapse {
     pub entry: u32,
 }
 
-impl Default for RowBatch {
-    fn default() -> Self {
-        Self {
-            sources: column(),
-            bands: column(),
-            steps: column(),
-            firsts: column(),
-            lengths: column(),
-            spare: [column(), column()],
-            len: 0,
-        }
-    }
-}
-
 impl RowBatch {
     /// Appends the rows of some `sources` in one `band`, whose delays count from `step`.
     pub fn extend(&mut self, sources: &[u32], band: u32, step: u32) {
@@ -123,13 +107,6 @@ impl RowBatch {
         self.bands[places.clone()].fill(band);
         self.steps[places.clone()].fill(step);
         self.len = places.end;
-    }
-}
-
-impl Default for SynapseBatch {
-    fn default() -> Self {
-        let [sources, numbers, steps, entries] = [column(); _];
-        Self { sources, numbers, steps, entries, words: [column(); _], len: 0 }
     }
 }
 

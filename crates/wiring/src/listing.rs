@@ -82,18 +82,9 @@ fn list(
                 continue;
             }
             let source = source.map(|source| source - sources.start);
-            Listing {
-                network,
-                seed,
-                index,
-                source,
-                targets: targets.clone(),
-                scale,
-                method,
-                level,
-                tiles: Vec::new(),
-            }
-            .emit(&mut emit)?;
+            let all = Listing::new(level, network, seed, index, targets.clone(), scale);
+            Listing { source, method, ..all }
+                .emit_chunks(1, &mut |chunk| chunk.iter().copied().for_each(&mut emit))?;
         }
     }
     Ok(())
@@ -143,10 +134,6 @@ impl<'a> Listing<'a> {
             level,
             tiles: Vec::new(),
         }
-    }
-
-    fn emit(&self, emit: &mut impl FnMut(Synapse)) -> Result<(), ModelError> {
-        self.emit_chunks(1, &mut |chunk| chunk.iter().copied().for_each(&mut *emit))
     }
 
     /// Hands over the synapses in chunks, from so many tiles `together`. If that is all of them, and there are at most

@@ -54,22 +54,13 @@ impl<'a> Entries<'a> {
 }
 
 /// A thread's working space.
+#[derive(Default)]
 pub struct WeightScratch {
     draws: Draws,
     /// Those of a batch of entries.
     counts: Aligned<[i64; BATCH]>,
     /// What to fetch on the side.
     pub prefetcher: hints::Prefetcher,
-}
-
-impl Default for WeightScratch {
-    fn default() -> Self {
-        Self {
-            draws: Draws::default(),
-            counts: Aligned([0; BATCH]),
-            prefetcher: hints::Prefetcher::default(),
-        }
-    }
 }
 
 impl Weights {

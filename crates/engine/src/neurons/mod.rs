@@ -30,8 +30,8 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::{Dynamics, Network, NeuronId, Population, Seeds, Span, Spike, Step};
 use ranvier_random::Purpose;
+use ranvier_simd::dispatch;
 use ranvier_simd::hints::Prefetcher;
-use ranvier_simd::{Aligned, dispatch};
 use ranvier_wiring::FixedPointScale;
 
 use self::assignments::StateAssignments;
@@ -85,18 +85,12 @@ pub struct Neurons {
 }
 
 /// A thread's working space.
+#[derive(Default)]
 pub struct NeuronScratch {
     drive: DriveColumns,
     counts: Counts,
     words: Words<STRIP>,
     output: StepOutput,
-}
-
-impl Default for NeuronScratch {
-    fn default() -> Self {
-        let (drive, words, output) = Default::default();
-        Self { drive, counts: Aligned([0; _]), words, output }
-    }
 }
 
 impl Neurons {

@@ -6,13 +6,8 @@ use ranvier_random::Key;
 use ranvier_simd::{self as simd, Aligned, LANES};
 
 /// Room for the words of so many neurons.
+#[derive(Default)]
 pub struct Words<const ROOM: usize>(Aligned<[u32; ROOM]>);
-
-impl<const ROOM: usize> Default for Words<ROOM> {
-    fn default() -> Self {
-        Self(Aligned([0; ROOM]))
-    }
-}
 
 impl<const ROOM: usize> Words<ROOM> {
     /// A word for each of `count` neurons from `first` on at one `time`, and more to fill the last vector.

@@ -9,12 +9,13 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 use ranvier_simd::{self as simd, Aligned, LANES, WIDE};
 
-use crate::batch::{BATCH, BatchColumn, RowBatch, column, vectors};
+use crate::batch::{BATCH, BatchColumn, RowBatch, vectors};
 
 /// Rows with more lanes than this, on average, are written one by one.
 const LONG_ROW: usize = 12;
 
 /// Some rows that all have synapses. They are handed out a batch of lanes at a time.
+#[derive(Default)]
 pub struct Expansion {
     pub sources: BatchColumn,
     pub steps: BatchColumn,
@@ -30,14 +31,6 @@ pub struct Expansion {
     next: usize,
     /// For each lane of the batch, 1 if it is the last of its row.
     pub marks: Aligned<[[u8; LANES]; BATCH / LANES]>,
-}
-
-impl Default for Expansion {
-    fn default() -> Self {
-        let [sources, steps, bases, lasts] = [column(); _];
-        let marks = Aligned([[0; _]; _]);
-        Self { sources, steps, bases, lasts, lanes: 0..0, len: 0, first: 0, next: 0, marks }
-    }
 }
 
 impl Expansion {

@@ -7,16 +7,11 @@ use ranvier_simd as simd;
 use super::expansion::Expansion;
 use super::rule::TargetRule;
 use super::tile::{TargetOrder, Tile};
-use crate::batch::{BatchColumn, SynapseBatch, column, vectors};
+use crate::batch::{BatchColumn, SynapseBatch, vectors};
 
 /// A thread's working space.
+#[derive(Default)]
 pub struct OrderScratch([BatchColumn; 8]);
-
-impl Default for OrderScratch {
-    fn default() -> Self {
-        Self([column(); _])
-    }
-}
 
 impl Tile {
     /// Where each row has an order of its own, finds the keys that pick those.

@@ -10,7 +10,7 @@ use ranvier_simd::{self as simd, LANES, WIDE, dispatch};
 
 use super::cells::Leaves;
 use super::sampler::{CandidateProcess, Sampler};
-use crate::batch::{BATCH, BatchColumn, column};
+use crate::batch::{BATCH, BatchColumn};
 
 /// A row goes on a little past the highest candidate that can be kept, whatever the rounding.
 pub const OVERSHOOT: f32 = 1.0 + 1e-5;
@@ -21,6 +21,7 @@ pub const BELOW_ONE: f32 = 1.0 - f32::EPSILON / 2.0;
 pub const ATANH: [f32; 5] = [2.0, 2.0 / 3.0, 2.0 / 5.0, 2.0 / 7.0, 2.0 / 9.0];
 
 /// Rows, each with its latest candidate. Floats are held as their bits.
+#[derive(Default)]
 pub struct Columns {
     pub len: usize,
     pub slots: BatchColumn,
@@ -38,13 +39,6 @@ pub struct Columns {
     pub heights: BatchColumn,
     /// They settle ties.
     pub words: BatchColumn,
-}
-
-impl Default for Columns {
-    fn default() -> Self {
-        let [slots, a, b, firsts, ends, limits, states, targets, heights, words] = [column(); 10];
-        Self { len: 0, slots, counters: [a, b], firsts, ends, limits, states, targets, heights, words }
-    }
 }
 
 impl Columns {

@@ -9,7 +9,7 @@ use ranvier_space::{BINS, Bounds, Offsets};
 use super::cells::Cells;
 use super::rows::Columns;
 use super::sampler::{CandidateProcess, Sampler, arrival, time_of};
-use crate::batch::{BATCH, BatchColumn, column};
+use crate::batch::{BATCH, BatchColumn};
 
 /// The last arrival that each neuron with a fixed degree keeps.
 #[derive(Clone, Copy)]
@@ -22,6 +22,7 @@ pub enum Thresholds<'a> {
 }
 
 /// At most a batch of candidates.
+#[derive(Default)]
 pub struct Candidates {
     pub columns: Columns,
     pub offsets: Offsets,
@@ -36,17 +37,6 @@ pub struct Scratch {
     candidates: Candidates,
     open: Vec<(usize, usize)>,
     points: Vec<[f64; 3]>,
-}
-
-impl Default for Candidates {
-    fn default() -> Self {
-        Self {
-            columns: Columns::default(),
-            offsets: Offsets::default(),
-            probabilities: Vec::new(),
-            is_kept: column(),
-        }
-    }
 }
 
 impl Candidates {

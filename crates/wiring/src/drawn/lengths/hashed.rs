@@ -14,7 +14,7 @@ use ranvier_random::{Alias, Key, Pmf, Purpose};
 use ranvier_simd::hints::CacheLines;
 use ranvier_simd::{self as simd, LANES, dispatch};
 
-use crate::batch::{BATCH, RowBatch, column};
+use crate::batch::{BATCH, BatchColumn, RowBatch};
 use crate::constants::{BAND_SHIFT, TILE_SHORTFALL};
 use crate::drawn::Tiling;
 use crate::old::Numerics;
@@ -188,7 +188,7 @@ impl HashedLengths {
     /// Goes through all rows. Gives the sum of their lengths before the top-up, and the source, band and mark
     /// of each row that may have an arrival by `until`.
     fn scan_rows(&self, level: Level, sources: u32, until: f64) -> (u64, Vec<[u32; 3]>) {
-        let (mut total, mut early_rows, mut lengths) = (0, Vec::new(), column());
+        let (mut total, mut early_rows, mut lengths) = (0, Vec::new(), BatchColumn::default());
         if !self.tables.numerics.has_kernels {
             return self.scan_defined_rows(sources, until);
         }
