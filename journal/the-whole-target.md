@@ -82,3 +82,7 @@ Even so, a seed with few large areas would take about 285 s. Its ranks work for 
 32 hosts that each take cores away, so it takes the target's own 32 machines and its store of 16. Also open: are the weights equal after a loss, does a killed job resume on 24 machines, and why did the store stop?
 
 The seeds were drawn before anything was run: 103597, 427529 and 695492.
+
+## Once more, without the needless save
+
+**The question,** written first. What do the three seeds take once a stall no longer brings on a save? And what does halvard-full take with a loss, since the runs above had none? It takes the same 48 machines.
