@@ -5,7 +5,7 @@
     python -m tools.benchmarks.compare ranvier 'ranvier --synapses drawn' --model examples/microcircuit.json
 
 The last build is the candidate. Each runs with default options, or those that follow its path. A time is in
-seconds from launch to exit, and is the median of the repeats. Only the standard library is needed.
+seconds from launch to exit, and builds are compared by their medians. Only the standard library is needed.
 """
 
 import argparse
@@ -57,15 +57,18 @@ def agreement(runs: list[list[Run]]) -> str:
     return f"rates {min(rates_hz):.2f} to {max(rates_hz):.2f} Hz"
 
 
+def describe(repeats: list[Run]) -> str:
+    """The time of each run, and the most memory that any took."""
+    times = " ".join(f"{run.seconds:.3g}" for run in repeats)
+    return f"{times} s, {max(run.peak_mib for run in repeats):.0f} MiB"
+
+
 def compare(name: str, model: Path, args: argparse.Namespace) -> list[float]:
     """Prints a line for one model, and returns each build's time. The builds take turns."""
     rounds = [[run(build, model, args.duration) for build in args.builds] for _ in range(args.repeats)]
     runs = [list(repeats) for repeats in zip(*rounds, strict=True)]
     seconds = [median(run.seconds for run in repeats) for repeats in runs]
-    cells = (
-        f"{s:6.2f} s {max(run.peak_mib for run in it):5.0f} MiB" for s, it in zip(seconds, runs, strict=True)
-    )
-    print(f"{name:>12}", *cells, agreement(runs), sep="  ", flush=True)
+    print(name, *map(describe, runs), agreement(runs), sep=" | ", flush=True)
     return seconds
 
 
