@@ -341,15 +341,28 @@ fn a_stop_waits_for_a_save_of_minutes_as_long_as_that_makes_progress() {
     {
         scenario(CLUSTER, async |world| {
             let window = WindowLength { steps: None, time: Some(5 * SECOND) };
-            let machines = running(
-                world,
-                &Settings { window, part_bytes: 1 << 18, parts_in_flight: 2, ..settings(count) },
-            )
-            .await;
-            world.ballast_bytes.set(count << 18);
-            world.medium.disk().weather.narrow_links.insert(machines[slow].process.id, (count << 14) as u32);
+            let settings = Settings { window, part_bytes: 1 << 18, parts_in_flight: 2, ..settings(count) };
+            // The first leads. The slow one has most of the ranks, and so many neurons under any plan.
+            let mut machines = Vec::new();
+            for place in 0..count {
+                let (host, ranks) = (format!("host{place}"), if place == slow { 8 } else { 1 });
+                machines.push(Machine::launch(
+                    world,
+                    host,
+                    ranks,
+                    world.experiment.clone(),
+                    settings.clone(),
+                ));
+                sleep(SECOND).await;
+            }
+            world.pass(0).await;
+            let epoch = world.epochs().await.pop().unwrap();
+            assert_eq!((&epoch.metadata.leader, epoch.workers().count()), (&machines[0].process, count));
+            // Each neuron fills a part, which takes the slow machine 12 s to write.
+            world.ballast_bytes.set(3 << 18);
+            world.medium.disk().weather.narrow_links.insert(machines[slow].process.id, 2 << 14);
             let stops = Vec::from_iter(machines.iter().map(|machine| Stop::of(world, machine)));
-            sleep(30 * SECOND).await;
+            sleep(if count == 1 { 120 } else { 60 } * SECOND).await;
             assert_eq!(world.alive().len(), count);
             if gets_stuck {
                 world.medium.disk().weather = Weather { is_away: true, ..Weather::default() };
