@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable, Sequence
 from io import BufferedReader
 from pathlib import Path
@@ -29,7 +30,7 @@ class Clients:
     """They ask from when they are made until they are closed."""
 
     def __init__(self, lab: Lab, network: Network, seed: int) -> None:
-        outputs, self._unrecorded = network.outputs, network.unrecorded
+        outputs, self._network = network.outputs, network
         self._lab, self._outputs, self._random = lab, ["spikes", *outputs], random.Random(seed)
         self.learns, self._is_over = "weights --traces" in outputs, False
         self.answers: list[Entry] = []
@@ -41,6 +42,8 @@ class Clients:
             (self.verify, 6),
             (self.weights, 2),
             (self.other, 2.5),
+            (self.exported_signal, 3),
+            (self.replay, 5),
         ]
         self._loops = [
             threading.Thread(target=self._loop, args=it, daemon=True) for it in [*paces, (lab.refresh, 0.02)]
@@ -55,8 +58,14 @@ class Clients:
 
     def _loop(self, ask: Callable[[], object], pause_s: float) -> None:
         while not self._is_over:
-            if self._lab.log or ask == self._lab.refresh:
-                ask()
+            store = self._lab.store
+            try:
+                if self._lab.log or ask == self._lab.refresh:
+                    ask()
+            except Exception:
+                # The log is empty for a while when the scenario turns to a fork.
+                if store == self._lab.store:
+                    self._lab.complain("unfinished", traceback.format_exc())
             time.sleep(pause_s)
 
     def _path(self, suffix: str = "csv") -> Path:
@@ -105,7 +114,7 @@ class Clients:
 
     def follow_all(self) -> None:
         for output in self._outputs:
-            if not output.startswith("weights"):
+            if not output.startswith(("weights", "signal")):
                 self.follow(output)
 
     def kill_followers(self, store: str) -> None:
@@ -131,21 +140,45 @@ class Clients:
 
     def weights(self) -> None:
         if self.learns and self._lab.last("commit"):
-            self._ask("weights", self._command("weights --digest"))
+            output = self._random.choice(self._network.digests)
+            self._ask("weights", self._command(output), output=output)
 
     def ranged(self) -> None:
         output, (facts, start, end) = self._random.choice(self._outputs + ["spikes"] * 3), self._span()
         command = self._command(output, "--from", start, "--to", end)
-        if output == "spikes" and not self._unrecorded and self._random.random() < 0.4:
+        if output == "spikes" and not self._network.unrecorded and self._random.random() < 0.4:
             population = self._random.choice(self._lab.log[0]["populations"])
             command += ["--population", population["name"]]
             facts["neurons"] = population["neurons"]["start"], population["neurons"]["end"]
         self._ask("range", command, output=output, **facts)
 
+    def _is_committed(self, span: Entry, steps: int) -> bool:
+        """Whether the run has so many steps of the span."""
+        start, end = max(span["start"], first_step(self._lab.log)), min(span["end"], self._lab.committed())
+        return bool(end - start >= steps)
+
+    def exported_signal(self) -> None:
+        facts, start, end = self._span()
+        if self._network.signals and self._is_committed(facts, 500):
+            name = self._random.choice(self._network.signals)
+            file = self._path(self._random.choice(["parquet", "nwb"]))
+            command = self._command("export", file, "--signal", name, "--from", start, "--to", end)
+            self._ask("export", command, output=f"signal {name}", file=file, **facts)
+
+    def replay(self) -> None:
+        """Computes a neuron with a trace again, from the spikes of the live run."""
+        facts, start, end = self._span()
+        if self._network.traced and not self._network.unrecorded and self._is_committed(facts, 1):
+            name, interval_ms = self._random.choice(list(self._network.traced.items()))
+            [first] = [it["neurons"]["start"] for it in self._lab.log[0]["populations"] if it["name"] == name]
+            options = ["--population", f"{name}[0]", "--interval", interval_ms, "--from", start, "--to", end]
+            facts |= {"output": "samples V_m", "neurons": (first, first + 1)}
+            self._ask("replay", self._command("replay V_m", *options), **facts)
+
     def other(self) -> None:
         lab, (facts, start, end) = self._lab, self._span()
         kind = self._random.choice(["python", "export", "export", "report", "statistics"])
-        if not lab.last("commit") or facts["start"] >= lab.committed() or facts["end"] <= first_step(lab.log):
+        if not self._is_committed(facts, 1):
             return
         if kind == "python":
             command = [

@@ -12,11 +12,10 @@ import numpy as np
 
 import ranvier
 from tools.faults.record import Entry
-from tools.simulators.commands import RANVIER, output_of
 
 from .lab import first_step, record_key
 from .launch import Launch
-from .oracle import Oracle, run_calmly
+from .oracle import Oracle, read, run_calmly, same, table
 from .scenario import Scenario, Settings
 
 CODE_AFTER: dict[int, int] = {SIGTERM: 75, SIGUSR1: 75, SIGINT: 130, SIGKILL: -SIGKILL}
@@ -27,7 +26,7 @@ Commit = tuple[str, int]
 
 def replay(
     run: Scenario, name: str, stops: Iterable[Commit] = (), more: Iterable[str] = ()
-) -> tuple[dict[str, Path], dict[Commit, bytes]]:
+) -> tuple[dict[str, Path], dict[Commit, dict[str, bytes]]]:
     """Runs the stages in one process. Gives its stores, and the weights' digest at each stop and end."""
     stores: dict[str, Path] = {}
     digests, start = {}, 0
@@ -38,13 +37,13 @@ def replay(
         for step in sorted(within | {stage.end}):
             run_calmly(run.model, own, "--duration", run.ms(step), *arguments, *more)
             if run.clients.learns:
-                digests[stage.store, step] = output_of(RANVIER, "weights", own, "--digest").strip()
+                digests[stage.store, step] = {it: read(it, own) for it in run.network.digests}
         start = stage.end
     return stores, digests
 
 
 class Judge:
-    """Making one computes the undisturbed run, and compares the weights that were read."""
+    """Making one computes the undisturbed run."""
 
     def __init__(self, run: Scenario) -> None:
         self.run, self.lab, self.counts, self.complain = run, run.lab, run.lab.counts, run.lab.complain
@@ -53,8 +52,8 @@ class Judge:
         self.ends = {store: [first_step(log)] for store, log in self.logs.items()}
         # When anyone was told that a step of a store is committed.
         self.told: list[tuple[float, str, int]] = []
-        read = [it for it in run.clients.answers if it["kind"] == "weights" and it["code"] == 0]
-        commits = [(answer["store"], self._step_of_weights(answer)) for answer in read]
+        answers = [it for it in run.clients.answers if it["kind"] == "weights" and it["code"] == 0]
+        commits = [(answer["store"], self.step_of_weights(answer)) for answer in answers]
         with ThreadPoolExecutor() as pool:
             stepped = pool.submit(replay, run, "stepped", commits) if commits else None
             complete = (
@@ -65,14 +64,9 @@ class Judge:
                 store: Oracle(own, run.network.outputs, complete.result()[0][store] if complete else None)
                 for store, own in self.calm.items()
             }
-            digests = (stepped.result()[1] if stepped else {}) | digests
-        for commit, answer in zip(commits, read, strict=True):
-            if commit in digests:
-                self.counts["weights compared"] += 1
-                if answer["path"].read_bytes().strip() != digests[commit]:
-                    self.complain("R2", f"other weights at step {commit[1]}", answer["asked"])
+            self.digests = (stepped.result()[1] if stepped else {}) | digests
 
-    def _step_of_weights(self, answer: Entry) -> int:
+    def step_of_weights(self, answer: Entry) -> int:
         told = re.search(r"weights at ([\d.]+) ms", answer["said"])
         return self.run.step(float(told[1])) if told else self.reach[answer["store"]]
 
@@ -89,13 +83,11 @@ class Judge:
                 self.counts["recoveries"] += "recovery" in record["plan"]
                 if record["start"] != ends[-1]:
                     self.complain("B4", "an epoch does not start at the last commit", time_s)
-                if members and len(members + record["plan"].get("standing_by", [])) < self.run.settings.least:
+                count = len(members + record["plan"].get("standing_by", []))
+                if members and count < self.run.settings.least and not self._saves_for_a_stop(record):
                     self.complain("G10", "an epoch has too few machines", time_s)
-                is_move = re.search("joined$|new plan$", record["plan"]["reason"])
-                if is_move and "handover" not in record:
-                    is_tight = self.run.settings.memories != Settings.memories
-                    remark = ", which is a known issue if memory is tight" * is_tight
-                    self.complain("G13", f"epoch {number} reads its state from the store{remark}", time_s)
+                if re.search("joined$|new plan$", record["plan"]["reason"]) and "handover" not in record:
+                    self._move_through_the_store(store, record, log[:place])
             elif record["kind"] == "commit":
                 if record["start"] != ends[-1] or record["epoch"] != number:
                     self.complain("D1", "a commit is out of turn", time_s)
@@ -107,6 +99,26 @@ class Judge:
                     ):
                         self.complain("B1", f"the commit at step {ends[-1]} has other spikes", time_s)
         self.counts["spikes"] += oracle.totals(self.reach[store])[0]
+
+    def _saves_for_a_stop(self, epoch: Entry) -> bool:
+        """Whether it recovers work that is not committed, for one of its machines that was asked to stop."""
+        pids = {epoch["plan"]["leader"]["pid"], *(it["details"]["process"]["pid"] for it in epoch["members"])}
+        signals = [it for launch in self.lab.launches if launch.pid in pids for it in launch.signals]
+        was_stopped = any(time_s < epoch["t"] and number in (SIGTERM, SIGUSR1) for time_s, number in signals)
+        return was_stopped and "recovery" in epoch["plan"]
+
+    def _move_through_the_store(self, store: str, epoch: Entry, earlier: list[Entry]) -> None:
+        """Only a lack of memory excuses that, and even then all that was computed is committed first."""
+        before = next(it for it in reversed(earlier) if it.get("members"))
+        pids = {it["details"]["process"]["pid"] for it in before["members"] + epoch["members"]}
+        launches = [it for it in self.lab.launches if it.pid in pids and it.option("--out") == store]
+        self.counts["moves through the store"] += 1
+        if all(it.option("--memory") in Settings.memories for it in launches):
+            self.complain("G13", f"epoch {epoch['number']} reads its state from the store", epoch["t"])
+        for launch in launches:
+            reached = self.run.step(launch.reached_ms(before["number"]))
+            if reached > epoch["start"]:
+                self.complain("G13", f"{launch.host} goes back from step {reached} for a move", epoch["t"])
 
     def statement(self, time_s: float, store: str, said: Entry, who: str) -> None:
         step = self.run.step(said["committed_ms"])
@@ -175,6 +187,26 @@ class Judge:
             if not np.array_equal(again.values, recorded[(start < times) & (times <= stop)]):
                 self.complain("K1", f"a replay of neuron {neuron} from {start} ms gives other voltages")
 
+    def replayed_synapses(self) -> None:
+        """A variable of a user's synapses is computed again from a random time on."""
+        run, store, place = self.run, self.lab.store, self.run.network.own_projection
+        if place is None:
+            return
+        start, name = run.random.randrange(self.ends[store][0], self.reach[store] - 2000), "A2/I"
+        chosen = ["--population", f"{name}[0]", "--source", "A1/E[::3]", "--projection", place]
+        again = table(read("replay weights.x", store, *chosen, "--interval", 100, "--from", run.ms(start)))
+        kept = read(
+            f"weights --traces --projection {place} --variable x",
+            self.calm[store],
+            "--target",
+            f"{name}[0]",
+            "--from",
+            run.ms(start),
+        )
+        self.counts["replayed variables of synapses compared"] += len(again[0])
+        if not same(again, table(kept)):
+            self.complain("K1", f"a replay of synapses from step {start} gives other values")
+
     def kept_states(self) -> None:
         """Each that was asked for is there, and a fork of one goes on as the undisturbed run does."""
         run, store, ends = self.run, self.lab.store, self.ends[self.lab.store]
@@ -190,16 +222,15 @@ class Judge:
             run_calmly(parent, fork, "--from", parent, "--duration", run.ms(end))
             span = ("--from", run.ms(step), "--to", run.ms(end))
             self.counts["forks of kept states compared"] += 1
-            for verb, *rest in map(str.split, ["spikes", *run.network.outputs]):
-                ours, calm = (output_of(RANVIER, verb, it, *rest, *span) for it in (fork, self.calm[store]))
-                if ours != calm:
-                    self.complain("R6", f"a fork of the state at step {step} gives other {verb}")
+            for output in "spikes", *run.network.outputs:
+                if read(output, fork, *span) != read(output, self.calm[store], *span):
+                    self.complain("R6", f"a fork of the state at step {step} gives other {output}")
 
     def signals(self, store: str) -> None:
         """Each rank adds its share to a bin, so a recovery could lose one or count it twice."""
         span = ("--to", self.run.ms(self.reach[store]))
         for name in self.run.network.signals:
-            got, calm = (output_of(RANVIER, "signal", it, name, *span) for it in (store, self.calm[store]))
+            got, calm = (read("signal", it, name, *span) for it in (store, self.calm[store]))
             self.counts["bins compared"] += calm.count(b"\n") - 1
             if got != calm:
                 self.complain("R2", f"the signal {name} of {store} differs")

@@ -41,10 +41,11 @@ def answer(judge: Judge, it: Entry) -> None:
             judge.complain("T2", f"{kind} says {said['committed_ms']} ms, not {least} to {most} steps", asked)
         if kind == "status":
             state(judge, it, said)
-    elif kind in ("range", "python", "export") and min(most, it["end"]) <= judge.reach[store]:
-        got = (
-            exported(it["file"], judge.logs[store][0]) if kind == "export" else table(it["path"].read_bytes())
-        )
+    elif kind == "weights":
+        weights(judge, it, least)
+    elif kind in ("range", "python", "export", "replay") and min(most, it["end"]) <= judge.reach[store]:
+        got = exported(it, judge.logs[store][0]) if kind == "export" else table(it["path"].read_bytes())
+        judge.counts[f"compared: {kind} of {it['output'].split()[0]}"] += 1
         judge.counts.update({"reads compared": 1, "rows compared": len(got[0])})
         judge.told += [(answered, store, int(step)) for step in got[0][-1:]]
         ends = {min(end, it["end"]) for end in judge.ends[store] if least <= end <= most}
@@ -55,6 +56,16 @@ def answer(judge: Judge, it: Entry) -> None:
             judge.complain(
                 "B5", f"{kind} of {it['output']} ({it['start']}, {it['end']}] has other rows", asked
             )
+
+
+def weights(judge: Judge, it: Entry, least: int) -> None:
+    step = judge.step_of_weights(it)
+    if step < least:
+        judge.complain("B5", f"weights of step {step}, when {least} was committed", it["asked"])
+    if digests := judge.digests.get((it["store"], step)):
+        judge.counts["weights compared"] += 1
+        if it["path"].read_bytes() != digests[it["output"]]:
+            judge.complain("R2", f"another `{it['output']}` at step {step}", it["asked"])
 
 
 def state(judge: Judge, status: Entry, said: Entry) -> None:
@@ -91,7 +102,28 @@ def follower(judge: Judge, it: Entry) -> None:
             judge.complain("B5", f"a follower printed step {step} when {committed} was committed", time_s)
 
 
-def exported(file: Path, header: Entry) -> Columns:
+def exported(it: Entry, header: Entry) -> Columns:
+    """The columns that the command of the same output would have printed."""
+    if it["output"] == "spikes":
+        return exported_spikes(it["file"], header)
+    return exported_signal(it["file"], it["output"].split()[1], header)
+
+
+def exported_signal(file: Path, signal: str, header: Entry) -> Columns:
+    names = [it["name"] for it in header["populations"]]
+    if file.suffix == ".parquet":
+        found = pyarrow.parquet.read_table(file).to_pandas()
+        each = [rows for name in names if len(rows := found[found["population"] == name])]
+        return [it.to_numpy() for it in (each[0]["step"], each[0]["time_ms"], *(it["value"] for it in each))]
+    with h5py.File(file) as nwb:
+        keys = [f"acquisition/{signal}.{name.replace('/', '_')}" for name in names]
+        series = [nwb[key] for key in keys if key in nwb]
+        start, bins = series[0]["starting_time"], np.arange(len(series[0]["data"]))
+        times_ms = np.round(1000 * (start[()] + bins / start.attrs["rate"]), 3)
+        return [np.rint(times_ms / header["dt_ms"]), times_ms, *(it["data"][:].ravel() for it in series)]
+
+
+def exported_spikes(file: Path, header: Entry) -> Columns:
     if file.suffix == ".parquet":
         found = pyarrow.parquet.read_table(file)
         return [found["step"].to_numpy(), found["neuron"].to_numpy()]

@@ -70,6 +70,16 @@ class Launch:
     def last(self, kind: str) -> Entry:
         return next((event for event in reversed(self.events) if event["event"] == kind), {})
 
+    def reached_ms(self, epoch: int) -> float:
+        """How far it said that it had come while that epoch was its latest."""
+        latest, reached_ms = None, 0.0
+        for event in self.events:
+            if event["event"] == "epoch":
+                latest = event["number"]
+            elif event["event"] == "progress" and latest == epoch:
+                reached_ms = event["simulated_ms"]
+        return reached_ms
+
     def is_awake(self, since: float, until: float) -> bool:
         """Whether it lived all that time, and was neither paused nor told to leave."""
         signals = [(when, number) for when, number in self.signals if when < until]

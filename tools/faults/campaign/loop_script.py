@@ -2,6 +2,7 @@
 
     loop_script.py MODEL STORE SEED END_FILE [LAUNCHER...]
 
+The last projection of MODEL must have synapses with a variable `x`.
 It prints a hash of all that it got in each round, and goes on until the round whose number is in END_FILE.
 """
 
@@ -17,11 +18,13 @@ from numpy.typing import NDArray
 import ranvier as rv
 
 MACHINES = 3
+KEEP_EVERY_MS = 700
 
 
 def main(model_file: str, store: str, seed: str, end_file: str, *launcher: str) -> None:
     """Run the loop, on several machines if there is a launcher."""
     model, draw = rv.Model.load(model_file), np.random.default_rng(int(seed))
+    own = len(model.to_dict()["projections"]) - 1
     cue = model.add_spike_source("cue", [[]] * 20)
     areas = [it for name, it in model.populations.items() if name.endswith("/E")]
     for area in areas:
@@ -29,7 +32,12 @@ def main(model_file: str, store: str, seed: str, end_file: str, *launcher: str) 
     light = model.stimulate(areas[0], rv.Current(0))
     options: rv.launch.Options = {"seed": int(seed), "threads": 1}
     if launcher:
-        options |= {"machines": MACHINES, "launcher": launcher, "placement": "area"}
+        options |= {
+            "machines": MACHINES,
+            "launcher": launcher,
+            "placement": "area",
+            "keep_state_every": KEEP_EVERY_MS,
+        }
     with rv.Simulation(model, store, progress=False, **options) as loop:
         for number in count(1):
             spikes, area = loop.advance(int(draw.integers(1, 60)) / 10), areas[draw.integers(len(areas))]
@@ -42,6 +50,10 @@ def main(model_file: str, store: str, seed: str, end_file: str, *launcher: str) 
                     loop.scale_weights(0.99 + answer % 3 / 100, source=cue, target=area)
                 case 1:
                     got.append(loop.results.spikes(start=max(loop.time - 20, 0)).neurons)
+                case 2:
+                    cells = model.populations[f"A{answer % 4}/I"][answer % 9 :: 3]
+                    got.append(left := loop.weights(target=cells, projection=own, variable="x").weight)
+                    loop.set_weights(left[::-1].copy(), target=cells, projection=own, variable="x")
                 case kind if kind < 10:
                     loop.set(area[::7], V_m=voltages[::-1].copy())
                 case kind if kind < 20:

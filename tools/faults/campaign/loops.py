@@ -11,11 +11,12 @@ from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 
 from . import networks
 from .lab import Lab, part_keys
-from .loop_script import MACHINES
-from .oracle import Oracle, same, table
+from .loop_script import KEEP_EVERY_MS, MACHINES
+from .oracle import Oracle, read
 from .processes import descendants, now, ranvier, send, shell, wait_for
 
 HOSTS = [f"h{number}" for number in range(MACHINES)]
+NETWORK = networks.with_signals(networks.with_own_synapses(networks.mixed(4, 250)))
 STEPS_PER_MS = 10
 FAULTS = "kill kill kill_twice kill_all rank pause long_pause partition stop stall script script"
 # It starts the command on each host, and again wherever it is killed or stopped.
@@ -56,7 +57,7 @@ class Script:
 
 
 def run_closed_loop(lab: Lab, seed: int, seconds: float) -> None:
-    (lab.folder / "model.json").write_text(json.dumps(networks.mixed(4, 250).tree))
+    (lab.folder / "model.json").write_text(json.dumps(NETWORK.tree))
     for host in HOSTS:
         lab.add_host(host)
     loop, end = Loop(lab, seed), now() + seconds
@@ -170,18 +171,26 @@ class Loop:
             step = round(float(str(said["committed_ms"])) * STEPS_PER_MS)
             if (said["spikes"], said["spike_digest"]) != oracle.totals(step):
                 lab.complain("B1", f"status gave other totals at step {step}")
-        self._judge_store(oracle, end)
+        self._judge_store(end)
 
-    def _judge_store(self, oracle: Oracle, end: int) -> None:
+    def _judge_store(self, end: int) -> None:
         """Its inputs are in the store, so any of its times can be computed again."""
         lab, calm = self.lab, self.lab.folder / "calm"
         keys = [key for commit in lab.records("commit") for key in part_keys("spikes", commit["spikes"])]
         lab.medium.delete(lab.store, self.draw.choice(keys))
         if (done := ranvier("verify", "--repair", lab.store)).returncode:
             lab.complain("D5", f"verify --repair exits with {done.returncode}: {done.stderr}")
-        if not same(table(ranvier("spikes", lab.store).stdout.encode()), oracle.rows("spikes", 0, 2**31)):
-            lab.complain("L1", "the store has other spikes")
-        at_ms, found = self.draw.randint(1, end) / STEPS_PER_MS, []
+        at_ms, found = self.draw.randint(1, end - 1) / STEPS_PER_MS, []
+        # The undisturbed run has kept no state, so its replays begin at 0.
+        chosen = ["V_m", f"weights.x --projection {NETWORK.own_projection}"]
+        replays = [f"replay {it} --population A1/I[::9] --from {at_ms} --interval 25" for it in chosen]
+        for output in "spikes", *NETWORK.outputs, *NETWORK.digests, *replays:
+            lab.counts["outputs of loops compared"] += 1
+            if read(output, lab.store) != read(output, calm):
+                lab.complain("L1", f"the store gives another `{output}`")
+        kept_ms = json.loads(read("status --json", lab.store))["kept_states_ms"]
+        if kept_ms != list(range(KEEP_EVERY_MS, end // STEPS_PER_MS + 1, KEEP_EVERY_MS)):
+            lab.complain("K1", f"the kept states are {kept_ms}")
         for number, store in enumerate([lab.store, calm]):
             name, fork = f"{store}@{at_ms}", lab.folder / f"fork{number}"
             done = ranvier(
@@ -189,8 +198,7 @@ class Loop:
             )
             if done.returncode:
                 lab.complain("R6", f"no fork from {name}: {done.stderr[-300:]}")
-            read = [["spikes", fork], ["weights", fork, "--digest"], ["weights", store, "--digest"]]
-            found.append([ranvier(*words).stdout for words in read])
+            found.append([read(output, fork) for output in ("spikes", *NETWORK.digests)])
         lab.counts["stores compared"] += 2
         if found[0] != found[1]:
-            lab.complain("L1", f"the last weights, or a fork at {at_ms} ms, are not the undisturbed run's")
+            lab.complain("L1", f"a fork at {at_ms} ms is not the undisturbed run's")

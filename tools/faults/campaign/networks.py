@@ -24,11 +24,24 @@ class Network:
     outputs: list[str]
     change: Callable[[int], list[str]]
     signals: tuple[str, ...] = ()
+    own_projection: int | None = None
 
     @property
     def unrecorded(self) -> list[str]:
         """The populations of which some or all spikes are not kept."""
         return [it["name"] for it in self.tree["populations"] if "spikes" in it.get("record", {})]
+
+    @property
+    def traced(self) -> dict[str, float]:
+        """The populations whose first neuron has its voltage recorded, with the interval in ms."""
+        records = {it["name"]: it.get("record", {}) for it in self.tree["populations"]}
+        return {name: record["V_m"]["interval"] for name, record in records.items() if "V_m" in record}
+
+    @property
+    def digests(self) -> list[str]:
+        """The commands that sum up what the synapses have learnt."""
+        of_own = [f"weights --digest --projection {self.own_projection} --variable x"]
+        return ["weights --digest"] + of_own * (self.own_projection is not None)
 
 
 def make(name: str, folder: Path) -> Network:
@@ -44,7 +57,9 @@ def make(name: str, folder: Path) -> Network:
         case ["bursts"]:
             return with_bursts(mixed(4, 250))
         case ["rewarded"]:
-            return with_signals(with_synapse_equations(mixed(4, 250)))
+            return with_signals(with_own_synapses(with_synapse_equations(mixed(4, 250))))
+        case ["own"]:
+            return with_signals(with_own_synapses(mixed(4, 500)))
         case ["unrecorded"]:
             network = with_lists(with_bursts(mixed(4, 500)), folder)
             for place, it in enumerate(network.tree["populations"]):
@@ -124,6 +139,7 @@ def with_signals(network: Network) -> Network:
             # A sample of this current needs the input of the step after it.
             it["record"] = it.get("record", {}) | {"current": {"sum": "abs(I_syn_ex)", "bin": 12.1}}
     network.signals = (*signals, "current")
+    network.outputs += [f"signal {name}" for name in network.signals]
     return network
 
 
@@ -173,6 +189,42 @@ def with_synapse_equations(network: Network) -> Network:
     for area, (target, kind) in enumerate(kinds.items()):
         wiring = {"rule": {"fixed_indegree": 10}, "weight": 5, "delay": {"uniform": {"min": 1, "max": 5}}}
         network.tree["projections"].append({"source": f"A{area}/E", "target": target, **wiring, **kind})
+    return network
+
+
+def with_own_synapses(network: Network) -> Network:
+    """A user's synapse that learns and depresses. Its variable `x` is recorded, and now and then set."""
+    network.tree["synapse_models"] = {
+        "depressing": {
+            "equations": """
+                w : pA
+                dx/dt = (1 - x)/tau : 1 (event-driven)
+                dpre/dt = -pre/tau : 1 (event-driven)
+            """,
+            "on_pre": "weight = w*U*x; x -= U*x; pre += 1; w -= A",
+            "on_post": "w += A*pre*x",
+            "initial": "x = 1",
+            "weights": {"min": 0, "max": "40*pA"},
+            "params": {"tau": "100*ms", "U": 0.5, "A": "0.01*pA"},
+        }
+    }
+    kept = models.RECORDED_WEIGHTS["weights"]
+    place = network.own_projection = len(network.tree["projections"])
+    network.tree["projections"].append(
+        {
+            "source": "A1/E",
+            "target": [f"A{area}/I" for area in range(4)],
+            "rule": {"fixed_indegree": 20},
+            "weight": 10,
+            "delay": {"uniform": {"min": 1, "max": 5}},
+            "axonal_delay": 0.4,
+            "synapse_model": "depressing",
+            "params": {"U": {"uniform": {"min": 0.3, "max": 0.7}}},
+            "record": {"weights": [kept | {"variable": "x", "sources": {"step": 3}}]},
+            "assignments": [{"time": 777 * n, "variable": "x", "factor": 0.5} for n in range(1, 200)],
+        }
+    )
+    network.outputs += [f"weights --traces --projection {place} --variable x"]
     return network
 
 

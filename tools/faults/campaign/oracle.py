@@ -23,6 +23,12 @@ def run_calmly(model: Path | str, store: object, *arguments: object) -> bytes:
     return output_of(RANVIER, "run", model, "--out", store, *arguments, *planted, *options)
 
 
+def read(output: str, store: object, *more: object) -> bytes:
+    """What a command such as `samples V_m` prints of a store."""
+    verb, *rest = output.split()
+    return output_of(RANVIER, verb, store, *rest, *more)
+
+
 def table(text: bytes) -> Columns:
     """The columns of a CSV, parsed exactly. A last row that a kill has cut short is dropped."""
     text = text[: text.rfind(b"\n") + 1]
@@ -39,7 +45,9 @@ def table(text: bytes) -> Columns:
 
 
 def same(got: Columns, wanted: Columns) -> bool:
-    return all(np.array_equal(a, b) for a, b in zip(got, wanted, strict=False))
+    """A reader that was killed before its header has no rows, and any number of columns."""
+    has_all_columns = len(got) == len(wanted) or not len(wanted[0])
+    return has_all_columns and all(np.array_equal(a, b) for a, b in zip(got, wanted, strict=False))
 
 
 def begins(got: Columns, wanted: Columns) -> bool:
@@ -56,11 +64,8 @@ class Oracle:
     """One store of the undisturbed run. If that lacks spikes, a `complete` one gives the digests."""
 
     def __init__(self, store: Path, outputs: Sequence[str] = (), complete: Path | None = None) -> None:
-        commands = {output: output.split() for output in ["spikes", *outputs]}
-        self._tables = {
-            it: table(output_of(RANVIER, verb, store, *rest)) for it, (verb, *rest) in commands.items()
-        }
-        steps, neurons = table(output_of(RANVIER, "spikes", complete)) if complete else self._tables["spikes"]
+        self._tables = {output: table(read(output, store)) for output in ["spikes", *outputs]}
+        steps, neurons = table(read("spikes", complete)) if complete else self._tables["spikes"]
         self._steps = steps
         words = steps.astype(np.uint64) << np.uint64(32) | neurons
         halves = [mix(words ^ np.uint64(start)) for start in (0x13198A2E03707344, 0x243F6A8885A308D3)]
@@ -79,6 +84,9 @@ class Oracle:
 
     def rows(self, output: str, start: int, end: int, neurons: tuple[int, int] | None = None) -> Columns:
         columns = self._tables[output]
+        if output.startswith("signal") and len(columns[0]) > 1:
+            # Only whole bins are read.
+            start += int(columns[0][1] - columns[0][0]) - 1
         first, last = np.searchsorted(columns[0], np.array([start, max(start, end)], np.uint32), "right")
         columns = [column[first:last] for column in columns]
         if neurons is None:

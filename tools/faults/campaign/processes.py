@@ -1,10 +1,11 @@
 """Commands, signals and waiting."""
 
 import os
+import random
 import subprocess
 import time
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -46,6 +47,29 @@ def send(pids: Iterable[int], number: int) -> None:
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+@contextmanager
+def crowded(pids: list[int]) -> Iterator[None]:
+    """These processes share one core with two that never rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    core = str(random.choice(cores))
+
+    def confine(allowed: str) -> None:
+        for pid in pids:
+            shell(f"taskset --all-tasks --cpu-list --pid {allowed} {pid}", check=False)
+
+    hogs = [
+        subprocess.Popen(["taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done"]) for _ in "ab"
+    ]
+    confine(core)
+    try:
+        yield
+    finally:
+        for hog in hogs:
+            hog.kill()
+            hog.wait()
+        confine(",".join(map(str, cores)))
 
 
 def wait_for(condition: Callable[[], T], seconds: float, every_s: float = 0.01) -> T:

@@ -6,7 +6,7 @@ from signal import SIGKILL, SIGTERM
 
 from tools.faults.record import Entry
 
-from .processes import send, wait_for
+from .processes import crowded, send, wait_for
 from .scenario import Scenario
 
 
@@ -43,6 +43,26 @@ def lose_around_a_move(run: Scenario) -> None:
         time.sleep(draw.choice([0, 3]))
         if is_calm:
             _insist_on_recovery(run, fault, epoch)
+    run.must_go_on("G2", fault, 90)
+
+
+def lose_while_balancing(run: Scenario) -> None:
+    """A machine shares one core with other programs until the balancer moves neurons. Then any is lost."""
+    lab, draw, slow = run.lab, run.random, run.worker()
+    is_calm, known = wait_for(lambda: _is_settled(run), 40), len(lab.log)
+    lab.begin("slow_machine", [slow])
+    with crowded(lab.live[slow].ranks()):
+        epochs = wait_for(lambda: [it for it in lab.log[known:] if it["kind"] == "epoch"], 25, 0.002)
+        if not (epochs and epochs[0]["plan"]["reason"].endswith("new plan")):
+            return
+        time.sleep(draw.choice([0, 0.02, 0.2, 1]) * draw.random())
+        host = draw.choice([slow, lab.leader(), draw.choice(lab.working())])
+        is_calm = is_calm and host in lab.working() and len(lab.working()) > 1
+        fault, epoch = _lose(run, "loss_while_balancing", host)
+    if is_calm:
+        _insist_on_recovery(run, fault, epoch)
+    if draw.random() < 0.3 and len(run.alive()) > 2:
+        _lose(run, "second_loss_while_balancing", run.victim())
     run.must_go_on("G2", fault, 90)
 
 

@@ -5,11 +5,13 @@ from functools import partial
 
 from . import course, judge_readers
 from .dead_ends import run_into_dead_ends
+from .doctoring import doctor_records
 from .editing import edit_and_repeat
 from .judge import Judge
 from .lab import Lab
 from .loops import run_closed_loop
 from .replacing import replace_runs
+from .restoring import retire_and_restore
 from .scenario import Scenario, Settings
 
 NODE = "kill kill kill_many rank power pause pause pause_all cut deaf partition one_way one_link"
@@ -31,6 +33,8 @@ ONE_RUN = {
         options=f"{AREA} --window 2000",
         keep_every_steps=33333,
     ),
+    "balancing": Settings("lose_while_balancing", "own", ranks=(1, 1, 2), options=SLICES),
+    "kept-balancing": Settings("lose_while_balancing", "rewarded", fork=True, keep_every_steps=9001),
     "threads": Settings(
         f"{LOSSES} lose_around_a_move one_link one_connection stop",
         "large",
@@ -100,7 +104,8 @@ ONE_RUN = {
     "s3-moves": Settings(
         "lose_around_a_move kill stall gateway", "rewarded", options=f"{SLICES} --window 2000"
     ),
-    "s3-kept": Settings(f"{LOSSES} kill gateway repair", fork=True, keep_every_steps=5003),
+    "s3-balancing": Settings("lose_while_balancing lose_while_balancing gateway", "own", options=SLICES),
+    "s3-kept": Settings(f"{LOSSES} kill gateway repair", "own", fork=True, keep_every_steps=5003),
     "s3-clocks": Settings("clock clock clock kill stop gateway remove", "listed", skew=True),
     "s3-stages": Settings(
         "kill kill_many pause cut stop repair stall no_store", "sheet", changes=2, fork=True
@@ -127,14 +132,18 @@ def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
     for follower in run.clients.followers:
         judge_readers.follower(judge, follower)
     judge.replays()
+    judge.replayed_synapses()
     judge.kept_states()
     judge.evictions()
     judge.power_cuts()
+    doctor_records(judge)
 
 
 SCENARIOS: dict[str, Callable[[Lab, int, float], None]] = {
     "replace": replace_runs,
     "s3-replace": replace_runs,
+    "restore": retire_and_restore,
+    "s3-restore": retire_and_restore,
     "loop": run_closed_loop,
     "s3-loop": run_closed_loop,
     "nan": run_into_dead_ends,

@@ -19,7 +19,7 @@ class SlowClient:
         lab.dials.set(self._name, delays=1000, longest_ms=40)
         with self.path.open("wb") as out:
             self.process = subprocess.Popen(
-                [str(RANVIER), *self.words, lab.store],
+                [str(RANVIER), verb, lab.store, *self.words[1:]],
                 stdout=out,
                 stderr=subprocess.PIPE,
                 text=True,
