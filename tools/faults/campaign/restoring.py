@@ -74,6 +74,8 @@ class Turns:
             launches[0].signal(SIGKILL)
             launches[0].wait(20)
             launches[0] = lab.launch(hosts[0], words)
+        # One that is paused before it has opened the store would rightly overwrite the next run.
+        assert wait_for(lambda: all(it.last("epoch") for it in launches), 90), "a machine does not join"
         goal_ms = max(history.told_ms, history.start_ms) + draw.uniform(50, 400)
         assert wait_for(lambda: _told_ms(launches[1]) > goal_ms, 150), f"no progress: {launches[1].lines}"
         if is_whole and history.run != lab.current_run():
