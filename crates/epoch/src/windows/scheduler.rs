@@ -39,6 +39,8 @@ pub(crate) struct WindowScheduler {
     requests: u32,
     /// When a window's end was last asked for or, before the first, when the ranks had begun.
     window_began: Option<Instant>,
+    /// The furthest step that all ranks have had. Their position is behind it while lost neurons catch up.
+    reached: Step,
     /// When the last request of any kind was made.
     requested: Option<Instant>,
     last_commit: Option<Instant>,
@@ -106,6 +108,7 @@ impl WindowScheduler {
             schedule: first,
             requests: 0,
             window_began: None,
+            reached: earlier.map_or(0, |earlier| earlier.reached),
             requested: None,
             last_commit: None,
             agreed: None,
@@ -189,6 +192,8 @@ impl WindowScheduler {
     pub fn update(&mut self, situation: &Situation) {
         self.was_disturbed |= situation.has_store_trouble;
         let Some(position) = situation.position else { return };
+        self.reached =
+            if self.window_began.is_some() { self.reached.max(position.step) } else { position.step };
         let window_began = *self.window_began.get_or_insert(situation.now);
         if self.schedule.ends.first().is_some_and(|&end| position.step >= end) {
             self.saving_began.get_or_insert(situation.now);
@@ -251,12 +256,16 @@ impl WindowScheduler {
         let time = if is_pressing { time.min(WINDOW_TIME) } else { time.max(self.least_time) };
         // A window that would still be on its way to the store when the run ends only delays the last commit. And if saves
         // are dear, the last window has to repay one like any other. The same goes for a window before a kept state.
-        let least_rest =
-            self.cycle_time.get().max(self.saving_time.get()).max(time.saturating_sub(WINDOW_TIME));
+        let (age, repaying) = (situation.now - window_began, time.saturating_sub(WINDOW_TIME));
+        let least_rest = self.cycle_time.get().max(self.saving_time.get()).max(repaying);
+        // A moment's stall must not bring on a dear save, so the mean speed of the window counts too.
+        let steps_per_s = f64::from(self.reached.saturating_sub(situation.committed)) / age.as_secs_f64();
+        let usual = Position { step: self.reached, steps_per_s, ..position };
+        let expected = position.step_after(least_rest).max(usual.step_after(repaying));
         let next_save = self.keep.after(situation.committed).map_or(self.until, |kept| kept.min(self.until));
-        let is_nearly_over = self.until != OPEN_END && position.step_after(least_rest) >= next_save;
+        let is_nearly_over = self.until != OPEN_END && expected >= next_save;
         let is_idle = self.until == OPEN_END && position.step <= situation.committed;
-        situation.now - window_began >= time && !is_nearly_over && !is_idle
+        age >= time && !is_nearly_over && !is_idle
     }
 
     /// Whether the agreed end should have come by now, and is still as far away. It was proposed at a speed that no
@@ -337,6 +346,26 @@ mod tests {
                 let ends = ends_after(&mut scheduler, began + windows * WINDOW_TIME, step, proposed);
                 assert_eq!(ends, Vec::from_iter((!for_handover).then_some(end)));
                 assert_eq!(scheduler.held_at(), is_held.then_some(end));
+            }
+        }
+    }
+
+    #[test]
+    fn neither_a_stall_nor_a_replay_ends_a_long_window_shortly_before_the_run_ends() {
+        let (began, time) = (Instant::now(), 100 * WINDOW_TIME);
+        let length = WindowLength { steps: None, time: Some(time) };
+        for (until, is_saved) in [(100_000, false), (200_000, true)] {
+            let mut first = WindowScheduler::new(length, until, Schedule::default(), None);
+            ends_after(&mut first, began, 0, 1);
+            ends_after(&mut first, began + time - WINDOW_TIME, 80_000, 80_001);
+            let mut recovery = WindowScheduler::new(length, until, Schedule::default(), Some(&first));
+            recovery.continue_window(began);
+            for (mut scheduler, step) in [(first, 80_000), (recovery, 1000)] {
+                assert_eq!(
+                    ends_after(&mut scheduler, began + time, step, 80_001).len(),
+                    usize::from(is_saved)
+                );
+                assert_eq!(ends_after(&mut scheduler, began + 5 * time, 80_000, 80_001), [80_001]);
             }
         }
     }
