@@ -23,7 +23,7 @@ RANVIER = os.environ.get("RANVIER", str(ROOT / "target/release/ranvier"))
 
 
 def run(words: list[str], machines: int, loss_ms: float | None = None) -> tuple[float, dict[str, Any]]:
-    """The time until all machines have ended, and the summary of one. The last is killed at `loss_ms`."""
+    """The time until all machines have ended, and the summary of one. The last is lost at `loss_ms`."""
     began_s, cores = time.monotonic(), sorted(os.sched_getaffinity(0))
     with ExitStack() as running:
 
@@ -31,7 +31,8 @@ def run(words: list[str], machines: int, loss_ms: float | None = None) -> tuple[
             own = cores[nth * len(cores) // machines : (nth + 1) * len(cores) // machines]
             command = ["taskset", "-c", ",".join(map(str, own)), RANVIER, "run", *words, "--progress=json"]
             events = subprocess.PIPE if loss_ms and nth == machines - 1 else subprocess.DEVNULL
-            return running.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=events))
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=events, start_new_session=True)
+            return running.enter_context(process)
 
         started = [start(nth) for nth in range(machines)]
         if loss_ms:
@@ -40,7 +41,12 @@ def run(words: list[str], machines: int, loss_ms: float | None = None) -> tuple[
                 for line in started[-1].stderr or ()
                 if json.loads(line).get("simulated_ms", 0) >= loss_ms
             )
-            started[-1].kill()
+            if machines == 1:
+                started[-1].kill()
+            else:
+                # A lost machine falls silent, whereas a killed process is missed at once.
+                subprocess.run(["pkill", "-STOP", "--session", str(started[-1].pid)], check=True)
+                running.callback(subprocess.run, ["pkill", "-KILL", "--session", str(started[-1].pid)])
         summary = run(words, 1)[1] if loss_ms and machines == 1 else json.loads(started[0].communicate()[0])
     return time.monotonic() - began_s, summary
 
@@ -93,7 +99,7 @@ def main() -> None:
     parser.add_argument("--neurons", default="200000")
     parser.add_argument("--duration", type=int, default=3000)
     parser.add_argument("--out", help="a folder or an s3:// prefix for the stores")
-    parser.add_argument("--loss", action="store_true", help="also kill a machine halfway through")
+    parser.add_argument("--loss", action="store_true", help="also lose a machine halfway through")
     parser.add_argument("--resume", action="store_true", help="also time a resume, to its first step")
     arguments = parser.parse_args()
     family = [
