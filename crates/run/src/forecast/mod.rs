@@ -201,8 +201,8 @@ impl RunEstimate {
         let halfway = steps / 2;
         let usually_behind = (window_steps / 2).saturating_add((saving_s / step_s) as Step);
         let behind = if earlier_saves > 0.0 { usually_behind.min(halfway) } else { halfway };
-        let relaunch_s =
-            times.building_s + step_s * f64::from(behind) + if behind < halfway { saving_s } else { 0.0 };
+        let loading_s = if behind < halfway { saving_s } else { 0.0 };
+        let relaunch_s = launch_s + times.building_s + loading_s + step_s * f64::from(behind);
         Ok(Forecast {
             neurons: network.neuron_count(),
             synapses: synapses.round() as u64,
