@@ -31,6 +31,8 @@ pub struct Settings {
     pub part_bytes: u64,
     /// It writes at most so many full parts side by side, and takes no more from its ranks meanwhile.
     pub parts_in_flight: u64,
+    /// The state that it is loading takes at most the memory of so many parts.
+    pub parts_while_loading: u64,
     /// How much state it may keep in memory after saving it, so that a rollback need not fetch it again.
     pub kept_state_bytes: u64,
     /// Without it, there is taken to be room for every handover.
@@ -73,6 +75,7 @@ impl Settings {
             keep: KeepSchedule::default(),
             part_bytes: PART_BYTES,
             parts_in_flight: PARTS_IN_FLIGHT,
+            parts_while_loading: PARTS_IN_FLIGHT,
             kept_state_bytes: 0,
             handover_memory: None,
             machines: 1,
@@ -91,10 +94,9 @@ impl Settings {
         }
     }
 
-    /// How much state is read at a time. Two batches are under way, in the machine or in its ranks, so loading needs no more
-    /// memory than saving does.
+    /// How much state is read at a time. Two batches are under way, in the machine or in its ranks.
     pub(crate) fn batch_bytes(&self) -> u64 {
-        self.parts_in_flight / 2 * self.part_bytes
+        self.parts_while_loading / 2 * self.part_bytes
     }
 }
 

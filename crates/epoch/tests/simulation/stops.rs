@@ -341,7 +341,13 @@ fn a_stop_waits_for_a_save_of_minutes_as_long_as_that_makes_progress() {
     {
         scenario(CLUSTER, async |world| {
             let window = WindowLength { steps: None, time: Some(5 * SECOND) };
-            let settings = Settings { window, part_bytes: 1 << 18, parts_in_flight: 2, ..settings(count) };
+            let settings = Settings {
+                window,
+                part_bytes: 1 << 18,
+                parts_in_flight: 2,
+                parts_while_loading: 2,
+                ..settings(count)
+            };
             // The first leads. The slow one has most of the ranks, and so many neurons under any plan.
             let mut machines = Vec::new();
             for place in 0..count {

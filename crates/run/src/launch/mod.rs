@@ -103,6 +103,8 @@ impl Launch {
         );
         settings.part_bytes = part_bytes(&resources.machine);
         settings.parts_in_flight = parts_in_flight(&resources.machine, self.layout.machines);
+        // The plan counts the memory of a lone machine's parts, however many machines there are.
+        settings.parts_while_loading = parts_in_flight(&resources.machine, 1);
         settings.handover_memory =
             Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));
         if !self.is_alone() {
