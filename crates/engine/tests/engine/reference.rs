@@ -67,6 +67,9 @@ struct Neuron<'a> {
     held_mv: f64,
     /// Rounding grows with the input, which in a runaway network is huge.
     allowed_error_mv: f64,
+    /// The two propagators differ in their last bits. So each step adds an error in proportion to the voltage, which
+    /// then leaks away. Runaway inhibition can take a voltage to -100 V.
+    allowed_drift_mv: f64,
 }
 
 impl<'a> Neuron<'a> {
@@ -91,6 +94,7 @@ impl<'a> Neuron<'a> {
             steps_to_wait: 0,
             held_mv: 0.0,
             allowed_error_mv: 1e-9,
+            allowed_drift_mv: 0.0,
         }
     }
 
@@ -101,6 +105,8 @@ impl<'a> Neuron<'a> {
     /// Takes a step in which this excitation and inhibition arrive, and says whether the neuron fires.
     fn step(&mut self, step: Step, input: [f64; 2]) -> bool {
         let (params, before) = (self.params, self.state[V]);
+        self.allowed_drift_mv *= self.propagator[V][V];
+        self.allowed_drift_mv += 16.0 * f64::EPSILON * before.abs();
         let above_rest = |mv: f64| mv - params.e_l_mv;
         let currents =
             self.iaf.currents.iter().filter_map(|it| injected_pa(it, self.index, step, self.dt_ms));
@@ -204,8 +210,7 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
         while let Some(sample) = samples.next_if(|sample| sample.step == step) {
             let Some(neuron) = &neurons[sample.neuron as usize] else { continue };
             let expected = neuron.v_m_mv();
-            // Runaway inhibition can take a voltage to -100 V, and its rounding grows with it.
-            let allowed_mv = neuron.allowed_error_mv.max(2e-13 * expected.abs());
+            let allowed_mv = neuron.allowed_error_mv + neuron.allowed_drift_mv;
             assert!((sample.value - expected).abs() < allowed_mv, "{sample:?}, not {expected}");
         }
     }
