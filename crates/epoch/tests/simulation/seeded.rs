@@ -139,13 +139,16 @@ fn schedules_with_over_200_machines_keep_the_promises_and_finish() {
     let first = number("SKIP").unwrap_or(0);
     let usual = first..first + number("LARGE_SCHEDULES").unwrap_or(24);
     let seeds = number("SEED").map_or(usual, |seed| seed..seed + 1);
-    seeds.into_par_iter().for_each(|seed| {
+    let check = |seed| {
         let aftermath = play_on(200..=256, seed, None);
         if number("SEED").is_some() {
             println!("{}", aftermath.trace);
         }
         assert_eq!(aftermath.breaches, [], "SEED={seed}");
-    });
+    };
+    // Each takes up to 2 GB, so only a few are played at once.
+    let few_threads = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().min(3));
+    few_threads.build().unwrap().install(|| seeds.into_par_iter().for_each(check));
 }
 
 #[test]
