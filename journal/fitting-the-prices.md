@@ -35,7 +35,7 @@ cargo run --release --example price_counts -- model.json drawn
 In the first fit plastic synapses were within 0.83 to 1.33, and equations within 0.52 to 1.41. Clopath's rule is not among the networks, so its four events a spike are still a guess.
 
 **Only some prices were taken,** as the geometric mean of both fits: those of equations, plastic rows and building. A plastic event stays at 19 ns where the fits say 21, since whole runs were already foretold too slow.
-The static ones are as they were. The two fits disagree on them (a row 2.2 or 12 ns, an addition 2.0 or 1.2), they hardly narrow the errors, and they would change what the engine stores, which there was no time to measure.
+The static ones were left, until [whole runs](#stored-rows-from-whole-runs) priced stored rows. The two fits disagree on them (a row 2.2 or 12 ns, an addition 2.0 or 1.2), they hardly narrow the errors, and they would change what the engine stores, which there was no time to measure.
 With their means, the balancer's test of a slow machine also moved 13% of the neurons against its bound of 12.5%, on its own seed and on others: 7 of 18 failed.
 
 **Memory.** The excess was the copy of the state that a rank saves from while it computes. A run that commits only at its end never makes it. But a slow store or a fault can bring a commit, so `memory_per_rank_mib` stays the bound,
@@ -57,5 +57,44 @@ and `likely_memory_per_rank_mib` is new.
 | 8503, 1, on a local Ceph, that earlier build | 6.0 / 9.2 | 2.0 / 2.2 | 3.4 / 3.6 | 2651 / 2514 | | |
 | the same, 4 | 7.8 / 13.4 | 3.8 / 7.6 | 3.5 / 3.4 | 909 / 853 | | |
 
-Several machines were foretold too slow, so a rank with peers now pays a quarter more for a plastic event, and not nine tenths. On S3 the launch now counts for 2 s. **Neither change has been measured again on a quiet machine.**
+Several machines were foretold too slow, so a rank with peers now pays a quarter more for a plastic event, and not nine tenths. On S3 the launch now counts for 2 s.
 Processes of one host share a disk and notice a killed peer within a second, so their saves and losses are cheaper than `plan` says of real machines.
+
+### Measured again
+
+These are fresh seeds, with both changes, on a quiet EPYC with AVX2. Each is one run, and all were made before the prices of the next section. The lost machine was killed.
+
+| seed, machines | run, s | steps, s | a save, s | a rank, MiB | state, MiB | a loss, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 9101, 1 | 7.2 / 7.6 | 4.9 / 5.1 | 1.8 / 1.9 | 5240 / 5028 | 2288 / 2157 | 2.9 / 2.1 |
+| 9101, 2 | 12.2 / 8.3 | 8.2 / 5.5 | 3.4 / 2.3 | 2791 / 2593 | 2291 / 2161 | 6.6 / 3.5 |
+| 9101, 4 | 8.6 / 6.9 | 6.2 / 5.5 | 1.8 / 0.9 | 1966 / 1442 | 2296 / 2167 | 4.2 / 2.9 |
+| 9102, 1 | 6.2 / 5.1 | 3.9 / 3.2 | 1.8 / 1.4 | 4315 / 3999 | 2287 / 2224 | |
+| 9102, 4 | 6.5 / 5.1 | 4.2 / 3.6 | 1.8 / 0.9 | 1298 / 1194 | 2290 / 2226 | |
+| 9102, 8 | 6.7 / 6.1 | 4.4 / 4.4 | 1.8 / 1.1 | 920 / 743 | 2294 / 2231 | |
+| 9104, 1, on a local Ceph | 7.8 / 9.0 | 2.5 / 2.6 | 3.0 / 3.2 | 2805 / 2765 | | 1.6 / 0.7 |
+| the same, 4 | 8.4 / 8.7 | 3.1 / 3.8 | 3.0 / 3.0 | 950 / 907 | | 2.8 / 1.3 |
+| [103597 with 4 million neurons, on 32 real machines](the-whole-target.md) | **146 / 265** | 113 / 203 | 30 / 55 | 3900 / 4400 | 46400 / 47900 | **7 / 25** |
+
+On one host a run is foretold within 0.87 to 1.47, and its state within 1.06. Three of five losses are foretold over 1.5 times too dear. But a killed process is missed at once, where `plan` counts 2 s, and
+the first run on a new Ceph is slow to launch. So `--loss` now freezes the machine.
+
+**The real cluster is outside the factor of 1.5.** Its ranks computed for 65 s and waited for 133, mostly for machines whose hosts took 20 to 50% of their time. Its loss came at 80% of the run, where `plan` assumes half.
+`plan` was asked on another, busy machine, and cannot see those hosts. We did not fit the waits to that one cloud, since they also decide the plan.
+
+## Stored rows, from whole runs
+
+The default stored the synapses of `family.py 773613 --plain` and took 8.0 s, where drawing took 5.9. The fits above time one block, and disagreed. So we timed whole runs of seeds 773603 to 773622 in each mode,
+once each, on 32 threads with AVX2. Storing all was quicker on 8 of the 20, by at most a quarter, and the old estimate favoured it on 17. **Even the better mode of each seed is only 1.08 times as fast as the default was,** in the geometric mean.
+
+| ns for a stored row's lookup, an event's reading, its buffer, and a visit | 773613, s | 773620, which should store, s | all 20, against the old prices |
+|---|--:|--:|--:|
+| 30, 0.55, 2, 0, the old ones | 8.0 | 6.6 | 1 |
+| 51, 1.1, 3, 0 | 8.1 | 6.8 | 1.02 |
+| 60, 1.4, 4, 150 | 5.4 | 7.4 | 1.04 |
+
+The last gave up too much on long rows, which are cheap to read. **We took 60, 0.16 for each byte, 3.5 and 150.** They were chosen on the same 20 seeds, by what `plan` would store of each, which is still half of 773613.
+Prices for the lookup and the bytes alone left over 90% of that seed stored. The drawn prices stay, and with them the measure of a machine's speed. The margin that had doubled a lookup's price on clusters is gone.
+
+**The balancer's tests are no steadier.** All pass with their own noise. With 24 seeds of it (`balancer_seeds.py`) they failed 9 times before, and fail 16 times now. Most miss their bounds by a few percent. But on four seeds the plan after a machine's return
+leaves one idle, and on three the chase of a jumping hot spot loses 13 to 27%. We guessed that a drawn piece's fixed cost was to blame, which follows the stored lookup and so had doubled. Halving it gave 20 failures, so that was not taken.

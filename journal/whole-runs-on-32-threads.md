@@ -93,7 +93,7 @@ Delivery has three quarters of their time, and did not gain. `git log -- journal
 Those are medians of three runs of 5 s, from launch to exit. Against e3e709c5, in one run each, it is 1.22 times as fast.
 So on these seeds e3e709c5 had gained only about 7%, where [1.5 times](cheap-drawing.md) was measured on others. We have not found why.
 
-The worst seed, 773613, stores its synapses and takes 8.6 s. With `--synapses drawn` it takes 6.1 s, so storing is priced too low where the rows are far from the cache.
+The worst seed, 773613, stores its synapses and takes 8.6 s. With `--synapses drawn` it takes 6.1 s, so storing is priced too low where the rows are far from the cache. It [has been priced again](fitting-the-prices.md#stored-rows-from-whole-runs).
 
 ## Left
 
