@@ -1,7 +1,8 @@
 # A cheaper generator and cheaper permutations for drawn synapses
 
 **Decision.** Synapses are drawn with `Key::mixed`, which has five multiplications, and permuted with `Shuffle`. Threefry only derives keys and
-draws what is drawn once. Tiles keep their greatest width of 8,192. The family of ordinary networks became 1.5 to 1.6 times as fast, and **the aim of twice is missed**.
+draws what is drawn once. Tiles keep their greatest width of 8,192. With all later tuning, the family of ordinary networks is [1.30 times as fast on fresh seeds](whole-runs-on-32-threads.md), so **the aim of twice is missed**.
+The 1.5 to 1.6 times below did not reproduce there, and we do not know why.
 
 **The problem.** [The roofline](roofline-of-static-synapses.md) found that drawing took up to half of a run: 13 rounds of Threefry for each synapse, three or
 more double rounds of a Feistel network under `fixed_indegree`, and both again under `pairwise_bernoulli`.
@@ -61,7 +62,7 @@ The old family's cores waited for the host 4% of the time, which flatters the fi
 **After those runs,** a fifth of the macaque's time turned out to go on following pointers from an input to its tiles and their tables, each a miss. An input now lists
 those cache lines and asks for them together. Run at once on one core, two slices of the macaque took 5 and 9% less, with their builds. Four other networks stayed within 2%.
 
-**Small ranks** pay nothing. These are ranks of halvard-full on 1,024 processes, in seconds a biological second, three runs each on a very busy machine:
+**Small ranks** paid nothing at this point, and were [measured again later](fewer-instructions-an-event.md). These are ranks of halvard-full on 1,024 processes, in seconds a biological second, three runs each on a very busy machine:
 
 | | before (ac3d0dae) | after |
 |---|--:|--:|

@@ -78,17 +78,19 @@ All of them together, against e3e709c5:
 **After those runs** the neurons' state is again fetched while their input is added up, but only above 100,000 neurons a thread, since smaller networks had lost by it. In the same series it took halvard-full
 from 19.1 to 17.5 s with one seed and from 18.1 to 19.3 with another, and the macaque from 21.3 to 19.3. The neurons' time fell each time, by 10 to 26%. Four slices on Zen 5 took 1 to 12% less.
 
-**Small ranks.** These are ranks of halvard-full on 1,024 processes, in processor seconds for a biological one with the build, on Zen 5 with AVX-512, three runs each. The others' spikes
-are evenly spaced at 7a0b10e0, and random now.
+**Small ranks.** A busy rank of halvard-full on 1,024 processes once seemed 6 to 12% slower than at 7a0b10e0 with `--synapses drawn`. But the two builds had heard different spikes.
+Here both run today's `one_rank.rs`, as in `one_rank examples/halvard-full.json 1829211 900 5000 1 drawn best`, at once on one core of Zen 5, three times.
+The times are of the whole process. Up to a third goes on making the others' spikes, which draws each ratio towards 1.
 
-| | 7a0b10e0 | now | ratio, run by run |
-|---|--:|--:|--:|
-| 9,000 quiet neurons | 1.01 to 1.04 | 0.78 to 1.00 | 0.77 to 0.96 |
-| the same with `--synapses drawn` | 0.91 to 1.11 | 0.74 to 0.96 | 0.82 to 0.86 |
-| 900 busy ones | 1.01 to 1.24 | 0.90 to 1.15 | 0.88 to 0.93 |
-| the same with `--synapses drawn` | 1.76 to 2.62 | 1.96 to 2.79 | **1.06 to 1.12** |
+| processor time over that of 7a0b10e0 | AVX-512, cdfb434c | with thin batches joined | AVX2, cdfb434c | joined |
+|---|--:|--:|--:|--:|
+| 9,000 quiet neurons | 0.93 to 0.95 | 0.93 to 0.94 | | |
+| 900 busy ones | 0.95 to 0.98 | 0.91 to 0.95 | 0.79 to 0.80 | 0.76 to 0.78 |
+| the same with `--synapses drawn` | 0.99 to 1.01 | 0.93 to 0.96 | 0.73 to 0.80 | 0.72 to 0.78 |
 
-The last row is probably the price of the single expansion and of the wider tiles. Such a rank drops nine synapses in ten, and the old queue of pairs did that while it drew them. With default options it stores them.
+In earlier series with AVX-512, cdfb434c's busy rank had 0.96 to 1.06, and a first version of the joining 0.92 to 1.01. No whole run on 1,024 processes was timed.
+Such a rank keeps a ninth of each batch, and so drew its weights about 60 at a time. It now joins those batches first. Four other networks changed by -3 to +2%.
+Dropping the second of a pair before it is appended was tried again, and gained 1%.
 
 ## What failed
 
@@ -103,12 +105,28 @@ The last row is probably the price of the single expansion and of the wider tile
 
 ## Lines
 
-| `wiring` and the engine's `delivery` | 7a0b10e0 | e3e709c5 | now |
-|---|--:|--:|--:|
-| all lines | 7,419 | 8,383 | 8,760 |
-| without the table of plastic synapses, editing in place, streams of values and `old.rs` | 7,151 | 7,707 | 7,839 |
+Files are counted whole, by their main job. So the last row of each group still has some lines for other features.
 
-So **they are longer than they were, by 18% and by 10%**. The queue of pairs and the two types of input are gone, and all that older numerics need is one table in `old.rs`.
+| | 7a0b10e0 | 3e06d352 |
+|---|--:|--:|
+| **`wiring` and the engine's `delivery`** | **7,419** | **8,707** |
+| the table of plastic synapses | 268 | 569 |
+| edits in place: `renewing.rs` and delivery's `listed.rs` | 0 | 223 |
+| older numerics, and streams of values | 0 | 129 |
+| unit tests | 45 | 65 |
+| the rest, which draws, stores and delivers static synapses | 7,106 | 7,721 |
+| **`neurons`, `cpu` and `layout`** | **5,725** | **7,860** |
+| edits and queries in place | 0 | 406 |
+| signals | 0 | 276 |
+| the two `saving.rs` | 120 | 270 |
+| unit tests | 198 | 335 |
+| `layout` | 995 | 1,149 |
+| the rest of `cpu`, which builds and schedules blocks | 1,668 | 2,221 |
+| the rest of `neurons`, with their kernels | 2,744 | 3,203 |
+
+So **the engine is longer than it was, also without its new features**: by 9% for static synapses, and by 17% for neurons. Deriving the defaults of working spaces took out about 80 lines.
+A reading of most kernels found no old one beside its successor, and no path for one benchmark. Much of the growth is for speed: prefetching, lists with their weights in their rows, and vector paths for out-degrees and varying drives.
+The queue of pairs and the two types of input are gone, and all that older numerics need is one table in `old.rs`.
 Two more deletions were tried, and undone. Without the list of an input's cache lines the macaque's delivery took 6 to 13% longer. Without the filter of sources that have no stored row, sparse networks took 3 to 7% longer.
 
 ## Next

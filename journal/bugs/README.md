@@ -366,6 +366,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 ## Tests that failed now and then
 
 - [A test of PyNN's COBA network rested on one chaotic seed](a-test-rested-on-one-chaotic-seed.md)
+- [A kept state met another kind of rule](a-kept-state-met-another-kind-of-rule.md)
 - [A test of the secret's renewal waited in vain](a-test-of-the-secret-waited-for-ever.md)
 - [A test of Ctrl-C sent its signal several times](a-test-sent-its-signal-twice.md)
 - [A test stopped the wrong rank when process ids wrapped round](a-test-stopped-the-wrong-rank.md)
