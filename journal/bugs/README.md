@@ -278,6 +278,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A refused heartbeat ended in a panic](a-refused-heartbeat-ended-in-a-panic.md)
 - [A machine with little memory halted the run](a-small-machine-halts-the-run.md)
 - [A stimulus after a quiet time stopped the commits](a-stimulus-after-a-quiet-time-stopped-the-commits.md)
+- [A stall brought on a second full save](a-stall-brought-on-a-second-save.md)
 - [An MPI job waited for ever for a thread that spun](an-mpi-job-outwaited-a-spinning-thread.md)
 - [An MPI job waited for ever for its main thread](an-mpi-job-outwaited-its-main-thread.md)
 - [An MPI job waited for ever for its ranks to meet](an-mpi-job-outwaited-its-start.md)
