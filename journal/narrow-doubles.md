@@ -12,6 +12,6 @@
 
 **The first version cost time on a local disk.** On 32 quiet cores, 2.6 GB took 1.63 to 1.77 s to commit, against 1.49 to 1.88 without narrowing (two networks, three runs each; the medians were 1.70 and 1.59).
 The encoding thread had become the limit. Two fifths of its time went on fresh pages for its output, and a third on a loop without AVX2. So a piece's sections now share a buffer from the pool, and the loop is compiled for each instruction set.
-That version was not timed on a quiet disk. On sixteen Ceph servers the target's 50 GB took 35 and 45 s, with no run without narrowing beside them.
+On a quiet disk that version [costs 2 to 6% of a save](measurements/three-versions.md). On sixteen Ceph servers the target's 50 GB took 35 and 45 s, with no run without narrowing beside them.
 
 **What failed.** A reader's limit counted stored bytes, so a machine with little memory exceeded it with equal weights. It now reads half as much at a time.

@@ -9,7 +9,9 @@ its figures from them by hand, and gave 104 to 111 s for a run that took 183 s o
 **Options.** Measuring while the docs are built would keep them fresh, but takes a quiet machine and a cluster. Templates that only the site fills in would leave the README and
 the pages in the repository without numbers. So the tables are written into the pages, between two comments.
 
-**The figures after the third design** were nearly all measured again, at 77a53db or later; each table names its commit. Since then only the way in which a run stops has changed.
+**The present figures** are explained in [Three versions, NEST and Brian 2](three-versions.md).
+
+**The figures after the third design** were nearly all measured again, at 77a53db or later.
 
 - **Compare them only within a table.** The README's earlier 0.29 s for the microcircuit came from an Intel Xeon. The same engine gave 0.35 to 0.66 s within an hour on one AMD machine, so the README now shows the range.
 - **One earlier round of three runs is left out,** since other work shared the machine. Ranvier's ranges in it were 0.38 to 0.44 s for the microcircuit, 0.40 to 0.64 for halvard-small, 0.37 to 0.56 for bursts
