@@ -78,6 +78,15 @@ fn a_region_reaches_across_the_wrap() {
     assert_eq!(positions.within(&region), Vec::from_iter((0..20_000).filter(is_inside)));
 }
 
+#[test]
+fn the_bounds_of_a_power_hold_the_one_that_an_undefined_operand_gives() {
+    for text in ["abs(log(-0.4))**(dx - dx)", "(1 + dx - dx)**log(-0.4)"] {
+        let formula = Formula::compile(text, &VARIABLES).unwrap();
+        let bounds = formula.bounds(&[Interval::ALL, Interval::new(0.0, 0.01), Interval::ALL]);
+        assert!(bounds.low <= 1.0 && 1.0 <= bounds.high, "{text}: {bounds:?}");
+    }
+}
+
 fn formula() -> impl Strategy<Value = String> {
     let leaf = prop_oneof![
         select(&["dx", "dy", "0", "1"][..]).prop_map(String::from),

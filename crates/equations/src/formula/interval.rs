@@ -132,6 +132,10 @@ pub(super) fn apply(instruction: &Instruction, [a, b, c]: [Interval; 3]) -> Inte
         Operation::Divide => a.corners(b, |a, b| a / b),
         Operation::Remainder => b.hull(Interval::point(0.0)),
         Operation::Power if a.low < 0.0 => Interval::ALL,
+        // These give 1 even if the other operand is NaN, which no corner need show.
+        Operation::Power if b.has_zero() || (a.low..=a.high).contains(&1.0) => {
+            a.corners(b, libm::pow).hull(Interval::point(1.0)).widened()
+        }
         Operation::Power => a.corners(b, libm::pow).widened(),
         Operation::Min => a.corners(b, f64::min),
         Operation::Max => a.corners(b, f64::max),
