@@ -83,6 +83,45 @@ Even so, a seed with few large areas would take about 285 s. Its ranks work for 
 
 The seeds were drawn before anything was run: 103597, 427529 and 695492.
 
+**The rehearsal** had a twentieth of seed 427529, as four machines on one host with a Ceph. A run with a kill and one that was killed whole and resumed on three gave equal spikes and weights.
+
+**The store** took 0.69 GB/s from `curl`, for 16 GB on fresh disks. The two last saves below ran at 0.9 and 1.3 GB/s. Three states in turn left the fullest servers under 2 GB of disk, so a full disk probably stopped the second try.
+
+These are Zen 5 machines and cdfb434c, with a line of log for each batch. Only seed 103597, with 20 areas, was run, since it showed a bug. **The target was missed.**
+
+| default options | launch to last commit, s | to the first step | steps | standstill | the last save |
+|---|--:|--:|--:|--:|--:|
+| no loss | 265 | 7 | 203 | | 55 |
+| a working machine destroyed at 168 s | 293 | 6 | 224 | 25 | 38 |
+| killed whole after a commit at 3 s (`--window 3000`), and resumed on 24 | 309 | 103 | 146 | | 60 |
+
+All three gave the spikes `17220fde…`. The digests of the weights onto each of the 20 areas agreed too, in the 32 bits that we compared.
+
+- Without a loss, the ranks computed for 65 s and waited for 133. A biological second took as long as the slowest machine's engine, and 3 to 8 s more. That machine's host took 20 to 50% of its time, mostly in spells of 20 to 40 s.
+  The time stolen before the launch foretold little of that.
+- The loss took 3 s to notice and build, 17 to replay 8.2 biological seconds, and 5 to join. Then [the stall brought on a second save](bugs/a-stall-brought-on-a-second-save.md), and the rest went at half speed.
+- The resume loaded for 90 s, [one part at a time](loading-by-blocks.md). The fix has not run on real machines.
+
+A machine failed by itself during the third launch, and we went on without noticing. So both runs of halvard-full waited a minute for it, and their planned loss came before their first step.
+On 30 machines their steps then took 166 s, and 201 s with 7a0b10e0. Three shorter runs gave nothing. It all took 358 core-hours, **of which 138 were idle,** since we held the machines between two tests.
+
 ## Once more, without the needless save
 
 **The question,** written first. What do the three seeds take once a stall no longer brings on a save? And what does halvard-full take with a loss, since the runs above had none? It takes the same 48 machines.
+
+These were other machines, some with older processors, and 3e06d352 with the fix of f29cd7f6. **They were about half as fast, for the old build too, and no run ended within the limit that we had set for it.**
+The limits kept the test within its 155 core-hours. They, and the order of all runs, were fixed beforehand. In each run of the target the destroyed machine was a working one.
+
+| | areas | the loss, at s | longest standstill, s | stopped at s | biological seconds by then |
+|---|--:|--:|--:|--:|--:|
+| seed 427529 | 9 | 180 | 26 | 360 | 7.6 |
+| seed 695492 | 6 | 140 | 11 or more | 400 | 4.8 |
+| seed 103597 | 20 | 195, the leader | 36, after 10 to find a leader | 320 | 5.2 |
+| halvard-full | 32 | 34 | under 5 | 210 | 6.8 |
+| halvard-full with 7a0b10e0 | 32 | 34 | 3 | 240 | 5.9 |
+
+Before its loss, seed 103597 took 50 s a biological second, where it had taken 20. The worst machine of a run lost 33 to 45% of all its time to its host, against 14 to 19% before. We did not measure the round trips.
+The prices of stored rows had changed too, and no run here separates that from the machines. Each run of the target recovered and made one commit. None gives a digest to compare.
+
+**The target of 240 s is not met.** With default options and a loss, the best runs took 286 and 293 s. Our mistake was to fix five runs without first timing a second on the new machines: two whole runs would have said more.
+The largest cost is still the wait for the slowest host. Fewer messages, fewer threads, spinning and machines that stand by have not removed it. Not tried: computing each slice on two machines, and taking the first batch that comes.
