@@ -16,7 +16,7 @@ Each repetition had its own `PROPTEST_RNG_SEED`, which gives a failure again, an
 
 ## The one failure
 
-In about 9,000 cases of edits in place, one ended with currents that differed in their last bits (`PROPTEST_RNG_SEED=32289767778746469`). Two changes between the same two steps had each made a population's sums coarser.
+In about 10,900 cases of edits in place, one ended with currents that differed in their last bits (`PROPTEST_RNG_SEED=32289767778746469`). Two changes between the same two steps had each made a population's sums coarser.
 A kept engine rounded the plastic input that was on its way twice, and the reference once. Ranks do as the reference does, since each launch loads the last commit.
 
 `Replay::read_with` does pass its state through another network and back. If that one has coarser sums, the replay's later answers may differ in their last bits. That was seen by reading, and was neither reproduced nor fixed.
@@ -30,4 +30,4 @@ In 11,434 networks the worst error was 27% of the old bound. That sample had 12%
 ## Memory
 
 `schedules_with_over_200_machines_keep_the_promises_and_finish` takes 2.8 GB on two threads, and used a thread for each core. That accounts for the 16 GB that were once seen. It now has three.
-No property test passed 1 GB.
+No property test passed 1.4 GB.
