@@ -59,7 +59,5 @@ So both aims for a turn are still missed, by less. All 30 trials took 46.5 s in 
 
 ## What is left
 
-- A fired spike that is still to come when `run` begins is an ordinary one in that launch's model. If nothing else has changed, no change is logged, so the store later forgets the spike
-  and the script does not, and is [refused](../docs/known-issues.md). The stage should keep its `Editor` across `run`, or the launch should log the change.
 - Only the Python package has a controller, and it is built without MPI. So a loop's ranks use TCP and shared memory.
 - The parts of inputs that a failed epoch leaves behind go only with a collection of the whole store.

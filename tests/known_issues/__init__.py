@@ -1,4 +1,4 @@
-"""The bugs that are still open, as expected failures. docs/known-issues.md describes them.
+"""The bugs that are still open, as expected failures. The README lists them.
 
 A test asserts the right behaviour with `require`, and its docstring says what happens instead, and why.
 A control is the same test without the trigger. Once a bug is fixed, its test moves beside the others of

@@ -1,0 +1,61 @@
+"""The README's known issues and the expected failures name each other."""
+
+import re
+from importlib import import_module
+from pathlib import Path
+
+from .lab import ROOT
+
+LINK = r'\[test\]\((\S+) "(\w+)"\)'
+# These Rust tests expect a panic because it is right.
+GUARDS = {
+    "a_missing_thousandth_is_noticed",
+    "a_spike_heard_too_late_is_never_ignored",
+    "an_engine_never_advances_without_its_state",
+}
+
+
+def entries() -> list[str]:
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    return [line for line in section.splitlines() if line.startswith("- ")]
+
+
+def is_expected_to_fail(test: object) -> bool:
+    marks = getattr(test, "pytestmark", [])
+    cases = [case for mark in marks if mark.name == "parametrize" for case in mark.args[1]]
+    of_cases = [mark for case in cases for mark in getattr(case, "marks", [])]
+    return any(mark.name == "xfail" for mark in [*marks, *of_cases])
+
+
+def expected_in_python() -> list[tuple[Path, str]]:
+    return [
+        (file, name)
+        for file in Path(__file__).parent.glob("test_*.py")
+        for name, test in vars(import_module(f".{file.stem}", __package__)).items()
+        if name.startswith("test_") and is_expected_to_fail(test)
+    ]
+
+
+def expected_in_rust() -> list[tuple[Path, str]]:
+    return [
+        (file, name)
+        for file in ROOT.glob("crates/**/*.rs")
+        for name in re.findall(r"#\[should_panic.*?\bfn (\w+)", file.read_text(), re.DOTALL)
+        if name not in GUARDS
+    ]
+
+
+def test_each_entry_links_to_its_tests_or_says_that_it_has_none() -> None:
+    ending = rf" \((no test|{LINK}(, {LINK})*)\)$"
+    assert [entry for entry in entries() if not re.search(ending, entry)] == []
+
+
+def test_each_expected_failure_has_one_entry_and_each_link_an_expected_failure() -> None:
+    linked = [(ROOT / file, name) for entry in entries() for file, name in re.findall(LINK, entry)]
+    assert sorted(linked) == sorted(expected_in_python() + expected_in_rust())
+
+
+def test_no_other_suite_expects_a_failure() -> None:
+    """PyNN's scenarios are its own, and two need features that Ranvier does not have."""
+    others = (file for file in ROOT.glob("tests/**/*.py") if file.parent != Path(__file__).parent)
+    assert [file for file in others if "xfail" in file.read_text()] == [ROOT / "tests/pynn/scenarios.py"]
