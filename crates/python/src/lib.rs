@@ -9,6 +9,7 @@ mod error;
 mod lists;
 mod log;
 mod model;
+mod portable;
 mod proxies;
 mod ranges;
 mod records;
@@ -45,6 +46,8 @@ mod native {
         check, check_launch, held_unit, ignored_keys, load, neuron_models, neuron_values, overridden,
         projections, recordables, scaled, suggest, synapse_models, synapses, text,
     };
+    #[pymodule_export]
+    use crate::portable::portable;
     #[pymodule_export]
     use crate::proxies::{bold, lfp};
     #[pymodule_export]
