@@ -90,14 +90,13 @@ def test_damaged_states_are_found_refused_and_repaired() -> None:
     np.testing.assert_array_equal(fork.weights().weight, run.weights().weight)
 
 
-def test_a_trimmed_run_gets_its_states_back() -> None:
+def test_a_retired_run_keeps_its_states() -> None:
     first = rv.run(model(), "run", 60, keep_state_every=25, **QUIET)
     cell, voltages = first.populations["E"][3:4], first.voltages(first.populations["E"][3:4], 30).values
     for seed in 2, 3, 4:
         latest = rv.run(model(), "run", 1, seed=seed, overwrite=True, **QUIET)
-    assert not state_files("run", 250)
-    rv.restore("run", latest.status()["retired"][-1]["run"])
     assert state_files("run", 250)
+    rv.restore("run", latest.status()["retired"][-1]["run"])
     np.testing.assert_array_equal(rv.open("run").replay(cell, start=30).values, voltages)
 
 

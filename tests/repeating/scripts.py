@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 CURRENT = "populations.E.params.I_e"
 SWEPT_CURRENTS = 1, 2
-# A store keeps its current run whole, and the latest two that it has retired.
-WHOLE_RUNS = 3
+# Most scripts put no more runs than this into one store, and none has more sweeps.
+FEW_RUNS = 3
 
 
 class Stretch(NamedTuple):
@@ -69,13 +69,12 @@ class Script:
 
     Attributes:
         runs: Those that each store has in the end, with the current one last.
-        may_trim: Whether a store may get more runs than it keeps whole, so that some are computed twice.
     """
 
     def __init__(self, seed: int) -> None:
         self._draw = draw = random.Random(seed)
         self._currents, self._names = count(3), count()
-        self.is_python, self.may_trim = draw.random() < 0.5, draw.random() < 0.25
+        self.is_python, self._is_crowded = draw.random() < 0.5, draw.random() < 0.25
         self.lines: list[Line] = []
         self.runs: dict[str, list[Run]] = defaultdict(list)
         self._sweeps = 0
@@ -106,7 +105,7 @@ class Script:
         )
 
     def _has_room(self, store: str) -> bool:
-        return self.may_trim or len(self.runs.get(store, [])) < WHOLE_RUNS
+        return self._is_crowded or len(self.runs.get(store, [])) < FEW_RUNS
 
     def _options(self, store: str, history: History, **more: object) -> dict[str, object]:
         last, overwrite = history.stretches[-1], store.startswith("shared") or self._draw.random() < 0.4
@@ -178,9 +177,8 @@ class Script:
     def _fork(self) -> Line:
         parent, run = self._any_run()
         store = self._store(other_than=parent)
-        # A fork that has been trimmed is a new one, and its parent may have several ends by then.
         past, named = self._parent(
-            parent, run, may_be_bare=not (self.may_trim and store.startswith("shared"))
+            parent, run, may_be_bare=not (self._is_crowded and store.startswith("shared"))
         )
         trial = self._draw.choice([None, 3])
         history = past.then(next(self._currents), trial or past.stretches[-1].trial, self._later(past.end))
@@ -188,7 +186,7 @@ class Script:
         return Line("run", self._begin(store, history, options).options, [history], [(parent, run.made_at)])
 
     def _sweep(self) -> Line | None:
-        if self._sweeps == WHOLE_RUNS:
+        if self._sweeps == FEW_RUNS:
             return None
         self._sweeps += 1
         folder = self._draw.choice(["shared-sweep", f"sweep{self._sweeps}"])

@@ -162,11 +162,10 @@ def test_a_script_that_is_killed_and_run_again_gives_the_undisturbed_results(
     seen = {it.name: it.read_bytes().splitlines()[1:] for it in (tmp_path / "seen").iterdir()}
     assert [name for name, rows in sorted(seen.items()) if rows != expected[name.partition("-")[2]]] == []
     assert {f"5-{name}" for name in expected} <= seen.keys()
-    if not script.may_trim:
-        assert set(tmp_path.rglob("*.part")) <= parts
-        assert "computes it again" not in said
+    assert set(tmp_path.rglob("*.part")) <= parts
+    assert "computes it again" not in said
     for store, runs in script.runs.items():
         found, wanted = runs_in(tmp_path / store), [oracle.spikes(it.history) for it in runs]
         is_kept = [it in found for it in wanted]
         assert (store, found[0] == wanted[-1], is_kept) == (store, True, [True] * len(runs))
-        assert script.may_trim or len(found) == len(runs), f"{store} has runs that were computed twice"
+        assert len(found) == len(runs), f"{store} has runs that were computed twice"

@@ -35,7 +35,8 @@ impl Store {
         }
         let is_whole = self.listed_records(run, 1).await? == records;
         self.confirm(run).await?;
-        if self.runs().await?.kept_of(run) == Some(Kept::Trimmed) {
+        let may_lack_parts = self.runs().await?.kept_of(run).is_some_and(|kept| kept != Kept::Whole);
+        if may_lack_parts && !self.of_run(run).verify().await?.damage.is_empty() {
             return Err(StoreError::RunTrimmed { location: self.to_string(), run });
         }
         Ok(is_whole)

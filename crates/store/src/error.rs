@@ -37,7 +37,7 @@ pub enum StoreError {
     RunRetired(String),
     /// The parts of a retired run have been deleted.
     #[error(
-        "this run is retired, and {location} has kept only its log; `ranvier restore {location} {run}` computes it again"
+        "this run is retired, and {location} lacks some of its results; `ranvier restore {location} {run}` computes them again"
     )]
     RunTrimmed {
         /// The directory or URL.

@@ -83,20 +83,6 @@ impl Store {
         outcome
     }
 
-    /// Whether all is sound from which the run's other parts can be computed again: its log, its lists, its inputs and the
-    /// state from which it was forked.
-    pub async fn has_sound_sources(&self) -> Result<bool> {
-        let history = self.existing_history().await?;
-        let mut damage = self.verify_lists(&history).await?;
-        if let Some(first) = history.first_state() {
-            damage.extend(self.verify_state(history.header(), first, PartContent::FirstState).await?);
-        }
-        for commit in history.commits() {
-            self.inputs_of(commit).await?;
-        }
-        Ok(damage.is_empty())
-    }
-
     async fn find_damage(&self) -> Result<Verification> {
         let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
         self.check_no_epoch_is_lost(&history).await?;

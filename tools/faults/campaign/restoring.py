@@ -1,4 +1,4 @@
-"""Five runs take turns in one store, so that the older ones are trimmed and have to be computed again.
+"""Five runs take turns in one store, and the older ones are trimmed as an earlier release did it.
 
 Each is retired while it lives and its machines are struck, and the commands that restore it are killed (M3).
 """
@@ -16,6 +16,7 @@ from .media import Disk
 from .oracle import read, run_calmly
 from .processes import now, ranvier, wait_for
 from .slow_client import SlowClient
+from .trimming import trim
 
 KEEP_EVERY_MS, WARM_MS = 130, 400
 
@@ -89,6 +90,7 @@ class Turns:
             elif fate == "killed":
                 launch.signal(SIGKILL)
         self._see_off()
+        trim(lab)
         self.living = [(history, launch) for launch in launches]
 
     def _is_whole(self, history: History) -> bool:
@@ -128,6 +130,7 @@ class Turns:
             lab.complain("M3", f"restore fails: {done.stderr[-300:]}")
         self._see_off()
         self._judge(history)
+        trim(lab)
 
     def _judge(self, history: History) -> None:
         lab, said = self.lab, json.loads(read("status --json", self.lab.store))

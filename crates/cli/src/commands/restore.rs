@@ -14,8 +14,9 @@ use crate::output::note;
 pub async fn restore(RestoreArgs { store, run }: RestoreArgs) -> Result<Exit> {
     let store = Store::open(&store)?;
     let run = run_to_restore(&store, run.as_deref()).await?;
-    if store.runs().await?.kept_of(run) == Some(Kept::Trimmed) && !io::stderr().is_terminal() {
-        note(format_args!("only the log of the run {run} was kept, so it is simulated again"));
+    if store.runs().await?.kept_of(run).is_some_and(|kept| kept != Kept::Whole) && !io::stderr().is_terminal()
+    {
+        note(format_args!("the store may lack results of the run {run}, which are then simulated again"));
     }
     let style = ProgressStyle::with_template("simulating again {wide_bar} {percent}%, {eta} left")?;
     let bar = ProgressBar::no_length().with_style(style);
@@ -32,7 +33,7 @@ pub async fn restore(RestoreArgs { store, run }: RestoreArgs) -> Result<Exit> {
     }
     match tidy(&store).await {
         Ok(remark) => remark.iter().for_each(|remark| note(format_args!("{remark}"))),
-        Err(error) => note(format_args!("warning: the older retired runs were not trimmed: {error}")),
+        Err(error) => note(format_args!("warning: garbage was left in the store: {error}")),
     }
     writeln!(io::stdout(), "{run}")?;
     Ok(Exit::Done)

@@ -74,7 +74,7 @@ fn describe_retired(run: &RetiredReport) -> String {
     let content = run.model.as_ref().zip(run.seed).zip(run.committed_ms);
     let facts =
         [
-            Some(format!("{}{}", ByteSize(run.bytes), if run.whole { "" } else { " (only its log)" })),
+            Some(format!("{}{}", ByteSize(run.bytes), if run.whole { "" } else { " (may lack results)" })),
             Some(content.map_or("damaged".into(), |((model, seed), ms)| {
                 format!("{ms} ms of {model} with seed {seed}")
             })),

@@ -43,3 +43,4 @@ mod short_term;
 mod standing_by;
 mod sweeps;
 mod trace;
+mod trimmed;

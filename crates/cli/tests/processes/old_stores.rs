@@ -7,21 +7,25 @@ use std::process::Command;
 use crate::lab::*;
 
 /// A lab that has the stores `parent` and `fork` of this format.
-fn lab_with(format: u32) -> Lab {
+pub fn lab_with(format: u32) -> Lab {
+    lab_with_copy_of(&format!("format-{format}"))
+}
+
+pub fn lab_with_copy_of(folder: &str) -> Lab {
     let (lab, stores) = (Lab::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/old_stores"));
-    let copy = Command::new("cp")
-        .arg("-r")
-        .arg(stores.join(format!("format-{format}/.")))
-        .arg(lab.path(""))
-        .status();
-    assert!(copy.unwrap().success());
+    copy_into(&stores.join(folder), &lab.path(""));
     lab
 }
 
-fn assert_reads_as_its_release_did(lab: &Lab, format: u32) {
+/// As when a backup is unpacked: files of the same name are replaced, and others stay.
+pub fn copy_into(source: &Path, target: &Path) {
+    assert!(Command::new("cp").arg("-rT").args([source, target]).status().unwrap().success());
+}
+
+pub fn assert_reads_as_its_release_did(lab: &Lab, format: u32) {
     let expected = fs::read_to_string(lab.path("expected.txt")).unwrap();
     let commands = Vec::from_iter(expected.split("$ ").filter_map(|it| it.split_once('\n')));
-    assert!(commands.len() >= 4);
+    assert!(commands.len() >= if format < 4 { 4 } else { 2 });
     for (line, output) in commands {
         assert_eq!(lab.stdout(line), output, "`{line}` of format {format}");
     }
@@ -45,7 +49,6 @@ fn an_old_store_opens_whole() {
     }
 }
 
-/// This release cannot compute it again, so it must not be trimmed however many runs follow.
 #[test]
 fn an_old_run_is_retired_whole_and_restored() {
     for format in 1..=3 {
@@ -56,10 +59,7 @@ fn an_old_run_is_retired_whole_and_restored() {
             }
             let status = lab.status(store);
             let retired = status["retired"].as_array().unwrap();
-            assert_eq!(
-                Vec::from_iter(retired.iter().map(|run| run["whole"] == true)),
-                [true, true, false, true]
-            );
+            assert_eq!(Vec::from_iter(retired.iter().map(|run| run["whole"] == true)), [true; 4]);
             lab.stdout(&format!("restore {store} {}", retired[3]["run"].as_str().unwrap()));
             lab.stdout(&format!("remove {store} --retired"));
             lab.stdout(&format!("verify {store}"));

@@ -1,4 +1,4 @@
-//! Retired runs: listing, trimming, restoring and freeing them.
+//! Retired runs: listing, restoring and freeing them.
 
 use std::fs;
 
@@ -50,50 +50,16 @@ fn status_lists_the_retired_runs_and_restore_brings_back_the_latest_or_the_one_t
 }
 
 #[test]
-fn an_older_run_keeps_only_its_log_from_which_it_is_restored_with_its_changes_and_without_its_parent() {
+fn a_retired_run_keeps_all_of_its_files_however_many_follow() {
     let lab = Lab::new();
-    lab.run("warm", 10.0, "");
-    lab.run("store", 30.0, "--from warm --window 5 --ranks 2");
-    let run =
-        lab.run("store", 50.0, "--from warm --change-at 30 --set projections.0.weight=20")["run_id"].clone();
-    let (spikes, whole_bytes) = (lab.stdout("spikes store"), bytes_of(&lab, &run));
-    lab.stdout("remove warm");
-    overwrite_with(&lab, 2..=4);
-    assert_eq!(retired(&lab, "whole"), [true, true, false]);
-    assert!(bytes_of(&lab, &run) < whole_bytes);
-    let name = run.as_str().unwrap();
-    assert!(!files(&lab.path("store/spikes")).iter().any(|file| file.contains(name)));
-
-    lab.stdout(&format!("restore store {name}"));
-    assert!(lab.stdout("spikes store") == spikes);
-    lab.stdout("verify store");
-    assert_eq!(retired(&lab, "whole"), [true, true, false]);
-}
-
-#[test]
-fn a_restore_that_is_killed_changes_nothing_and_is_given_again() {
-    let lab = Lab::new();
-    let first = lab.run("store", 20.0, "--window 5");
-    overwrite_with(&lab, 2..=4);
-    let (line, log) = (format!("restore store {}", first["run_id"].as_str().unwrap()), lab.path("store/log"));
-    let log = log.canonicalize().unwrap();
-    let killing =
-        format!("strace -fqq -o /dev/null -P {} -e trace=linkat -e inject=linkat:signal=KILL", log.display());
-    assert!(!lab.wrapped(&killing, &line).output().unwrap().status.success());
-    assert_eq!(lab.json("verify store")["seed"], 4);
-    lab.stdout(&line);
-    assert_eq!(results(&lab.json("verify store")), results(&first));
-}
-
-#[test]
-fn a_fork_whose_first_state_is_damaged_stays_whole() {
-    let lab = Lab::new();
-    lab.run("warm", 10.0, "");
-    lab.run("store", 20.0, "--from warm");
-    let first_state = files(&lab.path("store")).into_iter().find(|file| file.contains("fork-")).unwrap();
-    fs::write(lab.path("store").join(first_state), "?").unwrap();
+    lab.run("store", 20.0, "--window 5");
+    let before = files(&lab.path("store"));
     overwrite_with(&lab, 2..=5);
-    assert_eq!(retired(&lab, "whole"), [true, true, false, true]);
+    lab.stdout("restore store");
+    lab.stdout("verify store --repair");
+    assert_eq!(retired(&lab, "whole"), [true; 4]);
+    let after = files(&lab.path("store"));
+    assert!(before.iter().all(|file| after.contains(file)));
 }
 
 #[test]

@@ -20,7 +20,7 @@ use super::keep::missed_states;
 use crate::{Error, Replay, tidy};
 
 /// As [`ranvier_epoch::take_part`], with the work that the protocol leaves to its caller: computing a state again, and
-/// trimming the store's retired runs.
+/// telling what the store's retired runs take.
 pub(super) async fn take_part(
     store: &Store,
     experiment: &Experiment,

@@ -8,6 +8,9 @@ use ranvier_plan::{Memory, Plan};
 use super::{Need, Resources};
 use crate::host;
 
+/// Begins the refusal of a plan for which a machine is too small.
+pub const DOES_NOT_FIT: &str = "the model does not fit in memory";
+
 /// What the ranks of a network need, if all machines keep their synapses as this one does.
 pub struct RankMemory<'a> {
     pub resources: &'a Resources,
@@ -30,7 +33,7 @@ impl Memory for RankMemory<'_> {
                 let [least, available] = [least_bytes(&needs), machine.memory_bytes].map(ByteSize);
                 let fix = self.remedy(&needs);
                 return Err(format!(
-                    "the model does not fit in memory: it needs {least} on a machine that has {available}; {fix}"
+                    "{DOES_NOT_FIT}: it needs {least} on a machine that has {available}; {fix}"
                 ));
             }
         }

@@ -26,7 +26,7 @@ pub use self::handover::HandoverEstimate;
 pub use self::kept_spikes::kept_spike_bytes;
 pub use self::lead::lead_bytes;
 use self::lead::waiting_bytes;
-pub use self::memory::RankMemory;
+pub use self::memory::{DOES_NOT_FIT, RankMemory};
 pub use self::steps::end_step;
 use crate::{Error, host};
 

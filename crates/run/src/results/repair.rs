@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use ranvier_model::Step;
-use ranvier_store::{Commit, LOG_CHECKPOINT_INTERVAL, PartContent, Store, Verification};
+use ranvier_store::{Commit, History, LOG_CHECKPOINT_INTERVAL, PartContent, Store, Verification};
 
 use super::replay::Replay;
 use crate::Error;
@@ -18,7 +18,7 @@ use ranvier_request::ModelSource;
 pub async fn repair(
     store: &Store,
     verification: &Verification,
-    mut on_window: impl FnMut(Step),
+    on_window: impl FnMut(Step),
 ) -> Result<(), Error> {
     let Verification { history, damage, .. } = verification;
     let header = history.header();
@@ -43,10 +43,18 @@ pub async fn repair(
         let fix = "run again into a new store, with --from";
         return Err(Error::Refused(format!("the state that this run was started from is damaged; {fix}")));
     }
+    rewrite(store, history, &damage.iter().map(|damage| damage.end).collect(), on_window).await
+}
+
+/// Computes the windows with these `ends` again, and gives them new parts.
+pub(super) async fn rewrite(
+    store: &Store,
+    history: &History,
+    ends: &BTreeSet<Step>,
+    mut on_window: impl FnMut(Step),
+) -> Result<(), Error> {
     let (mut latest, mut earlier) = (history.clone(), None::<Replay>);
-    let damaged = BTreeSet::from_iter(damage.iter().map(|damage| damage.end));
-    for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| damaged.contains(&it.end()))
-    {
+    for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| ends.contains(&it.end())) {
         // A damaged state is at the end of a damaged window, so the earlier replay has passed it.
         let start = store.nearest_state(history, window.start).await?;
         let mut replay = match earlier.take().filter(|replay| replay.step() >= start) {

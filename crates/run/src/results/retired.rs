@@ -1,18 +1,17 @@
-//! The runs that others have replaced in a store: listing them, trimming the older ones, and bringing one back.
+//! The runs that others have replaced in a store: listing them, and bringing one back.
 
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
-use ranvier_epoch::Timing;
 use ranvier_model::Step;
-use ranvier_store::{Kept, LogSummary, RetiredRun, RunId, Store, StoreError};
+use ranvier_store::{
+    Commit, Kept, LogSummary, PartContent, RetiredRun, RunId, Store, StoreError, Verification,
+};
 use serde::Serialize;
 
-use super::repair::repair;
-use crate::{Error, host};
+use super::repair::{repair, rewrite};
+use crate::Error;
+use crate::resources::DOES_NOT_FIT;
 use ranvier_request::other_numerics;
-
-/// So many of the latest retired runs stay whole.
-const KEPT_WHOLE: usize = 2;
 
 const RUNS_AT_ONCE: usize = 16;
 
@@ -23,7 +22,7 @@ pub struct RetiredReport {
     pub run: String,
     /// What it takes in the store.
     pub bytes: u64,
-    /// False if `restore` has to compute its results again.
+    /// False if `restore` has to check its results, and may have to compute them again.
     pub whole: bool,
     /// Its model's name. This and the next two are `None` if its log cannot be read.
     pub model: Option<String>,
@@ -58,7 +57,7 @@ pub async fn retired_runs(store: &Store) -> Result<Vec<RetiredReport>, StoreErro
         Ok(RetiredReport {
             run: id.to_string(),
             bytes: bytes.get(&id).copied().unwrap_or_default(),
-            whole: kept != Kept::Trimmed,
+            whole: kept == Kept::Whole,
             model: header.map(|header| header.model["name"].as_str().unwrap_or("model").to_owned()),
             seed: header.map(|header| header.seed),
             committed_ms: log.as_ref().map(|log| log.header().time_grid().ms(log.committed())),
@@ -71,16 +70,9 @@ pub async fn retired_runs(store: &Store) -> Result<Vec<RetiredReport>, StoreErro
     stream::iter(retired).map(describe).buffered(RUNS_AT_ONCE).try_collect().await
 }
 
-/// Trims the retired runs but for the latest, and deletes garbage. If any runs are retired, it gives a sentence for the user
+/// Deletes what launches have left that never began their runs. If any runs are retired, it gives a sentence for the user
 /// that says what they take.
 pub async fn tidy(store: &Store) -> Result<Option<String>, Error> {
-    let mut older = Vec::new();
-    for run in store.runs().await?.retired.into_iter().skip(KEPT_WHOLE) {
-        if run.kept != Kept::Trimmed && can_be_computed_again(store, run.id).await.unwrap_or(false) {
-            older.push(run.id);
-        }
-    }
-    store.trim(&older, KEPT_WHOLE).await?;
     store.collect_runs().await?;
     let retired = store.runs().await?.retired;
     if retired.is_empty() {
@@ -93,15 +85,6 @@ pub async fn tidy(store: &Store) -> Result<Option<String>, Error> {
         count => format!("{count} retired runs take"),
     };
     Ok(Some(format!("{runs} {size}, which `ranvier remove {store} --retired` frees")))
-}
-
-/// Whether [`restore`] could give this run its parts again, with this release and on this machine.
-async fn can_be_computed_again(store: &Store, run: RunId) -> Result<bool, StoreError> {
-    let store = store.of_run(run);
-    let log = store.existing_summary().await?;
-    let timing = log.last_commit().map(Timing::of).unwrap_or_default();
-    let fits = timing.peak_rss_bytes.saturating_mul(timing.update_us.len() as u64) <= host::memory_bytes();
-    Ok(fits && other_numerics(log.header()).is_none() && store.has_sound_sources().await?)
 }
 
 /// The run in `store` whose identity begins with `name`, or else the latest retired one.
@@ -125,30 +108,56 @@ pub async fn run_to_restore(store: &Store, name: Option<&str>) -> Result<RunId, 
 pub async fn restore(
     store: &Store,
     run: RunId,
-    mut on_window: impl FnMut(Step, Step),
+    on_window: impl FnMut(Step, Step),
 ) -> Result<Option<RunId>, Error> {
-    let (runs, its_own) = (store.runs().await?, store.of_run(run));
-    let is_computable = async || Ok::<_, Error>(other_numerics(its_own.existing_summary().await?.header()));
-    match runs.kept_of(run) {
-        None | Some(Kept::Whole) => {}
-        Some(kept) => match is_computable().await? {
-            Some(difference) if kept == Kept::Trimmed => {
-                return Err(Error::Refused(format!(
-                    "only the log of that run was kept, and {difference}; restore it with the release that made it"
-                )));
-            }
-            Some(_) => {}
-            None => {
-                store.reopen(run).await?;
-                let verification = its_own.verify().await?;
-                let last = verification.history.committed();
-                repair(&its_own, &verification, |end| on_window(end, last)).await?;
-            }
-        },
+    if store.runs().await?.kept_of(run).is_some_and(|kept| kept != Kept::Whole) {
+        make_whole(&store.of_run(run), run, on_window).await?;
     }
     let replaced = store.runs().await?.current;
     if store.restore(run, replaced).await? != Some(run) {
         return Err(Error::Refused(format!("another run has begun in {store} meanwhile; restore again")));
     }
     Ok(replaced.filter(|&it| it != run))
+}
+
+/// Gives a retired run all of its parts.
+async fn make_whole(store: &Store, run: RunId, mut on_window: impl FnMut(Step, Step)) -> Result<(), Error> {
+    let was_trimmed = store.reopen(run).await?;
+    let verification = store.verify().await?;
+    let (is_sound, last) = (verification.damage.is_empty(), verification.history.committed());
+    let on_window = |end| on_window(end, last);
+    let outcome = match (other_numerics(verification.history.header()), was_trimmed) {
+        (Some(_), false) => Ok(()),
+        (Some(difference), true) => Err(Error::Refused(format!(
+            "only the log of that run was kept, and {difference}; restore it with the release that made it"
+        ))),
+        (None, false) => repair(store, &verification, on_window).await,
+        (None, true) => rewrite_all(store, verification, on_window).await,
+    };
+    match outcome {
+        // A mirror that deletes nothing still has the parts of a trimmed run.
+        Err(Error::Refused(_) | Error::Store(StoreError::Refused(_))) if is_sound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// No part of a trimmed run is relied on, since a paused launch may still delete it.
+async fn rewrite_all(
+    store: &Store,
+    mut verification: Verification,
+    on_window: impl FnMut(Step),
+) -> Result<(), Error> {
+    verification.damage.retain(|it| !it.content.is_computed() || it.content == PartContent::FirstState);
+    repair(store, &verification, drop).await?;
+    let history = &verification.history;
+    match rewrite(store, history, &history.commits().iter().map(Commit::end).collect(), on_window).await {
+        // The advice for a launch, such as to use more machines, does not apply.
+        Err(Error::Refused(why)) if why.starts_with(DOES_NOT_FIT) => Err(Error::Refused(format!(
+            "only the log of that run was kept, and {}. Give this command on a machine with that much memory, or give the \
+             run's own command again, which `ranvier status --json` shows",
+            why.split_once("; ").map_or(&*why, |(lack, _)| lack)
+        ))),
+        outcome => outcome,
+    }?;
+    Ok(store.collect(&store.existing_history().await?).await.map(drop)?)
 }

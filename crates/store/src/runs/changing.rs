@@ -1,4 +1,4 @@
-//! Appending to the run log: beginning, restoring and trimming runs.
+//! Appending to the run log: beginning, retiring and restoring runs.
 
 use super::{Kept, RetiredRun, Runs};
 use crate::layout::header_key;
@@ -80,25 +80,17 @@ impl Store {
         self.change_runs(retire).await.map(drop)
     }
 
-    /// Declares the parts of these runs to be garbage, unless they are current or among the `latest` retired ones. The caller
-    /// must be able to compute them again. [`Store::collect_runs`] deletes them.
-    pub async fn trim(&self, chosen: &[RunId], latest: usize) -> Result<()> {
-        let trim = |runs: &mut Runs| {
-            let older = runs.retired.iter_mut().skip(latest);
-            older.filter(|run| chosen.contains(&run.id)).for_each(|run| run.kept = Kept::Trimmed);
-            Ok(())
-        };
-        self.change_runs(trim).await.map(drop)
-    }
-
-    /// Lets a trimmed run have parts again.
-    pub async fn reopen(&self, run: RunId) -> Result<()> {
+    /// Lets a trimmed run have parts again, and tells whether it has been trimmed since it was last whole. Whoever trimmed it
+    /// may then still be deleting the parts that it has now.
+    pub async fn reopen(&self, run: RunId) -> Result<bool> {
         let reopen = |runs: &mut Runs| {
             let trimmed = runs.retired.iter_mut().filter(|it| it.id == run && !it.is_whole());
             trimmed.for_each(|it| it.kept = Kept::Unchecked);
             Ok(())
         };
-        self.change_runs(reopen).await.map(drop)
+        let earlier = self.earlier_runs(self.change_runs(reopen).await?.tip).await?;
+        let mut fates = earlier.iter().rev().map(|runs| runs.kept_of(run));
+        Ok(fates.find(|&kept| kept != Some(Kept::Unchecked)) == Some(Some(Kept::Trimmed)))
     }
 
     /// Appends records until `change` finds nothing left to change. So it does not matter who has won a number, or

@@ -98,18 +98,27 @@ impl Store {
 
     /// Fails if the run log has gone two ways from a backup, and a mirror has the one's end after the other's.
     pub(super) async fn check_run_log_is_one(&self, tip: Tip) -> Result<()> {
-        let mut before: Option<Tip> = None;
-        for numbers in Vec::from_iter(2..=tip.number).chunks(CALLS_IN_FLIGHT) {
-            let entries = try_join_all(numbers.iter().map(|&number| self.run_log_entry(tip, number))).await?;
-            for Entry { number, follows, runs, .. } in entries.into_iter().flatten() {
-                if before.replace(runs.tip).is_some_and(|it| it.number + 1 == number && it.crc32 != follows) {
-                    let why =
-                        "does not follow the record before it, as when one store is copied over another";
-                    return Err(self.damaged_run_log(tip.key(number), why));
-                }
-            }
+        let entries = self.run_log_entries(tip).await?;
+        let is_break =
+            |it: &&[Entry]| it[0].number + 1 == it[1].number && it[0].runs.tip.crc32 != it[1].follows;
+        let Some(pair) = entries.windows(2).find(is_break) else { return Ok(()) };
+        let why = "does not follow the record before it, as when one store is copied over another";
+        Err(self.damaged_run_log(tip.key(pair[1].number), why))
+    }
+
+    /// What each record through the `tip` says, in order.
+    pub(super) async fn earlier_runs(&self, tip: Tip) -> Result<Vec<Runs>> {
+        Ok(self.run_log_entries(tip).await?.into_iter().map(|entry| entry.runs).collect())
+    }
+
+    /// Those that are lost are left out.
+    async fn run_log_entries(&self, tip: Tip) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        for numbers in Vec::from_iter(1..=tip.number).chunks(CALLS_IN_FLIGHT) {
+            let found = try_join_all(numbers.iter().map(|&number| self.run_log_entry(tip, number))).await?;
+            entries.extend(found.into_iter().flatten());
         }
-        Ok(())
+        Ok(entries)
     }
 
     /// The keys of the records of this run log and of earlier ones.

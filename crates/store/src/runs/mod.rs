@@ -54,7 +54,7 @@ pub struct RetiredRun {
 pub enum Kept {
     /// All that it had committed.
     Whole,
-    /// Its log, its lists, its inputs and the state from which it was forked. Its other parts are garbage.
+    /// Its log, its lists, its inputs and the state from which it was forked. Only an earlier release has trimmed runs.
     Trimmed,
     /// Its parts are no garbage, but some may be missing: it is being computed again, or no record has named it before.
     Unchecked,
@@ -165,7 +165,9 @@ impl Store {
 
     /// An object that is missing is no damage, and a write that fails no outage, if the run is gone or trimmed.
     pub(crate) async fn unless_gone(&self, run: RunId, error: StoreError) -> StoreError {
-        let is_trimmed = async || self.runs().await.is_ok_and(|it| it.kept_of(run) == Some(Kept::Trimmed));
+        let is_trimmed = async || {
+            self.runs().await.is_ok_and(|it| it.kept_of(run).is_some_and(|kept| kept != Kept::Whole))
+        };
         match self.confirm(run).await {
             Ok(()) if matches!(error, StoreError::DamagedPart { .. }) && is_trimmed().await => {
                 StoreError::RunTrimmed { location: self.to_string(), run }

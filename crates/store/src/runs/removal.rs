@@ -1,15 +1,14 @@
-//! Deleting runs, and the parts of trimmed ones.
+//! Deleting runs.
 //!
-//! A record of the run log first says that they are garbage, so a deletion that ends halfway leaves nothing else. The
-//! objects are listed before the run log is read, so none is deleted that a run has got since it was reopened.
+//! A record of the run log first says that they are garbage, so a deletion that ends halfway leaves nothing else.
 
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::Runs;
 use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
-use super::{Kept, Runs};
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{HEADERS, INPUTS, LISTS, PROBES, RUN_LOG, header_key, owner_of};
+use crate::layout::{HEADERS, LISTS, PROBES, RUN_LOG, header_key, owner_of};
 use crate::{Author, Result, RunId, Store, StoreError, old};
 
 impl Store {
@@ -64,7 +63,7 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes what deleted and trimmed runs have left, and what launches have copied for runs that never began. A launch
+    /// Deletes what deleted runs have left, and what launches have copied for runs that never began. A launch
     /// that was only slow finds its identity spent, and takes another. Gives the number of objects.
     pub async fn collect_runs(&self) -> Result<usize> {
         let objects = self.objects_by_run().await?;
@@ -132,13 +131,9 @@ impl Store {
 
     /// Deletes those of the `objects` that are garbage by these `runs`.
     async fn sweep(&self, objects: Objects, runs: &Runs) -> Result<usize> {
-        let mut garbage = Vec::new();
-        for (run, mut keys) in objects {
-            let is_trimmed = runs.kept_of(run) == Some(Kept::Trimmed);
-            keys.retain(|key| runs.deleted.contains(&run) || is_trimmed && is_computed(key));
-            garbage.append(&mut keys);
-        }
-        let (last, first): (Vec<_>, _) = garbage.into_iter().partition(|key| old::shows_its_run(key));
+        let garbage =
+            objects.into_iter().filter(|(run, _)| runs.deleted.contains(run)).flat_map(|(_, keys)| keys);
+        let (last, first): (Vec<_>, _) = garbage.partition(|key| old::shows_its_run(key));
         Ok(self.delete_all(first).await? + self.delete_all(last).await?)
     }
 
@@ -161,9 +156,4 @@ fn author_of(key: &str) -> Option<Author> {
 fn comes_before_its_run(key: &str) -> bool {
     [LISTS, HEADERS, PROBES].iter().any(|folder| key.starts_with(folder))
         || matches!(author_of(key), Some(Author::Fork(_)))
-}
-
-/// Whether the object is a part that follows from its run's log, lists, inputs and first state.
-fn is_computed(key: &str) -> bool {
-    !key.starts_with(INPUTS) && matches!(author_of(key), Some(Author::Epoch(_) | Author::Repair(_)))
 }

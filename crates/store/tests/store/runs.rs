@@ -1,4 +1,4 @@
-//! Several runs in one store: retiring, restoring, trimming and deleting them, and copies of one store over another.
+//! Several runs in one store: retiring, restoring and deleting them, and copies of one store over another.
 
 use std::collections::BTreeMap;
 
@@ -81,31 +81,6 @@ async fn a_launch_and_a_follower_end_when_their_run_is_retired_and_a_reader_does
     assert_eq!(follower.to_end().await.err(), retired);
     assert_eq!(reader.to_end().await, Ok(old.recorded(2 * WINDOW)));
     assert_eq!(store.of_run(old.id).verify().await.unwrap().damage, []);
-}
-
-#[tokio::test]
-async fn a_trimmed_run_keeps_its_log_and_is_restored_only_once_it_is_reopened() {
-    let (place, oldest) = (directory(), script(1));
-    let store = with_runs(&place, 4).await;
-    let (before, current) = (store.bytes_by_run().await.unwrap(), Some(RunId::new(4)));
-    store.trim(&ids([1, 2, 3, 4]), 2).await.unwrap();
-    store.collect_runs().await.unwrap();
-    let after = store.bytes_by_run().await.unwrap();
-    assert_eq!(ids([1, 2, 3, 4]).map(|run| after[&run] < before[&run]), [true, false, false, false]);
-
-    let (its_own, trimmed) =
-        (store.of_run(oldest.id), StoreError::RunTrimmed { location: store.to_string(), run: oldest.id });
-    assert_eq!(spikes(&its_own).await, Err(trimmed.clone()));
-    assert_eq!(store.restore(oldest.id, current).await, Err(trimmed));
-
-    store.reopen(oldest.id).await.unwrap();
-    let mut history = its_own.existing_history().await.unwrap();
-    for end in [WINDOW, 2 * WINDOW] {
-        its_own.repair(&mut history, end, oldest.ranks(end, 1)).await.unwrap();
-        store.collect_runs().await.unwrap();
-    }
-    assert_eq!(store.restore(oldest.id, current).await, Ok(Some(oldest.id)));
-    assert_eq!(store.verify().await.unwrap().damage, []);
 }
 
 #[tokio::test]
