@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_store::KeepSchedule;
+use ranvier_store::{KeepSchedule, RankOutput};
 use tokio::time::Instant;
 
 use super::speedometer::Speedometer;
@@ -94,6 +94,19 @@ impl WindowTracker {
     /// stop here for a moment.
     pub fn carried(&self) -> Step {
         self.carried
+    }
+
+    /// What is to be saved of a rank's next `output`: all of it with the controller's inputs, or no event at all if the log
+    /// [carries](Self::carried) those steps. All output passes through here, whatever made the rank give it.
+    pub fn to_save(&mut self, mut output: RankOutput) -> RankOutput {
+        if let Some(queue) = &mut self.instructions {
+            output.inputs = queue.take_inputs(output.step);
+        }
+        if output.step > self.carried {
+            return output;
+        }
+        let RankOutput { step, states, in_flight, .. } = output;
+        RankOutput { step, states, in_flight, ..RankOutput::default() }
     }
 
     /// Says once that a rank which has taken `step` has to hand over its output so far, since a handover follows.

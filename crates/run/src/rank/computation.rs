@@ -149,10 +149,9 @@ impl Computation {
 
     /// Hands over the spikes and samples so far if they fill a piece, or drops them if the log has them.
     pub fn stream(&mut self, context: &RankContext) {
-        let step = self.engine.step();
-        if step <= self.windows.carried() {
-            self.recorder.take_events(&mut *self.engine);
-            self.windows.instructions.iter_mut().for_each(|queue| _ = queue.take_inputs(step));
+        if self.engine.step() <= self.windows.carried() {
+            // No output may reach across the last carried step, since a signal's sums could not be divided there.
+            self.windows.to_save(self.recorder.take_events(&mut *self.engine));
             self.stopwatch.skip_events(self.tally());
         } else if let Some(output) = self.recorder.take_if_full(&mut *self.engine) {
             self.hand_over(context, output, None);
@@ -240,10 +239,8 @@ impl Computation {
         context.outbox.push(Unencoded { phase_times, ..self.unencoded(context, output) });
     }
 
-    fn unencoded(&mut self, context: &RankContext, mut output: RankOutput) -> Unencoded {
-        if let Some(queue) = &mut self.windows.instructions {
-            output.inputs = queue.take_inputs(output.step);
-        }
+    fn unencoded(&mut self, context: &RankContext, output: RankOutput) -> Unencoded {
+        let output = self.windows.to_save(output);
         let Self { epoch, rank, .. } = *self;
         Unencoded {
             network: context.setup.network.clone(),

@@ -17,6 +17,8 @@ mod stand_in;
 mod steered;
 mod stepper;
 mod stopwatch;
+#[cfg(test)]
+mod tests;
 mod watchdog;
 
 use std::sync::{Arc, Mutex, mpsc};
