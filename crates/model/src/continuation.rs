@@ -6,7 +6,8 @@ use serde_json::Value as Json;
 
 use crate::compare::{Aspect, differences};
 use crate::error::{ModelError, Result};
-use crate::{Dynamics, Edit, Model, Network, Step, moved_input};
+use crate::node::Node;
+use crate::{Dynamics, Edit, Model, Network, Step, Value, check, moved_input};
 
 /// Where a model goes on from another's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +34,7 @@ impl Model {
             let fix = match (aspect, continuation) {
                 (Aspect::Circuit, _) => "leave that as it was, or start from time 0",
                 (Aspect::Initial, Continuation::Change) => {
-                    "to set a variable now, add to the population's assignments"
+                    "to set a variable now, add to the assignments of its population or projection"
                 }
                 (Aspect::InitialWeight, _) => {
                     "leave it, since these synapses go on with the weights that they have learnt; to give them others, \
@@ -73,11 +74,9 @@ impl Model {
         for (number, theirs) in earlier.tree["projections"].as_array().into_iter().flatten().enumerate() {
             let entries = theirs["assignments"].as_array().into_iter().flatten().filter(is_set);
             let ours = &self.tree["projections"][number];
-            let [digest, weight] =
-                ["/rule/list/digest", "/weight"].map(|key| [ours, theirs].map(|it| it.pointer(key)));
+            let are_alike = self.listed_weights(number) == earlier.listed_weights(number);
             let learns = theirs["synapse_model"].as_str().is_some_and(crate::schema::learns);
-            if learns || digest[0] != digest[1] || weight[0] != weight[1] || entries.clone().next().is_none()
-            {
+            if learns || !are_alike || entries.clone().next().is_none() {
                 continue;
             }
             let time_ms = earlier.check_populations()?.time_ms(step);
@@ -91,6 +90,15 @@ impl Model {
                 before.into_iter().chain(past).chain(later).cloned().collect();
         }
         Ok(self)
+    }
+
+    /// All that decides the first weights of the list with this `number`, however it is spelt.
+    fn listed_weights(&self, number: usize) -> Option<(Json, Option<Value>)> {
+        let projection = Node::root(&self.tree).find(&format!("/projections/{number}"))?;
+        Some((
+            projection.json.pointer("/rule/list/digest")?.clone(),
+            projection.optional("weight", check::value).ok()?,
+        ))
     }
 
     /// How its initial values differ from those of `earlier`. That has no effect on a fork.

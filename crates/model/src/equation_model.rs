@@ -1,11 +1,12 @@
 //! Neurons that follow equations, from the library or from the model itself.
 
 use ranvier_equations::{
-    Compiled, Definition, DefinitionError, Dimension, Parameter, SampledFunction, Usage,
+    Compiled, Definition, DefinitionError, Dimension, OF_TARGET, Parameter, SampledFunction,
+    SynapseDefinition, Usage,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Current, Drive, NeuronValue};
+use crate::{Current, Drive, NeuronValue, SynapseEquations};
 
 /// One population's neuron model, with its parameters and its input from outside the network.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,18 +82,49 @@ impl EquationModel {
             refractory,
             ..
         } = &self.definition;
-        let mut others = [tolerance, slope_tolerance, update, threshold, reset, refractory]
+        let others = [tolerance, slope_tolerance, update, threshold, reset, refractory]
             .into_iter()
             .chain(receptors.iter().map(|(_, text)| text));
-        mentions(&self.definition.initial, parameter)
-            && !mentions(&without_declarations(equations), parameter)
-            && !others.any(|text| mentions(text, parameter))
+        only_initializes(parameter, &self.definition.initial, equations, others)
     }
 
     /// Whether its receptors ask nothing of a plain weight but that it lies within its bounds.
     pub(crate) fn takes_any_plain_weights(&self) -> bool {
         self.compiled.per_spike_receptors.is_empty() && !self.weights_need_unit.contains(&true)
     }
+}
+
+impl SynapseEquations {
+    /// As [`EquationModel::only_initializes`]. A parameter of the target is that population's to judge.
+    pub(crate) fn only_initializes(&self, parameter: &str) -> bool {
+        let SynapseDefinition {
+            equations,
+            on_pre,
+            on_post,
+            on_modulator,
+            post_update,
+            post_event,
+            post_delays,
+            initial,
+            bounds: [min, max],
+            is_lazy: _,
+            requires: _,
+        } = &self.definition;
+        let others = [on_pre, on_post, on_modulator, post_update, post_event, post_delays, min, max];
+        self.params_of_target.iter().all(|name| parameter.strip_suffix(OF_TARGET) != Some(name))
+            && only_initializes(parameter, initial, equations, others.into_iter())
+    }
+}
+
+fn only_initializes<'a>(
+    parameter: &str,
+    initial: &str,
+    equations: &str,
+    mut others: impl Iterator<Item = &'a String>,
+) -> bool {
+    mentions(initial, parameter)
+        && !mentions(&without_declarations(equations), parameter)
+        && !others.any(|text| mentions(text, parameter))
 }
 
 /// The `equations` but for comments, and for statements that only give a name its unit, as `tau : ms (constant)` does.
@@ -110,7 +142,7 @@ fn without_declarations(equations: &str) -> String {
     kept
 }
 
-/// Whether a text of a neuron model has this parameter, or the list of which it is an item, other than in a comment.
+/// Whether a text of a model has this parameter, or the list of which it is an item, other than in a comment.
 fn mentions(text: &str, parameter: &str) -> bool {
     let name = parameter.split('.').next().unwrap_or(parameter);
     let code = text.lines().filter_map(|line| line.split('#').next());

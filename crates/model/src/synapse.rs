@@ -74,6 +74,8 @@ pub struct SynapseEquations {
     pub compiled: CompiledSynapse,
     /// The items of its parameters in the order of their names, and then those of the target that it reads.
     pub params: Vec<(String, Value)>,
+    /// What the target calls those of them that are its own.
+    pub(crate) params_of_target: Vec<String>,
     /// The parameters that are functions of time.
     pub functions: Vec<SampledFunction>,
     /// What the weights that it passes on measure, where the equations tell.

@@ -4,7 +4,7 @@ use ranvier_model::{Continuation, Digest, Edit, GivenSpike, Network, Relisted, S
 use ranvier_store::{LogSummary, Store};
 use ranvier_wiring::{synapse_digest, synapses};
 
-use crate::experiment::stored_model;
+use crate::experiment::{Inherited, stored_model};
 use crate::{Error, Experiment};
 
 impl Experiment {
@@ -16,6 +16,11 @@ impl Experiment {
         step: Step,
         continuation: Continuation,
     ) -> Result<Option<String>, Error> {
+        if self.inherited != Inherited::Needless
+            && self.inherited != Inherited::From(step, store.fingerprint(log, step).await?)
+        {
+            return Ok(Some("that run has changed since this launch first read it; launch again".into()));
+        }
         let change = store.model_in_force(log, step).await?;
         let compared = stored_model(log.header(), change.as_ref()).and_then(|earlier| {
             let relisted = self.model.may_continue(&earlier, continuation)?;

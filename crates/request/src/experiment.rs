@@ -34,6 +34,19 @@ pub struct Experiment {
     pub overwrite: bool,
     /// A run that counts as another, whatever its log says.
     pub unwanted: Option<RunId>,
+    /// The model is good only for going on from there.
+    pub inherited: Inherited,
+}
+
+/// Whose inputs a model has been given, of those that belong to a run and its forks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Inherited {
+    /// It can go on from any run as it is.
+    Needless,
+    /// There was no run to go on from.
+    Nothing,
+    /// Those of a run that has this [fingerprint](Store::fingerprint) through this step.
+    From(Step, Digest),
 }
 
 impl Experiment {
@@ -52,6 +65,7 @@ impl Experiment {
             may_be_empty: false,
             overwrite: false,
             unwanted: None,
+            inherited: Inherited::Needless,
         }
     }
 

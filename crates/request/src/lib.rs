@@ -19,7 +19,7 @@ mod source;
 pub use choice::{Choice, Recomputation, Resumption};
 pub use copy::{name_of_copy, read_copy, read_plain_file};
 pub use error::Error;
-pub use experiment::Experiment;
+pub use experiment::{Experiment, Inherited};
 pub use name::{RunName, is_same_place};
 pub use parent::{KeptState, Parent};
 pub use request::{Caller, ResolvedRequest, RunRequest};

@@ -8,7 +8,7 @@ use ranvier_model::{Digest, Model, Seeds, Step};
 use ranvier_store::{BatchJob, Downloads, GitState, LogSummary, RunHeader, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::experiment::stored_model;
+use crate::experiment::{Inherited, stored_model};
 use crate::source::step_at;
 use crate::{Error, Experiment, ModelSource, Parent, RunName, is_same_place, read_copy};
 
@@ -85,8 +85,6 @@ impl RunRequest {
     pub async fn resolve(&self) -> Result<ResolvedRequest, Error> {
         let out = Store::open(&self.out)?;
         let (mut source, mut warnings) = self.source(&out).await?;
-        source.model = self.with_inherited_weights(source.model).await?;
-        let (network, downloads) = source.network().await?;
         let mut parent = self.parent()?;
         // The model and the state are of one run, even if another takes its place meanwhile.
         if let Some((parent, origin)) = parent.as_mut().zip(source.lists_in.as_ref())
@@ -95,6 +93,9 @@ impl RunRequest {
         {
             parent.store = origin.clone();
         }
+        let inherited;
+        (source.model, inherited) = self.inherit(source.model, parent.as_ref()).await?;
+        let (network, downloads) = source.network().await?;
         let seeds = self.seeds(&source, parent.as_ref()).await?;
         let change_at = self.change_at_ms.map(|ms| network.whole_steps("--change-at", ms)).transpose()?;
         if change_at.zip(self.duration_ms).is_some_and(|(step, ms)| step >= network.ceil_to_steps(ms)) {
@@ -126,6 +127,7 @@ impl RunRequest {
                 && (self.in_the_way.is_none() || self.in_the_way == out.run_id().await?))
                 || (self.replaces.is_some() && self.replaces == out.run_id().await?),
             unwanted: self.replaces,
+            inherited,
             ..Experiment::new(source.model, Arc::new(network), seeds, NUMERICS_VERSION)
         };
         Ok(ResolvedRequest {
@@ -169,30 +171,35 @@ impl RunRequest {
         Err(refusal)
     }
 
-    /// Adds to a model the weights that a script has given to its lists in the run that it goes on from.
-    pub async fn with_inherited_weights(&self, model: Model) -> Result<Model, Error> {
-        if !model.has_lists() {
-            return Ok(model);
-        }
-        let continued = async {
-            if let Some(ms) = self.change_at_ms {
+    /// The run and the step that it goes on from. Where a store has not come to `change_at`, the choice of a run says so.
+    async fn continued(&self, parent: Option<&Parent>) -> Result<Option<(Store, LogSummary, Step)>, Error> {
+        match (self.change_at_ms, parent) {
+            (Some(ms), _) => {
                 let store = Store::open(&self.out)?;
-                let log = store.existing_summary().await?;
+                let Some(log) = store.summary().await? else { return Ok(None) };
                 let step = step_at(log.header(), ms);
-                return Ok(Some((store, log, step)));
+                Ok((step <= log.committed()).then(|| (store.of_run(log.run()), log, step)))
             }
-            let Some(parent) = self.parent()? else { return Ok(None) };
-            self.origin(parent).await.map(Some)
-        };
-        match continued.await {
-            Ok(Some((store, log, step))) => {
-                let earlier = stored_model(log.header(), store.model_in_force(&log, step).await?.as_ref())?;
-                Ok(model.inheriting(&earlier, step)?)
-            }
-            Err(Error::Store(error)) if error.is_transient() => Err(error.into()),
-            // The choice of a run says what is wrong with the one to go on from.
-            _ => Ok(model),
+            (None, Some(parent)) => self.origin(parent.clone()).await.map(Some),
+            (None, None) => Ok(None),
         }
+    }
+
+    /// Adds to a model the weights that a script has given to its lists in the run that it goes on from.
+    pub async fn inheriting(&self, model: Model) -> Result<Model, Error> {
+        Ok(self.inherit(model, self.parent()?.as_ref()).await?.0)
+    }
+
+    /// The same, and which history that was.
+    async fn inherit(&self, model: Model, parent: Option<&Parent>) -> Result<(Model, Inherited), Error> {
+        if !model.has_lists() {
+            return Ok((model, Inherited::Needless));
+        }
+        let Some((store, log, step)) = self.continued(parent).await? else {
+            return Ok((model, Inherited::Nothing));
+        };
+        let earlier = stored_model(log.header(), store.model_in_force(&log, step).await?.as_ref())?;
+        Ok((model.inheriting(&earlier, step)?, Inherited::From(step, store.fingerprint(&log, step).await?)))
     }
 
     /// The seed and the trial, where `source` has given the model.

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ranvier_model::{Change, Digest, Edit, Edited, Editor, Model, ModelError, Step};
+use ranvier_model::{Change, Digest, Edit, Editor, Model, ModelError, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::INPUTS;
@@ -39,12 +39,12 @@ impl Input {
     /// Makes its edits, and gives what they change.
     pub fn apply_to(&self, editor: &mut Editor) -> Result<Vec<Change>> {
         editor.forget_before(self.step);
-        let apply = |edit: &Bytes| match Edit::from_bytes(edit).map(|edit| editor.apply(&edit, self.step)) {
-            Some(Ok(Edited::InPlace(change))) => Ok(change),
-            _ => Err(damaged(
-                INPUTS,
-                format!("have an edit at step {} that this release cannot make", self.step),
-            )),
+        let unfit =
+            |why| damaged(INPUTS, format!("have an edit at step {} that cannot be made: {why}", self.step));
+        let apply = |edit: &Bytes| {
+            let edit =
+                Edit::from_bytes(edit).ok_or_else(|| unfit("this release does not know it".to_owned()))?;
+            editor.apply_stored(&edit, self.step).map_err(|error| unfit(error.to_string()))
         };
         self.edits.iter().map(apply).collect()
     }

@@ -98,6 +98,11 @@ impl RankOutput {
 }
 
 impl Piece {
+    /// What its neurons have done.
+    pub fn activity(&self) -> &Activity {
+        &self.activity
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let spikes = self.spikes.iter().map(|(_, section)| section);

@@ -47,7 +47,7 @@ impl Sweep {
             let source = sources.of(point);
             let variant = async {
                 let (request, model) = (&sweep.request, sweep.request.model_at(point, source)?);
-                request.variant(request.request_of(point, all_seeds[0]).with_inherited_weights(model).await?)
+                request.variant(request.request_of(point, all_seeds[0]).inheriting(model).await?)
             };
             let kept = match variant.await {
                 Ok(variant) => Ok((sweep.folder.keep(&variant.model)?, Arc::new(variant))),

@@ -4,7 +4,6 @@ use ranvier_equations::{Compiled, Requirement, Slot};
 
 use super::definition::{DefinitionNode, with_definition};
 use super::parameters::GivenParameter;
-use super::short_term::NMDA_PARAMS;
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
 use crate::{EquationModel, NeuronValue, Value, nest, schema};
@@ -73,9 +72,9 @@ fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) ->
         given.map(|(_, node)| definition.defaults.value_of_variable(name, *node, size))
     };
     let plain_names = definition.defaults.plain_names(&parameters, &compiled.variables);
-    let mut model = EquationModel {
+    Ok(EquationModel {
         declared_params: parameters.iter().map(|it| (it.declared.clone(), it.items.len())).collect(),
-        plain_names: Vec::new(),
+        plain_names,
         name: population.require("model")?.text()?.to_owned(),
         definition: definition.texts.clone(),
         initial: compiled.variables.iter().map(|name| initial_of(name).transpose()).collect::<Result<_>>()?,
@@ -98,13 +97,7 @@ fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) ->
         weight_bounds: definition.weight_bounds,
         drives: Vec::new(),
         currents: Vec::new(),
-    };
-    // These also decide what the population's spikes carry, and how its synapses learn.
-    let has_other_use = |name: &str| NMDA_PARAMS.contains(&name) || schema::TRACE_PARAMS.contains(&name);
-    let is_variable = |name: &String| model.compiled.variables.contains(name);
-    let is_plain = |name: &String| is_variable(name) || !has_other_use(name) && !model.only_initializes(name);
-    model.plain_names = plain_names.into_iter().filter(is_plain).collect();
-    Ok(model)
+    })
 }
 
 fn check_names(

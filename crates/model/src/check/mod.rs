@@ -63,6 +63,9 @@ pub(crate) fn described(model: Node) -> Result<Network> {
         let mut projections = projection::projections(node, number, &network, &indices)?;
         weight_assignment::assign(node, &mut projections, &network, &indices)?;
         projections.extend(modulator::feeds(node, &projections, &network, &indices)?);
+        for pair in &projections {
+            network.populations[pair.target].params_in_synapses.extend(synapse::params_of_target(pair));
+        }
         network.projections.extend(projections);
     }
     short_term::assign_slots(model, &mut network)?;

@@ -53,6 +53,7 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
         traces: Vec::new(),
         signals: Vec::new(),
         spike_factors: Vec::new(),
+        params_in_synapses: Default::default(),
     };
     population.traces = record::traces(node, &population, network)?;
     population.signals = record::signals(node, &population, network)?;

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The parameters of its sources that an NMDA receptor follows.
-pub(super) const NMDA_PARAMS: [&str; 3] = ["alpha", "tau_rise_NMDA", "tau_decay_NMDA"];
+const NMDA_PARAMS: [&str; 3] = ["alpha", "tau_rise_NMDA", "tau_decay_NMDA"];
 
 /// The synapse model of a `projection`, if its `name` is one of those that this file knows.
 pub(super) fn synapse_model(projection: Node, name: &str) -> Result<Option<SynapseModel>> {
@@ -81,6 +81,9 @@ pub(super) fn assign_slots(model: Node, network: &mut Network) -> Result<()> {
             _ => None,
         };
         let gating = nmda_gating(table, network, projection)?.map(SpikeFactor::Nmda);
+        if gating.is_some() {
+            network.populations[source].params_in_synapses.extend(NMDA_PARAMS.map(str::to_owned));
+        }
         let known = &mut network.populations[source].spike_factors;
         for factor in shared.into_iter().chain(gating) {
             let slot = known.iter().position(|other| *other == factor).unwrap_or_else(|| {

@@ -87,6 +87,15 @@ fn is_learning(projection: Node) -> Result<bool> {
     Ok(projection.optional("learning", Node::flag)?.unwrap_or(true))
 }
 
+/// The names of the parameters that the synapses of a `projection` have been given by their target.
+pub(super) fn params_of_target(projection: &crate::Projection) -> Vec<String> {
+    match projection.stdp().map(|stdp| &stdp.rule) {
+        Some(StdpRule::Traces(_)) => schema::TRACE_PARAMS.iter().map(|&name| name.to_owned()).collect(),
+        Some(StdpRule::Equations(equations)) => equations.params_of_target.clone(),
+        None => Vec::new(),
+    }
+}
+
 /// The [`schema::TRACE_PARAMS`] of the `target` of a projection.
 fn trace_params_ms(node: Node, network: &Network, target: usize) -> Result<[f64; 2]> {
     let target = node.top().find(&format!("/populations/{target}")).expect("the target was read from there");

@@ -125,7 +125,8 @@ impl<'a> SynapseNode<'a> {
             }
         }));
 
-        let (mut variables, own_names) = (Vec::new(), self.defaults.names());
+        let (mut variables, mut params_of_target, own_names) =
+            (Vec::new(), Vec::new(), self.defaults.names());
         for name in
             self.texts.names_of_target().map_err(blame)?.into_iter().filter(|it| !own_names.contains(it))
         {
@@ -149,6 +150,7 @@ impl<'a> SynapseNode<'a> {
                     as_neuron.equations.extend((!unit.is_empty()).then(|| format!("\n{name} : {unit}")));
                 }
                 Found::Parameter(value) => {
+                    params_of_target.push(name.strip_suffix(OF_TARGET).unwrap_or(name).to_owned());
                     values.push((name.to_owned(), Value::Constant(value)));
                     parameters.push(Parameter { name: name.to_owned(), items: vec![Some(value)] });
                 }
@@ -187,7 +189,15 @@ impl<'a> SynapseNode<'a> {
         let passed_dimension =
             self.defaults.with_known_units(params, |known| self.texts.passed_dimension(known));
         let (name, definition, functions) = (self.name.to_owned(), self.texts.clone(), given.functions);
-        Ok(SynapseEquations { name, definition, compiled, params: values, functions, passed_dimension })
+        Ok(SynapseEquations {
+            name,
+            definition,
+            compiled,
+            params: values,
+            params_of_target,
+            functions,
+            passed_dimension,
+        })
     }
 }
 

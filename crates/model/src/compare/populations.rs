@@ -49,7 +49,7 @@ impl FactList {
                 self.stimulus(&population.dynamics, &iaf.drives, &iaf.currents, network);
             }
             Dynamics::Equations(model) => {
-                self.equations(model);
+                self.equations(model, population);
                 self.stimulus(&population.dynamics, &model.drives, &model.currents, network);
             }
             Dynamics::PoissonSource(rates) => {
@@ -103,7 +103,7 @@ impl FactList {
         self.add(Aspect::Initial, "initial.V_m", initial_v_m_mv);
     }
 
-    fn equations(&mut self, model: &EquationModel) {
+    fn equations(&mut self, model: &EquationModel, population: &Population) {
         let Definition {
             equations,
             method,
@@ -147,7 +147,8 @@ impl FactList {
             joined(model.params.iter().map(|(name, _)| name.clone()).chain(functions), ", "),
         );
         for (name, value) in &model.params {
-            let aspect = if model.only_initializes(name) { Aspect::Initial } else { Aspect::Experiment };
+            let is_initial = model.only_initializes(name) && !population.params_in_synapses.contains(name);
+            let aspect = if is_initial { Aspect::Initial } else { Aspect::Experiment };
             self.add(aspect, &format!("params.{name}"), value);
         }
         self.functions(&model.functions);

@@ -128,6 +128,7 @@ impl FactList {
             |name: &str| match model.compiled.fixed_names.iter().any(|it| name.split('.').next() == Some(it))
             {
                 true => Aspect::Circuit,
+                false if model.only_initializes(name) => Aspect::Initial,
                 false => Aspect::Experiment,
             };
         let all = || pairs.iter().filter_map(Projection::synapse_equations).flat_map(|it| &it.params);

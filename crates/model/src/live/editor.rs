@@ -5,7 +5,7 @@ use serde_json::Value as Json;
 use super::change::put;
 use super::tree::list_at;
 use super::values::Setting;
-use super::{Change, Edit, StimulusKind};
+use super::{Change, Edit, StimulusKind, respelling};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{Continuation, Dynamics, Model, Network, Population, SpikeTrains, Step, TimeGrid, check, syntax};
@@ -39,6 +39,15 @@ enum Passing {
 /// Writes an edit into a tree, which the network was made of.
 type Write<'a> = Box<dyn FnOnce(&mut Json, &Network) -> Result<()> + 'a>;
 
+/// What an [`Editor`] makes of an edit.
+struct Reading<'a> {
+    /// What it is as a change in place, if it can be read by itself.
+    change: Option<Change>,
+    /// Whether a check of the whole model is sure to find just that.
+    fits: bool,
+    write: Write<'a>,
+}
+
 impl Editor {
     /// The `network` must be that of the `model`.
     pub fn new(model: Model, network: Network) -> Self {
@@ -58,8 +67,8 @@ impl Editor {
     /// Makes an edit for the steps after `now`. After an error nothing has changed.
     pub fn apply(&mut self, edit: &Edit, now: Step) -> Result<Edited> {
         let mut passing = Vec::new();
-        let (change, write) = self.read(edit, now, &mut passing)?;
-        if let Some(change) = change {
+        let Reading { change, fits, write } = self.read(edit, now, &mut passing)?;
+        if let Some(change) = change.filter(|_| fits) {
             write(&mut self.model.tree, &self.network).expect("what can be made in place can be written");
             self.network.apply(&change);
             self.passing.append(&mut passing);
@@ -74,6 +83,26 @@ impl Editor {
         }
         network.check_missed_input(&self.network, now)?;
         Ok(Edited::Anew(Box::new(Self { model, network, passing: [&self.passing[..], &passing].concat() })))
+    }
+
+    /// Makes an edit that a store has kept. Engines have made it in place, so that is not decided again.
+    pub fn apply_stored(&mut self, edit: &Edit, now: Step) -> Result<Change> {
+        let mut passing = Vec::new();
+        let Reading { change, fits, write } = self.read(edit, now, &mut passing)?;
+        let change = change
+            .ok_or_else(|| ModelError::invalid("it is for another model", "restore it from a backup"))?;
+        let unfit =
+            if let (Edit::Set { population, .. }, false) = (edit, fits) { Some(*population) } else { None };
+        if let Some(population) = unfit {
+            respelling::steady_rate(&mut self.model.tree, population, &self.network);
+        }
+        write(&mut self.model.tree, &self.network)?;
+        if let Some(population) = unfit.filter(|_| self.model.check().is_err()) {
+            respelling::plain_definition(&mut self.model.tree, population);
+        }
+        self.network.apply(&change);
+        self.passing.append(&mut passing);
+        Ok(change)
     }
 
     /// Drops the assignments and the spikes that edits have added, as far as a state that is saved at this `step` holds
@@ -116,38 +145,32 @@ impl Editor {
         }
     }
 
-    /// What an edit changes, unless only a check of the whole model can tell, and how it is written. It notes what of
-    /// that is `passing`.
-    fn read<'a>(
-        &self,
-        edit: &'a Edit,
-        now: Step,
-        passing: &mut Vec<(Step, Passing)>,
-    ) -> Result<(Option<Change>, Write<'a>)> {
+    /// It notes what of the edit is `passing`.
+    fn read<'a>(&self, edit: &'a Edit, now: Step, passing: &mut Vec<(Step, Passing)>) -> Result<Reading<'a>> {
         let network = &self.network;
         Ok(match edit {
             Edit::Set { population: index, neurons, values } => {
                 let population = network.population_with(*index, neurons.as_deref().unwrap_or(&[]))?;
                 if neurons.as_ref().is_some_and(Vec::is_empty) {
-                    return Ok((Some(Change::Weights(Vec::new())), Box::new(|_, _| Ok(()))));
+                    let change = Some(Change::Weights(Vec::new()));
+                    return Ok(Reading { change, fits: true, write: Box::new(|_, _| Ok(())) });
                 }
                 let variables = population.dynamics.assignable_variables();
                 let of_variables = values.iter().filter(|(name, _)| variables.contains(&&**name));
                 passing.extend(of_variables.map(|_| (now, Passing::Variable { population: *index })));
                 let setting = Setting::new(population, *index, neurons.as_deref(), values, now)?;
-                (
-                    setting.change(&self.model.tree, network),
-                    Box::new(|tree, network| setting.write(tree, network)),
-                )
+                let change = setting.change(network);
+                let fits = change.as_ref().is_some_and(|it| setting.fits(it, &self.model.tree, network));
+                Reading { change, fits, write: Box::new(|tree, network| setting.write(tree, network)) }
             }
             &Edit::Stimulus { population, kind, index, ref entry } => {
                 let entry = syntax::parse_json(entry)?;
-                let change = self.stimulus(population, kind, index, &entry, now)?;
+                let (change, is_missed) = self.stimulus(population, kind, index, &entry, now)?.unzip();
                 let write = move |tree: &mut Json, _: &Network| {
                     put(list_at(&mut tree["populations"][population], kind.key()), index, entry);
                     Ok(())
                 };
-                (change, Box::new(write))
+                Reading { change, fits: is_missed == Some(false), write: Box::new(write) }
             }
             Edit::Spikes { population, neurons, steps } => {
                 let has_room =
@@ -157,8 +180,8 @@ impl Editor {
                     (step, Passing::Spike { population: *population, neuron: neuron as usize })
                 };
                 passing.extend(spikes.clone().map(passing_spike));
-                let change = has_room
-                    .then(|| Change::Spikes { population: *population, spikes: spikes.clone().collect() });
+                let change =
+                    Some(Change::Spikes { population: *population, spikes: spikes.clone().collect() });
                 let write = move |tree: &mut Json, network: &Network| {
                     let trains = &mut tree["populations"][*population]["params"]["times"];
                     for (step, neuron) in spikes {
@@ -167,24 +190,25 @@ impl Editor {
                     }
                     Ok(())
                 };
-                (change, Box::new(write))
+                Reading { change, fits: has_room, write: Box::new(write) }
             }
             Edit::SetWeights { .. } | Edit::ScaleWeights { .. } | Edit::ListWeights { .. } => {
                 let assignments = network.weight_assignments(edit, now)?;
                 let plastic =
                     assignments.iter().filter(|(index, _)| network.projections[*index].stdp().is_some());
                 passing.extend(plastic.map(|&(projection, _)| (now, Passing::PlasticWeights { projection })));
-                let is_in_place = assignments.iter().all(|(index, new)| network.takes_in_place(*index, new));
-                let change = is_in_place.then(|| Change::Weights(assignments.clone()));
+                let fits = assignments.iter().all(|(index, new)| network.takes_in_place(*index, new));
+                let change = Some(Change::Weights(assignments.clone()));
                 let write = move |tree: &mut Json, network: &Network| {
                     assignments.iter().for_each(|(index, new)| network.write_assignment(tree, *index, new));
                     Ok(())
                 };
-                (change, Box::new(write))
+                Reading { change, fits, write: Box::new(write) }
             }
         })
     }
 
+    /// With whether it is new only before `now`.
     fn stimulus(
         &self,
         population: usize,
@@ -192,7 +216,7 @@ impl Editor {
         index: usize,
         entry: &Json,
         now: Step,
-    ) -> Result<Option<Change>> {
+    ) -> Result<Option<(Change, bool)>> {
         let (network, target) = (&self.network, self.network.population_with(population, &[])?);
         let (drives, currents) = target.dynamics.stimulus();
         let count = if kind == StimulusKind::Drive { drives.len() } else { currents.len() };
@@ -202,12 +226,14 @@ impl Editor {
         }
         let entry = Node::root(entry).with_unit_of(kind.key());
         Ok(match kind {
-            StimulusKind::Drive => check::lone_drive(entry, target, network)
-                .filter(|drive| !drive.is_missed(drives.get(index), now))
-                .map(|drive| Change::Drive { population, index, drive }),
-            StimulusKind::Current => check::lone_current(entry, target, network)
-                .filter(|current| !current.is_missed(currents.get(index), now))
-                .map(|current| Change::Current { population, index, current }),
+            StimulusKind::Drive => check::lone_drive(entry, target, network).map(|drive| {
+                let is_missed = drive.is_missed(drives.get(index), now);
+                (Change::Drive { population, index, drive }, is_missed)
+            }),
+            StimulusKind::Current => check::lone_current(entry, target, network).map(|current| {
+                let is_missed = current.is_missed(currents.get(index), now);
+                (Change::Current { population, index, current }, is_missed)
+            }),
         })
     }
 

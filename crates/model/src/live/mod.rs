@@ -15,6 +15,7 @@
 mod change;
 mod editor;
 mod query;
+mod respelling;
 mod tree;
 mod values;
 mod weights;

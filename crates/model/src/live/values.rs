@@ -1,5 +1,6 @@
 //! Setting parameters and variables.
 
+use ranvier_equations::{Compiled, DefinitionError};
 use serde_json::{Value as Json, json};
 
 use super::tree::{self, list_at};
@@ -59,46 +60,64 @@ impl<'a> Setting<'a> {
         Ok(Self { index, neurons: part, values: values.iter().map(read).collect::<Result<_>>()?, now })
     }
 
-    /// What it does to the `network` of a `model`. `None` if only a check of the whole model can tell.
-    pub fn change(&self, model: &Json, network: &Network) -> Option<Change> {
+    /// What it does to the populations of a `network`, whether or not it [fits](Self::fits).
+    pub fn change(&self, network: &Network) -> Option<Change> {
         let population = &network.populations[self.index];
         let (dynamics, size) = (&population.dynamics, population.neurons.len() as u32);
         let (variables, mut parameters, mut assignments) =
             (dynamics.assignable_variables(), Vec::new(), Vec::new());
-        for (nth, (name, written)) in self.values.iter().enumerate() {
+        let is_parameter = |name| {
+            if dynamics.is_source() {
+                name == "rate" && dynamics.rate_hz().is_some()
+            } else {
+                dynamics.parameter(name).is_some()
+            }
+        };
+        for (name, written) in &self.values {
             let value = check::neuron_value(Node::root(written), self.neurons.size()).ok()?;
-            let is_plain = match dynamics {
-                Dynamics::Equations(model) => model.plain_names.iter().any(|plain| plain == name),
-                _ => true,
-            };
-            (is_plain && self.values[..nth].iter().all(|(earlier, _)| earlier != name)).then_some(())?;
             match variables.iter().position(|variable| variable == name) {
                 Some(variable) => {
                     let neurons = Some(self.neurons.clone()).filter(|part| part.size() < size);
                     assignments.push(StateAssignment { step: self.now, variable, neurons, value });
                 }
-                None => parameters.push((name.to_string(), value)),
+                None if is_parameter(name) => parameters.push((name.to_string(), value)),
+                None => return None,
             }
         }
         let after = After { dynamics, size, neurons: &self.neurons, parameters: &parameters };
         let compiled = match dynamics {
-            _ if parameters.is_empty() => None,
-            Dynamics::Iaf(iaf) => after.fits_iaf(iaf).then_some(None)?,
-            Dynamics::Equations(model) => after.compiled(model, network.dt_ms)?,
-            _ => {
-                after.is_steady_rate(&model["populations"][self.index]["params"], network).then_some(None)?
+            Dynamics::Equations(model) if !parameters.is_empty() => {
+                after.compiled(model, network.dt_ms).ok()?
             }
+            _ => None,
         };
-        Some(Change::Values {
-            population: self.index,
-            neurons: self.neurons.clone(),
-            parameters,
-            compiled,
-            assignments,
-        })
+        let neurons = self.neurons.clone();
+        Some(Change::Values { population: self.index, neurons, parameters, compiled, assignments })
     }
 
-    /// Writes it into the `model` that a `network` was made of. It cannot fail if it has a [`change`](Self::change).
+    /// Whether a check of the edited `model` is sure to pass, and to give its `network` with nothing but this `change`.
+    pub fn fits(&self, change: &Change, model: &Json, network: &Network) -> bool {
+        let Change::Values { parameters, compiled, .. } = change else { return false };
+        let Population { dynamics, neurons, params_in_synapses, .. } = &network.populations[self.index];
+        let is_plain = |name: &str| match dynamics {
+            Dynamics::Equations(model) => model.plain_names.iter().any(|plain| plain == name),
+            _ => true,
+        };
+        let are_plain = self.values.iter().enumerate().all(|(nth, (name, _))| {
+            is_plain(name) && self.values[..nth].iter().all(|(earlier, _)| earlier != name)
+        });
+        let after = After { dynamics, size: neurons.len() as u32, neurons: &self.neurons, parameters };
+        are_plain
+            && parameters.iter().all(|(name, _)| !params_in_synapses.contains(name))
+            && match dynamics {
+                _ if parameters.is_empty() => true,
+                Dynamics::Iaf(iaf) => after.fits_iaf(iaf),
+                Dynamics::Equations(model) => after.fits_equations(model, compiled.as_deref()),
+                _ => after.is_steady_rate(&model["populations"][self.index]["params"], network),
+            }
+    }
+
+    /// Writes it into the `model` that a `network` was made of. It cannot fail if it [fits](Self::fits).
     pub fn write(self, model: &mut Json, network: &Network) -> Result<()> {
         let population = &network.populations[self.index];
         let (size, variables) = (population.neurons.len() as u32, population.dynamics.assignable_variables());
@@ -158,7 +177,7 @@ fn written(name: &str, value: &GivenValue) -> Result<Json> {
     })
 }
 
-fn changes_in_time(value: &Json) -> bool {
+pub(super) fn changes_in_time(value: &Json) -> bool {
     schema::SCHEDULE.iter().chain(&["sine"]).any(|key| value.get(key).is_some())
 }
 
@@ -217,24 +236,26 @@ impl<'a> After<'a> {
             && (bounds.iter().all(|it| it.new.is_none()) || self.to_check(bounds.iter()).all(resets_below))
     }
 
-    /// `None` if the equations may not take these parameters, and otherwise their new programs if they need any.
+    /// The new programs of the equations, if they need any.
     fn compiled(
         &self,
         model: &'a EquationModel,
         dt_ms: f64,
-    ) -> Option<Option<Box<ranvier_equations::Compiled>>> {
+    ) -> std::result::Result<Option<Box<Compiled>>, DefinitionError> {
         let all = Vec::from_iter(model.params.iter().map(|(name, old)| self.parameter(name, old)));
         let constant = |it: &Parameter| NeuronValue::Common(it.common?).as_constant();
         let is_built_in = all.iter().any(|it| constant(it) != it.old.as_constant());
-        let new = match is_built_in {
-            true => Some(Box::new(model.compile(all.iter().map(constant), self.size, dt_ms).ok()?)),
-            false => None,
-        };
-        let (old, compiled) = (&model.compiled, new.as_deref().unwrap_or(&model.compiled));
+        is_built_in
+            .then(|| model.compile(all.iter().map(constant), self.size, dt_ms).map(Box::new))
+            .transpose()
+    }
+
+    /// Whether the equations take these parameters, with any `new` programs.
+    fn fits_equations(&self, model: &'a EquationModel, new: Option<&Compiled>) -> bool {
+        let all = Vec::from_iter(model.params.iter().map(|(name, old)| self.parameter(name, old)));
+        let (old, compiled) = (&model.compiled, new.unwrap_or(&model.compiled));
         // Which parts of the equations a constant leaves out can change what a neuron holds, takes or shows.
-        let names = |it: &ranvier_equations::Compiled| {
-            Vec::from_iter(it.recordables.iter().map(|it| it.name.clone()))
-        };
+        let names = |it: &Compiled| Vec::from_iter(it.recordables.iter().map(|it| it.name.clone()));
         let keeps_form = new.is_none()
             || (&old.hidden, &old.per_spike_receptors) == (&compiled.hidden, &compiled.per_spike_receptors)
                 && (old.takes_current(), names(old)) == (compiled.takes_current(), names(compiled));
@@ -246,7 +267,7 @@ impl<'a> After<'a> {
                     check::always_holds(requirement, neurons, |item| self.value(&all[item], neuron))
                 })
         });
-        (keeps_form && holds).then_some(new)
+        keeps_form && holds && !self.parameters.iter().any(|(name, _)| model.only_initializes(name))
     }
 
     /// Whether only the rate is set, of a source with these `params`, and that rate is and stays the same at all times.

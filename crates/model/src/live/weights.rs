@@ -95,8 +95,13 @@ impl Network {
             Edit::ListWeights { synapses, list } => (synapses, Box::new(self.listing(list))),
             _ => unreachable!("only an edit of weights comes here"),
         };
-        let mut assignments = Vec::new();
-        for chosen in self.chosen_synapses(choice)? {
+        let (mut assignments, mut all) = (Vec::new(), self.chosen_synapses(choice)?);
+        // Those that a query lists are meant. If it lists none, the others say why.
+        let is_listed = |it: &ChosenPair| self.projections[it.projection].has_own_weights();
+        if all.iter().any(is_listed) {
+            all.retain(is_listed);
+        }
+        for chosen in all {
             let Some(weights) = weights(&chosen) else { continue };
             let ChosenPair { projection, sources, targets, variable } = chosen;
             let new = WeightAssignment { step, sources, targets, variable, weights };

@@ -63,6 +63,8 @@ pub struct Population {
     pub signals: Vec<PopulationSignal>,
     /// What each of their spikes carries to the synapses that ask for it, by slot. Mostly nothing.
     pub spike_factors: Vec<SpikeFactor>,
+    /// The parameters whose values the check has built into projections from or onto it.
+    pub params_in_synapses: BTreeSet<String>,
 }
 
 /// A variable, and the neurons of one population of which it is recorded.

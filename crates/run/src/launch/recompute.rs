@@ -223,9 +223,7 @@ impl NewRun {
         let builder = ShareBuilder::new(self.run, author, 0, window.start, PART_BYTES);
         let share = self.store.save(builder, pieces.map(keep).chain(more)).await?;
         fault.map_or(Ok(()), Err)?;
-        if end == window.end() {
-            self.history.check_recomputed(end, &share.activity).map_err(StoreError::from)?;
-        }
+        replay.finish_window().await?;
         Ok(share)
     }
 

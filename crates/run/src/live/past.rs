@@ -20,6 +20,8 @@ pub struct Past {
     spikes: Option<SpikeCursor>,
     /// Only built for an answer that was not saved.
     replay: Option<Replay>,
+    /// A replay has given the committed windows through this step.
+    checked_through: Step,
 }
 
 /// Reads spikes stretch by stretch, and each part only once.
@@ -86,7 +88,7 @@ impl Past {
         }
         let store = store.of_run(log.run()).expecting(run.or(Some(log.run().into())));
         let history = store.existing_history().await?;
-        Ok(Some(Self { store, history, window: None, spikes: None, replay: None }))
+        Ok(Some(Self { store, history, window: None, spikes: None, replay: None, checked_through: 0 }))
     }
 
     /// What the ranks would answer to a `query` at `step`, where the script has the network of its `stage`. It is computed
@@ -106,14 +108,27 @@ impl Past {
             return Ok(saved);
         }
         let start = self.store.nearest_state(&self.history, step).await?;
+        if step > self.checked_through.max(start) && self.history.commit_ending(step).is_none() {
+            // Only the end of a window shows whether a replay is right. Going twice as far each time keeps the cost linear.
+            let mut ahead = self.replay_to(start, step).await?;
+            ahead.skip_to(step.saturating_add(step - start).min(self.history.committed())).await?;
+            ahead.finish_window().await?;
+            self.checked_through = ahead.step();
+        }
+        let mut replay = self.replay_to(start, step).await?;
+        let answer = replay.read_with(stage.network(), query)?;
+        self.replay = Some(replay);
+        Ok(answer)
+    }
+
+    /// A replay that stands at `step`, where the nearest state is that of `start`.
+    async fn replay_to(&mut self, start: Step, step: Step) -> Result<Replay, Error> {
         let mut replay = match self.replay.take().filter(|replay| (start..=step).contains(&replay.step())) {
             Some(replay) => replay,
             None => Replay::open(&self.store, &self.history, start).await?,
         };
         replay.skip_to(step).await?;
-        let answer = replay.read_with(stage.network(), query)?;
-        self.replay = Some(replay);
-        Ok(answer)
+        Ok(replay)
     }
 
     /// Whether the run has the model of the script's `stage` at `step`, before any edits there. It must have had the

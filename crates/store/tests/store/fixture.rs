@@ -54,6 +54,7 @@ impl Script {
                 traces: ["a", "b"].map(trace).into(),
                 signals: Vec::new(),
                 spike_factors: Vec::new(),
+                params_in_synapses: Default::default(),
             });
         }
         let network = Network {

@@ -13,7 +13,8 @@ use ranvier_engine::{BuildError, Config, Engine, footprint};
 use ranvier_model::{Answer, Editor, Network, NeuronId, Query, Seeds, Step};
 use ranvier_request::{ModelSource, other_numerics};
 use ranvier_store::{
-    Downloads, History, Input, ModelChange, Piece, RankOutput, SavedState, StateReader, Store,
+    Activity, Downloads, History, Input, ModelChange, Piece, RankOutput, SavedState, StateReader, Store,
+    StoreError,
 };
 
 use self::focus::Focus;
@@ -25,7 +26,8 @@ use crate::resources::{LayoutRequest, Resources, part_bytes, piece_bytes};
 /// The number of steps between two checks of whether the recorded spikes fill a piece.
 const STRIDE: Step = 100;
 
-/// One engine, on all cores, that goes through the committed steps of a run, from its start or from a kept state.
+/// One engine, on all cores, that goes through the committed steps of a run, from its start or from a kept state. It fails
+/// at the end of a window that has not come out as it was committed.
 pub struct Replay {
     store: Store,
     history: History,
@@ -39,6 +41,8 @@ pub struct Replay {
     /// The inputs with edits that are still to be made in the window that ends at `edits_through`.
     edits: VecDeque<Input>,
     edits_through: Step,
+    /// What it has computed of that window.
+    activity: Activity,
 }
 
 /// One model of the log, with the edits that have been made to it so far.
@@ -100,6 +104,7 @@ impl Replay {
             is_lent: false,
             edits,
             edits_through: start,
+            activity: Activity::default(),
         })
     }
 
@@ -113,13 +118,32 @@ impl Replay {
         while self.step() < end {
             let until = self.prepare().await?.min(end);
             while self.step() < until {
-                self.next_output(until.min(self.step() + STRIDE))?;
+                if let Some(output) = self.next_output(until.min(self.step() + STRIDE))? {
+                    self.encode(&output, false)?;
+                }
                 // A caller that can be interrupted gets its turn.
                 tokio::task::yield_now().await;
             }
+            let rest = self.recorder.take_events(&mut *self.engine);
+            self.encode(&rest, true)?;
         }
-        self.recorder.take_events(&mut *self.engine);
         Ok(())
+    }
+
+    /// Goes on to the end of the window that it is in. Only then is what it has given of that window known to be right.
+    pub async fn finish_window(&mut self) -> Result<(), Error> {
+        self.skip_to(self.edits_through).await
+    }
+
+    /// Also counts the `output`, and checks the window if that `is_last` of its last step.
+    fn encode(&mut self, output: &RankOutput, is_last: bool) -> Result<Piece, Error> {
+        let piece = output.encode(&self.stage.network);
+        self.activity += piece.activity();
+        if is_last && self.step() == self.edits_through {
+            let activity = std::mem::take(&mut self.activity);
+            self.history.check_recomputed(self.step(), &activity).map_err(StoreError::from)?;
+        }
+        Ok(piece)
     }
 
     /// The output of the committed window that has the step `end`, as far as that step, and then the state there. It is
@@ -143,8 +167,9 @@ impl Replay {
                 (output, is_over) = self.recorder.end_window(&mut *self.engine, self.stage.piece_bytes());
                 Ok(output)
             });
-            is_over |= output.is_err();
-            Some(output.map(|output| output.encode(&self.stage.network)))
+            let piece = output.and_then(|output| self.encode(&output, is_over));
+            is_over |= piece.is_err();
+            Some(piece)
         }))
     }
 

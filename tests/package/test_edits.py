@@ -1,0 +1,149 @@
+"""An edit means what the edited model means, however that is spelt and whoever reads the edit."""
+
+import zlib
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+from .test_living import living
+
+QUIET: dict[str, Any] = {"threads": 1, "progress": False}
+
+
+def clopath() -> tuple[rv.Model, rv.Population]:
+    model = rv.Model()
+    source = model.add_spike_source("S", [np.arange(5.0, 400, 10)])
+    cells = model.add_population("E", 2, "aeif_psc_delta_clopath", {"I_e": 1000})
+    model.connect(source, cells, rv.AllToAll(), weight=1, delay=1, synapse_model="clopath_synapse")
+    return model, cells
+
+
+def one_listed_synapse() -> rv.Model:
+    model = rv.Model()
+    model.add_spike_source("S", [[]])
+    model.add_population("E", 1, "iaf_psc_delta")
+    model.connect("S", "E", rv.FromArrays([0], [0]), weight=30, delay=1)
+    return model
+
+
+def test_synapses_see_a_new_parameter_of_their_target() -> None:
+    model, cells = clopath()
+    with living(model) as simulation:
+        simulation.advance(100)
+        with pytest.raises(rv.ModelError, match="differs between their targets"):
+            cells[:1].set(A_LTP=0)
+        cells.set(A_LTP=0, A_LTD=0)
+        simulation.advance(100)
+        learnt = simulation.weights().weight.tolist()
+        simulation.advance(100)
+        assert simulation.weights().weight.tolist() == learnt != [1, 1]
+
+
+@pytest.mark.parametrize(("weight", "expected"), [(30.0, 0), ("0.03*volt", 0), (31, 31)])
+def test_a_lesion_lasts_until_the_list_has_another_weight(weight: object, expected: float) -> None:
+    with living(model := one_listed_synapse()) as simulation:
+        simulation.set_weights(0)
+        lesioned = simulation.run(1)
+        model.set("projections.0.weight", weight)
+        with living(model.copy(), start_from=lesioned) as fork:
+            assert [it.weights().weight.item() for it in (simulation, fork)] == [expected] * 2
+
+
+@pytest.mark.parametrize("part", [slice(None), slice(3)])
+def test_a_run_goes_on_after_a_schedule_has_become_the_same_number(part: slice) -> None:
+    model = rv.Model()
+    source = model.add_poisson_source("S", 10, rv.Schedule([0], [500]))
+    with living(model, "store") as simulation:
+        for neurons, hz in (source, 500), (source[part], 2000):
+            simulation.advance(10)
+            neurons.set(rate=hz)
+        simulation.advance(10)
+    fork = rv.run(model, 40, start_from="store", **QUIET)
+    assert (
+        rv.run("store", "store", 40, **QUIET).spikes(start=30).steps.tolist() == fork.spikes().steps.tolist()
+    )
+
+
+@pytest.mark.parametrize("first", [{"requires": "C > 200"}, {"params": {"C": "0.25*nF"}}])
+def test_a_run_goes_on_after_its_script_was_respelt(first: dict[str, Any]) -> None:
+    for keys in first, {}:
+        texts: dict[str, Any] = {"params": {"C": 250}, "threshold": "v > 5*mV", "reset": "v = 0*mV"} | keys
+        model = rv.Model()
+        cell = model.add_population("E", 1, rv.NeuronModel("ramp", "dv/dt = 500*pA/C : mV", **texts))
+        with living(model, "store") as simulation:
+            simulation.advance(10)
+            if not keys:
+                cell.set(C=100)
+                simulation.advance(10)
+    assert rv.run("store", "store", 30, **QUIET).model.populations["E"].get("C").tolist() == [100]
+
+
+def test_a_fork_is_refused_if_its_parent_gets_to_its_time_only_meanwhile() -> None:
+    rv.run(one_listed_synapse(), "parent", 1, **QUIET)
+    # That it lacks the memory is found only after the model has been given the parent's inputs.
+    with pytest.raises(rv.UsageError, match="and not 2 ms"):
+        rv.run(one_listed_synapse(), 3, start_from="parent@2", memory="1KiB", **QUIET)
+
+
+@pytest.mark.parametrize("time", [1, 50, 60])
+def test_a_state_that_is_computed_again_is_held_to_whole_windows(time: float) -> None:
+    def driven(current: int) -> rv.Model:
+        model = rv.Model()
+        model.add_population("E", 1, currents=rv.Current(current, start=5, stop=40))
+        return model
+
+    rv.run(driven(1111), "store", 100, window=50, **QUIET)
+    # The header now has another model than the one that has fired.
+    for file in Path("store").rglob("*.json"):
+        if b'"amplitude":1111' in (sealed := file.read_bytes()):
+            body = sealed.partition(b'"body":')[2][:-2].replace(b'"amplitude":1111', b'"amplitude":2222')
+            file.write_bytes(b'{"crc32":"%08x","body":%s}\n' % (zlib.crc32(body), body))
+    with pytest.raises(rv.RanvierError, match="not what was committed"):
+        rv.run(driven(2222), 200, start_from=f"store@{time}", **QUIET)
+    with living(driven(2222), "store") as again:
+        again.advance(time)
+        with pytest.raises(rv.RanvierError, match="not what was committed"):
+            again.get("E", "V_m")
+
+
+def test_weights_are_set_where_they_are_listed_beside_static_synapses() -> None:
+    model = one_listed_synapse()
+    model.connect("S", "E", rv.AllToAll(), weight=1, delay=1)
+    with living(model) as simulation:
+        simulation.scale_weights([0.5], target="E")
+        assert simulation.weights(target="E").weight.tolist() == [15]
+        with pytest.raises(rv.ModelError, match="no weights of their own"):
+            simulation.set_weights(0, projection=1)
+
+
+def test_a_new_initial_value_of_synapses_is_refused_in_a_stage() -> None:
+    model = one_listed_synapse()
+    model.connect(
+        "S", "E", rv.AllToAll(), weight=1, delay=1, synapse_model="stdp_dopamine_synapse", modulator="S"
+    )
+    with living(model) as simulation:
+        simulation.run(1)
+        model.set("projections.1.params.c_initial", 5)
+        with pytest.raises(rv.DifferentRunError, match="c_initial is 5"):
+            simulation.run(1)
+
+
+def test_a_parameter_that_synapses_read_is_no_mere_initial_value() -> None:
+    texts: dict[str, Any] = {
+        "threshold": "v > 5",
+        "reset": "v = 0",
+        "receptors": {"input": "v += weight/1000"},
+    }
+    neuron = rv.NeuronModel("ramp", "dv/dt = 1/ms : 1", params={"gain": 1}, initial="v = gain", **texts)
+    synapse = rv.SynapseModel("growing", "w : 1", on_pre="w += gain_post", weights={"min": 0, "max": 1000})
+    model = rv.Model()
+    source, cell = model.add_spike_source("S", [[1, 11]]), model.add_population("E", 1, neuron)
+    model.connect(source, cell, rv.AllToAll(), weight=0, delay=1, synapse_model=synapse)
+    with living(model) as simulation:
+        simulation.advance(10)
+        cell.set(gain=20)
+        assert simulation.run(10).weights().weight.tolist() == [21]
