@@ -98,3 +98,6 @@ Prices for the lookup and the bytes alone left over 90% of that seed stored. The
 
 **The balancer's tests are no steadier.** All pass with their own noise. With 24 seeds of it (`balancer_seeds.py`) they failed 9 times before, and fail 16 times now. Most miss their bounds by a few percent. But on four seeds the plan after a machine's return
 leaves one idle, and on three the chase of a jumping hot spot loses 13 to 27%. We guessed that a drawn piece's fixed cost was to blame, which follows the stored lookup and so had doubled. Halving it gave 20 failures, so that was not taken.
+
+**These prices were taken back.** They did not mend seed 773613, and were never timed against the old ones. The balancer's tests failed more often with them, and the least share of
+stored synapses in `every_configuration_runs_a_large_network_alike` had been lowered from 30% to 20% to fit them. It is 30% again.

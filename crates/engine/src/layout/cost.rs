@@ -69,17 +69,15 @@ impl Prices {
             let row_ns = self.plastic_row_ns * mean_row.clamp(0.2, 1.0) + event_ns * mean_row;
             return spikes * row_ns + modulated * event_ns;
         }
-        let format = Format::new(spec, mean_row);
-        let buffered = match format.delays {
+        let buffered = match Format::new(spec, mean_row).delays {
             DelayFormat::Shared => 0.0,
             DelayFormat::Each => mean_row,
             DelayFormat::Runs => 2.0 * Format::mean_runs(spec, mean_row),
         };
-        let row_ns = self.stored_row_ns * mean_row.clamp(0.5, 1.0)
-            + self.byte_ns * format.row_bytes(spec, mean_row)
-            + self.add_ns * mean_row
-            + self.stored_buffer_ns * buffered;
-        self.input_ns * spikes.min(1.0) + spikes * row_ns
+        spikes
+            * (self.miss_ns * mean_row.clamp(0.5, 1.0)
+                + (self.read_ns + self.add_ns) * mean_row
+                + self.buffer_ns * buffered)
     }
 
     /// Storing the synapses onto these `targets`, once.
@@ -100,7 +98,7 @@ impl Prices {
         let (lookup_ns, target_ns) = match tiling.rule.targets {
             // The synapses of a whole group of sources are looked at to find those of one.
             TargetRule::Slots(_) => (
-                self.index_ns,
+                self.miss_ns / 2.0,
                 self.permutation_ns + self.word_ns * f64::from((1 << tiling.group_bits()) - 1),
             ),
             TargetRule::Distinct => (0.0, self.permutation_ns + 2.0 * self.word_ns),

@@ -16,22 +16,18 @@ pub struct Prices {
     pub input_ns: f64,
     /// Finding an event's weight and adding it to a sum, however it came.
     pub add_ns: f64,
-    /// Putting a drawn event in a delay buffer.
+    /// Putting an event, or half a run of stored ones, in a delay buffer.
     pub buffer_ns: f64,
-    /// The same for a stored event, or for half a run of them.
-    pub stored_buffer_ns: f64,
     /// Drawing one random word for a synapse.
     pub word_ns: f64,
-    /// The waits for memory when a source's stored row is looked up, in an index and then among the synapses.
-    pub stored_row_ns: f64,
-    /// Reading one byte of that row.
-    pub byte_ns: f64,
+    /// Reading a stored synapse.
+    pub read_ns: f64,
     /// Finding a procedural row's length.
     pub row_ns: f64,
     /// Finding a target through a random permutation.
     pub permutation_ns: f64,
-    /// The wait for memory when a procedural row is looked up in an index.
-    pub index_ns: f64,
+    /// The wait for memory when a source that has just fired is looked up, in an index and then among its synapses.
+    pub miss_ns: f64,
     /// Finding the cells that a source can reach.
     pub near_source_ns: f64,
     /// Drawing a synapse in those, with its rejected candidates.
@@ -58,13 +54,11 @@ pub const PRICES: Prices = Prices {
     input_ns: 150.0,
     add_ns: 1.2,
     buffer_ns: 2.0,
-    stored_buffer_ns: 3.5,
     word_ns: 0.55,
-    stored_row_ns: 60.0,
-    byte_ns: 0.16,
+    read_ns: 0.55,
     row_ns: 3.0,
     permutation_ns: 0.9,
-    index_ns: 15.0,
+    miss_ns: 30.0,
     near_source_ns: 80.0,
     near_synapse_ns: 25.0,
     store_ns: 18.0,

@@ -47,7 +47,9 @@ impl EngineLayout {
                     continue;
                 }
                 let spikes = spec.spikes(&self.spikes_each, targets.len());
-                let stored_ns = PRICES.stored_ns(spec, spikes, targets.len());
+                // Where storing is dearer than its estimate, so is each wait for the memory that it fills.
+                let margin_ns = spikes * PRICES.miss_ns * (self.storing_factor - 1.0).min(1.0);
+                let stored_ns = PRICES.stored_ns(spec, spikes, targets.len()) + margin_ns;
                 let gain_ns = PRICES.drawn_ns(spec, spikes, &targets) - stored_ns;
                 let storing_ns = self.storing_factor * PRICES.storing_ns(spec, &targets);
                 let saved_ns = gain_ns * f64::from(steps) - storing_ns;

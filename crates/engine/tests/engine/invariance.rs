@@ -131,7 +131,7 @@ fn every_configuration_runs_a_large_network_alike() {
             assert_eq!(seen.synaptic_events, expected.synaptic_events, "{what}");
             let stored_shares = match synapses {
                 SynapseMode::Stored => 1.0..=1.0,
-                SynapseMode::Auto => 0.2..=0.95,
+                SynapseMode::Auto => 0.3..=0.95,
                 SynapseMode::Drawn => 0.0..=0.1,
             };
             assert!(stored_shares.contains(&(seen.stored_synapses as f64 / seen.synapses as f64)), "{what}");
