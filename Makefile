@@ -25,7 +25,7 @@ JOBS := 1
 endif
 
 .PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-paused test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
-.PHONY: mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-install build package
+.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-install build package
 
 demo: build
 	rm -rf scratch/demo
@@ -44,6 +44,13 @@ build-tests:
 test-rust:
 	$(SHARED_CORES) cargo nextest run $(TEST_BUILD)
 	$(SHARED_CORES) cargo test $(TEST_BUILD) --doc
+
+# The Rust tests again and again, each time with a fresh seed, until one fails. ARGS chooses among them, as for nextest.
+ROUNDS ?= 10
+soak:
+	for seed in $$(shuf --input-range 2-4000000000 --head-count $(ROUNDS)); do \
+		echo PROPTEST_RNG_SEED=$$seed && PROPTEST_RNG_SEED=$$seed cargo nextest run $(TEST_BUILD) $(ARGS) || exit; \
+	done
 
 test-python: build package
 	$(SHARED_CORES) $(PYTEST) --ignore tests/under_faults --ignore tests/known_issues --ignore tests/pynest --numprocesses $(WORKERS) --dist loadfile

@@ -43,9 +43,7 @@ fn nor_does_it_with_synapses_that_learn() {
 }
 
 fn kill_at_random_moments(lab: &Lab) {
-    let seed = fastrand::u64(..);
-    println!("faults are drawn from the seed {seed}");
-    let mut random = fastrand::Rng::with_seed(seed);
+    let mut random = crate::seeded_random();
     let mut follower = lab.start("spikes store --follow", "followed");
     for round in 0..18 {
         let mut job = lab.start_run("store", &format!("{BUSY} --ranks {}", random.u32(1..6)));

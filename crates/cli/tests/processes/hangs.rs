@@ -171,11 +171,12 @@ fn a_rank_is_replaced_when_a_thread_of_its_engine_is_stopped_at_work() {
     let lab = Lab::with_model(include_str!("hot-spot.toml"));
     let job = start(&lab, "--threads 2 --window 2");
     lab.await_commit("store");
+    let mut random = crate::seeded_random();
     // Sooner or later it is caught holding a block, and then nothing is committed until it has been killed.
     let caught = await_some("the thread to be missed", || {
         let find = || job.workers().into_iter().find_map(|rank| Some((rank, thread_named(rank, "engine")?)));
         let (rank, thread) = await_some("an engine", find);
-        std::thread::sleep(Duration::from_millis(fastrand::u64(..50)));
+        std::thread::sleep(Duration::from_millis(random.u64(..50)));
         stop(thread);
         let status = || waitpid(thread, Some(WaitPidFlag::__WALL | WaitPidFlag::WNOHANG)).unwrap();
         let (before, mut is_killed) = (lab.committed_ms("store"), false);

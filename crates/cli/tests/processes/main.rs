@@ -44,3 +44,9 @@ mod standing_by;
 mod sweeps;
 mod trace;
 mod trimmed;
+
+/// Draws the faults of a test, from the seed of the property tests.
+fn seeded_random() -> fastrand::Rng {
+    let seed = std::env::var("PROPTEST_RNG_SEED").expect(".cargo/config.toml gives a seed");
+    fastrand::Rng::with_seed(seed.parse().unwrap())
+}

@@ -102,9 +102,7 @@ fn a_handover_is_not_reported_as_a_commit() {
 
 #[test]
 fn a_fault_in_the_middle_of_a_move_costs_only_time() {
-    let seed = fastrand::u64(..);
-    println!("faults are drawn from the seed {seed}");
-    let (lab, mut random) = (Lab::new(), fastrand::Rng::with_seed(seed));
+    let (lab, mut random) = (Lab::new(), crate::seeded_random());
     let join = || lab.start_run("store", &format!("{JOINING} --window 5 --ranks 2"));
     let mut machines: Vec<Job> = vec![join(), join()];
     lab.await_commit("store");

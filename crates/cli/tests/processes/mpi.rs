@@ -29,7 +29,13 @@ fn with_own_pids(work: impl FnOnce()) {
         format!(r#"exec {ELSEWHERE} --kill-child sh -c 'mount -t tmpfs none /dev/shm && exec "$@"' sh "$@""#);
     let mut test = Command::new("sh");
     test.args(["-c", &line, "sh"]).arg(env::current_exe().unwrap());
-    assert!(test.args(["--exact", thread::current().name().unwrap()]).status().unwrap().success());
+    let done = test
+        .args(["--exact", thread::current().name().unwrap()])
+        .stderr(process::Stdio::inherit())
+        .output()
+        .unwrap();
+    let report = String::from_utf8_lossy(&done.stdout);
+    assert!(done.status.success() && report.contains(" 1 passed;"), "{report}");
 }
 
 /// Each lab keeps MPI's files to itself, since launches race for the directory that they would share. So do nodes, and

@@ -117,6 +117,7 @@ fn assert_same_samples_and_weights(lab: &Lab) {
 
 #[test]
 fn survivors_keep_their_work_through_two_losses_of_which_one_is_the_leader() {
+    let mut random = crate::seeded_random();
     for (lab, options) in [
         (Lab::new(), "--ranks 2 --exchange group"),
         (crate::equations::lab(), "--window 20"),
@@ -124,8 +125,8 @@ fn survivors_keep_their_work_through_two_losses_of_which_one_is_the_leader() {
         (crate::short_term::lab(), "--ranks 2"),
     ] {
         let mut cluster = Cluster::start(&lab, 4, options);
-        thread::sleep(Duration::from_millis(fastrand::u64(..1000)));
-        let first_is_leader = fastrand::bool();
+        thread::sleep(Duration::from_millis(random.u64(..1000)));
+        let first_is_leader = random.bool();
         cluster.lose(first_is_leader);
         cluster.lose(!first_is_leader);
         cluster.finish();
@@ -135,6 +136,7 @@ fn survivors_keep_their_work_through_two_losses_of_which_one_is_the_leader() {
 
 #[test]
 fn machines_join_and_are_lost_without_any_save_or_rollback() {
+    let mut random = crate::seeded_random();
     for (lab, options) in [(crate::plasticity::lab(), ""), (crate::short_term::lab(), "--ranks 2")] {
         let mut cluster = Cluster::launch(&lab, 3, &format!("--window {FOR_EVER_MS} {options}"));
         eventually("an epoch", || {
@@ -143,7 +145,7 @@ fn machines_join_and_are_lost_without_any_save_or_rollback() {
         });
         for is_leader in [false, true] {
             assert!(cluster.join().carried.is_some());
-            thread::sleep(Duration::from_millis(fastrand::u64(..20).pow(2)));
+            thread::sleep(Duration::from_millis(random.u64(..20).pow(2)));
             assert!(cluster.lose(is_leader).carried.is_some());
         }
         assert_eq!(lab.committed_ms("store"), 0.0);
@@ -157,11 +159,12 @@ fn machines_join_and_are_lost_without_any_save_or_rollback() {
 
 #[test]
 fn a_loss_while_a_large_state_is_on_its_way_changes_no_weight() {
+    let mut random = crate::seeded_random();
     let lab = crate::memory::plastic(20_000, 5, 8000, 2500);
     let mut cluster = Cluster::start(&lab, 3, "--window 50 --memory 2GiB");
     for is_leader in [false, true] {
         assert!(cluster.join().handover.is_some());
-        thread::sleep(Duration::from_millis(fastrand::u64(..20).pow(2)));
+        thread::sleep(Duration::from_millis(random.u64(..20).pow(2)));
         cluster.lose(is_leader);
     }
     cluster.finish();
@@ -237,6 +240,7 @@ proptest! {
 
 #[test]
 fn signals_have_each_neuron_once_after_a_loss() {
+    let mut random = crate::seeded_random();
     let lab = Lab::with_model(
         "projections = [{ source = 'E', target = 'E', rule.fixed_indegree = 20, weight = -20, delay = 1.5 }]
         [[populations]]
@@ -248,8 +252,8 @@ fn signals_have_each_neuron_once_after_a_loss() {
         record.inhibition = { sum = 'I_syn_in', bin = 3, interval = 0.1, neurons.step = 3 }",
     );
     let mut cluster = Cluster::start(&lab, 3, "");
-    thread::sleep(Duration::from_millis(fastrand::u64(..1000)));
-    cluster.lose(fastrand::bool());
+    thread::sleep(Duration::from_millis(random.u64(..1000)));
+    cluster.lose(random.bool());
     cluster.finish();
     for name in ["rate", "inhibition"] {
         let [disturbed, reference] =
