@@ -25,6 +25,17 @@ pub struct PendingEvents {
     coming: Step,
     len: usize,
     quantum: f64,
+    /// Loaded events whose weights are no whole number of quanta. They are rounded only when a step is taken, so a network
+    /// that takes none hands the state on as it got it.
+    unrounded: Vec<SavedEvent>,
+}
+
+#[derive(Clone, Copy)]
+struct SavedEvent {
+    place: u32,
+    /// It is due so many steps after the coming one.
+    later: Step,
+    weight: f64,
 }
 
 impl PendingEvents {
@@ -39,7 +50,7 @@ impl PendingEvents {
     pub fn new(prefix: &str, receptor: Receptor, quantum: f64, synapses: usize, steps: Step) -> Self {
         let buffer = DelayBuffer::new(synapses, steps + 1, 2.0 * TYPICAL_SPIKES_EACH * synapses as f64);
         let names = ["steps", "weights"].map(|quantity| format!("{prefix}pending_{quantity}"));
-        Self { receptor, names, buffer, coming: 0, len: 0, quantum }
+        Self { receptor, names, buffer, coming: 0, len: 0, quantum, unrounded: Vec::new() }
     }
 
     /// Adds events that are each due so many steps `later` than the coming one. It overwrites those steps.
@@ -66,6 +77,9 @@ impl PendingEvents {
     /// Adds the events of the coming step to the `sums`, and moves on to the next.
     #[inline]
     pub fn deliver(&mut self, sums: &mut Sums) {
+        for event in std::mem::take(&mut self.unrounded) {
+            self.push(&[self.line(event)], &mut [event.later]);
+        }
         let (bucket, before) = (self.buffer.bucket_of(self.coming), sums.events);
         self.buffer.drain(bucket, |entries| {
             let lines = bytemuck::cast_slice(&entries.room[..entries.len]);
@@ -79,34 +93,37 @@ impl PendingEvents {
     /// Adds the same, and keeps them.
     pub fn preview(&self, sums: &mut Sums) {
         self.due(0).for_each(|lines| add(self.receptor, lines, sums));
+        let due = self.unrounded.iter().filter(|event| event.later == 0);
+        due.for_each(|&event| add(self.receptor, &[self.line(event)], sums));
     }
 
     pub fn clear(&mut self) {
         (0..self.buffer.buckets()).for_each(|bucket| self.buffer.drain(bucket, |_| ()));
+        self.unrounded.clear();
         self.len = 0;
     }
 
     /// About what those onto this `share` of the targets take in a checkpoint.
     pub fn saved_bytes(&self, share: f64) -> usize {
-        (self.len as f64 * share) as usize * Self::SAVED_BYTES
+        ((self.len + self.unrounded.len()) as f64 * share) as usize * Self::SAVED_BYTES
     }
 
     pub fn save(&self, places: &Range<usize>) -> [StateColumn; Self::COLUMNS] {
-        let mut lists = vec![Vec::new(); places.len()];
-        for later in 0..self.buffer.buckets() as Step {
-            for (place, count) in self.due(later).flatten().map(|&line| Weights::of_line(line)) {
-                let list = lists.get_mut((place as usize).wrapping_sub(places.start));
-                list.into_iter().for_each(|list| list.push((later, count)));
-            }
+        let mut lists = vec![Vec::<(Step, f64)>::new(); places.len()];
+        let queued = (0..self.buffer.buckets() as Step)
+            .flat_map(|later| self.due(later).flatten().map(move |&line| self.event(line, later)));
+        for event in queued.chain(self.unrounded.iter().copied()) {
+            let list = lists.get_mut((event.place as usize).wrapping_sub(places.start));
+            list.into_iter().for_each(|list| list.push((event.later, event.weight)));
         }
         // Spikes come in no order, and equal states should have equal bytes.
-        lists.iter_mut().for_each(|list| list.sort_unstable());
+        lists
+            .iter_mut()
+            .for_each(|list| list.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))));
         let lists = || lists.iter().map(Vec::as_slice);
         [
             list_column(&self.names[0], ElementType::U32, lists(), |event| event.0.to_le_bytes()),
-            list_column(&self.names[1], ElementType::F64, lists(), |event| {
-                (event.1 as f64 * self.quantum).to_le_bytes()
-            }),
+            list_column(&self.names[1], ElementType::F64, lists(), |event| event.1.to_le_bytes()),
         ]
     }
 
@@ -114,14 +131,33 @@ impl PendingEvents {
     pub fn load(&mut self, first: usize, states: &NeuronStates) -> Result<(), StateError> {
         let steps = read_lists(states, &self.names[0], u32::from_le_bytes)?;
         let weights = read_lists(states, &self.names[1], f64::from_le_bytes)?;
-        for (place, (mut later, weights)) in (first as u32..).zip(steps.into_iter().zip(weights)) {
+        for (place, (later, weights)) in (first as u32..).zip(steps.into_iter().zip(weights)) {
             if later.len() != weights.len() || later.iter().any(|&it| it as usize >= self.buffer.buckets()) {
                 return Err(missing(states, &self.names[0]));
             }
-            let line = |weight: &f64| Weights::line(place, (weight / self.quantum).round_ties_even() as i64);
-            self.push(&Vec::from_iter(weights.iter().map(line)), &mut later);
+            let (mut lines, mut steps) = (Vec::new(), Vec::new());
+            for (later, weight) in later.into_iter().zip(weights) {
+                let event = SavedEvent { place, later, weight };
+                let line = self.line(event);
+                if self.event(line, later).weight == weight {
+                    lines.push(line);
+                    steps.push(later);
+                } else {
+                    self.unrounded.push(event);
+                }
+            }
+            self.push(&lines, &mut steps);
         }
         Ok(())
+    }
+
+    fn line(&self, SavedEvent { place, weight, .. }: SavedEvent) -> i64 {
+        Weights::line(place, (weight / self.quantum).round_ties_even() as i64)
+    }
+
+    fn event(&self, line: i64, later: Step) -> SavedEvent {
+        let (place, count) = Weights::of_line(line);
+        SavedEvent { place, later, weight: count as f64 * self.quantum }
     }
 
     fn due(&self, later: Step) -> impl Iterator<Item = &[i64]> {

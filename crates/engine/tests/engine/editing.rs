@@ -332,3 +332,25 @@ fn a_state_outlasts_a_change_between_weights_by_distance_and_plain_ones() {
     }
     assert!(living.spikes.len() > 300);
 }
+
+/// Heavier static weights make the sums coarser, and with them the plastic input that is on its way.
+#[test]
+fn a_network_that_takes_no_step_hands_the_state_on_as_it_got_it() {
+    let with_weight = |weight: f64| {
+        network(json!({
+            "populations": [{"name": "E", "size": 70, "model": "iaf_psc_exp",
+                "params": {"I_e": {"uniform": {"min": 500, "max": 900}}}}],
+            "projections": [
+                {"source": "E", "target": "E", "rule": "one_to_one", "weight": weight, "delay": 1},
+                {"source": "E", "target": "E", "rule": {"fixed_indegree": 9}, "weight": 5,
+                    "delay": {"uniform": {"min": 1, "max": 9}}, "synapse_model": "stdp_synapse"},
+            ],
+        }))
+    };
+    let [fine, coarse] = [1.0, 1e6].map(with_weight);
+    let (members, record) = (sole(&fine), run_alone(&fine, 1, 600));
+    let passed_through = record.saved().continued(&coarse, 1, &members, 600);
+    assert!(passed_through.state_bytes() == record.state_bytes());
+    let [seen, expected] = [passed_through, record].map(|it| it.continued(&fine, 1, &members, 700));
+    seen.assert_same(&expected, "after the detour");
+}
