@@ -43,8 +43,8 @@ mod native {
     use crate::log::Log;
     #[pymodule_export]
     use crate::model::{
-        check, check_launch, held_unit, ignored_keys, load, neuron_models, neuron_values, overridden,
-        projections, recordables, scaled, suggest, synapse_models, synapses, text,
+        check, check_launch, delay_steps, held_unit, ignored_keys, load, neuron_models, neuron_values,
+        overridden, projections, recordables, scaled, suggest, synapse_models, synapses, text,
     };
     #[pymodule_export]
     use crate::portable::portable;

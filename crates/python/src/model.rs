@@ -141,6 +141,15 @@ pub fn projections(py: Python, model: &str) -> Result<Vec<ProjectionFacts>> {
     })
 }
 
+/// For each projection: its shortest and its longest possible delay, in steps.
+#[pyfunction]
+pub fn delay_steps(py: Python, model: &str) -> Result<Vec<(u32, u32)>> {
+    py.detach(|| {
+        let network = Model::from_json(model)?.check()?;
+        Ok(network.projections.iter().map(|it| network.delay_steps(it).into_inner()).collect())
+    })
+}
+
 /// The columns source, target, weight and delay of the synapses onto some ranges of neurons. The model of a run comes with
 /// its `numerics`.
 #[pyfunction]
