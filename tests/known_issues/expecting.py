@@ -15,9 +15,9 @@ def require(is_kept: object, instead: object) -> None:
 
 
 fails = pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue")
-mostly_fails = pytest.mark.xfail(
-    raises=BrokenPromiseError, strict=False, reason="a known issue, which timing or the machine may hide"
-)
-mostly_passes = pytest.mark.xfail(
-    raises=BrokenPromiseError, strict=False, reason="a control, which timing or the machine may fail"
-)
+
+
+def fails_with(name: str, trigger: object, *, control: object) -> pytest.MarkDecorator:
+    """Run a test twice. It must fail if its argument `name` is the trigger, and pass with the control."""
+    cases = [pytest.param(control, id="control"), pytest.param(trigger, id="trigger", marks=fails)]
+    return pytest.mark.parametrize(name, cases)

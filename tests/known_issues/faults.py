@@ -21,9 +21,17 @@ def on_host(name: str) -> list[str]:
 
 def with_clock(offset: str) -> list[str]:
     """What to put before a command, so that its wall clock is off. The dates of files stay as they are."""
+    return [*_with_faketime(offset), "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+
+
+def with_patience() -> list[str]:
+    """What to put before a command, so that its timeouts last ten times as long."""
+    return _with_faketime("+0 x0.1")
+
+
+def _with_faketime(time: str) -> list[str]:
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-    settings = [f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
-    return ["env", f"LD_PRELOAD={library}", *settings]
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={time}", "NO_FAKE_STAT=1"]
 
 
 @contextmanager

@@ -5,21 +5,22 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from textwrap import dedent
 from typing import Any, TypeVar
-
-import pytest
 
 from .models import Tree
 
 ROOT = Path(__file__).parents[2]
 RANVIER = os.environ.get("RANVIER", str(ROOT / "target/release/ranvier"))
 FOR_EVER_MS = 50_000_000
-DT_MS = 0.1
+# No step of a test takes this long on any machine, unless it hangs.
+PATIENCE_S = 300
 
 T = TypeVar("T")
 
@@ -32,18 +33,28 @@ def within(seconds: float, condition: Callable[[], T]) -> T:
     return met
 
 
+def execute(*command: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([*map(str, command)], capture_output=True, text=True, timeout=PATIENCE_S)
+
+
 def call(*words: object) -> subprocess.CompletedProcess[str]:
-    try:
-        return subprocess.run([RANVIER, *map(str, words)], capture_output=True, text=True, timeout=60)
-    except subprocess.TimeoutExpired:
-        pytest.skip(f"this machine takes over a minute for `ranvier {words[0]}`")
+    return execute(RANVIER, *words)
+
+
+def python(script: str) -> list[str]:
+    """The command that runs a script in a process of its own."""
+    return [sys.executable, "-c", dedent(script)]
+
+
+def output(*command: object) -> str:
+    """Of a command that has to succeed."""
+    done = execute(*command)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
 
 
 def ranvier(*words: object) -> str:
-    """The output of a command that has to succeed."""
-    done = call(*words)
-    assert done.returncode == 0, done.stderr
-    return done.stdout
+    return output(RANVIER, *words)
 
 
 def children_of(pid: int) -> list[int]:
@@ -56,16 +67,15 @@ def children_of(pid: int) -> list[int]:
 
 
 class Machine:
-    """One `ranvier run` in a session of its own, with the events that it has reported so far."""
+    """One command in a session of its own, with the events that it has reported so far."""
 
-    def __init__(self, command: Sequence[str], env: Mapping[str, str] | None) -> None:
+    def __init__(self, command: Sequence[str]) -> None:
         self.process = subprocess.Popen(
             command,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
             text=True,
             start_new_session=True,
-            env=env,
         )
         self.pid = self.process.pid
         self.events: list[dict[str, Any]] = []
@@ -79,24 +89,13 @@ class Machine:
                 is_event = line.startswith("{") and line.endswith("}\n")
                 self.events.append(json.loads(line) if is_event else {"event": "text", "text": line})
 
-    def has(self, kind: str, words: str = "") -> bool:
-        return any(event["event"] == kind and words in event["text"] for event in self.events)
-
     def says(self, words: str) -> bool:
         return any(words in event["text"] for event in self.events)
-
-    def commits_ms(self, after_ms: float = 0) -> list[float]:
-        commits = {event.get("committed_ms") or 0 for event in self.events}
-        return sorted(commit for commit in commits if commit > after_ms)
 
     def reached_ms(self) -> float:
         """The time that it has last reported."""
         reports = (event["simulated_ms"] for event in reversed(self.events) if event["event"] == "progress")
         return float(next(reports, 0))
-
-    def reached(self) -> int:
-        """The step that it has last reported."""
-        return round(self.reached_ms() / DT_MS)
 
     def last_words(self) -> list[str]:
         others = [event["text"] for event in self.events if event["event"] != "progress"]
@@ -115,11 +114,10 @@ class Machine:
             self._listener.join(5)
         return self.process.poll()
 
-    def wait(self, seconds: float = 40) -> int:
-        """The exit code of a machine whose end is only a step of the set-up."""
-        code = self.exit_code(seconds)
-        if code is None:
-            pytest.skip(f"a launch has not ended after {seconds} s on this machine: {self.last_words()}")
+    def wait(self) -> int:
+        """The exit code of a machine that has to end."""
+        code = self.exit_code(PATIENCE_S)
+        assert code is not None, f"a launch hangs: {self.last_words()}"
         return code
 
     def send(self, number: int) -> None:
@@ -152,40 +150,40 @@ class Lab:
         # Some of these stores hold gigabytes.
         shutil.rmtree(self.folder, ignore_errors=True)
 
-    def file_of(self, model: Tree | Path) -> Path:
-        if isinstance(model, Path):
-            return model
+    def file_of(self, model: Tree) -> Path:
         text = json.dumps(model)
         if text not in self._models:
             self._models[text] = self.folder / f"model-{len(self._models)}.json"
             self._models[text].write_text(text)
         return self._models[text]
 
-    def launch(
-        self,
-        model: Tree | Path,
-        *options: object,
-        duration_ms: float = FOR_EVER_MS,
-        address: str = "127.0.0.1",
-        prefix: Sequence[str] = (),
-        env: Mapping[str, str] | None = None,
-    ) -> Machine:
-        """A machine whose ranks have one thread each."""
-        words = ["run", self.file_of(model), "--out", self.store, "--duration", duration_ms, *options]
-        words += ["--threads", 1, "--address", address, "--progress", "json"]
-        self._machines.append(Machine([*prefix, RANVIER, *map(str, words)], env))
+    def start(self, *command: object) -> Machine:
+        self._machines.append(Machine([*map(str, command)]))
         return self._machines[-1]
+
+    def words(self, model: Tree, *options: object, duration_ms: float) -> list[object]:
+        """Those of a launch whose ranks have one thread each."""
+        words = ["run", self.file_of(model), "--out", self.store, "--duration", duration_ms, *options]
+        return [*words, "--threads", 1, "--address", "127.0.0.1"]
+
+    def run(self, model: Tree, *options: object, duration_ms: float) -> Any:
+        """The summary of a launch that has to finish."""
+        return json.loads(ranvier(*self.words(model, *options, "--json", duration_ms=duration_ms)))
+
+    def launch(
+        self, model: Tree, *options: object, duration_ms: float = FOR_EVER_MS, prefix: Sequence[str] = ()
+    ) -> Machine:
+        words = self.words(model, *options, "--progress", "json", duration_ms=duration_ms)
+        return self.start(*prefix, RANVIER, *words)
 
     def plan(self, model: Tree, *options: object) -> Any:
         return json.loads(ranvier("plan", self.file_of(model), "--json", *options))
 
-    def wait_for(self, condition: Callable[[], T | None], seconds: float = 20) -> T:
-        """A step of the set-up. If it takes too long and no launch has failed, the test is skipped."""
-        if met := within(seconds, condition):
-            return met
-        for machine in self._machines:
-            assert machine.exit_code(0) in (None, 0, 75, -signal.SIGKILL), machine.last_words()
-        pytest.skip(f"a step of the set-up took more than {seconds} s on this machine")
+    def wait_for(self, condition: Callable[[], T | None]) -> T:
+        """A step of the set-up, which has to come."""
+        met = within(PATIENCE_S, condition)
+        assert met, f"the set-up hangs: {[machine.last_words() for machine in self._machines]}"
+        return met
 
     def records(self, kind: str) -> list[Any]:
         entries = (json.loads(path.read_text()) for path in sorted(self.store.glob("log/*.json")))
@@ -194,7 +192,3 @@ class Lab:
     def committed(self) -> int:
         """The last committed step."""
         return max((commit["spikes"]["end"] for commit in self.records("commit")), default=0)
-
-    def status(self) -> str:
-        """Its first line."""
-        return ranvier("status", self.store).splitlines()[0]

@@ -31,8 +31,27 @@ def fast(source: str, target: str, indegree: int, **more: Any) -> Tree:
     return synapses(source, target, indegree, weight=1e-4, delay=1.0) | more
 
 
-def small() -> Tree:
-    return network([driven("E", 500)], [synapses("E", "E", 50)])
+def firing(name: str, size: int, **more: Any) -> Tree:
+    """Neurons that fire at 30 Hz, each in a phase of its own."""
+    initial = {"V_m": {"uniform": {"min": -70, "max": -55}}}
+    return cells(name, size, model="iaf_psc_exp", params={"I_e": 400}, initial=initial, **more)
+
+
+def learning(size: int, indegree: int, **more: Any) -> Tree:
+    return network([firing("E", size)], [fast("E", "E", indegree, **stdp(0.1, 0.2)) | more])
+
+
+def assemblies(count: int, *, are_parts: bool, size: int = 200) -> Tree:
+    """Parts of one population, or else populations, with a plastic projection for each pair of them."""
+    ends: list[Any]
+    if are_parts:
+        populations = [firing("E", size * count)]
+        starts = range(0, size * count, size)
+        ends = [{"population": "E", "neurons": {"start": it, "stop": it + size}} for it in starts]
+    else:
+        ends = [f"E{number}" for number in range(count)]
+        populations = [firing(name, size) for name in ends]
+    return network(populations, [fast(a, b, 2, **stdp(0.1, 0.2)) for a in ends for b in ends])
 
 
 def pair(size: int = 400, indegree: int = 20, **synapse: Any) -> Tree:

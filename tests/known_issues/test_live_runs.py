@@ -1,47 +1,47 @@
 """Runs that are taken for stopped."""
 
 import os
+import subprocess
 import time
 
-import pytest
-
-from .expecting import fails, mostly_fails, mostly_passes, require
-from .faults import calls_fail, on_host, with_clock
-from .lab import Lab, call, ranvier
+from .expecting import fails_with, require
+from .faults import calls_fail, on_host, with_clock, with_patience
+from .lab import RANVIER, Lab, call, execute
 from .models import pair
 
-with_and_without_touches = pytest.mark.parametrize(
-    "calls",
-    [
-        pytest.param("/rename", id="control", marks=mostly_passes),
-        pytest.param("/rename,utimensat", marks=mostly_fails),
-    ],
-)
 
-
-@with_and_without_touches
-def test_a_run_on_another_host_that_cannot_reach_its_store_is_not_removed(lab: Lab, calls: str) -> None:
-    """It can neither write nor touch its heartbeat, so the store is just as if it had died."""
-    machine = lab.launch(pair(20), prefix=on_host("elsewhere"))
-    lab.wait_for(lab.committed)
-    with calls_fail(machine, calls):
-        lab.wait_for(lambda: machine.says("for the store"))
-        time.sleep(1)
-        require(call("remove", lab.store, "--force").returncode == 1, "a live run was removed")
-
-
-@with_and_without_touches
-def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(lab: Lab, calls: str) -> None:
-    """A full bucket takes no touches either."""
+def call_beside_a_failing_store(
+    lab: Lab, can_touch: bool, *words: object
+) -> subprocess.CompletedProcess[str]:
+    """The run is on another host, and its heartbeat is overdue."""
     machine = lab.launch(pair(20), "--timeout", 2, prefix=on_host("elsewhere"))
     lab.wait_for(lab.committed)
-    with calls_fail(machine, calls):
-        lab.wait_for(lambda: machine.says("for the store"))
+    with calls_fail(machine, "/rename" if can_touch else "/rename,utimensat"):
+        lab.wait_for(lambda: machine.says("Input/output error"))
         time.sleep(3)
-        require("stopped" not in ranvier("status", lab.store), "a live run was called stopped")
+        # A busy host must not hide a touch that is to come.
+        return execute(*(with_patience() if can_touch else []), RANVIER, *words)
 
 
-@pytest.mark.parametrize("dates_files", [pytest.param(False, id="control"), pytest.param(True, marks=fails)])
+@fails_with("can_touch", False, control=True)
+def test_a_run_on_another_host_that_cannot_reach_its_store_is_not_removed(lab: Lab, can_touch: bool) -> None:
+    """It can neither write nor touch its heartbeat, so the store is just as if it had died."""
+    removal = call_beside_a_failing_store(lab, can_touch, "remove", lab.store, "--force")
+    require(removal.returncode != 0, "a live run was removed")
+    assert "elsewhere" in removal.stderr
+
+
+@fails_with("can_touch", False, control=True)
+def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(
+    lab: Lab, can_touch: bool
+) -> None:
+    """A full bucket takes no touches either."""
+    status = call_beside_a_failing_store(lab, can_touch, "status", lab.store)
+    require("stopped" not in status.stdout, "a live run was called stopped")
+    assert "waiting" in status.stdout, status
+
+
+@fails_with("dates_files", True, control=False)
 def test_prune_does_not_take_a_new_run_for_old_by_a_clock_that_was_behind(
     lab: Lab, dates_files: bool
 ) -> None:

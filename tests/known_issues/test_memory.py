@@ -1,23 +1,65 @@
 """Runs that take more memory than `plan` says and `--memory` allows. On a cluster, the job is killed."""
 
-from .expecting import fails, require
-from .lab import Lab, ranvier
-from .models import cells, fast, network, stdp
+from .expecting import fails_with, require
+from .lab import RANVIER, Lab, execute
+from .models import Tree, assemblies, cells, fast, learning, network, stdp
 
 
-@fails
-def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rarely(lab: Lab) -> None:
+def require_within(lab: Lab, model: Tree, *, mib: int, duration_ms: float) -> None:
+    """With one window, so that the machine's speed does not decide how much is saved at a time."""
+    summary = lab.run(model, "--memory", f"{mib}MiB", "--window", duration_ms, duration_ms=duration_ms)
+    require(summary["peak_rss_mib"] <= mib, f"one process took {summary['peak_rss_mib']} MiB of {mib}")
+
+
+@fails_with("profile", {"p": "gaussian(distance, 0, 0.2)"}, control={})
+def test_a_fixed_indegree_in_space_stays_within_the_memory(lab: Lab, profile: Tree) -> None:
+    """`thresholds::search` holds all candidates of many targets at once, and `building_bytes` counts none."""
+    space = {"positions": {"extent": [1, 1]}}
+    sources = cells("S", 200_000, model="poisson_source", params={"rate": 10}, **space)
+    model = network([sources, cells("E", 400, **space)], [fast("S", "E", 100_000, **profile)])
+    require_within(lab, model, mib=150, duration_ms=2)
+
+
+@fails_with("record", {"weights": {}}, control={})
+def test_recorded_weights_stay_within_the_memory(lab: Lab, record: Tree) -> None:
+    """The plan counts nothing for a `WeightProbe`, whose samples take about 40 bytes a synapse."""
+    require_within(lab, learning(10_000, 1000, record=record), mib=350, duration_ms=200)
+
+
+@fails_with("are_parts", True, control=False)
+def test_plastic_projections_between_parts_stay_within_the_memory(lab: Lab, are_parts: bool) -> None:
+    """Each projection saves a list for each neuron of the population, also for those outside its part."""
+    require_within(lab, assemblies(50, are_parts=are_parts), mib=400, duration_ms=100)
+
+
+@fails_with("relay", "iaf_psc_delta", control="parrot_neuron")
+def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rarely(
+    lab: Lab, relay: str
+) -> None:
     """`awaited_ms_each` knows the rates of sources, and not how those of other neurons are spread."""
     rate = {"lognormal": {"mean": -3, "std": 1, "max": 1}}
     populations = [
         cells("S", 1000, model="poisson_source", params={"rate": rate}),
-        cells("P", 1000, model="iaf_psc_delta"),
+        cells("P", 1000, model=relay),
         cells("N", 1000, params={"I_e": 1200}, record={"spikes": False}),
     ]
-    relay = fast("S", "P", 1, rule="one_to_one", weight=20)
-    model = network(populations, [relay, fast("P", "N", 50, **stdp(1e-4, 1e-3))], dt=1.0)
-    options = ["--duration", 60_000, "--threads", 1, "--memory", "32MiB"]
-    planned_mib = lab.plan(model, *options)["memory_per_rank_mib"]
-    ranvier("run", lab.file_of(model), "--out", lab.store, *options)
+    relaying = fast("S", "P", 1, rule="one_to_one", weight=1 if relay == "parrot_neuron" else 20)
+    model = network(populations, [relaying, fast("P", "N", 50, **stdp(1e-4, 1e-3))], dt=1.0)
+    planned_mib = lab.plan(model, "--duration", 60_000, "--threads", 1, "--memory", "32MiB")[
+        "memory_per_rank_mib"
+    ]
+    lab.run(model, duration_ms=60_000)
     saved_mib = sum(part.stat().st_size for part in lab.store.glob("state/*/*.part")) / 2**20
     require(saved_mib < planned_mib, f"its state alone takes {saved_mib} MiB of {planned_mib}")
+
+
+@fails_with("assignments", [{"time": 5, "factor": 0.5}], control=[])
+def test_a_huge_model_with_assigned_weights_is_refused_without_an_abort(
+    lab: Lab, assignments: list[Tree]
+) -> None:
+    """The check takes 8 bytes for each target of a `factor`, before anything asks whether the model fits."""
+    launch = lab.words(learning(2 * 10**9, 5, assignments=assignments), "--memory", "2GiB", duration_ms=10)
+    done = execute("prlimit", f"--data={4 << 30}", "--core=0", RANVIER, *launch)
+    require("memory allocation" not in done.stderr, done.stderr)
+    assert done.returncode == 1
+    assert "does not fit" in done.stderr

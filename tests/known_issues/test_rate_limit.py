@@ -2,14 +2,12 @@
 
 from pathlib import Path
 
-import pytest
-
 import ranvier as rv
 
-from .expecting import fails, require
+from .expecting import fails_with, require
 
 
-@pytest.mark.parametrize("earlier_window", [pytest.param(100, id="control"), pytest.param(300, marks=fails)])
+@fails_with("earlier_window", 300, control=100)
 def test_a_new_limit_counts_unrecorded_spikes_of_its_first_window(
     tmp_path: Path, earlier_window: float
 ) -> None:

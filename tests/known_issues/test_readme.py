@@ -52,7 +52,8 @@ def test_each_entry_links_to_its_tests_or_says_that_it_has_none() -> None:
 
 def test_each_expected_failure_has_one_entry_and_each_link_an_expected_failure() -> None:
     linked = [(ROOT / file, name) for entry in entries() for file, name in re.findall(LINK, entry)]
-    assert sorted(linked) == sorted(expected_in_python() + expected_in_rust())
+    assert set(linked) == {*expected_in_python(), *expected_in_rust()}
+    assert len(set(linked)) == len(linked)
 
 
 def test_no_other_suite_expects_a_failure() -> None:

@@ -3,23 +3,21 @@
 import json
 import os
 import socket
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from .expecting import fails, mostly_fails, mostly_passes, require
-from .lab import RANVIER, Lab, ranvier
+from .expecting import fails_with, require
+from .lab import PATIENCE_S, RANVIER, Lab, execute, output, python
 from .models import pair
 
 
-@pytest.mark.parametrize(
-    "delay", [pytest.param("1us", id="control", marks=mostly_passes), pytest.param("10s", marks=mostly_fails)]
-)
-def test_a_rank_answers_its_peers_through_a_flood(lab: Lab, delay: str) -> None:
-    """One thread hangs up on callers. Slowing it stands for a flood from more cores than a test may take."""
-    slow = ["strace", "-DD", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=accept4"]
-    lab.launch(pair(20), "--machines", 2, prefix=[*slow, "-e", f"inject=accept4:delay_enter={delay}"])
+@fails_with("is_outpaced", True, control=False)
+def test_a_rank_answers_its_peers_through_a_flood(lab: Lab, is_outpaced: bool) -> None:
+    """One thread hangs up on callers. Halting it stands for a flood from more cores than a test may take."""
+    halt = ["strace", "-DD", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=accept4"]
+    halt += ["-e", "inject=accept4:delay_enter=30s"]
+    lab.launch(pair(20), "--machines", 2, "--timeout", 600, prefix=halt if is_outpaced else [])
 
     def listeners() -> dict[str, list[int]] | None:
         heartbeats = (it for it in lab.store.glob("notices/*") if "~" not in it.name)
@@ -28,40 +26,61 @@ def test_a_rank_answers_its_peers_through_a_flood(lab: Lab, delay: str) -> None:
     address = ("127.0.0.1", lab.wait_for(listeners)["ports"][0])
     for _ in range(min(int(Path("/proc/sys/net/core/somaxconn").read_text()), 65_535) + 100):
         try:
-            socket.create_connection(address, timeout=2).close()
+            # A thread that is only late gets all the time that it needs.
+            socket.create_connection(address, timeout=2 if is_outpaced else PATIENCE_S).close()
         except TimeoutError:
             require(False, "its peers would take its host for gone")
 
 
-@fails
-def test_in_a_container_a_run_is_removed_through_root_s_link(lab: Lab) -> None:
-    """There, root and all colleagues are one and the same user. Any user but ours stands for them."""
+@fails_with("callers", 1100, control=100)
+def test_idle_connections_to_its_port_do_not_end_a_script(callers: int) -> None:
+    """`accept` keeps any number of silent callers for an hour, and they take the usual 1,024 descriptors."""
+    script = f"""
+        import os, resource, socket, ranvier as rv
+        from contextlib import suppress
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (4096, most))
+        model = rv.Model()
+        model.add_population("E", 1)
+        simulation = rv.Simulation(model, "store", threads=1, progress=False)
+        simulation.advance(1)
+        for descriptor in map(int, os.listdir("/proc/self/fd")):
+            with suppress(OSError), socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as it:
+                if it.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                    address = it.getsockname()
+        callers = []
+        for _ in range({callers}):
+            callers.append(socket.create_connection(address))
+            simulation.advance(1)
+        print(len(os.listdir("/proc/self/fd")) - len(callers))
+        simulation.close()
+    """
+    held = int(output(*python(script)))
+    require(held < 1000, f"the script holds {held} descriptors")
+
+
+def container_with_link(target: str, owner: int) -> list[str]:
+    """Makes `link`. In a container, root and all colleagues are one user, so any but ours stands for them."""
     container = ["unshare", "--map-root-user"]
-    if os.geteuid() != 0 or subprocess.run([*container, "true"]).returncode:
+    if os.geteuid() != 0 or execute(*container, "true").returncode:
         pytest.skip("this takes root and user namespaces")
-    ranvier("run", lab.file_of(pair(20)), "--out", "run", "--duration", 1, "--threads", 1)
-    Path("run").chmod(0o755)
-    Path("link").symlink_to("run")
-    os.lchown("link", 61_001, 61_001)
-    removal = subprocess.run([*container, RANVIER, "remove", "link"], capture_output=True, timeout=300)
+    Path("link").symlink_to(target)
+    os.lchown("link", owner, owner)
+    return container
+
+
+@fails_with("owner", 61_001, control=0)
+def test_in_a_container_a_run_is_removed_through_root_s_link(lab: Lab, owner: int) -> None:
+    lab.run(pair(20), duration_ms=1)
+    lab.store.chmod(0o755)
+    removal = execute(*container_with_link("store", owner), RANVIER, "remove", "link")
     require(removal.returncode == 0, removal.stderr)
 
 
-@fails
-def test_in_a_container_no_run_is_written_through_a_colleague_s_link(lab: Lab) -> None:
-    container = ["unshare", "--map-root-user"]
-    if os.geteuid() != 0 or subprocess.run([*container, "true"]).returncode:
-        pytest.skip("this takes root and user namespaces")
+@fails_with("is_contained", True, control=False)
+def test_in_a_container_no_run_is_written_through_a_colleague_s_link(lab: Lab, is_contained: bool) -> None:
     Path("private").mkdir(0o700)
-    Path("link").symlink_to("private")
-    os.lchown("link", 61_001, 61_001)
-    launch = [
-        str(RANVIER),
-        "run",
-        str(lab.file_of(pair(20))),
-        "--out=link/run",
-        "--duration=1",
-        "--threads=1",
-    ]
-    subprocess.run([*container, *launch], capture_output=True, timeout=300)
+    container, lab.store = container_with_link("private", 61_001), Path("link/run")
+    done = execute(*(container if is_contained else []), RANVIER, *lab.words(pair(20), duration_ms=1))
     require(not Path("private/run").exists(), "a run was written into the private folder")
+    assert "link" in done.stderr
