@@ -57,8 +57,8 @@ All on a shared host with more busy threads than cores, so only large ratios mea
 
 - The last two rows need samples that reach the script without a commit, and runs without a store.
 - Three examples lack no neuron or synapse, and are not among the 58. `sensitivity_to_perturbation` has a weight of -10¹⁶ pA, beyond Ranvier's limit. `cross_check_mip_corrdet` needs a correlation detector.
-  `brunel_exp_multisynapse_nest` is slower than on NEST, and is tried only with `WHOLE_EXAMPLES=1`. It failed the usual tolerance, with 1,677 spikes against 2,271, and has a wider one
-  since its 100 recorded neurons differ so much. With 2,400 recorded neurons in a smaller network, four seeds give 22.95 Hz, and 23.0 Hz on NEST.
+  `brunel_exp_multisynapse_nest` is slower than on NEST, and is tried only with `WHOLE_EXAMPLES=1`. It failed the usual tolerance, with 1,677 spikes against 2,271, since its 100 recorded neurons differ so much
+  by the receptor that each draws for its drive. Both simulators [now get the same draws](checking-changed-tests.md). With 2,400 recorded neurons in a smaller network, four seeds give 22.95 Hz, and 23.0 Hz on NEST.
 - A source fires at most once in a step, so a parrot cannot repeat two spikes at once.
 
 ## A search for wrong answers

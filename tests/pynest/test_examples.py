@@ -6,6 +6,7 @@ NEST takes minutes for some, so those are ended early. `make test-pynest WHOLE_E
 import math
 import os
 import pickle
+import re
 import subprocess
 import sys
 from importlib.metadata import distribution
@@ -110,12 +111,27 @@ LONGEST_MS = {
 }
 
 
+def with_one_drive(script: Path, folder: Path) -> Path:
+    """A neuron's rate follows the receptor that it draws for its drive, so both simulators get the same."""
+    text, changes = re.subn(
+        r"(Connect\(noise, (\w+), syn_spec=syn_params_ex)",
+        r'\1 | {"receptor_type": np.random.randint(1, nr_ports, (len(\2), 1))}',
+        script.read_text(),
+    )
+    assert changes == 2
+    (folder / script.name).write_text(f"import numpy as np\n{text}")
+    return folder / script.name
+
+
 def observed(simulator: str, example: str, folder: Path) -> Any:
     longest = math.inf if ARE_WHOLE else LONGEST_MS.get(example, math.inf)
     words = [sys.executable, "-B", Path(__file__).with_name("observer.py"), simulator]
     quiet = {"MPLBACKEND": "template", "PYNEST_QUIET": "1", "OMP_WAIT_POLICY": "passive"}
     folder.mkdir()
-    command = map(str, [*words, EXAMPLES / f"{example}.py", min(longest, 1e12)])
+    script = EXAMPLES / f"{example}.py"
+    if example == "brunel_exp_multisynapse_nest":
+        script = with_one_drive(script, folder)
+    command = map(str, [*words, script, min(longest, 1e12)])
     subprocess.run(list(command), cwd=folder, env=os.environ | quiet, stdout=subprocess.DEVNULL, check=True)
     return pickle.loads((folder / "observed.pickle").read_bytes())
 
@@ -140,10 +156,6 @@ def test_example(example: str, tmp_path: Path) -> None:
         elif example == "brette_et_al_2007/coba":
             # In both simulators this network ignites for some seeds and not for others.
             assert all(count > 20 for count, _ in ours[3].values())
-        elif example == "brunel_exp_multisynapse_nest":
-            # Each of the 100 recorded neurons draws the receptor of its input, so counts scatter by 23.
-            totals = [sum(count for count, _ in it[3].values()) for it in (ours, theirs)]
-            assert totals[0] == pytest.approx(totals[1], abs=3 * 23 * math.sqrt(2 * 100))
         else:
             assert_alike(list(ours[3].values()), list(theirs[3].values()))
 

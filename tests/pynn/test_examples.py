@@ -31,6 +31,7 @@ def test_the_benchmarks_of_vogels_and_abbott_give_the_rates_of_nest(
     ]
     rates_hz = [rates_of(it, arguments, tmp_path / str(nth)) for nth, it in enumerate([text, *others])]
     assert np.median(rates_hz, axis=0) == pytest.approx(nest_rates_hz, rel=0.1 if others else 0.15)
+    assert sum(it != pytest.approx(nest_rates_hz, rel=0.15) for it in rates_hz) <= 1
 
 
 def rates_of(script: str, arguments: str, folder: Path) -> list[float]:

@@ -1,0 +1,32 @@
+# Checking the tests that were loosened or deleted
+
+Between 7a0b10e0 and dba2d284 several tests got a wider tolerance or another workload, and some went. Someone who wrote none of them read each against its history.
+The Rust ones were read, and not run with planted faults.
+
+## Tolerances
+
+| test | change | verdict |
+|---|---|---|
+| the engine against its reference (`reference.rs`; cdfb434c, b2d9c081) | each step allows 16 ε of the distance from rest more, which leaks away with the membrane | **Sound.** The second change replaced the first. At 20 mV from rest and 100 steps to a time constant it adds 7 × 10⁻¹² mV to the 10⁻⁹ that was allowed. It matters only thousands of mV away, and spikes must still be equal |
+| NEST's `brunel_exp_multisynapse_nest` (8c95e34c) | 975 spikes of about 2,300, where the other examples get about 580 | **Weaker.** The reason was right: each neuron draws the receptor of its drive, and its rate follows that. Both simulators now get the same draws, and the usual tolerance is back |
+| PyNN's COBA (20172430) | the median of five seeds within 10%, for one seed within 15% | **Weaker in part,** since two of five networks could die out unseen. Now four of the five must also be within 15%. The script's own seed dies out, at 1.3 Hz, and eight others gave 12.8 to 15.0 Hz for NEST's 14.4 |
+
+## Workloads
+
+| test | change | verdict |
+|---|---|---|
+| the seeded schedules (`schedule.rs`) | every seventh seed has only 600 bytes for kept spikes, and their chunks vary | **Sound.** No seed, fault or promise went, and the schedules must reach ten more outcomes. Kept spikes did not exist before, and such a seed takes the rollback that all took then |
+| the long save (`stops.rs`; 4524f25b, b08da512) | the slow machine has most ranks | **Sound.** Its look after 60 s had moved to 30, and is back at 60, or 120 on one machine. The assertions are the same |
+| two machines that cannot load (`lopsided.rs`; 1a734570) | the victim loses a rank of its own | **Sound.** Survivors no longer load, so the old fault had stopped meeting the handicap. The kill stands beside them with the old limits, for eight heirs of each kind |
+| the dead end (`lopsided.rs`; a2a58048) | eight seeds, of which those must meet it whose first neuron is not the leader's | **Sound.** The order and the limit are the old ones |
+| a fork beside a dead copy (`forks.rs`) | in one of four cases the launch may turn to computing the state again | **Sound.** A fork now names its time, and the parent has dropped that state during the wait. The limit is the same. The simulation cannot follow it further, and the tests with real processes compute such states |
+
+## Deleted tests
+
+| tests | verdict |
+|---|---|
+| backups that are put back under a paused launch, repair or removal (59f79dc4) | **Weaker.** The guard went with them, and the bug came back |
+| a follower and a shorter launch (5add2241); single precision with a unit, a swept initial value, and a swept list (dccf71e1) | **Weaker.** These expected failures went, and their bugs stayed. So did three passing tests of single precision |
+| a parent that is removed while its fork overwrites a run (ae47f33b) | **Was uncovered.** `tests/package/test_overwriting.py` has it again |
+| a sweep over stores that were copied over each other | **Was uncovered.** The same file has it again |
+| following a store whose run is replaced | **Covered,** by `a_launch_and_a_follower_end_when_their_run_is_retired_and_a_reader_does_not` and `a_follower_ends_when_its_run_is_removed` |
