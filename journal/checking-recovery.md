@@ -58,6 +58,8 @@ The checker of this round wrote the kept states, and none of the rest of the pro
 
 No machine said that it went back to a commit. Of the losses, 53 came just after a move, where going back would have been a finding. Four stops took more than 25 s, and lost no step.
 
+One more pass, on aa491b93, had 535 faults and listed no finding. Its author left no report, so its scenarios and its other counts are not known.
+
 Three scenarios on db5ba171 reported other signals. The judge had compared a fork's parent beyond the end of the undisturbed parent. With that mended, the same build and seeds gave no finding.
 With a planted difference of 0.5 pA in the undisturbed run, the judge complains of commits, readers, signals or weights, and the forks of kept states.
 

@@ -23,3 +23,5 @@ One mirror has those very files, and still gives the replaced run: the other run
 The tests are `a_run_that_has_outlived_the_one_that_it_was_copied_over_counts`, `so_it_can_among_other_files` and `runs_that_were_copied_over_each_other_are_overwritten_unless_one_may_be_the_right_one`. Only a mixed store costs more reads.
 The two cases that no file tells apart are expected to fail, beside those tests.
 No fix is possible for either. Each has the same names, bytes and dates as a store in which the other run is meant, so any rule fails one of the pair. The mirror could only be refused together with the extended backup, which earlier releases have written and which must stay readable.
+
+**Since then** [a run log](replacing-could-lose-a-run.md) says which run is current. Those guesses are gone, with their tests and expected failures.

@@ -15,3 +15,5 @@
 **Found later.** A tester of the fix showed the same for `(E + I)[:100]`, `E[:200]` and `E[-100:]`. The first and the last keep their indices now: `test_other_choices_of_all_neurons_keep_their_indices_too`.
 
 **Tried in vain.** The same for `E[:200]`. The next tester showed that it then meant 100 neurons of 150, which had been right, so that was undone. It is a known issue.
+
+**Since then** a new size that would change such a slice is refused (dccf71e1).

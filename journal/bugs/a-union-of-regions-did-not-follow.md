@@ -22,3 +22,5 @@ With very many regions or lists, an override of a size took 0.6 to 0.9 s, where 
 A second tester showed that those refusals were too wide: for `record("spikes")`, which changes nothing, for slices that hold all neurons at any size, and for an area far from the region. The note now holds the region, and only neurons that enter it are refused.
 And a region's variable that waited after a pilot still passed `scaled`. The tests are `test_unions_that_are_right_at_any_size_do_not_hold_it_back` and `test_the_variable_of_a_region_that_waits_is_neither_scaled_nor_forgotten`.
 A third showed that a union which holds all neurons only by its region had lost its note (`test_a_union_that_holds_all_neurons_only_by_its_region_refuses_new_positions`), and two needless refusals while a variable waits. Those are a known issue.
+
+**Since then** those two refusals are gone (dccf71e1).

@@ -28,3 +28,5 @@ The fix was kept, since the old bug struck plain scripts, and the new wrong answ
 
 **Tried in vain.** Nothing else was built. Lists without a limit would take 30 GB for a cortical microcircuit, and leaving the values' generators out of the stream would
 give repetitions the same weights again.
+
+**Since then** such connectors stay rules (fba88354), which ends both for them. A sweep over seeds still repeats what PyNN itself has drawn as a list.
