@@ -1,5 +1,9 @@
 """Marks for expected failures. They excuse only what `require` finds, and no error in a test's set-up."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from subprocess import CompletedProcess
+
 import pytest
 
 
@@ -12,6 +16,22 @@ def require(is_kept: object, instead: object) -> None:
     __tracebackhide__ = True
     if not is_kept:
         raise BrokenPromiseError(instead)
+
+
+def require_success(done: CompletedProcess[str], known_error: str) -> None:
+    """The promise that a command works. Any error but the known one is no part of the bug."""
+    require(done.returncode == 0 or known_error not in done.stderr, done.stderr)
+    assert done.returncode == 0, done.stderr
+
+
+@contextmanager
+def require_no(known_error: str) -> Iterator[None]:
+    """The same for calls in this process."""
+    try:
+        yield
+    except Exception as error:
+        require(known_error not in str(error), error)
+        raise
 
 
 fails = pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue")

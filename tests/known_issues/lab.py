@@ -21,6 +21,7 @@ RANVIER = os.environ.get("RANVIER", str(ROOT / "target/release/ranvier"))
 FOR_EVER_MS = 50_000_000
 # No step of a test takes this long on any machine, unless it hangs.
 PATIENCE_S = 300
+QUIET: dict[str, Any] = {"threads": 1, "progress": False}
 
 T = TypeVar("T")
 

@@ -1,6 +1,9 @@
 """Work that grows faster than the job. It is counted, and not timed."""
 
+import cProfile
 from pathlib import Path
+
+import ranvier as rv
 
 from .counting import bytes_read, instructions, system_calls
 from .expecting import fails_with, require
@@ -118,3 +121,18 @@ def test_a_loop_is_run_again_without_a_save_for_each_read(neurons: int) -> None:
 
     each = (work(10) - work(1)) / 9 / 33_000
     require(each < 1500, f"a read takes {each} instructions for each neuron of the model")
+
+
+@fails_with("is_drawn", True, control=False)
+def test_setting_each_neuron_in_turn_takes_work_in_proportion(is_drawn: bool) -> None:
+    """Each distribution is an exception to the population's value, which all later checks see."""
+
+    def work(size: int) -> int:
+        cells = rv.Model().add_population("E", size)
+        with cProfile.Profile() as profile:
+            for index in range(size):
+                cells[[index]].set(I_e=rv.Uniform(index, index + 1) if is_drawn else index)
+        return sum(entry.callcount for entry in profile.getstats())
+
+    growth = work(800) / work(200)
+    require(growth < 8, f"4 times the neurons take {growth} times the calls")

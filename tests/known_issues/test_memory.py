@@ -1,7 +1,14 @@
 """Runs that take more memory than `plan` says and `--memory` allows. On a cluster, the job is killed."""
 
+import re
+from pathlib import Path
+
+import numpy as np
+
+import ranvier as rv
+
 from .expecting import fails_with, require
-from .lab import RANVIER, Lab, execute
+from .lab import QUIET, RANVIER, Lab, children_of, execute
 from .models import Tree, assemblies, cells, fast, learning, network, stdp
 
 
@@ -63,3 +70,21 @@ def test_a_huge_model_with_assigned_weights_is_refused_without_an_abort(
     require("memory allocation" not in done.stderr, done.stderr)
     assert done.returncode == 1
     assert "does not fit" in done.stderr
+
+
+@fails_with("sets_weights", True, control=False)
+def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) -> None:
+    """A block then keeps 24 bytes more for each synapse."""
+    model, places = rv.Model(), np.arange(8_000_000)
+    neurons = model.add_population("E", 4000)
+    model.connect(neurons, neurons, rv.FromArrays(places % 4000, places // 2000, 1 + places % 7), delay=1)
+    planned_mib = rv.plan(model, 2, threads=1)["memory_per_rank_mib"]
+    with rv.Simulation(model, "store", **QUIET) as simulation:
+        simulation.advance(1)
+        if sets_weights:
+            simulation.scale_weights(0.5)
+        simulation.advance(1)
+        (rank,) = children_of(simulation.results.status()["machines"][0]["pid"])
+        (peak_kib,) = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{rank}/status").read_text())
+    # The slack keeps the control, which takes nine tenths of the plan, clear of chance.
+    require(int(peak_kib) <= 1.2 * 1024 * planned_mib, f"its rank took {peak_kib} KiB of {planned_mib} MiB")

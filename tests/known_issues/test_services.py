@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from .bucket import Answer, Bucket, error
-from .expecting import fails_with, require
+from .expecting import fails_with, require, require_success
 from .lab import FOR_EVER_MS, RANVIER, Lab, call, execute, python, ranvier
 from .models import Tree, learning, pair
 
@@ -35,8 +35,8 @@ def test_a_run_waits_for_a_bucket_that_is_over_its_quota(lab: Lab, bucket: Bucke
         next(refusals, None) if method == "PUT" and "/state/" in key else None
     )
     done = call(*on_s3(lab, pair(20), 5))
-    require("XMinioAdminBucketQuotaExceeded" not in done.stderr or done.returncode == 0, done.stderr)
-    assert (done.returncode, list(refusals)) == (0, []), done.stderr
+    require_success(done, "XMinioAdminBucketQuotaExceeded")
+    assert not list(refusals)
 
 
 @fails_with("period", 4, control=100)
@@ -63,8 +63,7 @@ def test_a_bucket_that_keeps_no_versions_is_not_refused_for_keeping_them(
     """`S3::create` takes a version id in the answer to a PUT for versioning. R2 always sends one."""
     bucket.put_headers = headers
     done = call(*on_s3(lab, pair(20), 5))
-    require("keeps versions" not in done.stderr, done.stderr)
-    assert done.returncode == 0, done.stderr
+    require_success(done, "keeps versions")
 
 
 @fails_with("is_live", True, control=False)
@@ -83,8 +82,7 @@ def test_a_slow_reader_gets_the_weights_of_a_live_run(lab: Lab, bucket: Bucket, 
     lab.wait_for(lambda: bucket.count("/spikes/") > 1 or not machine.is_alive())
     bucket.intercept = take_ten_commits
     done = call("weights", URL, "--digest")
-    require("faster than they can be fetched" not in done.stderr, done.stderr)
-    assert done.returncode == 0, done.stderr
+    require_success(done, "faster than they can be fetched")
 
 
 ON_AN_OVERLAY = """
@@ -112,5 +110,4 @@ def test_a_store_works_on_an_overlay_of_a_file_system_without_direct_transfers(l
     lab.store = Path(folder, "store")
     model = learning(3000, 1000, weight={"uniform": {"min": 0.01, "max": 0.1}})
     done = execute(*mounted, RANVIER, *lab.words(model, duration_ms=50))
-    require("Invalid argument" not in done.stderr, done.stderr)
-    assert done.returncode == 0, done.stderr
+    require_success(done, "Invalid argument")
