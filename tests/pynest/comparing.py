@@ -57,3 +57,14 @@ def watch(nest: Any, cells: Any, **params: Any) -> Callable[[], Any]:
     nest.Connect(cells, recorder)
     nest.Connect(meter, cells)
     return lambda: [in_order(recorder.events), meter.events]
+
+
+def recorded(nest: Any, senders: Any, **params: Any) -> Callable[[], Any]:
+    """Record their spikes, and return what reads them."""
+    nest.Connect(senders, recorder := nest.Create("spike_recorder", params=params or None))
+    return lambda: in_order(recorder.events)
+
+
+def counters(nest: Any, size: int = 1) -> Any:
+    """Create neurons whose V_m is the sum of all their input."""
+    return nest.Create("iaf_psc_delta", size, {"V_th": 1e9, "tau_m": 1e7, "E_L": 0.0, "V_m": 0.0, "C_m": 1.0})

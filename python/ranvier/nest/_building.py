@@ -9,11 +9,12 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.nest import _connecting, _properties, _synapse_collection
+from ranvier.nest import _connecting, _pairings, _properties, _synapse_collection
 from ranvier.nest._catalog import Role
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import Layer
 from ranvier.nest._kernel import kernel
+from ranvier.nest._limits import check_synapses
 from ranvier.nest._node_collection import NodeCollection, to_json
 from ranvier.nest._pairs import ConnSpec
 from ranvier.nest._synapse_collection import SynapseCollection
@@ -55,7 +56,7 @@ def Connect(
     pre: Any, post: Any, conn_spec: Any = None, syn_spec: Any = None, return_synapsecollection: bool = False
 ) -> SynapseCollection | None:
     """Connect two collections by a rule, or with "one_to_one" two arrays of ids entry by entry."""
-    with kernel.timing("time_construction_connect"):
+    with kernel.timing("time_construction_connect"), kernel.network.connecting():
         network = kernel.network
         spec, synapses = ConnSpec.of(conn_spec), _connecting.syn_specs(network, syn_spec)
         if spec.rule == "one_to_one" and not (
@@ -137,8 +138,12 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         for name, it in values.items()
         if name in found.shared and not np.array_equal(it, found.defaults[name])
     }
-    for name in shared.keys() & {"weight_recorder", "volume_transmitter"} if network.has_run else ():
-        refuse(f"a new {name} after Simulate", "set it before")
+    for kind in network.kinds_of(model) if shared else ():
+        _pairings.check_weight_recorder(found, shared.get("weight_recorder", ()))
+        for name in shared if network.has_run else ():
+            if name in ("weight_recorder", "volume_transmitter"):
+                refuse(f"a new {name} after Simulate", "set it before")
+            check_synapses(kind, name)
     found.defaults |= values
     if "weight" in shared:
         GetConnections(synapse_model=model).set(weight=shared.pop("weight"))

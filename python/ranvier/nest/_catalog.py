@@ -52,6 +52,11 @@ class Model:
     variables: frozenset[str] = frozenset()
     shared: frozenset[str] = frozenset()
 
+    @property
+    def is_device(self) -> bool:
+        """Whether NEST has its nodes on each thread. Their events arrive at once, not in the next slice."""
+        return self.fixed["element_type"] in ("stimulator", "recorder")
+
 
 _NONE = np.empty(0)
 _SPAN = {"origin": 0.0, "start": 0.0, "stop": sys.float_info.max, "label": ""}
@@ -208,7 +213,8 @@ def original(name: str) -> Model:
                 "frozen": False,
             }
             fixed["recordables"] = [it for key, it in _DEVICE_RECORDABLES.items() if fnmatchcase(name, key)]
-            return Model(name, name, role, {**_SPAN, **devices[name]}, fixed)
+            span = {} if role == Role.TRANSMITTER else _SPAN
+            return Model(name, name, role, {**span, **devices[name]}, fixed)
     for patterns, advice in _NEAREST.items():
         if any(fnmatchcase(str(name), it) for it in patterns.split()):
             refuse(f"the model {name}", advice)
@@ -248,7 +254,7 @@ def _synapse(name: str, base: str) -> Model:
     defaults |= {"volume_transmitter": _NONE} if is_modulated else {}
     defaults |= {"synapse_label": -1} if name.endswith("_lbl") else {}
     fixed = {"element_type": "synapse", "has_delay": True, "requires_symmetric": False}
-    shared |= {"weight"} if "_hom_w" in name else set()
+    shared |= {"weight"} if name.startswith(("static_synapse_hom_w", "tsodyks_synapse_hom")) else set()
     shared |= {"weight_recorder", "volume_transmitter"}
     return Model(name, base, Role.SYNAPSE, defaults, fixed, shared=frozenset(shared))
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import warnings
 from collections.abc import Mapping
+from itertools import product
 from statistics import NormalDist
 from typing import Any, NamedTuple
 
@@ -14,11 +15,12 @@ from ranvier import _native
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._tree import Tree, given, to_json
 from ranvier.errors import ModelError
-from ranvier.nest import _pairs
+from ranvier.nest import _pairings, _pairs
 from ranvier.nest._arrays import Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import is_oversized, mask_of
+from ranvier.nest._kernel import kernel
 from ranvier.nest._laws import native_value
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
@@ -36,15 +38,11 @@ _MOST_LISTED = 200_000_000
 _MOST_PAIRS_TRIED = 100_000_000
 # The partners of a few nodes tell about how many synapses a spatial rule has, and their delays.
 _SAMPLED_NODES, _SAMPLED_PAIRS = 8, 20_000
+# Up to so many synapses of a network's rules are drawn to find `min_delay` and `max_delay`.
+_MOST_MEASURED = 4_000_000
 
 _OF_EVERY_SYNAPSE = "weight", "delay", "receptor_type", "synapse_label"
 _DEVICES_OF_A_MODEL = "weight_recorder", "volume_transmitter"
-_SPIKING = Role.NEURON, Role.PARROT, Role.SPIKE_GENERATOR
-_TARGETS_OF = {
-    **dict.fromkeys(_SPIKING, (Role.NEURON, Role.PARROT, Role.SPIKE_RECORDER, Role.TRANSMITTER)),
-    Role.CURRENT_GENERATOR: (Role.NEURON,),
-    Role.METER: (Role.NEURON, Role.SPIKE_GENERATOR, Role.CURRENT_GENERATOR),
-}
 
 
 class CollocatedSynapses:
@@ -96,9 +94,8 @@ def connect(
     network: Network, pre: list[Part], post: list[Part], spec: ConnSpec, synapses: list[SynSpec]
 ) -> None:
     """Connect two collections by a rule."""
-    for source in {it.block.model for it in pre}:
-        for target in {it.block.model for it in post}:
-            _check_roles(source, target)
+    models = product({it.block.model for it in pre}, {it.block.model for it in post})
+    has_devices = _check_models(network, list(models), synapses)
     values = [spec.argument, *(value for it in synapses for value in it.values.values())]
     is_spatial = any(isinstance(it, Parameter) and it.is_spatial() for it in values)
     is_spatial |= spec.mask is not None or spec.p is not None or spec.use_on_source
@@ -117,7 +114,9 @@ def connect(
                 refuse(what, f"change that, since such synapses are listed, and at most {_MOST_LISTED:,}")
     sources, targets = _pairs.draw(spec, *ends)
     sites, shape = _pairs.sites(spec, *ends, sources, targets), _shape_of_arrays(spec, *ends)
-    return _add_rows(network, ends[0].ids[sources], ends[1].ids[targets], spec, synapses, sites, shape)
+    return _add_rows(
+        network, ends[0].ids[sources], ends[1].ids[targets], spec, synapses, sites, shape, has_devices
+    )
 
 
 def connect_arrays(
@@ -127,9 +126,20 @@ def connect_arrays(
     nodes = network.nodes
     nodes.check(sources)
     nodes.check(targets)
-    for pair in np.unique(nodes.block_numbers(sources) * len(nodes.blocks) + nodes.block_numbers(targets)):
-        _check_roles(*(nodes.blocks[it].model for it in divmod(pair, len(nodes.blocks))))
-    _add_rows(network, sources, targets, spec, synapses, Sites(len(sources)), sources.shape)
+    pairs = np.unique(nodes.block_numbers(sources) * len(nodes.blocks) + nodes.block_numbers(targets))
+    models = {
+        (nodes.blocks[a].model, nodes.blocks[b].model)
+        for a, b in zip(*divmod(pairs, len(nodes.blocks)), strict=True)
+    }
+    has_devices = _check_models(network, list(models), synapses)
+    _add_rows(network, sources, targets, spec, synapses, Sites(len(sources)), sources.shape, has_devices)
+
+
+def _check_models(network: Network, ends: list[tuple[Model, Model]], synapses: list[SynSpec]) -> bool:
+    """Refuse synapses that cannot join these models, and tell whether any of those is no neuron."""
+    for (source, target), synapse in product(ends, synapses):
+        _pairings.check_models(network, source, synapse.model, target)
+    return any(source.role > Role.PARROT or target.role > Role.NEURON for source, target in ends)
 
 
 def _add_rows(
@@ -140,9 +150,15 @@ def _add_rows(
     synapses: list[SynSpec],
     sites: Sites,
     shape: tuple[int, ...] | None,
+    has_devices: bool,
 ) -> None:
     kept = slice(None) if spec.allow_autapses else sources != targets
-    for columns in [_columns(network, it, sites, shape, kept) for it in synapses]:
+    each = [_columns(network, it, sites, shape, kept) for it in synapses]
+    for _, delays, kinds in each if has_devices else ():
+        _pairings.check_rows(network, *np.broadcast_arrays(sources[kept], targets[kept], delays, kinds))
+        if kernel.runner:
+            kernel.runner.limits.check_rows(sources[kept], targets[kept])
+    for columns in each:
         network.table.append(sources[kept], targets[kept], *columns)
         if spec.make_symmetric:
             network.table.append(targets[kept], sources[kept], *columns)
@@ -151,15 +167,6 @@ def _add_rows(
 def _ids(parts: list[Part]) -> Ints:
     ids = [it.indices + it.block.first for it in parts]
     return ids[0] if len(ids) == 1 else np.concatenate(ids)
-
-
-def _check_roles(source: Model, target: Model) -> None:
-    if target.role not in _TARGETS_OF.get(source.role, ()):
-        is_reversed = source.role in _TARGETS_OF.get(target.role, ())
-        advice = "; connect them the other way round" if is_reversed else ""
-        raise NESTErrors.IllegalConnection(
-            f"a {source.name} sends nothing that a {target.name} takes{advice}"
-        )
 
 
 def _spatial_ends(spec: ConnSpec, *both: list[Part]) -> tuple[End, End]:
@@ -173,7 +180,8 @@ def _spatial_ends(spec: ConnSpec, *both: list[Part]) -> tuple[End, End]:
         raise ValueError(f"{spec.rule} is no spatial rule; use pairwise_bernoulli or a fixed degree")
     if spec.mask is not None and (pool := ends[not spec.is_around_target].layer):
         spec.mask = mask_of(spec.mask, pool)
-        if not spec.allow_oversized_mask and is_oversized(spec.mask, pool):
+        spec.is_oversized = is_oversized(spec.mask, pool)
+        if spec.is_oversized and not spec.allow_oversized_mask:
             raise NESTErrors.BadProperty("the mask is wider than the layer; make it smaller")
     return ends[0], ends[1]
 
@@ -260,7 +268,10 @@ def _add_rules(
     are_neurons = (it.block.model.role <= Role.PARROT or "spike_times" in it.block.values for it in pre)
     if not all(are_neurons) or any(it.block.model.role != Role.NEURON for it in post):
         raise ModelError("an end has devices or the targets are parrots")
-    keys, stream, rules = _rule_keys(spec, *ends), network.new_stream(), []
+    keys, rules = _rule_keys(spec, *ends), []
+    drawn = [{name: it for name, it in one.values.items() if isinstance(it, Parameter)} for one in synapses]
+    stream_of = network.streams_of((keys, [len(it.ids) for it in ends], drawn))
+    stream = stream_of()
     count = (
         round(expected)
         if spec.rule.startswith("fixed") or (spec.argument is None and spec.allow_autapses)
@@ -270,16 +281,24 @@ def _add_rules(
         if any(isinstance(it, np.ndarray) for it in synapse.values.values()):
             raise ModelError("arrays give values to single synapses")
         own = {name: native_value(synapse.values[name]) for name in ("weight", "delay")}
+        if isinstance(ms := own["delay"], float) and (steps := network.delay_steps(ms)) != nearest_steps(
+            ms, network.dt
+        ):
+            own["delay"] = network.ms(steps)
         varying = [
             name for name, it in synapse.values.items() if isinstance(it, Parameter) and name not in own
         ]
         kind = synapse.kind({name: _drawn_by_ranks(synapse, name) for name in varying})
         _cut_tails(own, kind, network.dt, expected)
         # Collocated synapses share their pairs, and draw their values apart.
-        streams = {"pairs": stream, "weight": network.new_stream(), "delay": network.new_stream()}
+        streams = {"pairs": stream, "weight": stream_of(), "delay": stream_of()}
         own |= keys | {"stream": streams if len(synapses) > 1 else stream}
+        if kind.base == "bernoulli_synapse" and any(
+            it.keys["stream"] == own["stream"] for it in network.rules
+        ):
+            raise ModelError("synapses that fail have the seed of earlier ones")
         rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.run_seed)
-        _native.check(to_json(rule.alone(is_for_check=True)))
+        rule.shortest = min(it for it, _ in _native.delay_steps(to_json(rule.alone(is_for_check=True))))
         rules.append(rule)
     for rule, synapse in zip(rules, synapses, strict=True):
         delay = synapse.values["delay"]
@@ -289,8 +308,21 @@ def _add_rules(
             if is_by_distance
             else _likely_extremes(rule.keys["delay"], max(expected, 2))
         )
-        network.delay_steps(np.maximum(nearest_steps(typical, network.dt), 1) * network.dt)
+        _note_delays(network, rule, np.maximum(network.nearest_steps(np.asarray(typical)), 1))
     network.rules += rules
+
+
+def _note_delays(network: Network, rule: Rule, typical: Any) -> None:
+    """Note the delays of a rule. If its synapses are too many to draw, `typical` ones count."""
+    if isinstance(rule.keys["delay"], float):
+        return
+    if network.measured_synapses + rule.expected <= _MOST_MEASURED:
+        network.measured_synapses += rule.expected
+        typical = rule.delay_extremes()
+    elif learns(rule.kind.base) and not network.delay_limits:
+        typical = np.append(typical, rule.shortest)
+    if len(typical):
+        network.note_delays(typical.min(), typical.max())
 
 
 def _rule_keys(spec: ConnSpec, pre: End, post: End) -> Tree:
@@ -313,6 +345,8 @@ def _rule_keys(spec: ConnSpec, pre: End, post: End) -> Tree:
             raise ModelError("the two layers wrap differently")
         if spec.mask and not spec.mask.tree:
             raise ModelError("the mask is made of several shapes")
+        if spec.is_oversized:
+            raise ModelError("the mask is wider than the layer")
         if spec.mask:
             _check_edges(spec, pre, post)
             keys["mask"] = _mirrored(spec.mask.tree) if spec.use_on_source else spec.mask.tree

@@ -21,6 +21,10 @@ class UnsupportedAttribute(Unsupported, AttributeError):
     """The same for a name that a script may probe for with `hasattr`."""
 
 
+class UnsupportedNow(Unsupported):
+    """The same for a question that has no answer at present. The simulation can go on."""
+
+
 class UnknownKey(NESTError, KeyError, AttributeError):
     """Nodes, synapses or the kernel have no such property."""
 

@@ -7,8 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from ranvier.nest._arrays import Floats, Ints, groups, join
-from ranvier.nest._errors import refuse
+from ranvier.nest._arrays import Flags, Floats, Ints, groups, join
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._processes import Trains, has_one_train
@@ -17,7 +16,7 @@ _OUTLET = np.dtype(
     [
         ("train", np.int64),
         ("neuron", np.int64),
-        ("recorder", np.int64),
+        ("tap", np.int64),
         ("delay", np.int64),
         ("factor", np.float64),
     ]
@@ -32,32 +31,36 @@ class Spikes(NamedTuple):
     steps: Ints
     """When each does."""
     recorded: tuple[Ints, Ints, Ints]
-    """The recorder, the sender and the step of each event."""
+    """The row of the table that leads to a recorder, the sender and the step of each event."""
 
 
 class Feeds:
     """Trains with their outlets.
 
-    An outlet is a recorder, or a neuron of the model that fires the train's spikes after a delay. With a
-    factor, it takes only the spikes that have this one of the `spike_weights`.
+    An outlet is a `tap`, which is a row of the table that leads to a recorder.
+    Or it is a neuron of the model that fires the train's spikes after a delay.
+    With a factor, it takes only the spikes that have this one of the `spike_weights`.
     """
 
     def __init__(self, network: Network) -> None:
         self._network = network
         self._outlets: dict[Trains, Any] = {}
+        # Those of generators that have one process for all their targets.
         self._shared: dict[Block, Trains] = {}
+        # The ascending neurons whose spikes other neurons repeat, those, and the delays.
+        self._repeats = np.empty((3, 0), np.int64)
 
     def __bool__(self) -> bool:
-        return bool(self._outlets)
+        return bool(self._outlets or self._shared)
 
     def add(
-        self, senders: Ints, *, neuron: Any = -1, recorder: Any = 0, delay: Any = 0, factor: Any = np.nan
+        self, senders: Ints, *, neuron: Any = -1, tap: Any = -1, delay: Any = 0, factor: Any = np.nan
     ) -> None:
         """Add an outlet for each of these generators. Those that send individual trains make one more."""
         nodes, outlets = self._network.nodes, np.empty(len(senders), _OUTLET)
-        outlets["neuron"], outlets["recorder"], outlets["delay"], outlets["factor"] = (
+        outlets["neuron"], outlets["tap"], outlets["delay"], outlets["factor"] = (
             neuron,
-            recorder,
+            tap,
             delay,
             factor,
         )
@@ -68,53 +71,71 @@ class Feeds:
             for at in groups(
                 is_shared, *([block.column("n_proc", indices)] if "n_proc" in block.values else [])
             ):
-                trains = (
-                    self._one_each(block) if is_shared[at[0]] else Trains(self._network, block, indices[at])
-                )
                 new = outlets[of_block[at]]
-                new["train"] = (
-                    trains.generators.searchsorted(indices[at]) if is_shared[at[0]] else np.arange(len(at))
-                )
+                trains, new["train"] = self._trains_of(block, indices[at], are_shared=is_shared[at[0]])
+                trains.is_idle[new["train"]] = False
                 known = np.append(self._outlets.get(trains, new[:0]), new)
                 self._outlets[trains] = known[np.argsort(known["train"], kind="stable")]
 
-    def update(self, block: Block) -> None:
+    def repeat(self, neurons: Ints, repeaters: Ints, delays: Ints) -> None:
+        """Have other neurons fire the spikes of these again. They must form no circle."""
+        repeats = np.append(self._repeats, [neurons, repeaters, delays], axis=1)
+        self._repeats = repeats[:, np.argsort(repeats[0], kind="stable")]
+
+    def begin(self, block: Block) -> None:
+        """Start the processes that these generators have even without a target."""
+        generators = np.flatnonzero(has_one_train(block, np.arange(block.size)))
+        if len(generators) or block.model.base == "mip_generator":
+            self._shared[block] = Trains(self._network, block, generators)
+
+    def update(self, block: Block, changes: dict[str, list[Ints]]) -> None:
         """Take the present properties of these generators."""
-        for trains in self._outlets:
+        for trains in self._all_trains():
             if trains.block is block:
                 trains.update()
+                for name in changes.keys() & {"pulse_times", "activity", "sdev"}:
+                    trains.forget_packets(np.concatenate(changes[name]))
 
     def fire(self, after: int, until: int) -> Iterator[Spikes]:
         """Yield what is sent in the next steps, through `until`."""
-        for trains, outlets in self._outlets.items():
-            if not len((fired := trains.fire(after, until)).steps):
+        for trains in self._all_trains():
+            if not len((fired := trains.fire(after, until)).steps) or trains not in self._outlets:
                 continue
-            if trains.is_off_grid and outlets["recorder"].any():
-                refuse("recording precise spike times", "put a parrot_neuron before the recorder")
+            outlets = self._outlets[trains]
             spikes, places = join(fired.trains, outlets["train"])
             wanted = outlets["factor"][places]
-            is_any, is_same = np.isnan(wanted), wanted == fired.factors[spikes]
-            if not (is_any | is_same).all() and len(np.setdiff1d(spikes[~is_any], spikes[is_same])):
-                refuse("new values of spike_weights after Simulate", "create another generator for them")
-            spikes, taken = spikes[is_any | is_same], outlets[places[is_any | is_same]]
+            is_taken = np.isnan(wanted) | (wanted == fired.factors[spikes])
+            spikes, taken = spikes[is_taken], outlets[places[is_taken]]
             steps, fires = fired.steps[spikes] + taken["delay"], taken["neuron"] >= 0
             senders = trains.block.first + trains.generators[taken["train"][~fires]]
-            yield Spikes(
-                taken["neuron"][fires], steps[fires], (taken["recorder"][~fires], senders, steps[~fires])
-            )
+            recorded = taken["tap"][~fires], senders, steps[~fires]
+            yield Spikes(*self._with_repeats(taken["neuron"][fires], steps[fires]), recorded)
 
-    def _one_each(self, block: Block) -> Trains:
-        if block not in self._shared:
-            generators = np.flatnonzero(has_one_train(block, np.arange(block.size)))
-            self._shared[block] = Trains(self._network, block, generators)
-        return self._shared[block]
+    def _with_repeats(self, neurons: Ints, steps: Ints) -> tuple[Ints, Ints]:
+        (sources, repeaters, delays), found = self._repeats, [(neurons, steps)]
+        while len(neurons) and len(sources):
+            spikes, at = join(neurons, sources)
+            found.append((neurons := repeaters[at], steps := steps[spikes] + delays[at]))
+        neurons, steps = map(np.concatenate, zip(*found, strict=True))
+        return neurons, steps
+
+    def _all_trains(self) -> list[Trains]:
+        return list(dict.fromkeys([*self._outlets, *self._shared.values()]))
+
+    def _trains_of(self, block: Block, generators: Ints, *, are_shared: bool) -> tuple[Trains, Ints]:
+        """Return the trains that these generators send to a new target each, and their numbers there."""
+        if are_shared:
+            return self._shared[block], self._shared[block].generators.searchsorted(generators)
+        if block.model.base == "mip_generator":
+            return self._shared[block], self._shared[block].extend(generators)
+        return Trains(self._network, block, generators), np.arange(len(generators))
 
 
-def has_spike_weights(block: Block) -> bool:
-    """Tell whether any of these generators has them."""
-    return "spike_weights" in block.values and any(
-        map(len, block.each.get("spike_weights", [block.values["spike_weights"]]))
-    )
+def has_spike_weights(block: Block, indices: Ints) -> Flags:
+    """Tell for each of these nodes whether it has any."""
+    if "spike_weights" not in block.values:
+        return np.zeros(len(indices), bool)
+    return np.fromiter(map(len, block.column("spike_weights", indices)), bool)
 
 
 def with_factors(network: Network, rows: Ints) -> tuple[Ints, Floats]:

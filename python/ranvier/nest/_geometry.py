@@ -6,10 +6,12 @@ import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
+from itertools import product
 from typing import Any
 
 import numpy as np
 
+from ranvier._fronts import portable
 from ranvier._tree import Tree, as_tree, checked
 from ranvier.errors import ModelError
 from ranvier.nest import spatial
@@ -56,7 +58,7 @@ class Layer:
         """The place of each node in that order."""
         return np.argsort(self.order)
 
-    def native(self, places: slice = slice(None)) -> Tree:
+    def native(self, places: slice | Ints = slice(None)) -> Tree:
         """Spell the positions at these places of that order."""
         points = {"points": self._points()[self.order[places]]}
         return {**points, "extent": self.extent, "wrap": True} if self.wraps else points
@@ -139,9 +141,18 @@ class Mask:
         """Tell whether the point lies inside."""
         return bool(self.inside(np.array([point], float))[0])
 
-    def offsets(self, anchors: Floats, nodes: Floats, layer: Layer, *, is_mirrored: bool = False) -> Floats:
+    def offsets(
+        self,
+        anchors: Floats,
+        nodes: Floats,
+        layer: Layer,
+        *,
+        is_mirrored: bool = False,
+        repeats: bool = False,
+    ) -> Floats:
         """Return the offsets from anchors to nodes, or if it `is_mirrored` back, that lie nearest to it.
 
+        If it `repeats`, they come once for each image of a torus that NEST tries: two along each axis.
         The order of the operations is NEST's, since rounding decides about nodes that lie on an edge.
         """
         if nodes.shape[-1] != self.corners.shape[1]:
@@ -151,6 +162,9 @@ class Mask:
             corner = layer.center - layer.extent / 2
             nodes = corner + (nodes - corner) % layer.extent
             anchors = (anchors + low - corner) % layer.extent - low + corner
+            if repeats:
+                shifts = np.array(list(product([0, 1], repeat=len(low))))[:, None] * layer.extent
+                return np.reshape((nodes - (anchors - shifts)) * (-1 if is_mirrored else 1), (-1, len(low)))
             anchors = anchors + layer.extent * np.rint((nodes - anchors - (low + high) / 2) / layer.extent)
         return anchors - nodes if is_mirrored else nodes - anchors
 
@@ -212,8 +226,8 @@ def _inside(name: str, keys: Tree, offsets: Floats) -> Any:
     for key, axis, sign in ("azimuth_angle", 1, 1), ("polar_angle", 2, -1):
         if angle := sign * math.radians(keys.get(key, 0)):
             offsets, slack = offsets - (low + high) / 2, 1e-12
-            turn = [[math.cos(angle), -math.sin(angle)], [math.sin(angle), math.cos(angle)]]
-            offsets[:, [0, axis]] = offsets[:, [0, axis]] @ np.array(turn)
+            (x, y), cos, sin = offsets[:, [0, axis]].T, portable.cos(angle), portable.sin(angle)
+            offsets[:, 0], offsets[:, axis] = x * cos + y * sin, y * cos - x * sin
             offsets += (low + high) / 2
     if name in ("rectangular", "box"):
         return ((low - slack <= offsets) & (offsets <= high + slack)).all(axis=1)

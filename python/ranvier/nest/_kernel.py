@@ -14,7 +14,7 @@ import numpy as np
 
 from ranvier._fronts import segments
 from ranvier.errors import ModelError, RunError
-from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
+from ranvier.nest._errors import NESTErrors, UnknownKey, UnsupportedNow, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._outputs import NEST_VERSION, Files
 from ranvier.nest._pairs import ARGUMENTS
@@ -41,8 +41,6 @@ class VerbosityLevel(IntEnum):
 
 
 _SETTINGS: dict[str, Any] = {
-    "data_path": "",
-    "data_prefix": "",
     "overwrite_files": False,
     "print_time": False,
     "local_num_threads": 1,
@@ -74,8 +72,8 @@ _OF_NESTS_PERFORMANCE: dict[str, Any] = {
     "wfr_tol": 0.0001,
 }
 
-# Open MPI and MPICH tell in these variables how many copies of a program they have started.
-_COUNTS_OF_COPIES = "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"
+# Open MPI, MPICH and srun tell in these variables how many copies of a program they have started.
+_COUNTS_OF_COPIES = "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"
 
 _FEATURES = dict.fromkeys(
     ["have_boost", "have_mpi", "have_music", "have_libneurosim", "have_sionlib", "have_hdf5"], False
@@ -119,15 +117,13 @@ class Kernel:
         """Forget the network."""
         if self.runner:
             self._idle = self.runner.ranks.simulation
-            if (
-                self.folder
-                and self.runner.ranks.has_begun
-                and not self._failure
-                and self._owner == os.getpid()
-            ):
-                self.runner.ranks.results()
+            if self._owner == os.getpid():
+                self.runner.ranks.dismiss_scout()
+                if self.folder and self.runner.ranks.has_begun and not self._failure:
+                    self.runner.ranks.results()
         self.network, self.runner, self.is_prepared = Network(), None, False
         self.recorders, self.settings = Recorders(self.network), _SETTINGS | _OF_NESTS_PERFORMANCE
+        self.settings |= {it: os.environ.get(f"NEST_{it.upper()}", "") for it in ("data_path", "data_prefix")}
         self.seconds = dict.fromkeys(
             [
                 "time_construction_create",
@@ -168,9 +164,10 @@ class Kernel:
                 raise NESTErrors.BadProperty(
                     "set min_delay and max_delay together, before anything is connected"
                 )
-            least, most = (
-                network.steps(it, values.pop(it), rounds_up=True) for it in ("min_delay", "max_delay")
-            )
+            shortest, longest = values.pop("min_delay"), values.pop("max_delay")
+            least, most = network.stamps([shortest, longest]).tolist()
+            # This is NEST's arithmetic, in which seven steps of 0.1 ms are longer than 0.7 ms.
+            least -= int(least * network.tics_per_step * (1 / network.tics_per_ms) > shortest)
             if not 1 <= least <= most:
                 raise NESTErrors.BadDelay("min_delay must lie between the resolution and max_delay")
             network.delay_limits = least, most
@@ -196,6 +193,7 @@ class Kernel:
         if self.opened != (files, self.network.nodes.count):
             self.recorders.open(files)
         self.opened, self.is_prepared = (files, self.network.nodes.count), True
+        self.network.prepared_at = self.network.step
 
     def run(self, ms: float) -> None:
         """Simulate so many more ms."""
@@ -206,9 +204,12 @@ class Kernel:
             raise NESTErrors.BadParameter("a simulation time cannot be negative")
         if not steps:
             return
+        if self.runner and not self._failure:
+            self.runner.limits.check_changes()
         with self.timing("time_simulate"), self.running() as runner:
             runner.simulate(network.step + steps)
-            self.recorders.write(runner.placement, runner.ranks.results)
+            for node in self.recorders.writers:
+                runner.update_recorder(node)
         if (
             network.step == steps
             and self.segments == 1
@@ -225,12 +226,17 @@ class Kernel:
         self.runner = self.runner or self._new_runner()
         try:
             yield self.runner
+        except UnsupportedNow:
+            raise
         except BaseException as error:
             self._failure = error
             if isinstance(error, ModelError):
                 raise NESTErrors.BadProperty(error.message) from None
             if isinstance(error, RunError) and TOO_MANY_FOR_A_PARROT in error.message:
-                refuse("two spikes of neurons that reach a parrot in one step", "give each its own parrot")
+                refuse(
+                    "two spikes that reach a parrot in one step, if neurons or plastic synapses lead to it",
+                    "give each its own parrot",
+                )
             raise
 
     @contextmanager
@@ -254,7 +260,8 @@ class Kernel:
         options = {"progress": self.settings["print_time"], "seed": network.run_seed, "trial": network.trial}
         if any(int(os.environ.get(it, 1)) > 1 for it in _COUNTS_OF_COPIES):
             refuse(
-                "several copies of a script under MPI", "start it once, and give nest.setup ranks or machines"
+                "several copies of a script under MPI or srun",
+                "start it once, and give nest.setup ranks or machines",
             )
         if "ranks" not in self.options:
             options["threads"] = self._threads and min(self._threads, len(os.sched_getaffinity(0)))
@@ -278,7 +285,7 @@ class Kernel:
             "rng_seed": lambda: network.rng_seed,
             "synapse_models": lambda: network.catalog.names(of_synapses=True),
             "tics_per_ms": lambda: network.tics_per_ms,
-            "tics_per_step": lambda: round(network.dt * network.tics_per_ms),
+            "tics_per_step": lambda: network.tics_per_step,
             "total_num_virtual_procs": lambda: self.settings["local_num_threads"],
             "verbosity": lambda: self.verbosity,
         }
@@ -300,10 +307,8 @@ class Kernel:
             raise NESTErrors.KernelException(
                 f"a resolution of {dt} ms is no whole number of tics; raise tics_per_ms"
             )
-        if dt != network.dt:
-            network.catalog["noise_generator"].defaults["dt"] = 10 * dt
         limits = {it: self.get(it) for it in ("min_delay", "max_delay") if network.delay_limits}
-        network.dt, network.tics_per_ms = dt, tics_per_ms
+        network.set_grid(dt, tics_per_ms)
         self.set(limits)
 
     def _reseed(self, seed: Any) -> None:

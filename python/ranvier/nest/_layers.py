@@ -64,8 +64,9 @@ def Displacement(from_arg: Any, to_arg: NodeCollection) -> tuple[tuple[float, ..
     """Return the shortest offsets from nodes or positions to nodes: pair by pair, or between one and many."""
     layer, ends = to_arg._geometry()
     if isinstance(from_arg, NodeCollection):
-        # Between two nodes, NEST gives the offset from the second to the first.
-        return _tuples(layer.shortest(from_arg._geometry()[1] - ends))
+        # Between two nodes, NEST gives the offset from the second to the first, in the layer of the first.
+        layer, starts = from_arg._geometry()
+        return _tuples(layer.shortest(starts - ends))
     return _tuples(layer.shortest(ends - np.atleast_2d(from_arg)))
 
 

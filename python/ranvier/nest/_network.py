@@ -4,14 +4,16 @@ from __future__ import annotations
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
-from functools import lru_cache
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from hashlib import sha256
+from itertools import count
 from typing import Any
 
 import numpy as np
 
 from ranvier._clock import Clock
-from ranvier._fronts.spelling import mixed, nearest_steps
+from ranvier._fronts.spelling import mixed
 from ranvier.nest import _parameters
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Catalog
@@ -25,26 +27,25 @@ NEVER = 2**40
 _NESTS_SEED = 143202461
 
 
-@lru_cache(maxsize=4096)
-def _nearest_step(ms: float, dt: float) -> float:
-    return float(nearest_steps(ms, dt))
-
-
 class Network:
     """The nodes and connections, the time grid and the seeds.
 
     Attributes:
         step: How many steps have been simulated.
+        prepared_at: The step of the last `Prepare`, with which each `Simulate` begins.
+        simulated_nodes: How many nodes there were in the last run.
         has_run: Whether the ranks have been given the network.
         changed_nodes: By block and property, the indices of the nodes that were set since they last heard.
         changed_weights: The same for rows of the table.
         are_kinds_changed: The same for the parameters of any synapses.
+        measured_synapses: How many have been drawn only to find their shortest and their longest delay.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
     """
 
     def __init__(self) -> None:
         self.catalog, self.nodes, self.table, self.rules = Catalog(), Nodes(), Table(), list[Rule]()
         self.dt, self.tics_per_ms, self.step, self.has_run = 0.1, 1000.0, 0, False
+        self.prepared_at = self.simulated_nodes = 0
         self.changed_nodes: defaultdict[Block, dict[str, list[Ints]]] = defaultdict(dict)
         self.changed_weights: list[Ints] = []
         self.are_kinds_changed = False
@@ -52,11 +53,13 @@ class Network:
         self._delays: tuple[int, int] | None = None
         self._run_seed: int | None = None
         self._streams = 0
+        self._known_streams: dict[tuple[bytes, int], int] = {}
+        self.measured_synapses = 0.0
         self.reseed(_NESTS_SEED)
 
     def reseed(self, seed: int) -> None:
         """Take a new `rng_seed`."""
-        self.rng_seed = seed
+        self.rng_seed, self._drawn_since_seed = seed, b""
         _parameters.reseed(seed)
 
     @property
@@ -75,6 +78,18 @@ class Network:
         self._streams += 1
         return (self._streams + (self.trial and mixed(self.trial))) % 2**32
 
+    def streams_of(self, rule: object) -> Callable[[], int]:
+        """Return what gives the streams of a rule. As in NEST, the same draws after the same seed agree."""
+        draws = self._drawn_since_seed, _parameters.generator.bit_generator.state, rule
+        self._drawn_since_seed = name = sha256(repr(draws).encode()).digest()
+        numbers = count()
+        return lambda: self._known_streams.setdefault((name, next(numbers)), self.new_stream())
+
+    def kinds_of(self, model: str) -> list[Kind]:
+        """Return those of the connections that have this synapse model."""
+        listed = (self.table.kinds[it] for it in np.flatnonzero(np.bincount(self.table.kind)))
+        return [it for it in (*listed, *(rule.kind for rule in self.rules)) if it.model == model]
+
     def change_kinds(self, change: Callable[[Kind], Kind]) -> None:
         """Replace the kind of each connection."""
         self.table.change_kinds(change)
@@ -82,20 +97,46 @@ class Network:
             rule.kind = change(rule.kind)
         self.are_kinds_changed = True
 
+    @property
+    def tics_per_step(self) -> int:
+        """The length of a step, in the unit in which NEST holds times."""
+        return round(self.dt * self.tics_per_ms)
+
+    def set_grid(self, dt: float, tics_per_ms: float) -> None:
+        """Take a new resolution, and move the defaults that do not fit it as NEST does."""
+        self.dt, self.tics_per_ms = dt, tics_per_ms
+        for name in self.catalog.names(of_synapses=True):
+            synapse = self.catalog[name].defaults
+            synapse["delay"] = self.ms(self.steps("a delay", synapse["delay"], rounds_up=True))
+        if not self.is_on_grid((noise := self.catalog["noise_generator"].defaults)["dt"]):
+            noise["dt"] = self.ms(10)
+
     def ms(self, step: int) -> float:
         """Return the time at which a step ends."""
         return Clock(self.dt).ms(step)
 
     def steps(self, what: str, ms: Any, *, rounds_up: bool = False) -> Any:
         """Return the step of a time, or of each. A time within half a tic of the grid is on it."""
-        tics = np.rint(np.clip(ms, -NEVER * self.dt, NEVER * self.dt) * self.tics_per_ms)
-        steps = tics / round(self.dt * self.tics_per_ms)
+        steps = self._tics(ms) / self.tics_per_step
         is_off = np.isnan(steps) if rounds_up else (steps % 1 != 0) & ~(np.abs(steps) > NEVER / 2)
         if is_off.any():
             raise NESTErrors.BadProperty(
                 f"{what} of {np.extract(is_off, ms)[0]} ms is no multiple of the resolution, {self.dt} ms"
             )
         return np.ceil(steps).astype(np.int64) if steps.ndim else math.ceil(steps)
+
+    def is_on_grid(self, ms: Any) -> Any:
+        """Tell whether a time, or each, lies within half a tic of the end of a step."""
+        return self._tics(ms) % self.tics_per_step == 0
+
+    def stamps(self, ms: Any) -> Ints:
+        """Return the step in which each time lies, however shortly after its beginning."""
+        ms, each = np.clip(ms, -NEVER * self.dt, NEVER * self.dt), self.tics_per_step
+        before = np.trunc(ms * self.tics_per_ms) // each
+        return np.asarray(before + (before * each * (1 / each) * (each / self.tics_per_ms) < ms), np.int64)
+
+    def _tics(self, ms: Any) -> Any:
+        return np.floor(np.clip(ms, -NEVER * self.dt, NEVER * self.dt) * self.tics_per_ms + 0.5)
 
     def active_span(self, device: dict[str, Any]) -> tuple[int, int]:
         """Return the steps of a device's `start` and `stop`, with its `origin` added."""
@@ -107,15 +148,26 @@ class Network:
             )
         return origin + start, origin + stop
 
+    def nearest_steps(self, ms: Any) -> Any:
+        """Round delays. NEST's arithmetic decides about those that lie halfway between two steps."""
+        return np.floor(ms * (1 / (self.tics_per_step / self.tics_per_ms)) + 0.5)
+
     def delay_steps(self, ms: Any) -> Any:
         """Return delays in steps, and note that connections have them."""
-        if isinstance(ms, float | int):
-            self.note_delays(one := _nearest_step(ms, self.dt), one)
-            return int(one)
-        steps = nearest_steps(ms, self.dt)
+        steps = self.nearest_steps(ms)
         if steps.size:
             self.note_delays(float(steps.min()), float(steps.max()))
         return steps.astype(np.int64)
+
+    @contextmanager
+    def connecting(self) -> Iterator[None]:
+        """Forget the delays that are noted within a block, if it fails."""
+        before = self._delays
+        try:
+            yield
+        except BaseException:
+            self._delays = before
+            raise
 
     def note_delays(self, least: float, most: float) -> None:
         """Note that connections have delays between these numbers of steps."""
@@ -135,6 +187,11 @@ class Network:
     def delay_extremes(self) -> tuple[int, int]:
         """NEST's `min_delay` and `max_delay`, in steps."""
         return self.delay_limits or self._delays or (1, 1)
+
+    @property
+    def slice_end(self) -> int:
+        """The first multiple of `min_delay` from now on. By then the ranks have learnt all `delivered`."""
+        return self.step + -self.step % self.delay_extremes[0]
 
     @property
     def delivered(self) -> int:

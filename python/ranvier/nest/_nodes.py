@@ -4,13 +4,13 @@ from __future__ import annotations
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier.nest._arrays import Ints, groups
+from ranvier.nest._arrays import Flags, Ints, groups
 from ranvier.nest._catalog import Model, Role
 from ranvier.nest._errors import NESTErrors
 from ranvier.nest._geometry import Layer
@@ -69,6 +69,30 @@ class Block:
         if name not in self.each:
             self.each[name] = filled(self.size, self.values[name])
         self.each[name][indices] = values
+
+    def some(self, indices: Ints) -> Block:
+        """Return a block with copies of these nodes, on which changes can be tried."""
+        each = {name: it[indices] for name, it in self.each.items()}
+        return replace(self, size=len(indices), values=dict(self.values), each=each)
+
+    def differs(self, name: str, indices: Ints, copies: Block) -> Flags:
+        """Tell for each of these nodes whether its copy has another value."""
+        old, new = self.column(name, indices), copies.column(name, np.arange(copies.size))
+        return (
+            ~np.fromiter(map(np.array_equal, old, new), bool)
+            if old.dtype == object
+            else np.asarray(old != new)
+        )
+
+    def take(self, name: str, indices: Ints, copies: Block) -> None:
+        """Give these nodes the values of their copies. A list that is equal stays the same object."""
+        at = np.arange(copies.size)
+        if isinstance(self.values[name], np.ndarray) and self.model.role > Role.PARROT:
+            at = at[self.differs(name, indices, copies)]
+        if name in copies.each:
+            self.put_each(name, indices[at], copies.each[name][at])
+        elif len(at):
+            self.put(name, indices[at], copies.values[name])
 
     def alike(self, indices: Ints, but_for: Iterable[str] = ()) -> Iterator[tuple[Ints, dict[str, Any]]]:
         """Yield the places in `indices` of each set of nodes with the same properties, and those."""
@@ -132,6 +156,10 @@ class Nodes:
     def roles(self, ids: Ints) -> NDArray[np.int8]:
         """Return the `Role` of each node."""
         return np.array([it.model.role for it in self.blocks], np.int8)[self.block_numbers(ids)]
+
+    def are_devices(self, ids: Ints) -> Flags:
+        """Return whether the model of each node `is_device`."""
+        return np.array([it.model.is_device for it in self.blocks], bool)[self.block_numbers(ids)]
 
     def parts(self, ids: Ints) -> list[Part]:
         """Cut ascending ids at the ends of blocks."""

@@ -55,6 +55,7 @@ class ConnSpec:
     make_symmetric: bool
     use_on_source: bool
     allow_oversized_mask: bool
+    is_oversized: bool = False
 
     @classmethod
     def of(cls, given: str | Mapping[str, Any] | None) -> ConnSpec:
@@ -118,19 +119,25 @@ def draw(spec: ConnSpec, pre: End, post: End) -> tuple[Ints, Ints]:
 
 
 def masked_offsets(spec: ConnSpec, pre: End, post: End, chooser: int) -> Floats:
-    """Return the offsets from one node to all at the other end, as the rule's mask sees them."""
+    """Return the offsets from one node to all at the other end, as often as the rule's mask may see them."""
+    mask: Mask = spec.mask
     if spec.is_around_target:
-        return np.asarray(spec.mask.offsets(post.positions[chooser], pre.positions, pre.layer))
-    return np.asarray(spec.mask.offsets(post.positions, pre.positions[chooser], post.layer, is_mirrored=True))
+        ends, layer = (post.positions[chooser], pre.positions), pre.layer
+    else:
+        ends, layer = (post.positions, pre.positions[chooser]), post.layer
+    assert layer
+    return mask.offsets(*ends, layer, is_mirrored=not spec.is_around_target, repeats=spec.is_oversized)
 
 
 def candidates(spec: ConnSpec, pre: End, post: End, chooser: int) -> tuple[Ints, Any]:
     """Return the places of one node's possible partners, and the rule's probability or mean for them."""
     own, pool = (post, pre) if spec.is_around_target else (pre, post)
-    is_allowed = np.ones(len(pool.ids), bool) if spec.allow_autapses else pool.ids != own.ids[chooser]
+    places = np.arange(len(pool.ids))
     if isinstance(spec.mask, Mask):
-        is_allowed &= spec.mask.inside(masked_offsets(spec, pre, post, chooser))
-    places, p = np.flatnonzero(is_allowed), spec.p if spec.rule.startswith("fixed") else spec.argument
+        places = np.flatnonzero(spec.mask.inside(masked_offsets(spec, pre, post, chooser))) % len(places)
+    if not spec.allow_autapses:
+        places = places[pool.ids[places] != own.ids[chooser]]
+    p = spec.p if spec.rule.startswith("fixed") else spec.argument
     if isinstance(p, Parameter):
         ends = [np.full(len(places), chooser), places]
         p = evaluate(p, sites(spec, pre, post, *(ends[::-1] if spec.is_around_target else ends)))
@@ -143,7 +150,7 @@ def _partners(spec: ConnSpec, pre: End, post: End, chooser: int) -> Any:
         return places.repeat(generator.poisson(p, len(places)))
     if not spec.rule.startswith("fixed"):
         return places[generator.random(len(places)) < p]
-    if not (degree := round(evaluate(spec.argument, Sites(1))[0])):
+    if (degree := int(evaluate(spec.argument, Sites(1))[0] + 0.5)) < 1:
         return places[:0]
     shares = None if p is None else np.maximum(np.broadcast_to(p, places.shape), 0)
     available = len(places) if shares is None else np.count_nonzero(shares)

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from ranvier._fronts import portable
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import NESTErrors
 
@@ -107,7 +108,9 @@ def _evaluate(value: Parameter | float, sites: Sites) -> Any:
     if name == "redraw":
         return _redraw(sites, *value.arguments)
     arguments = [_evaluate(it, sites) for it in value.arguments]
-    if name in ("uniform", "normal", "lognormal", "exponential", "integers"):
+    if name == "lognormal":
+        return portable.exp(generator.normal(arguments[0], arguments[1], sites.size))
+    if name in ("uniform", "normal", "exponential", "integers"):
         return getattr(generator, name)(*arguments, size=sites.size)
     if name in _PLACES:
         return _coordinate(sites, name, *arguments)
@@ -137,21 +140,27 @@ def _coordinate(sites: Sites, name: str, axis: float = 0) -> Any:
 
 def _gaussian_2d(x: Any, y: Any, mean_x: float, mean_y: float, std_x: float, std_y: float, rho: float) -> Any:
     x, y = (x - mean_x) / std_x, (y - mean_y) / std_y
-    return np.exp(-(x * x + y * y - 2 * rho * x * y) / (2 * (1 - rho * rho)))
+    return portable.exp(-(x * x + y * y - 2 * rho * x * y) / (2 * (1 - rho * rho)))
 
 
 def _gabor(x: Any, y: Any, theta: float, gamma: float, std: float, lam: float, psi: float) -> Any:
-    cos, sin = math.cos(math.radians(theta)), math.sin(math.radians(theta))
+    cos, sin = portable.cos(math.radians(theta)), portable.sin(math.radians(theta))
     x, y = x * cos + y * sin, y * cos - x * sin
-    stripes = np.maximum(np.cos(2 * np.pi * y / lam + math.radians(psi)), 0)
-    return stripes * np.exp(-(gamma * gamma * x * x + y * y) / (2 * std * std))
+    stripes = np.maximum(portable.cos(2 * np.pi * y / lam + math.radians(psi)), 0)
+    return stripes * portable.exp(-(gamma * gamma * x * x + y * y) / (2 * std * std))
 
 
-# Any other operation is NumPy's function of that name.
+def _gamma(x: Any, kappa: float, theta: float) -> Any:
+    area = portable.power(theta, kappa) * portable.apply("tgamma", kappa)
+    return portable.power(x, kappa - 1) * portable.exp(-x / theta) / area
+
+
+# Any other operation is NumPy's function of that name, which has to be one that is exactly rounded.
 _FUNCTIONS: dict[str, Callable[..., Any]] = {
-    "exponential_profile": lambda x, beta: np.exp(-x / beta),
-    "gaussian_profile": lambda x, mean, std: np.exp(-((x - mean) ** 2) / (2 * std * std)),
-    "gamma_profile": lambda x, k, theta: x ** (k - 1) * np.exp(-x / theta) / (theta**k * math.gamma(k)),
+    **{it: getattr(portable, it) for it in ("cos", "exp", "power", "sin")},
+    "exponential_profile": lambda x, beta: portable.exp(-x / beta),
+    "gaussian_profile": lambda x, mean, std: portable.exp(-np.square(x - mean) / (2 * std * std)),
+    "gamma_profile": _gamma,
     "gaussian2D_profile": _gaussian_2d,
     "gabor_profile": _gabor,
 }

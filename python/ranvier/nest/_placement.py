@@ -12,9 +12,10 @@ import numpy as np
 
 from ranvier._fronts.spelling import by_neuron, member
 from ranvier._tree import Tree, given
-from ranvier.nest._arrays import Ints, groups
+from ranvier.nest._arrays import Flags, Ints, groups
 from ranvier.nest._catalog import Role, facts_of, original
 from ranvier.nest._errors import NESTErrors, refuse, unknown
+from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 
 TOO_MANY_FOR_A_PARROT = "spikes_in_one_step"
@@ -40,6 +41,10 @@ NEURON_MODELS = {"parrot_neuron": _PARROT}
 _OF_A_POPULATION = "tau_minus", "tau_minus_triplet", "alpha", "tau_rise_NMDA", "tau_decay_NMDA"
 # Scripts give these an infinite or a huge value to switch them off. A model file takes up to this size.
 _BOUNDS, _LARGEST = ("V_th", "V_min"), 1e15
+# NEST rounds these to tics before it rounds them up to steps.
+_PERIODS = "t_ref", "t_clamp"
+# These models fire with their defaults, and not with these parameters.
+_AT_REST = {"hh_cond_exp_traub": {"g_Na": 0.0}, "ignore_and_fire": {"rate": 1e-9}}
 
 
 @dataclass(eq=False)
@@ -87,7 +92,8 @@ class Population:
 class Placement:
     """The populations so far. New ones come last, so that no number ever changes."""
 
-    def __init__(self) -> None:
+    def __init__(self, network: Network) -> None:
+        self._network = network
         self.populations: list[Population] = []
         self.blocks: dict[Block, Population] = {}
         self.size = 0
@@ -120,36 +126,47 @@ class Placement:
         """Spell ascending neurons as the source or the target of a projection."""
         return [member(it.name, it.size, numbers[at] - it.first) for it, at in self.by_population(numbers)]
 
-    def is_source(self, block: Block) -> bool:
-        """Tell whether these nodes fire only what the script's process gives them."""
-        return block in self.blocks and self.blocks[block].model == "spike_source"
+    def have_model(self, ids: Ints, *models: str) -> Flags:
+        """Tell for each node whether a neuron of one of these models stands for it."""
+        flags = np.array([*(it.model in models for it in self.populations), False])
+        return np.asarray(flags[self.population_numbers(self.numbers(ids))])
 
-    def add_sources(self, block: Block | None, size: int) -> Tree:
-        """Add neurons that fire what they are given, and return their entry."""
-        ids = block.first + block.indices(np.arange(size)) if block else np.zeros(size, np.int64)
-        entry: Tree = self._add(block, ids, "spike_source", ([], []))
-        entry["params"] = {"times": [[]] * size}
-        return entry | given(positions=block and block.layer and block.layer.native())
+    def add_relays(self, size: int) -> Tree:
+        """Add neurons that stand for no node and fire what they are given, and return their entry."""
+        return self._add(None, np.zeros(size, np.int64), "spike_source", ([], [])) | {
+            "params": {"times": [[]] * size}
+        }
 
-    def add_neurons(self, block: Block, *, at_rest: bool) -> list[Tree]:
-        """Add a block, and return its entries. Neurons `at_rest` lack all that can be set later."""
-        indices, defaults = block.indices(np.arange(block.size)), original(block.model.base).defaults
+    def add_sources(self, block: Block, places: Ints, model: str = "spike_source") -> Tree:
+        """Add the nodes at some places of a block as silent sources, and return their entry."""
+        entry = self._add(block, block.first + block.indices(places), model, ([], []))
+        entry["params"] = (
+            {"times": [[]] * len(places)} if model == "spike_source" else {"rate": 0, "order": 1}
+        )
+        return entry | given(positions=block.layer and block.layer.native(places))
+
+    def add_neurons(self, block: Block, places: Ints, *, at_rest: bool) -> list[Tree]:
+        """Add them as neurons, and return their entries. Those `at_rest` lack all that can be set later."""
+        indices, defaults = block.indices(places), original(block.model.base).defaults
         structural = [name for name in defaults if is_structural(block, name)]
         entries = []
         for start, stop in pairwise(_cuts(block, indices, structural)):
             own = indices[start:stop]
-            tables: Tree = {"params": {}, "initial": {}}
+            tables: Tree = {
+                "params": dict(_AT_REST.get(block.model.base, {}) if at_rest else {}),
+                "initial": {},
+            }
             for name in structural if at_rest else defaults:
                 if name in block.each or block.values[name] is not defaults[name]:
                     table = "initial" if name in block.model.variables else "params"
-                    tables[table][name] = native_values(block, name, own)
+                    tables[table][name] = native_values(self._network, block, name, own)
             is_parrot, lists = (
                 block.model.role == Role.PARROT,
                 {it: tables["params"].get(it) for it in structural},
             )
             facts = ([], []) if is_parrot else facts_of(block.model.base, given(**lists))
             tables |= self._add(block, own + block.first, block.model.base, facts)
-            entries.append(tables | given(positions=block.layer and block.layer.native(slice(start, stop))))
+            entries.append(tables | given(positions=block.layer and block.layer.native(places[start:stop])))
         return entries
 
     def _add(self, block: Block | None, ids: Ints, model: str, facts: tuple[list[str], list[str]]) -> Tree:
@@ -167,17 +184,20 @@ def is_structural(block: Block, name: str) -> bool:
     return name in _OF_A_POPULATION or isinstance(block.model.defaults[name], bool | np.ndarray)
 
 
-def native_values(block: Block, name: str, indices: Ints) -> Any:
+def native_values(network: Network, block: Block, name: str, indices: Ints) -> Any:
     """Spell a property of these nodes, which lie in one population."""
     if is_structural(block, name):
         return np.asarray(block.value(name, indices[0])).tolist()
     values = block.each[name][indices] if name in block.each else block.values[name]
+    if name in _PERIODS:
+        whole = network.steps(name, values, rounds_up=True) * network.dt
+        values = np.where(whole < values - 1e-9, whole, values)
     return by_neuron(np.clip(values, -_LARGEST, _LARGEST) if name in _BOUNDS else values)
 
 
 def _cuts(block: Block, indices: Ints, structural: list[str]) -> list[int]:
     """Return the places at which a population begins or ends."""
-    differs = np.zeros(block.size - 1, bool)
+    differs = np.zeros(len(indices) - 1, bool)
     for name in block.each.keys() & structural:
         values = block.each[name][indices]
         if values.dtype == object:
@@ -188,4 +208,4 @@ def _cuts(block: Block, indices: Ints, structural: list[str]) -> list[int]:
             differs |= values[1:] != values[:-1]
         if differs.sum() > 10_000:
             refuse(f"more than 10,000 neurons with a {name} of their own", "give neighbours the same one")
-    return [0, *(np.flatnonzero(differs) + 1).tolist(), block.size]
+    return [0, *(np.flatnonzero(differs) + 1).tolist(), len(indices)]

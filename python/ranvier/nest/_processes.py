@@ -7,19 +7,18 @@ never comes here, since the ranks draw it where it arrives.
 from __future__ import annotations
 
 from collections.abc import Iterator
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
-from ranvier._clock import Clock
 from ranvier._tree import Tree
 from ranvier.nest import _signals
-from ranvier.nest._arrays import Flags, Floats, Ints, join
-from ranvier.nest._errors import NESTErrors, refuse
+from ranvier.nest._arrays import Flags, Floats, Ints, groups, join
+from ranvier.nest._errors import NESTErrors
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._parameters import generator as random
+from ranvier.nest._renewal import RENEWALS
 
 
 class Fired(NamedTuple):
@@ -37,18 +36,38 @@ def has_one_train(block: Block, indices: Ints) -> Flags:
     return np.full(len(indices), "spike_times" in block.values or "pulse_times" in block.values)
 
 
+def is_poisson(block: Block, indices: Ints) -> Flags:
+    """Tell for each node whether it sends each target a Poisson train of its own."""
+    return ~has_one_train(block, indices) & block.model.base.endswith("poisson_generator")
+
+
 class Trains:
-    """Some trains of one block of generators. `generators` has the index of the one that sends each."""
+    """Some trains of one block of generators.
+
+    Attributes:
+        generators: The index of the one that sends each.
+        is_idle: Whether each has yet to get a target. Its process goes on all the same.
+    """
 
     def __init__(self, network: Network, block: Block, generators: Ints) -> None:
         self._network, self.block, self.generators = network, block, generators
+        self.is_idle = np.ones(len(generators), bool)
         self._alike: list[tuple[Ints, Tree]] = []
-        self._given, self.is_off_grid = _joined([]), False
-        # For each pulse's time, the trains that have drawn it.
+        self._given = _joined([])
+        # For each pulse's time, the trains that have drawn it since the `Prepare` at this step.
         self._pulses: dict[float, Flags] = {}
-        # What each process of a renewal train remembers: see `_gamma` and `_dead_time`.
-        self._memory = np.empty((0, 0))
+        self._prepared_at = network.prepared_at
+        # What each process of a renewal train remembers.
+        processes = block.value("n_proc", generators[0]) if "n_proc" in block.values else 1
+        self._memory = np.full((len(generators), processes), np.nan)
         self.update()
+
+    def extend(self, generators: Ints) -> Ints:
+        """Add trains that remember nothing, and return their numbers."""
+        self.generators = np.append(self.generators, generators)
+        self.is_idle = np.append(self.is_idle, np.ones(len(generators), bool))
+        self.update()
+        return np.arange(len(self.generators) - len(generators), len(self.generators))
 
     def update(self) -> None:
         """Take the present properties of the generators."""
@@ -57,41 +76,41 @@ class Trains:
         if "spike_times" in self.block.values:
             self._given = _joined([self._listed(*it) for it in self._alike])
 
+    def forget_packets(self, generators: Ints) -> None:
+        """Drop the spikes that these pulsepacket_generators have drawn ahead."""
+        is_kept = ~np.isin(self.generators, generators)
+        self._given = Fired._make(it[is_kept[self._given.trains]] for it in self._given)
+        self._pulses = {time: it & is_kept for time, it in self._pulses.items()}
+
     def fire(self, after: int, until: int) -> Fired:
         """Return the spikes of the next steps, through `until`."""
-        fired, base = [], self.block.model.base
+        if self._prepared_at != self._network.prepared_at:
+            self._prepared_at, self._pulses = self._network.prepared_at, {}
+        draw, drawn = self._packets if "pulse_times" in self.block.values else self._drawn, list[Fired]()
         for trains, generator in [] if "spike_times" in self.block.values else self._alike:
-            if base == "pulsepacket_generator":
-                self._given = _joined([self._given, *self._packets(trains, generator, until)])
-                continue
-            active = _signals.stamps(self._network, self.block.model, generator)
-            first, end = np.clip([active.start, active.stop], after + 1, until + 1)
-            self._age(trains, generator, np.arange(after + 1, first))
-            if len(steps := np.arange(first, end)):
-                draw = (
-                    self._gamma
-                    if "gamma" in base
-                    else {"mip": self._copies, "ppd": self._dead_time}.get(base[:3], self._poisson)
-                )
-                fired += [
-                    Fired(own, stamps, np.ones(len(own))) for own, stamps in draw(trains, generator, steps)
-                ]
-            self._age(trains, generator, np.arange(end, until + 1))
-        due = slice(*self._given.steps.searchsorted([after, until], "right"))
-        return _joined([*fired, Fired(*(it[due] for it in self._given))])  # type: ignore[arg-type]
+            for own in (trains[at] for at in groups(np.where(self.is_idle[trains], trains, -1))):
+                drawn += draw(own, generator, range(after + 1, until + 1))
+        given = _joined([self._given, *drawn]) if drawn else self._given
+        first, end = given.steps.searchsorted([after, until], "right")
+        self._given = Fired._make(it[end:] for it in given)
+        due = Fired._make(it[first:end] for it in given)
+        is_sent = self._are_on(due) if "pulse_times" in self.block.values else slice(None)
+        return Fired._make(it[is_sent] for it in due)
+
+    def _random_of(self, trains: Ints) -> np.random.Generator:
+        """A train that nobody gets has its own random numbers, so that it changes no other."""
+        if not self.is_idle[trains[0]]:
+            return random
+        node = self.block.first + int(self.generators[trains[0]])
+        return np.random.default_rng([self._network.rng_seed, node, self._network.step])
 
     def _listed(self, trains: Ints, generator: Tree) -> Fired:
         network, times = self._network, generator["spike_times"]
-        if generator["precise_times"]:
-            # Neurons on the grid only see the step of such a spike.
-            steps = Clock(network.dt).steps_until(times).astype(np.int64)
-            self.is_off_grid |= not np.allclose(steps * network.dt, times, rtol=1e-12)
-        else:
-            steps = network.steps("a spike time", times, rounds_up=generator["allow_offgrid_times"])
+        # Neurons on the grid only see the step of a precise spike.
+        steps = network.stamps(times) if generator["precise_times"] else network.steps("a spike time", times)
         if (np.diff(times) < 0).any() or (0 in times and not generator["shift_now_spikes"]):
             raise NESTErrors.BadProperty("spike_times must be sorted, and none can be 0")
         steps += network.steps("an origin", generator["origin"])
-        steps += (steps == network.step) & generator["shift_now_spikes"]
         counts, factors = (
             it if len(it := generator.get(name, ())) else np.ones(len(times))
             for name in ("spike_multiplicities", "spike_weights")
@@ -104,29 +123,56 @@ class Trains:
             trains.repeat(counts.sum()), *(np.tile(it.repeat(counts), len(trains)) for it in (steps, factors))
         )
 
-    def _packets(self, trains: Ints, generator: Tree, until: int) -> Iterator[Fired]:
-        network, spread = self._network, generator["sdev"]
-        start, stop = network.active_span(generator)
-        times, counts = np.unique(generator["pulse_times"], return_counts=True)
-        for time, count in zip(times[times - 10 * spread <= until * network.dt], counts, strict=False):
+    def _packets(self, trains: Ints, generator: Tree, stamps: range) -> Iterator[Fired]:
+        """NEST draws a packet in the first slice that begins near enough, and again after each `Prepare`."""
+        network, spread, random = self._network, generator["sdev"], self._random_of(trains)
+        active, length = _signals.stamps(network, self.block.model, generator), network.delay_extremes[0]
+        reach, prepared = 10 * spread or 1.0, network.ms(self._prepared_at)
+        times = generator["pulse_times"]
+        is_near = (prepared - times <= reach) & (times - reach <= stamps.stop * network.dt)
+        for time, count in zip(*np.unique(times[is_near], return_counts=True), strict=True):
+            near = 0 if time - prepared <= reach else network.steps("a pulse", time - reach, rounds_up=True)
+            begin = max(near + -near % length, (stamps.start - 1) // length * length, active.start - 1)
+            if begin + 1 >= min(stamps.stop, active.stop):
+                continue
             is_drawn = self._pulses.setdefault(time, np.zeros(len(self.generators), bool))
             own, is_drawn[trains] = trains[~is_drawn[trains]].repeat(count * generator["activity"]), True
-            steps = network.steps("a pulse", random.normal(time, spread, len(own)), rounds_up=True) + 1
-            is_sent = (start < steps) & (steps <= stop)
-            yield Fired(own[is_sent], steps[is_sent], np.ones(is_sent.sum()))
+            ms = random.normal(time, spread, len(own))
+            steps = network.steps("a pulse", ms, rounds_up=True) + 1
+            is_ahead = steps + network.is_on_grid(ms) > begin + 1
+            yield Fired(own[is_ahead], steps[is_ahead], np.ones(is_ahead.sum()))
 
-    def _per_step(self, generator: Tree, steps: Ints) -> Floats:
-        """Return the mean number of spikes in each step."""
-        is_steady = self.block.model.base in ("gamma_sup_generator", "mip_generator")
+    def _are_on(self, fired: Fired) -> Flags:
+        """Tell for each spike of a packet whether its generator is on in its slice."""
+        firsts, ends = np.empty((2, len(self.generators)), np.int64)
+        for trains, generator in self._alike:
+            active = _signals.stamps(self._network, self.block.model, generator)
+            firsts[trains], ends[trains] = active.start, active.stop
+        return np.asarray((firsts[fired.trains] <= fired.steps) & (fired.steps < ends[fired.trains]))
+
+    def _drawn(self, trains: Ints, generator: Tree, stamps: range) -> Iterator[Fired]:
+        network, base = self._network, self.block.model.base
+        span = _signals.stamps(network, self.block.model, generator)
+        active = range(*np.clip([span.start, max(span.start, span.stop)], stamps.start, stamps.stop))
+        if base in RENEWALS:
+            memory = self._memory[trains]
+            renewal = RENEWALS[base](generator, network.dt, stamps, active, self._random_of(trains))
+            found = [(trains[it // memory.shape[1]], steps) for it, steps in renewal.fire(memory)]
+            self._memory[trains] = memory
+        else:
+            draw = self._copies if base == "mip_generator" else self._poisson
+            found = list(draw(trains, generator, np.arange(active.start, active.stop))) if active else []
+        return (Fired(own, steps, np.ones(len(own))) for own, steps in found)
+
+    def _poisson(self, trains: Ints, generator: Tree, steps: Ints) -> Iterator[tuple[Ints, Ints]]:
+        model, dt = self.block.model, self._network.dt
+        is_steady = model.base == "mip_generator"
         hz = (
             np.full(len(steps), generator["rate"])
             if is_steady
-            else _signals.sampled(self.block.model, generator, steps, self._network.dt)
+            else _signals.sampled(model, generator, steps, dt)
         )
-        return hz * self._network.dt / 1000
-
-    def _poisson(self, trains: Ints, generator: Tree, steps: Ints) -> Iterator[tuple[Ints, Ints]]:
-        expected = np.cumsum(self._per_step(generator, steps))
+        expected = np.cumsum(hz * dt / 1000)
         means = expected[-1] * _signals.strengths(self.block, self.generators[trains])
         if not (means >= 0).all():
             raise NESTErrors.BadProperty(f"the rate of a {self.block.model.name} cannot be negative")
@@ -142,83 +188,6 @@ class Trains:
         is_copied = random.random(len(spikes)) < generator["p_copy"]
         yield trains[places[is_copied]], stamps[spikes[is_copied]]
 
-    def _gamma(self, trains: Ints, generator: Tree, steps: Ints) -> Iterator[tuple[Ints, Ints]]:
-        """Time is counted as the integral of order times rate, in which intervals have the scale 1.
-
-        A process of a superposition remembers the time to its next spike. A single one remembers the time
-        since its last, so its order may change.
-        """
-        order, is_single = generator["order" if "order" in generator else "gamma_shape"], "order" in generator
-        if order < 1:
-            raise NESTErrors.BadProperty("the order of a gamma process must be at least 1")
-        memory, clock = (
-            self._memory_of(trains, generator),
-            np.cumsum(order * self._per_step(generator, steps)),
-        )
-        due, last = memory[trains].ravel(), -memory[trains].ravel()
-        if is_single:
-            ages, hazard = _integrated_hazard(order)
-            reached = np.interp(-last, ages, hazard) + random.exponential(size=len(last))
-            due = np.maximum(last + np.interp(reached, hazard, ages), 0)
-        waiting = np.arange(len(due))
-        while len(waiting := waiting[due[waiting] < clock[-1]]):
-            yield trains[waiting // memory.shape[1]], steps[clock.searchsorted(due[waiting], "right")]
-            last[waiting] = due[waiting]
-            due[waiting] += random.gamma(order, size=len(waiting))
-        memory[trains] = (clock[-1] - last if is_single else due - clock[-1]).reshape(len(trains), -1)
-
-    def _age(self, trains: Ints, generator: Tree, steps: Ints) -> None:
-        """A single gamma process grows older also while its generator is off."""
-        if "order" in generator:
-            self._memory_of(trains, generator)[trains] += (
-                generator["order"] * self._per_step(generator, steps).sum()
-            )
-
-    def _dead_time(self, trains: Ints, generator: Tree, steps: Ints) -> Iterator[tuple[Ints, Ints]]:
-        """A process remembers for how many more steps it is dead."""
-        dt, rate = self._network.dt, generator["rate"] / 1000
-        dead_steps, dead_share = int(generator["dead_time"] / dt), generator["dead_time"] * rate
-        if dead_share >= 1:
-            raise NESTErrors.BadProperty("the rate of a ppd_sup_generator must leave room for its dead_time")
-        dead = self._memory_of(trains, generator)
-        swing = generator["relative_amplitude"] * np.sin(
-            2e-3 * np.pi * generator["frequency"] * (steps - 1) * dt
-        )
-        chances = np.minimum(dt * rate / (1 - dead_share) * (1 + swing), 1 - 1e-15)
-        clock, since = (
-            np.append(0, np.cumsum(-np.log1p(-chances))),
-            dead[trains].ravel().astype(np.int64),
-        )
-        waiting = np.arange(len(since))
-        while len(waiting := waiting[since[waiting] < len(steps)]):
-            due = (
-                clock.searchsorted(clock[since[waiting].clip(0)] + random.exponential(size=len(waiting))) - 1
-            )
-            waiting, due = waiting[due < len(steps)], due[due < len(steps)]
-            yield trains[waiting // dead.shape[1]], steps[due]
-            since[waiting] = due + 1 + dead_steps
-        dead[trains] = (since - len(steps)).reshape(len(trains), -1)
-
-    def _memory_of(self, trains: Ints, generator: Tree) -> Floats:
-        """Return a number for each process of each train. Those of these trains begin as they do in NEST."""
-        count = generator.get("n_proc", 1)
-        if not self._memory.size:
-            self._memory = np.full((len(self.generators), count), np.nan)
-        if self._memory.shape[1] != count:
-            refuse("changing n_proc after Simulate", "create another generator")
-        new, numbers = trains[np.isnan(self._memory[trains, 0])], np.arange(count)
-        if shape := generator.get("gamma_shape"):
-            stages = np.where(numbers < count - count % shape, 1 + numbers % shape, 1)
-            self._memory[new] = random.gamma(stages, size=(len(new), count))
-        elif in_each_step := "dead_time" in generator and int(
-            generator["rate"] / 1000 * count * self._network.dt
-        ):
-            steps = 1 + numbers // in_each_step
-            self._memory[new] = steps * (steps * self._network.dt <= generator["dead_time"])
-        else:
-            self._memory[new] = 0
-        return self._memory
-
 
 def _joined(pieces: list[Fired]) -> Fired:
     """Return all spikes in the order of time."""
@@ -226,13 +195,3 @@ def _joined(pieces: list[Fired]) -> Fired:
     trains, steps, factors = map(np.concatenate, zip(nothing, *pieces, strict=True))
     order = np.argsort(steps, kind="stable")
     return Fired(trains[order], steps[order], factors[order])
-
-
-@lru_cache(maxsize=64)
-def _integrated_hazard(order: float) -> tuple[Floats, Floats]:
-    """Return ages, and for each -log of the share of a gamma distribution's intervals that reach it."""
-    edges = np.linspace(0, np.sqrt(4 * order + 400), 30_000) ** 2
-    middles = (edges[1:] + edges[:-1]) / 2
-    masses = (order - 1) * np.log(middles) - middles + np.log(np.diff(edges))
-    survival = np.logaddexp.accumulate(masses[::-1])[::-1]
-    return edges[:-1], survival[0] - survival

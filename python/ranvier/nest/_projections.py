@@ -11,9 +11,10 @@ from ranvier._lists import Lists
 from ranvier._tree import Tree, given
 from ranvier.nest._arrays import Floats, Ints, among, groups, ranges
 from ranvier.nest._catalog import learns
-from ranvier.nest._errors import NESTErrors, refuse
+from ranvier.nest._errors import refuse
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
+from ranvier.nest._pairings import check_transmitter
 from ranvier.nest._placement import Placement
 from ranvier.nest._synapses import Kind, Rule, listing_order, pair_keys
 from ranvier.rules import FromArrays
@@ -29,17 +30,23 @@ class Projection:
     """One of the model, with the `kind` that it was last given there.
 
     Attributes:
+        since: The step at which the script has added it.
         rule: The one that it stands for, if any.
         rows: Its synapses in the table, if they are there.
         weights: Those that the ranks were last known to have for these rows.
+        relays: If neurons of their own fire the trains of these rows, the one for each. A row then comes
+            once for each of its generator's `spike_weights`, which are the `factors`.
         is_sorted: Whether the rows are in the order in which the ranks list them.
     """
 
     number: int
     kind: Kind
+    since: int
     rule: Rule | None
     rows: Ints
     weights: Floats
+    relays: Ints | None = None
+    factors: Floats | None = None
     is_sorted: bool = False
 
 
@@ -50,6 +57,8 @@ class Projections:
         self._network, self._table, self._placement = network, network.table, placement
         self.all: list[Projection] = []
         self.lists = Lists()
+        # The entry of a source that never fires, if a volume transmitter has no other.
+        self.silent: Tree | None = None
         self._ends: dict[object, list[object]] = {}
 
     def add_rule(self, rule: Rule) -> Tree | None:
@@ -57,7 +66,14 @@ class Projections:
         ends = [self._end(it) for it in (rule.sources, rule.targets)]
         receptors = {it.receptor(rule.kind.receptor) for it in self._populations(rule.targets)}
         is_moved = rule.is_spatial and not all(map(self._is_at_its_place, (rule.sources, rule.targets)))
-        if is_moved or len(receptors) > 1:
+        # The ranks refuse to learn later than the least delay that the rule could give.
+        is_too_early = learns(rule.kind.base) and rule.shortest < self._network.delay_extremes[0]
+        if (
+            is_moved
+            or is_too_early
+            or len(receptors) > 1
+            or not all(map(self._are_in_order, (rule.sources, rule.targets)))
+        ):
             return None
         rule.projection = self._add(rule.kind, rule).number
         keys = {"source": ends[0], "target": ends[1], **rule.keys, **self._model_keys(rule.kind)}
@@ -66,13 +82,11 @@ class Projections:
     def add_rows(self, rows: Ints, *, are_silent: bool) -> list[Tree]:
         """Return the lists for these rows of the table. If they `are_silent`, their weights are 0."""
         weights = np.zeros(len(rows)) if are_silent else self._table.weight[rows]
-        return self._add_lists(
-            rows, self._placement.numbers(self._table.source[rows]), weights, are_kept=True
-        )
+        return self._add_lists(rows, self._placement.numbers(self._table.source[rows]), weights)
 
     def add_relays(self, rows: Ints, sources: Ints, factors: Floats) -> list[Tree]:
         """Return the lists by which the neurons `sources` take the place of the generators of these rows."""
-        return self._add_lists(rows, sources, self._table.weight[rows] * factors, are_kept=False)
+        return self._add_lists(rows, sources, self._table.weight[rows] * factors, factors)
 
     def adopt_rows(self, projection: Projection, rows: Ints, first_weights: Floats) -> None:
         """Note that these rows of the table are its synapses."""
@@ -82,14 +96,12 @@ class Projections:
     def sort(self, projection: Projection) -> None:
         """Put its rows into the ranks' order, before its weights are first read or set."""
         if not projection.is_sorted:
-            table, numbers, rows = self._table, self._placement.numbers, projection.rows
-            pairs = pair_keys(numbers(table.target[rows]), numbers(table.source[rows]))
-            order = listing_order(pairs, table.delay[rows], projection.weights)
-            projection.rows, projection.weights, projection.is_sorted = (
-                rows[order],
-                projection.weights[order],
-                True,
-            )
+            pairs = pair_keys(*self._ends_of(projection)[::-1])
+            order = listing_order(pairs, self._table.delay[projection.rows], projection.weights)
+            projection.rows, projection.weights = projection.rows[order], projection.weights[order]
+            if projection.relays is not None and projection.factors is not None:
+                projection.relays, projection.factors = projection.relays[order], projection.factors[order]
+            projection.is_sorted = True
 
     def sources(self, projection: Projection) -> Ints:
         """Return the nodes from which it may have synapses."""
@@ -126,18 +138,24 @@ class Projections:
     def with_weights(self, projection: Projection, rows: Ints, weights: Floats) -> tuple[Any, Floats]:
         """Give some ascending rows new weights. Return a `choice` that covers them, and its weights."""
         self.sort(projection)
-        table, is_set = self._table, among(projection.rows, rows)
-        projection.weights[is_set] = weights[np.searchsorted(rows, projection.rows[is_set])]
-        sources, targets = np.unique(table.source[rows]), np.unique(table.target[rows])
-        is_sent = among(table.source[projection.rows], sources) & among(
-            table.target[projection.rows], targets
-        )
-        return self.choice(projection.number, sources, targets), projection.weights[is_sent]
+        is_set, (source, target) = among(projection.rows, rows), self._ends_of(projection)
+        factors = 1 if projection.factors is None else projection.factors[is_set]
+        projection.weights[is_set] = weights[np.searchsorted(rows, projection.rows[is_set])] * factors
+        sources, targets = np.unique(source[is_set]), np.unique(target[is_set])
+        is_sent = among(source, sources) & among(target, targets)
+        return ([projection.number], ranges(sources), ranges(targets), "w"), projection.weights[is_sent]
 
     def choice(self, number: int, sources: Ints | None = None, targets: Ints | None = None) -> Any:
         """Name to the ranks the synapses of a projection between these nodes. `None` is all."""
         ends = (None if it is None else ranges(self._placement.numbers(it)) for it in (sources, targets))
         return [number], *ends, "w"
+
+    def _ends_of(self, projection: Projection) -> tuple[Ints, Ints]:
+        """Return the neurons of the model that each of its rows joins."""
+        source, target = (
+            self._placement.numbers(it[projection.rows]) for it in (self._table.source, self._table.target)
+        )
+        return source if projection.relays is None else projection.relays, target
 
     def _model_keys(self, kind: Kind) -> Tree:
         """Return all that a projection says of its synapse model."""
@@ -148,23 +166,26 @@ class Projections:
         if (transmitter := network.catalog[kind.model].defaults.get("volume_transmitter")) is None:
             return keys
         rows = table.between(None, transmitter.astype(np.int64))
-        numbers, delays = np.unique(self._placement.numbers(table.source[rows])), np.unique(table.delay[rows])
+        rows = rows[np.array([it.p_transmit > 0 for it in table.kinds], bool)[table.kind[rows]]]
         if not len(rows):
-            raise NESTErrors.BadProperty(
-                f"a {kind.model} needs a volume_transmitter with neurons connected to it"
-            )
-        if len(delays) > 1 or len(numbers) < len(rows) or numbers[0] < 0:
-            refuse(
-                "this input to a volume_transmitter",
-                "connect neurons or parrots, once each and with one delay",
-            )
-        return keys | {"modulator": self._placement.end(numbers), "modulator_delay": network.ms(delays[0])}
+            self.silent = self.silent or self._placement.add_relays(1)
+            return keys | {"modulator": self.silent["name"], "modulator_delay": keys["latency"]}
+        check_transmitter(network, table.source[rows], table.delay[rows], table.kind[rows])
+        numbers = np.sort(self._placement.numbers(table.source[rows]))
+        return keys | {
+            "modulator": self._placement.end(numbers),
+            "modulator_delay": network.ms(table.delay[rows[0]]),
+        }
 
     def _add(self, kind: Kind, rule: Rule | None = None) -> Projection:
-        self.all.append(Projection(len(self.all), kind, rule, np.empty(0, np.int64), np.empty(0)))
+        self.all.append(
+            Projection(len(self.all), kind, self._network.step, rule, np.empty(0, np.int64), np.empty(0))
+        )
         return self.all[-1]
 
-    def _add_lists(self, rows: Ints, sources: Ints, weights: Floats, *, are_kept: bool) -> list[Tree]:
+    def _add_lists(
+        self, rows: Ints, sources: Ints, weights: Floats, factors: Floats | None = None
+    ) -> list[Tree]:
         """Return a list for each kind of synapses and each population of targets."""
         table, placement, entries = self._table, self._placement, []
         targets = placement.numbers(table.target[rows])
@@ -180,8 +201,6 @@ class Projections:
             listed = FromArrays(from_, onto, weights[at], table.delay[rows[at]] * self._network.dt)
             ends = {"source": source, "target": target}
             if receptor == "input":
-                if are_kept and self._network.step:
-                    refuse("connecting a neuron to a parrot after Simulate", "connect them before")
                 # A parrot repeats a spike whatever its weight is, so a weight learns at its other port.
                 plain = (
                     kind if kind.base == "bernoulli_synapse" else Kind("static_synapse", "static_synapse", ())
@@ -189,11 +208,13 @@ class Projections:
                 entries.append(
                     self._add_list(plain, replace(listed, weight=np.ones(len(at))), ends, receptor)
                 )
+                self.all[-1].rows = rows[at] if plain is kind else rows[:0]
                 if not learns(kind.base):
                     continue
             entries.append(self._add_list(kind, listed, ends, "mute" if receptor == "input" else receptor))
-            if are_kept:
-                self.adopt_rows(self.all[-1], rows[at], weights[at])
+            self.adopt_rows(self.all[-1], rows[at], weights[at])
+            if factors is not None:
+                self.all[-1].relays, self.all[-1].factors = sources[at], factors[at]
         return entries
 
     def _add_list(self, kind: Kind, listed: FromArrays, ends: Tree, receptor: str | int | None) -> Tree:
@@ -212,6 +233,11 @@ class Projections:
         """Tell whether a layer is the one population for which `Rule.alone` has taken it."""
         place = parts[0].block.layers_before
         return self._populations(parts) == self._placement.populations[place : place + 1]
+
+    def _are_in_order(self, parts: list[Part]) -> bool:
+        """Tell whether the model has these nodes in the order in which `Rule.alone` has them."""
+        ids = [block.first + block.indices(np.sort(block.places(indices))) for block, indices, _ in parts]
+        return bool((np.diff(self._placement.numbers(np.concatenate(ids))) > 0).all())
 
     def _populations(self, parts: list[Part]) -> list[Any]:
         blocks = {it.block for it in parts}

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from ranvier.nest import _devices
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role, facts_of
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
@@ -48,29 +49,52 @@ def get(parts: list[Part], name: str) -> list[Any]:
 
 def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
     """Give so many nodes new values: one for all, one each, or a `Parameter`."""
-    changes = [
-        (block, indices, name, *converted)
-        for block, indices, span in parts
-        for name, value in values.items()
-        if (converted := _for_part(Part(block, indices, span), size, name, value))
-    ]
+    changes = [(*it[:2], *_changed_copies(it, size, values)) for it in parts]
     for block, indices, _ in parts:
         if "record_to" in block.values:
             kernel.opened = kernel.opened if values.keys() == {"n_events"} else None
             outputs = [_output(block.first + it) for it in indices.tolist()]
             for output in outputs if "n_events" in values else ():
                 output.clear()
-    for block, indices, name, is_each, value in changes:
-        (block.put_each if is_each else block.put)(name, indices, value)
-        if kernel.network.has_run and block.model.role < Role.SPIKE_RECORDER:
-            kernel.network.changed_nodes[block].setdefault(name, []).append(indices)
+    for block, indices, copies, names in changes:
+        for name in names:
+            block.take(name, indices, copies)
+            if kernel.network.has_run and block.model.role < Role.SPIKE_RECORDER:
+                kernel.network.changed_nodes[block].setdefault(name, []).append(indices)
+
+
+def _changed_copies(part: Part, size: int, values: Mapping[str, Any]) -> tuple[Block, list[str]]:
+    """Return copies of these nodes that have the values, and the names of all that is set. Or refuse them."""
+    copies, names, model = part.block.some(part.indices), [], part.block.model
+    for name, value in values.items():
+        if converted := _for_part(part, size, name, value):
+            (copies.put_each if converted[0] else copies.put)(name, np.arange(copies.size), converted[1])
+            names.append(name)
+    if names and model.role > Role.PARROT:
+        _devices.settle(kernel.network, copies, names)
+    if names and kernel.runner:
+        kernel.runner.limits.check_nodes(part, copies, names)
+        # A variable would come back from the ranks with another last bit.
+        read = [it for it in names if kernel.runner.has_read(part.block, it)]
+        names = [it for it in names if it not in read or part.block.differs(it, part.indices, copies).any()]
+        if model.base == "ignore_and_fire":
+            # NEST counts down to its first spike again, whatever is set.
+            copies.put("steps_done", np.arange(copies.size), 0.0)
+            names.append("steps_done")
+    return copies, names
 
 
 def converted_defaults(model: Model, values: Mapping[str, Any]) -> dict[str, Any]:
     """Return new defaults of a model, without those that only repeat what cannot be set."""
     # Older releases of NEST 3 have the short name.
     values = {"volume_transmitter" if name == "vt" else name: it for name, it in values.items()}
-    return {name: _converted(model, name, it) for name, it in values.items() if _is_settable(model, name, it)}
+    values = {
+        name: _converted(model, name, it) for name, it in values.items() if _is_settable(model, name, it)
+    }
+    prototype = Block(model, 0, 1, None, model.defaults | values, is_open=False, layers_before=0)
+    if Role.PARROT < model.role < Role.SYNAPSE:
+        _devices.settle(kernel.network, prototype, values)
+    return {it: prototype.values[it] for it in values}
 
 
 def _get(block: Block, indices: Ints, name: str) -> list[Any]:
@@ -115,7 +139,7 @@ def _output(node: int) -> Output:
     """Return a recorder's output, with all events so far."""
     if kernel.runner:
         with kernel.running() as runner:
-            kernel.recorders.catch_up(node, runner.placement, runner.ranks.results)
+            runner.update_recorder(node)
     return kernel.recorders[node]
 
 

@@ -17,9 +17,10 @@ from ranvier import _native
 from ranvier._fronts import segments
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
+from ranvier.errors import RanvierError
 from ranvier.model import Model
 from ranvier.nest._arrays import Floats, Ints
-from ranvier.nest._errors import refuse
+from ranvier.nest._errors import UnsupportedNow, refuse
 from ranvier.nest._placement import NEURON_MODELS
 from ranvier.nest._stimuli import Stimulus
 from ranvier.reading import Run
@@ -51,6 +52,9 @@ class Ranks:
         # Whether the simulation has all of the tree and of the history, and whether it has ever had any.
         self._is_current = self.has_begun = False
         self._step = 0
+        # A fork that goes a few steps further, and whether it has begun at the present step.
+        self._scout: Simulation | None = None
+        self.is_looking_ahead = False
 
     def extend(self, populations: list[Tree], projections: list[Tree], lists: Lists) -> None:
         """Add to the model."""
@@ -121,6 +125,7 @@ class Ranks:
     def advance(self, until: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32]] | None:
         """Go on through this step. Return the spikes' steps and neurons, unless only the store has them."""
         steps, self._step = until - self._step, until
+        self.is_looking_ahead = False
         size = sum(it["size"] for it in self._tree["populations"])
         if size and (steps * size > _MOST_WITHOUT_COMMIT or (self._store and steps == until)):
             self._do(lambda simulation: simulation.run(steps * self._dt))
@@ -133,10 +138,35 @@ class Ranks:
         assert self.simulation
         return self.simulation.get(population, name)
 
+    def look_ahead(self, until: int) -> None:
+        """Have `weights` tell those of a later step, until the next `advance`. That changes nothing."""
+        try:
+            if not self.is_looking_ahead:
+                options = {it: self._options.get(it) for it in ("seed", "trial", "threads")}
+                options |= {"progress": False, "start_from": self.results()}
+                assert self.simulation
+                self._scout = segments.begin(self.simulation.model.copy(), None, options, self._scout)
+            assert self._scout
+            self._scout.advance((until - self._scout._session.step) * self._dt)
+        except RanvierError as error:
+            self.dismiss_scout()
+            raise UnsupportedNow(
+                "reading learnt weights between two multiples of min_delay takes a copy of the network "
+                f"on this machine, which failed ({error.message}); simulate up to such a multiple first"
+            ) from error
+        self.is_looking_ahead = True
+
+    def dismiss_scout(self) -> None:
+        """End the processes that have looked ahead, if there are any."""
+        scout, self._scout, self.is_looking_ahead = self._scout, None, False
+        if scout:
+            scout.close()
+
     def weights(self, choice: Any) -> tuple[NDArray[np.uint32], NDArray[np.uint32], Floats, Floats]:
         """Return the sources, the targets, the weights and the delays of the chosen synapses."""
-        assert self.simulation
-        return self.simulation._call(lambda it: it.get(_native.Query.weights(choice))).synapses(self._dt)
+        simulation = self._scout if self.is_looking_ahead else self.simulation
+        assert simulation
+        return simulation._call(lambda it: it.get(_native.Query.weights(choice))).synapses(self._dt)
 
     def results(self) -> Run:
         """Commit, and return all that has been simulated."""

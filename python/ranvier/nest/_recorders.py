@@ -13,8 +13,8 @@ from ranvier._fronts.spelling import part
 from ranvier._tree import Tree
 from ranvier.nest import _signals
 from ranvier.nest._arrays import Floats, Ints, groups, ranges, spans
-from ranvier.nest._catalog import Role, learns
-from ranvier.nest._errors import NESTErrors, refuse, unknown
+from ranvier.nest._catalog import Role
+from ranvier.nest._errors import NESTErrors
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._outputs import Files, Output
@@ -43,8 +43,8 @@ class Recorders:
         self._network = network
         self._outputs: dict[int, Output] = {}
         self._meters: dict[int, _Meter] = {}
-        # Each connection to a spike recorder, by sender, and for each id the place of its first.
-        self._senders = self._recorders = np.empty(0, np.int64)
+        # The row of each connection to a spike recorder, by sender, and for each id the place of its first.
+        self._senders = self._taps = np.empty(0, np.int64)
         self._firsts = np.zeros(2, np.int64)
         # The senders and the steps of spikes that have yet to be dealt out.
         self._spikes: list[tuple[Ints, Ints]] = []
@@ -52,7 +52,10 @@ class Recorders:
         self._generators: dict[int, list[tuple[int, Tree]]] = {}
         self.weight_taps: list[WeightTap] = []
         self._rows = 0
-        self._writers: list[int] = []
+        # The recorders that do not keep their events, and have to get them after each run.
+        self.writers: list[int] = []
+        # For each connection that may fail, the random numbers that decide about its spikes.
+        self._failures: dict[int, np.random.Generator] = {}
 
     def __getitem__(self, node: int) -> Output:
         if node not in self._outputs:
@@ -66,12 +69,10 @@ class Recorders:
         roles = network.nodes.roles(sources)
         is_tap = (roles <= Role.PARROT) & (network.nodes.roles(targets) == Role.SPIKE_RECORDER)
         self.deal_out()
-        senders, recorders = (
-            np.append(self._senders, sources[is_tap]),
-            np.append(self._recorders, targets[is_tap]),
-        )
+        senders = np.append(self._senders, sources[is_tap])
+        taps = np.append(self._taps, self._rows + np.flatnonzero(is_tap))
         order = np.argsort(senders, kind="stable")
-        self._senders, self._recorders = senders[order], recorders[order]
+        self._senders, self._taps = senders[order], taps[order]
         self._firsts = np.append(0, np.cumsum(np.bincount(senders, minlength=network.nodes.count + 1)))
         meters, targets = sources[roles == Role.METER], targets[roles == Role.METER]
         for at in groups(meters):
@@ -85,11 +86,6 @@ class Recorders:
 
     def tap_weights(self, node: int, projection: Projection, sources: Ints, *, are_fed: bool) -> None:
         """Have a weight recorder follow a projection from these nodes."""
-        if not learns(projection.kind.base) or not len(sources):
-            refuse(
-                f"a weight_recorder for these {projection.kind.model}",
-                "it takes synapses from neurons that learn",
-            )
         senders, targets = (self[node].device[it].astype(np.int64) for it in ("senders", "targets"))
         ends = (
             np.intersect1d(sources, senders) if len(senders) else sources,
@@ -145,19 +141,14 @@ class Recorders:
 
     def open(self, files: Files) -> None:
         """Make the text files of all recorders that write any."""
-        self._writers = [
+        self.writers = [
             block.first + index
             for block in self._network.nodes.blocks
             if "record_to" in block.values
             for index in np.flatnonzero(block.column("record_to", np.arange(block.size)) != "memory").tolist()
         ]
-        for node in self._writers:
+        for node in self.writers:
             self[node].open(files)
-
-    def write(self, placement: Placement, results: Callable[[], Run]) -> None:
-        """Bring all recorders up to date that do not keep their events."""
-        for node in self._writers:
-            self.catch_up(node, placement, results)
 
     def take_spikes(self, senders: Ints, steps: Ints) -> None:
         """Take the next spikes of neurons."""
@@ -165,20 +156,28 @@ class Recorders:
         for tap in self.weight_taps:
             if not tap.is_foreseen:
                 tap.take_spikes(senders, steps)
-        if self._writers:
+        if self.writers:
             self.deal_out()
 
-    def take_events(self, recorders: Ints, senders: Ints, steps: Ints) -> None:
-        """Give each spike to its recorder."""
-        for at in groups(recorders):
-            self[int(recorders[at[0]])].add(senders[at], steps[at])
+    def take_events(self, rows: Ints, senders: Ints, steps: Ints) -> None:
+        """Send each spike along its row of the table, to a recorder."""
+        table, is_passed = self._network.table, np.ones(len(rows), bool)
+        chances = np.array([it.p_transmit for it in table.kinds])[table.kind[rows]]
+        doubtful = np.flatnonzero(chances < 1)
+        for at in (doubtful[it] for it in groups(rows[doubtful])):
+            if (row := int(rows[at[0]])) not in self._failures:
+                self._failures[row] = np.random.default_rng([self._network.rng_seed, 0, row + 1])
+            is_passed[at] = self._failures[row].random(len(at)) < chances[at]
+        for at in groups(table.target[rows], is_passed):
+            if is_passed[at[0]]:
+                self[int(table.target[rows[at[0]]])].add(senders[at], steps[at])
 
     def deal_out(self) -> None:
         """Give the spikes of neurons to their recorders."""
         if self._spikes:
             (senders, steps), self._spikes = map(np.concatenate, zip(*self._spikes, strict=True)), []
             spikes, taps = spans(self._firsts[senders], self._firsts[senders + 1] - self._firsts[senders])
-            self.take_events(self._recorders[taps], senders[spikes], steps[spikes])
+            self.take_events(self._taps[taps], senders[spikes], steps[spikes])
 
     def catch_up(self, node: int, placement: Placement, results: Callable[[], Run]) -> None:
         """Give a recorder all events that it would have in NEST by now."""
@@ -188,7 +187,8 @@ class Recorders:
         first = offset + max((meter.taken - offset) // interval + 1, 0) * interval
         if len(steps := np.arange(first, network.delivered + 1, interval)) and self[node].columns:
             columns = [self._samples(it, meter, steps, placement, results) for it in self[node].columns]
-            times, places = np.nonzero(steps[:, None] > meter.since)
+            # With an offset, NEST leaves out the first step of a connection.
+            times, places = np.nonzero(steps[:, None] > meter.since + (offset > 0))
             # NEST asks one node after the other for its samples of a slice.
             if interval < network.delay_extremes[0]:
                 order = np.lexsort((places, (steps[times] - 1) // network.delay_extremes[0]))
@@ -197,9 +197,16 @@ class Recorders:
         meter.taken = max(meter.taken, network.delivered)
         return None
 
+    def catch_up_meters(self, placement: Placement, results: Callable[[], Run]) -> None:
+        """The same for all multimeters."""
+        for node in self._meters:
+            self.catch_up(node, placement, results)
+
     def _grid(self, node: int) -> tuple[int, int]:
         device = self[node].device
-        interval, offset = (self._network.steps(f"an {it}", device[it]) for it in ("interval", "offset"))
+        interval, offset = (
+            self._network.steps(f"an {it}", device[it], rounds_up=True) for it in ("interval", "offset")
+        )
         if interval < 1:
             raise NESTErrors.BadProperty("the interval of a multimeter must be at least the resolution")
         return interval, offset
@@ -229,8 +236,6 @@ class Recorders:
 
     def _signal(self, name: str, block: Block, index: int, steps: Ints) -> Floats:
         """Return what a generator has sent, by the properties that it had at each step."""
-        if name not in (known := block.model.fixed.get("recordables", [])):
-            raise NESTErrors.IllegalConnection(unknown(f"recordable of {block.model.name}", name, known))
         values = np.zeros(len(steps))
         for since, generator in self._generators[block.first + index]:
             own, active = steps[steps > since], _signals.stamps(self._network, block.model, generator)

@@ -6,7 +6,7 @@ generator reaches the model only when what it has sent before has arrived.
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -19,7 +19,7 @@ from ranvier.nest._catalog import Role
 from ranvier.nest._errors import refuse
 from ranvier.nest._network import NEVER, Network
 from ranvier.nest._nodes import Block
-from ranvier.nest._placement import Placement, Population
+from ranvier.nest._placement import Population
 
 MOST_FOR_A_PARROT = 0.1
 """The mean number of a drive's events in a step up to which a parrot, which fires once, keeps up with it."""
@@ -37,6 +37,7 @@ class Channel:
         generators: The index of each one's generator in the block.
         neurons: That of its target in the population.
         slots: The places of its entries in the population's list, with what they hold.
+        alarm: The step at which it has to be asked again, although its generators have not been changed.
     """
 
     block: Block
@@ -47,6 +48,8 @@ class Channel:
     generators: Ints
     neurons: Ints
     slots: dict[int, Tree] = field(default_factory=dict)
+    alarm: int = NEVER
+    _slot_of: dict[Hashable, int] = field(default_factory=dict)
 
     @property
     def key(self) -> str:
@@ -58,56 +61,57 @@ class Channel:
         """What has the stamp n acts in the step that begins at n + lag."""
         return self.delay if self.key == "currents" else self.delay - 1
 
-    def entries(self, network: Network) -> list[Tree]:
-        """Return those for all that the generators send from now on."""
-        model, entries = self.block.model, []
+    def update(self, network: Network) -> None:
+        """Take the present properties of the generators, if it keeps any."""
+
+    def entries(self, network: Network) -> dict[Hashable, Tree]:
+        """Return those for what the generators send from now on, each under a name that it keeps."""
+        model, entries = self.block.model, dict[Hashable, Tree]()
         for at, generator in self.block.alike(
-            self.generators, but_for=[_signals.STRENGTHS.get(model.base, ""), "std"]
+            self.generators, but_for=[_signals.STRENGTHS.get(model.base, "")]
         ):
             active = _signals.stamps(network, model, generator)
             if (first := max(active.start, network.step + 1)) >= active.stop:
                 continue
-            stop = network.ms(active.stop + self.lag) if active.stop < min(NEVER, 2**32) else None
-            span = given(start=network.ms(first + self.lag), stop=stop)
+            span = self._span(network, first, active.stop)
             weights, strengths = (
                 network.table.weight[self.rows[at]],
                 _signals.strengths(self.block, self.generators[at]),
             )
             if self.key == "currents":
-                entries.append(span | self._current(network, generator, at, weights, strengths))
+                neurons, places = distinct(self.neurons[at])
+                sums = np.asarray(np.bincount(places, weights * strengths), np.float64)
+                amplitude = _signals.native(model, generator, sums, self.lag, network.dt)
+                entries[len(entries)] = span | {"amplitude": amplitude} | self._part(neurons)
                 continue
-            for neurons, weight, factors in _drives(self.neurons[at], self._counted(weights), strengths):
+            drives = _drives(self.neurons[at], self._counted(weights), strengths)
+            for nth, (neurons, weight, factors) in enumerate(drives):
                 rate = _signals.native(model, generator, factors, self.lag, network.dt)
                 self._check_for_parrots(rate, network.dt)
                 own = given(rate=rate, weight=by_neuron(weight), receptor=self.receptor)
-                entries.append(span | own | self._part(neurons))
+                entries[at[0], nth] = span | own | self._part(neurons)
         return entries
 
-    def place(self, entries: list[Tree], lengths: dict[tuple[str, str], int]) -> list[Stimulus]:
+    def place(self, entries: dict[Hashable, Tree], lengths: dict[tuple[str, str], int]) -> list[Stimulus]:
         """Put entries in the place of its earlier ones, in lists of these `lengths`. Return what changes."""
         where = self.population.name, self.key
         while len(self.slots) < len(entries):
             self.slots[lengths.setdefault(where, 0)] = {}
             lengths[where] += 1
-        # An entry's place keys its random numbers, so one that is no longer needed stays, and is silent.
-        silent = [it | {"rate": 0} if "rate" in it else {"amplitude": 0} for it in self.slots.values()]
-        earlier, self.slots = self.slots, dict(zip(self.slots, entries + silent[len(entries) :], strict=True))
+        # An entry's place keys its random numbers. So it keeps that, and one that is over stays silent.
+        kept = {name: it for name, it in self._slot_of.items() if name in entries}
+        free = iter(sorted(self.slots.keys() - kept.values()))
+        self._slot_of = {name: kept[name] if name in kept else next(free) for name in entries}
+        earlier = self.slots
+        self.slots = {
+            slot: it | {"rate": 0} if "rate" in it else {"amplitude": 0} for slot, it in earlier.items()
+        }
+        self.slots |= {self._slot_of[name]: it for name, it in entries.items()}
         return [(*where, slot, it) for slot, it in self.slots.items() if it != earlier[slot]]
 
-    def _current(
-        self, network: Network, generator: Tree, at: Ints, weights: Floats, strengths: Floats
-    ) -> Tree:
-        neurons, places = distinct(self.neurons[at])
-        factors: Floats = np.bincount(places, weights * strengths)  # type: ignore[assignment]
-        entry = {"amplitude": _signals.native(self.block.model, generator, factors, self.lag, network.dt)}
-        if generator.get("std_mod"):
-            refuse("the std_mod of a noise_generator", "set its std between calls of Simulate")
-        if "std" in generator and (std := weights * self.block.column("std", self.generators[at])).any():
-            interval = network.ms(network.steps("the dt of a noise_generator", generator["dt"]))
-            entry["noise"] = {
-                "gaussian": {"std": by_neuron(np.bincount(places, std**2) ** 0.5), "interval": interval}
-            }
-        return entry | self._part(neurons)
+    def _span(self, network: Network, first: int, end: int) -> Tree:
+        stop = network.ms(end + self.lag) if end < min(NEVER, 2**32) else None
+        return given(start=network.ms(first + self.lag), stop=stop)
 
     def _part(self, neurons: Ints) -> Tree:
         return {"neurons": part(neurons)} if len(neurons) < self.population.size else {}
@@ -131,35 +135,6 @@ class Channel:
                 f"{hz:g} Hz into these parrots, which fire at most once in a step",
                 "give them only generators as input, and such a rate from the start",
             )
-
-
-def channels_of(network: Network, placement: Placement, rows: Ints) -> Iterator[Channel]:
-    """Yield the channels that these rows of the table make up."""
-    table = network.table
-    sources, numbers, delays = table.source[rows], placement.numbers(table.target[rows]), table.delay[rows]
-    owners, ports = (
-        placement.population_numbers(numbers),
-        np.array([it.receptor for it in table.kinds], int)[table.kind[rows]],
-    )
-    for at in groups(network.nodes.block_numbers(sources), owners, delays, ports):
-        block, population, port = (
-            network.nodes.block_of(sources[at[0]]),
-            placement.populations[owners[at[0]]],
-            ports[at[0]],
-        )
-        is_current = block.model.role == Role.CURRENT_GENERATOR
-        if is_current and port:
-            refuse(f"a current into receptor_type {port}", "leave that out, and it goes into the membrane")
-        receptor = None if is_current else population.receptor(port)
-        ends = sources[at] - block.first, numbers[at] - population.first
-        yield Channel(
-            block,
-            population,
-            int(delays[at[0]]),
-            "drive" if receptor == "input" else receptor,
-            rows[at],
-            *ends,
-        )
 
 
 def _drives(neurons: Ints, weights: Floats, strengths: Floats) -> Iterator[tuple[Ints, Floats, Floats]]:

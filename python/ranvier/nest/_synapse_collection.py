@@ -13,6 +13,7 @@ from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import SYNAPSE_STATE, Role, learns
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
 from ranvier.nest._kernel import kernel
+from ranvier.nest._limits import check_synapses
 from ranvier.nest._network import Network
 from ranvier.nest._node_collection import to_json
 from ranvier.nest._parameters import Parameter, Sites, evaluate
@@ -48,7 +49,7 @@ class _Found:
 def find(
     sources: Ints | None, targets: Ints | None, model: str | None, label: int | None
 ) -> SynapseCollection:
-    """Return the connections that fit, in NEST's order: by synapse model, and then by source."""
+    """Return the connections that fit, in NEST's order."""
     network, table = kernel.network, kernel.network.table
 
     def fits(kind: Kind) -> bool:
@@ -56,6 +57,11 @@ def find(
 
     rows = table.between(sources, targets)
     rows = rows[np.array(list(map(fits, table.kinds)), bool)[table.kind[rows]]]
+    if targets is not None:
+        # NEST does not look for connections between two devices then.
+        rows = rows[
+            ~(network.nodes.are_devices(table.source[rows]) & network.nodes.are_devices(table.target[rows]))
+        ]
     pieces = [_connections(table.source[rows], table.target[rows], rows, -1, 0, 0)]
     for number, rule in enumerate(network.rules):
         if rule.rows is None and fits(rule.kind) and rule.may_join(sources, targets):
@@ -103,16 +109,19 @@ class SynapseCollection:
         if kwargs and params:
             raise TypeError("give either a dictionary or keywords")
         if params is None or isinstance(params, Mapping):
-            for name, value in (kwargs or params or {}).items() if self else ():
-                self._set(name, value)
-            return
-        if len(params) != len(self):
+            changes = [(self, *it) for it in (kwargs or params or {}).items() if self]
+        elif len(params) != len(self):
             raise TypeError(
                 f"there are {len(params)} dictionaries for {len(self)} connections; give one for each"
             )
-        for name in dict.fromkeys(name for it in params for name in it):
-            places = [at for at, it in enumerate(params) if name in it]
-            self[places]._set(name, [params[at][name] for at in places])
+        else:
+            changes = []
+            for name in dict.fromkeys(name for it in params for name in it):
+                places = [at for at, it in enumerate(params) if name in it]
+                changes.append((self[places], name, [params[at][name] for at in places]))
+        for some, name, values in [(some, name, some._checked(name, it)) for some, name, it in changes]:
+            if values is not None:
+                some._set(name, values)
 
     def sources(self) -> Iterator[int]:
         """Return the id of each source."""
@@ -213,12 +222,13 @@ class SynapseCollection:
             self._connections["target"],
             network.catalog.names(of_synapses=True),
         )
-        # Connections between neurons come first, then those to devices, and then those from devices.
-        devices = np.maximum(
-            network.nodes.roles(target) > Role.PARROT, 2 * (network.nodes.roles(source) > Role.PARROT)
-        )
+        from_device, to_device = map(network.nodes.are_devices, (source, target))
+        has_device = from_device | to_device
+        # Of each synapse model, those between neurons come first. The others follow the question.
+        keys: list[Any] = [] if self._found.sources is None else [source]
+        keys += [from_device] if self._found.targets is None else [to_device, target * has_device]
         models = np.array([names.index(it.model) for it in network.table.kinds])[kinds]
-        return self[np.argsort(pair_keys(models * 3 + devices, source), kind="stable")]
+        return self[np.lexsort([models, has_device, *keys, source][::-1])]
 
     def _names(self) -> list[str]:
         """Return the properties that all of them have."""
@@ -262,23 +272,25 @@ class SynapseCollection:
         if not isinstance(owner, Rule):
             if kernel.runner:
                 with kernel.running() as runner:
-                    runner.read_weights(owner)
+                    runner.weights.read_rows(owner)
             return network.table.weight[owner]
         if owner.projection is None or not learns(owner.kind.base):
             return owner.keys["weight"] if isinstance(owner.keys["weight"], float) else connections["weight"]
         if found.learnt.get(owner, [None])[0] != network.step:
             with kernel.running() as runner:
+                runner.weights.look_ahead()
                 found.learnt[owner] = (
                     network.step,
-                    *runner.read_rule(owner.projection, found.sources, found.targets),
+                    *runner.weights.between(owner.projection, found.sources, found.targets),
                 )
         _, pairs, weights = found.learnt[owner]
         return weights[
             pairs.searchsorted(pair_keys(connections["source"], connections["target"])) + connections["row"]
         ]
 
-    def _set(self, name: str, value: Any) -> None:
-        network, table = self._network, self._network.table
+    def _checked(self, name: str, value: Any) -> Floats | None:
+        """Return one value or one for each, or `None` if they have those already. Or refuse them."""
+        network = self._network
         values = (
             evaluate(value, Sites(len(self)))
             if isinstance(value, Parameter)
@@ -288,16 +300,39 @@ class SynapseCollection:
             raise IndexError(f"there are {values.size} values of {name} for {len(self)} connections")
         if name not in ("weight", "delay"):
             self._check_settable(name)
-        elif name == "delay" and network.has_run:
-            refuse("new delays after Simulate", "set them before")
+        kinds = [network.table.kinds[it] for it in np.unique(self._kinds())]
+        is_drawn = any(isinstance(dict(it.params).get(name), str) for it in kinds)
+        if not (is_drawn or name in ("weight", "synapse_label")) and (self._column(name) == values).all():
+            return None
+        for kind in kinds if network.has_run else ():
+            check_synapses(kind, name)
+        if (
+            name == "p_transmit"
+            and (network.nodes.roles(self._connections["target"]) == Role.TRANSMITTER).any()
+        ):
+            refuse("a new p_transmit on the way to a volume_transmitter", "put a parrot between them")
+        return values
+
+    def _set(self, name: str, values: Floats) -> None:
+        table = self._network.table
+        # The spikes so far have taken their way to the recorders as it was.
+        kernel.recorders.deal_out()
         for at, owner in self._pieces():
             own = values[at] if values.ndim else values
+            if name == "weight" and self[at]._has_weights(owner, own):
+                continue
             if isinstance(owner, Rule):
                 if not values.ndim and self._set_for_rule(owner, len(self[at]), name, float(values)):
                     continue
                 owner.move_to(table)
                 [(_, owner)] = self[at]._pieces()
             self._set_rows(np.asarray(owner), name, own)
+
+    def _has_weights(self, owner: Rule | Ints, weights: Floats) -> bool:
+        """Tell whether they are known to have these already. Setting them again could change last bits."""
+        kinds = (self._network.table.kinds[it] for it in np.unique(self._kinds()))
+        is_learnt = self._network.has_run and any(learns(it.base) for it in kinds)
+        return not is_learnt and bool(np.all(self._weights(self._connections, owner) == weights))
 
     def _check_is_no_state(self, name: str) -> None:
         if name in SYNAPSE_STATE and self._network.has_run:

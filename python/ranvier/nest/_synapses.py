@@ -40,6 +40,11 @@ class Kind(NamedTuple):
     receptor: int = 0
     label: int = -1
 
+    @property
+    def p_transmit(self) -> float:
+        """The share of the spikes that it passes on."""
+        return float(dict(self.params)["p_transmit"]) if self.base == "bernoulli_synapse" else 1.0
+
     def with_values(self, values: dict[str, Any]) -> Kind:
         """Return it with other properties, which have their names in a `syn_spec`."""
         params = tuple((name, values.get(name, it)) for name, it in self.params)
@@ -152,6 +157,7 @@ class Rule:
         known_count: Their number, if the rule fixes it or they have been counted.
         dt: The length of a step, in ms.
         seed: That of the run.
+        shortest: The least delay that the ranks allow for, in steps.
         rows: Its synapses in the table, once the script has changed single ones.
         projection: Its number in the model, once it is simulated.
         pairs: The `pair_keys` of those rows.
@@ -167,6 +173,7 @@ class Rule:
     is_spatial: bool
     dt: float
     seed: int
+    shortest: int = 1
     rows: range | None = None
     projection: int | None = None
     pairs: Ints = field(default_factory=lambda: np.empty(0, np.int64))
@@ -211,6 +218,11 @@ class Rule:
             return _in_order([it.between(sources, targets) for it in self._pieces(sources, targets)])
         self._all = self._all or _in_order(list(self._pieces(None, None)))
         return self._all.between(sources, targets)
+
+    def delay_extremes(self) -> Ints:
+        """Return some of its delays, among which are the shortest and the longest."""
+        pieces = (it.delay for it in self._pieces(None, None))
+        return np.array([end for it in pieces if len(it) for end in (it.min(), it.max())])
 
     def move_to(self, table: Table) -> range:
         """Make its synapses rows of the table, unless they are."""

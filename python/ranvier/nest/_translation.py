@@ -2,25 +2,24 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from ranvier._tree import Tree
 from ranvier.nest import _signals
-from ranvier.nest._arrays import Flags, Ints
-from ranvier.nest._catalog import Role, learns
-from ranvier.nest._errors import refuse
+from ranvier.nest._arrays import Ints, groups
+from ranvier.nest._catalog import Role
 from ranvier.nest._feeds import Feeds, has_spike_weights, with_factors
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
+from ranvier.nest._noise import NoiseChannel
+from ranvier.nest._parrots import RateChannel, Way, ways_of
 from ranvier.nest._placement import Placement
-from ranvier.nest._processes import has_one_train
+from ranvier.nest._processes import is_poisson
 from ranvier.nest._projections import Projections
-from ranvier.nest._stimuli import MOST_FOR_A_PARROT, Channel, channels_of
-
-# Up to so many parrots get Poisson spikes from the script's process, which is exact. More draw their own.
-_MOST_FED_PARROTS = 100
+from ranvier.nest._stimuli import Channel
 
 
 @dataclass
@@ -42,10 +41,8 @@ class Translation:
 
     def __init__(self, network: Network) -> None:
         self._network, self._table = network, network.table
-        self.placement, self.feeds, self.channels = Placement(), Feeds(network), list[Channel]()
+        self.placement, self.feeds, self.channels = Placement(network), Feeds(network), list[Channel]()
         self.projections = Projections(network, self.placement)
-        # The rows whose trains are fired by neurons of their own.
-        self.relayed = np.empty(0, np.int64)
         self._blocks = self._rules = self._rows = 0
 
     def is_behind(self) -> bool:
@@ -62,97 +59,82 @@ class Translation:
         network, table, added = self._network, self._table, Addition()
         blocks, rules = network.nodes.blocks[self._blocks :], network.rules[self._rules :]
         for rule in rules:
-            if network.has_run or any(has_spike_weights(it.block) for it in rule.sources):
+            if network.has_run or any(has_spike_weights(it.block, it.indices).any() for it in rule.sources):
                 rule.move_to(table)
         for block in blocks:
             block.is_open = False
             _signals.update_schedules(network, block, np.arange(block.size))
         # A spatial rule's draws follow from the places of its populations, so those are known beforehand.
+        ways = ways_of(network, blocks)
         for block in sorted(blocks, key=lambda it: not it.is_sheet):
-            self._place(block, added)
+            self._place(block, ways.get(block), added)
         for rule in (it for it in rules if it.rows is None):
             if entry := self.projections.add_rule(rule):
                 added.projections.append(entry)
             else:
                 rule.move_to(table)
         self._take_rows(self._rows + np.flatnonzero(table.projection[self._rows :] < 0), added)
+        if self.projections.silent and not network.has_run:
+            names = [it.name for it in self.placement.populations]
+            added.populations.insert(names.index(self.projections.silent["name"]), self.projections.silent)
         self._blocks, self._rules, self._rows = len(network.nodes.blocks), len(network.rules), table.size
         return added
 
-    def _place(self, block: Block, added: Addition) -> None:
-        role, is_late = block.model.role, self._network.has_run
-        if role == Role.NEURON or (role == Role.PARROT and not self._can_be_fed(block)):
-            added.populations += self.placement.add_neurons(block, at_rest=is_late)
+    def _place(self, block: Block, ways: Ints | None, added: Addition) -> None:
+        placement, is_late, everyone = self.placement, self._network.has_run, np.arange(block.size)
+        if block.model.role == Role.NEURON:
+            added.populations += placement.add_neurons(block, everyone, at_rest=is_late)
             added.blocks.append(block)
-        elif role == Role.PARROT:
-            added.populations.append(self.placement.add_sources(block, block.size))
-        elif "spike_times" in block.values and not has_spike_weights(block) and not is_late:
-            added.populations.append(self.placement.add_sources(block, block.size))
-            ids = block.first + np.arange(block.size)
-            self.feeds.add(ids, neuron=self.placement.numbers(ids), factor=1)
+        elif ways is not None:
+            for places in sorted(groups(ways := ways[block.indices(everyone)]), key=lambda it: it[0]):
+                if (way := Way(ways[places[0]])) == Way.parrot_neuron:
+                    added.populations += placement.add_neurons(block, places, at_rest=is_late)
+                else:
+                    added.populations.append(placement.add_sources(block, places, way.name))
+        elif block.model.role == Role.SPIKE_GENERATOR:
+            self.feeds.begin(block)
+            if "spike_times" in block.values and not is_late:
+                self._place_generators(block, added)
 
-    def _can_be_fed(self, parrots: Block) -> bool:
-        """Tell whether these parrots are best given their spikes. They can then fire many in one step."""
-        network, table = self._network, self._table
-        sources = table.source[
-            (table.target >= parrots.first) & (table.target < parrots.first + parrots.size)
-        ]
-        blocks = [network.nodes.blocks[it] for it in np.unique(network.nodes.block_numbers(sources))]
-        if any(it.model.role != Role.SPIKE_GENERATOR for it in blocks):
-            return False
-        are_drives = blocks and all(
-            _is_poisson(it) and _peak_hz(it) * network.dt / 1000 <= MOST_FOR_A_PARROT for it in blocks
-        )
-        return parrots.size <= _MOST_FED_PARROTS or not are_drives
+    def _place_generators(self, block: Block, added: Addition) -> None:
+        """Make sources of those that send all their spikes with the same weight."""
+        if len(places := np.flatnonzero(~has_spike_weights(block, block.indices(np.arange(block.size))))):
+            added.populations.append(self.placement.add_sources(block, places))
+            ids = block.first + np.sort(block.indices(places))
+            self.feeds.add(ids, neuron=self.placement.numbers(ids))
 
     def _take_rows(self, rows: Ints, added: Addition) -> None:
         network, table, placement = self._network, self._table, self.placement
-        blocks = network.nodes.blocks
-        sources, targets = (network.nodes.block_numbers(it[rows]) for it in (table.source, table.target))
+        sources, targets = table.source[rows], table.target[rows]
+        from_, onto = network.nodes.roles(sources), network.nodes.roles(targets)
+        facts = [(it.base == "static_synapse", it.receptor == 0) for it in table.kinds]
+        is_static, is_first_port = np.array(facts, bool).reshape(-1, 2)[table.kind[rows]].T
+        from_generator = from_ == Role.SPIKE_GENERATOR
 
-        def of_blocks(ends: Ints, flags: list[bool]) -> Flags:
-            return np.array(flags, bool)[ends]
-
-        def of_kinds(flags: list[bool]) -> Flags:
-            return np.array(flags, bool)[table.kind[rows]]
-
-        is_static = of_kinds([it.base == "static_synapse" for it in table.kinds])
-        from_generator = of_blocks(sources, [it.model.role == Role.SPIKE_GENERATOR for it in blocks])
-        onto_fed = of_blocks(targets, [placement.is_source(it) for it in blocks])
-        onto_neuron = of_blocks(targets, [it.model.role <= Role.PARROT for it in blocks]) & ~onto_fed
-        from_placed = of_blocks(sources, [it in placement.blocks for it in blocks])
-        if (from_placed & ~from_generator & onto_fed).any():
-            refuse("connecting a neuron to a parrot after Simulate", "connect them before")
-
-        if network.has_run and of_blocks(targets, [it.model.role == Role.TRANSMITTER for it in blocks]).any():
-            refuse("connecting to a volume_transmitter after Simulate", "connect to it before")
-
-        recorded = rows[
-            from_generator & of_blocks(targets, [it.model.role == Role.SPIKE_RECORDER for it in blocks])
-        ]
-        self.feeds.add(table.source[recorded], recorder=table.target[recorded])
-        repeated = rows[from_generator & onto_fed & of_kinds([it.receptor == 0 for it in table.kinds])]
-        if any(table.kinds[it].base != "static_synapse" for it in np.unique(table.kind[rows[onto_fed]])):
-            refuse(
-                "other synapses than static ones from a generator to a parrot", "put a parrot between them"
-            )
-        self.feeds.add(
-            table.source[repeated],
-            neuron=placement.numbers(table.target[repeated]),
-            delay=table.delay[repeated],
+        is_recorded = from_generator & (onto == Role.SPIKE_RECORDER)
+        self.feeds.add(sources[is_recorded], tap=rows[is_recorded])
+        onto_fed, onto_drawn = (
+            placement.have_model(targets, it.name) for it in (Way.spike_source, Way.gamma_source)
+        )
+        fed, chained = (rows[onto_fed & is_first_port & it] for it in (from_generator, ~from_generator))
+        self.feeds.add(table.source[fed], neuron=placement.numbers(table.target[fed]), delay=table.delay[fed])
+        self.feeds.repeat(
+            placement.numbers(table.source[chained]),
+            placement.numbers(table.target[chained]),
+            table.delay[chained],
         )
 
-        is_stimulus = of_blocks(sources, [it.model.role == Role.CURRENT_GENERATOR for it in blocks])
-        is_stimulus |= of_blocks(sources, [_is_poisson(it) for it in blocks]) & onto_neuron & is_static
-        added.channels = list(channels_of(network, placement, rows[is_stimulus]))
+        onto_neuron = (onto <= Role.PARROT) & ~onto_fed & ~onto_drawn
+        are_poisson = np.concatenate(
+            [[False], *(is_poisson(it, np.arange(it.size)) for it in network.nodes.blocks)]
+        )
+        is_stimulus = (from_ == Role.CURRENT_GENERATOR) | (onto_drawn & is_first_port)
+        is_stimulus |= are_poisson[sources] & onto_neuron & is_static
+        added.channels = list(self._channels_of(rows[is_stimulus]))
         self.channels += added.channels
 
-        is_synapse = from_placed & onto_neuron & ~(from_generator & network.has_run)
+        is_synapse = (placement.numbers(sources) >= 0) & onto_neuron & ~(from_generator & network.has_run)
         if is_synapse.any():
-            if network.has_run and not is_static[is_synapse].all():
-                refuse(
-                    "new synapses with a state after Simulate", "connect them before, or use a static_synapse"
-                )
             added.synapses = rows[is_synapse]
             added.projections += self.projections.add_rows(added.synapses, are_silent=network.has_run)
         if len(relayed := rows[from_generator & onto_neuron & ~is_stimulus & ~is_synapse]):
@@ -160,25 +142,33 @@ class Translation:
 
     def _relay(self, rows: Ints, added: Addition) -> None:
         """Give each of these connections from generators a neuron of its own, which fires its train."""
-        if any(learns(self._table.kinds[it].base) for it in np.unique(self._table.kind[rows])):
-            refuse("synapses that learn from this generator", "put a parrot_neuron between them")
-        self.relayed = np.append(self.relayed, rows)
         rows, factors = with_factors(self._network, rows)
         neurons = self.placement.size + np.arange(len(rows))
-        added.populations.append(self.placement.add_sources(None, len(rows)))
+        added.populations.append(self.placement.add_relays(len(rows)))
         added.projections += self.projections.add_relays(rows, neurons, factors)
         self.feeds.add(self._table.source[rows], neuron=neurons, factor=factors)
 
-
-def _is_poisson(block: Block) -> bool:
-    """Tell whether these nodes send each target a Poisson train of its own."""
-    return (
-        block.model.base.endswith("poisson_generator")
-        and not has_one_train(block, np.arange(block.size)).any()
-    )
-
-
-def _peak_hz(block: Block) -> float:
-    generators = (it for _, it in block.alike(np.arange(block.size), but_for=["rate"]))
-    swing = max(abs(it.get("amplitude", 0)) + max(it.get("rate_values", []), default=0) for it in generators)
-    return float(swing + np.max(block.each.get("rate", block.values.get("rate", 0))))
+    def _channels_of(self, rows: Ints) -> Iterator[Channel]:
+        nodes, table, placement = self._network.nodes, self._table, self.placement
+        sources, numbers, delays = (
+            table.source[rows],
+            placement.numbers(table.target[rows]),
+            table.delay[rows],
+        )
+        owners = placement.population_numbers(numbers)
+        ports = np.array([it.receptor for it in table.kinds], int)[table.kind[rows]]
+        for at in groups(nodes.block_numbers(sources), owners, delays, ports):
+            block, population = nodes.block_of(sources[at[0]]), placement.populations[owners[at[0]]]
+            receptor = (
+                None if block.model.role == Role.CURRENT_GENERATOR else population.receptor(ports[at[0]])
+            )
+            kind = NoiseChannel if "std" in block.values else Channel
+            yield (RateChannel if population.model == Way.gamma_source.name else kind)(
+                block,
+                population,
+                int(delays[at[0]]),
+                "drive" if receptor == "input" else receptor,
+                rows[at],
+                sources[at] - block.first,
+                numbers[at] - population.first,
+            )

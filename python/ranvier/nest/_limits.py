@@ -1,0 +1,131 @@
+"""What cannot change once a network has been simulated. It is refused before it takes any effect."""
+
+from __future__ import annotations
+
+from collections.abc import Collection
+
+import numpy as np
+
+from ranvier.nest import _signals
+from ranvier.nest._arrays import Ints, among
+from ranvier.nest._catalog import Role, learns
+from ranvier.nest._errors import Unsupported, refuse
+from ranvier.nest._network import Network
+from ranvier.nest._nodes import Block, Part
+from ranvier.nest._pairings import check_recorded
+from ranvier.nest._parrots import Way
+from ranvier.nest._placement import is_structural
+from ranvier.nest._processes import is_poisson
+from ranvier.nest._stimuli import MOST_FOR_A_PARROT
+from ranvier.nest._synapses import Kind
+from ranvier.nest._translation import Translation
+
+OF_TRACES = {"tau_minus", "tau_minus_triplet"}
+"""The properties of a neuron that only its synapses use."""
+
+_OF_PROCESSES = {"n_proc", "gamma_shape", "dead_time"}
+_MOST_EVENTS_IN_A_STEP = {Way.parrot_neuron: MOST_FOR_A_PARROT, Way.gamma_source: 1.0}
+
+
+def check_synapses(kind: Kind, name: str) -> None:
+    """Refuse a new value of this property for synapses that have been simulated."""
+    if name == "delay":
+        refuse("new delays after Simulate", "set them before")
+    is_drawn = any(isinstance(it, str) for _, it in kind.params)
+    if name.startswith("tau") or name in ("U", "Wmin", "Wmax", "b") or is_drawn:
+        refuse(f"a new {name} for these {kind.model} after Simulate", "set it before")
+
+
+class Limits:
+    """Those that follow from the way in which a network has been translated."""
+
+    def __init__(self, network: Network, translation: Translation) -> None:
+        self._network, self._table = network, network.table
+        self._placement, self._projections = translation.placement, translation.projections
+
+    def check_nodes(self, part: Part, copies: Block, names: Collection[str]) -> None:
+        """Refuse to give these nodes the values that their copies have under these names."""
+        (block, indices, _), network, table = part, self._network, self._table
+        ids = block.first + indices
+        for name in OF_TRACES.intersection(names):
+            changed = ids[block.differs(name, indices, copies)]
+            kinds = [table.kinds[it] for it in np.unique(table.kind[table.between(None, changed)])]
+            kinds += [it.kind for it in network.rules if it.may_join(None, changed)]
+            if any(learns(it.base) and (name == "tau_minus" or "triplet" in it.base) for it in kinds):
+                refuse(f"a new {name} after Simulate, where synapses learn", "set it before")
+        if block.model.role != Role.SPIKE_GENERATOR or block.first > network.simulated_nodes:
+            return
+        for name in _OF_PROCESSES.intersection(names):
+            if len(table.between(ids[block.differs(name, indices, copies)], None)):
+                refuse(f"changing {name} after Simulate", "create another generator")
+        if block.model.base.endswith("poisson_generator"):
+            self._check_rates(ids, copies)
+        if "spike_weights" in names:
+            for at in np.flatnonzero(block.differs("spike_weights", indices, copies)).tolist():
+                self._check_factors(ids[at : at + 1], copies.value("spike_weights", at))
+        if "spike_times" in names and copies.column("precise_times", np.arange(len(ids))).any():
+            rows = table.between(ids, None)
+            recorded = table.source[rows[network.nodes.roles(table.target[rows]) == Role.SPIKE_RECORDER]]
+            check_recorded(network, copies, ids.searchsorted(recorded))
+
+    def check_rows(self, sources: Ints, targets: Ints) -> None:
+        """Refuse new connections that these parrots cannot repeat."""
+        nodes = self._network.nodes
+        for block, indices, _ in nodes.parts(
+            np.unique(sources[self._placement.have_model(targets, Way.gamma_source.name)])
+        ):
+            if "frequency" in block.values or not is_poisson(block, indices).all():
+                refuse(
+                    f"connecting a {block.model.name} to these parrots after Simulate", "connect it before"
+                )
+
+    def allow_changes(self) -> bool:
+        """Tell whether `check_changes` would pass."""
+        try:
+            self.check_changes()
+        except Unsupported:
+            return False
+        return True
+
+    def check_changes(self) -> None:
+        """Refuse what has been set for only some of those that must agree. One call alone does not tell."""
+        network, placement = self._network, self._placement
+        for projection in self._projections.all if network.are_kinds_changed else ():
+            self._projections.present_kind(projection)
+        for block, changes in network.changed_nodes.items():
+            names = [it for it in changes if block.model.role == Role.NEURON and is_structural(block, it)]
+            for name in set(names) - OF_TRACES:
+                for population in (it for it in placement.populations if it.block is block):
+                    own = placement.ids[population.first :][: population.size] - block.first
+                    if block.differs(name, own, block.some(own[:1].repeat(len(own)))).any():
+                        refuse(
+                            f"giving single neurons another {name} after Simulate",
+                            "set it before, or for all",
+                        )
+
+    def _check_rates(self, ids: Ints, generators: Block) -> None:
+        table, hz = self._table, _signals.peak_rates(generators, np.arange(len(ids)))
+        for way, most in _MOST_EVENTS_IN_A_STEP.items():
+            if (is_high := hz * self._network.dt / 1000 > most).any():
+                targets = table.target[table.between(ids[is_high], None)]
+                if self._placement.have_model(targets, way.name).any():
+                    refuse(
+                        f"{hz.max():g} Hz into these parrots",
+                        "give them only generators as input, and such a rate from the start",
+                    )
+
+    def _check_factors(self, generator: Ints, factors: Ints) -> None:
+        """Each value of `spike_weights` has synapses of its own."""
+        table, wanted = self._table, np.unique(factors) if len(factors) else np.ones(1)
+        rows = table.between(generator, None)
+        known = [
+            np.ones(1)
+            for it in self._network.rules
+            if it.projection is not None and it.may_join(generator, None)
+        ]
+        for projection in (self._projections.all[it] for it in np.unique(table.projection[rows]) if it >= 0):
+            known.append(
+                np.ones(1) if projection.factors is None else projection.factors[among(projection.rows, rows)]
+            )
+        if any(len(np.setdiff1d(wanted, it)) for it in known):
+            refuse("new values of spike_weights after Simulate", "create another generator for them")

@@ -1,0 +1,132 @@
+"""Reading and changing the synapses of a running network, at the steps at which NEST's do.
+
+NEST sends the spikes of neurons through their synapses when the next slice of `min_delay` begins, and those
+of devices at once. The ranks take a fixed weight when its spike arrives, and learn one `min_delay` after it
+was fired.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from ranvier.nest._arrays import Floats, Ints, groups
+from ranvier.nest._catalog import learns
+from ranvier.nest._network import Network
+from ranvier.nest._projections import Projection
+from ranvier.nest._ranks import Ranks
+from ranvier.nest._synapses import pair_keys
+from ranvier.nest._translation import Translation
+from ranvier.nest._weight_recorders import WeightTap
+
+# These take the weight of a spike when it first acts, which is in the step after it has arrived.
+_TAKE_WEIGHTS_LATE = "iaf_psc_exp", "iaf_psc_alpha"
+
+
+class Weights:
+    """Those of all projections. `later` carries out a change when the run has reached a step."""
+
+    def __init__(
+        self,
+        network: Network,
+        translation: Translation,
+        ranks: Ranks,
+        taps: list[WeightTap],
+        later: Callable[[int, Callable[[], None]], None],
+    ) -> None:
+        self._network, self._translation, self._ranks = network, translation, ranks
+        self._placement, self._projections = translation.placement, translation.projections
+        self._taps, self._later = taps, later
+        # By projection that learns: the `slice_end` of its last reading, and the rows with waiting weights.
+        self._read_at: dict[Projection, int] = {}
+        self._unsent: dict[Projection, list[Ints]] = {}
+
+    def between(self, number: int, sources: Ints | None, targets: Ints | None) -> tuple[Ints, Floats]:
+        """Return the ascending `pair_keys` and the weights of a projection between these nodes."""
+        source, target, weight, _ = self._ranks.weights(self._projections.choice(number, sources, targets))
+        pairs = pair_keys(self._placement.ids[source], self._placement.ids[target])
+        order = np.argsort(pairs, kind="stable")
+        return pairs[order], weight[order]
+
+    def look_ahead(self) -> None:
+        """Have the weights that are read next, and their recorders, show all that NEST has `delivered`."""
+        now, end = self._network.step, self._network.slice_end
+        if self._ranks.is_looking_ahead:
+            return
+        while now < end:
+            self._ranks.look_ahead(now := min([end, *(it.next_stop(now) for it in self._taps)]))
+            for tap in self._taps:
+                tap.read(now, self.between)
+
+    def read_rows(self, rows: Ints) -> None:
+        """Put the present weights of these rows into the table, as far as they learn."""
+        network = self._network
+        self.follow_listings()
+        numbers = np.unique(network.table.projection[rows])
+        for projection in (self._projections.all[it] for it in numbers.tolist() if it >= 0):
+            if learns(projection.kind.base) and self._read_at.get(projection) != network.slice_end:
+                self.look_ahead()
+                self._projections.sort(projection)
+                projection.weights = self._ranks.weights(self._projections.choice(projection.number))[2]
+                self._read_at[projection] = network.slice_end
+                set_rows = [projection.rows[:0], *network.changed_weights, *self._unsent.get(projection, [])]
+                is_unset = ~np.isin(projection.rows, np.concatenate(set_rows))
+                network.table.weight[projection.rows[is_unset]] = projection.weights[is_unset]
+
+    def follow_listings(self) -> None:
+        """Take note where the script has moved the synapses of a running rule into the table."""
+        for projection in self._projections.all if self._translation.is_behind() else ():
+            if not (rule := projection.rule) or rule.rows is None or len(projection.rows):
+                continue
+            rows = np.arange(rule.rows.start, rule.rows.stop)
+            self._projections.adopt_rows(projection, rows, rule.first_weights)
+            if not learns(rule.kind.base):
+                self._ranks.change_projection(projection.number, self._projections.as_list(projection))
+
+    def change_kinds(self) -> None:
+        """Give the ranks the present parameters of all projections."""
+        table = self._network.table
+        for projection in self._projections.all:
+            if (kind := self._projections.present_kind(projection)).params == projection.kind.params:
+                continue
+            if rule := projection.rule:
+                source, target = (
+                    it[0].block.first + it[0].indices[:1] for it in (rule.sources, rule.targets)
+                )
+                due = self._due(projection, source, target, np.array([rule.shortest]))
+            else:
+                due = self._due(
+                    projection, *(it[projection.rows] for it in (table.source, table.target, table.delay))
+                )
+            self._later(
+                int(due.min()), partial(self._ranks.change_projection, projection.number, kind.native_keys())
+            )
+            projection.kind = kind
+
+    def change_rows(self, rows: Ints) -> None:
+        """Give the ranks the weights of these ascending rows, for the spikes that have yet to pass them."""
+        table = self._network.table
+        rows = rows[table.projection[rows] >= 0]
+        for own in (rows[it] for it in groups(table.projection[rows])):
+            projection = self._projections.all[table.projection[own[0]]]
+            due = self._due(projection, table.source[own], table.target[own], table.delay[own])
+            for at in groups(due):
+                self._unsent.setdefault(projection, []).append(own[at])
+                self._later(int(due[at[0]]), partial(self._send, projection, own[at], table.weight[own[at]]))
+
+    def _due(self, projection: Projection, source: Ints, target: Ints, delay: Ints) -> Ints:
+        """Return for some synapses the step by which the ranks have taken all spikes that NEST's have."""
+        network = self._network
+        if learns(projection.kind.base):
+            return np.full(len(source), network.slice_end)
+        sent = np.where(
+            network.nodes.are_devices(source), network.step, max(network.delivered, projection.since)
+        )
+        return sent + delay + self._placement.have_model(target, *_TAKE_WEIGHTS_LATE)
+
+    def _send(self, projection: Projection, rows: Ints, weights: Floats) -> None:
+        self.read_rows(rows)
+        self._ranks.set_weights(*self._projections.with_weights(projection, rows, weights))
+        del self._unsent[projection][0]

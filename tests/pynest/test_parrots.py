@@ -1,0 +1,85 @@
+"""What a parrot repeats depends on its own input, and not on the parrots beside it."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+from .comparing import Both, assert_same, assert_same_law, counters, recorded
+
+
+def test_neighbours_with_different_inputs(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        cue = nest.Create("spike_generator", params={"spike_times": [2.0, 2.0, 9.5, 9.5, 9.5]})
+        cell, parrots = nest.Create("iaf_psc_exp", params={"I_e": 900.0}), nest.Create("parrot_neuron", 5)
+        nest.Connect(cue, parrots[0])
+        nest.Connect(cell, parrots[1])
+        nest.Connect(parrots[0], parrots[2::2], syn_spec="tsodyks_synapse")
+        nest.Connect(parrots[2], parrots[4])
+        nest.Connect(parrots[0], parrots[1], syn_spec={"synapse_model": "stdp_synapse", "receptor_type": 1})
+        read = recorded(nest, parrots)
+        nest.Simulate(10.0)
+        nest.Simulate(20.0)
+        return read(), nest.GetConnections(synapse_model="stdp_synapse").weight
+
+    assert_same(*both(script))
+
+
+def test_a_rule_from_parrots_with_different_inputs_has_the_synapses_that_it_shows(nest: Any) -> None:
+    parrots, cells = nest.Create("parrot_neuron", 100), counters(nest, 100)
+    nest.Connect(nest.Create("spike_generator", params={"spike_times": [1.0]}), parrots[::2])
+    nest.Connect(nest.Create("iaf_psc_exp"), parrots[1::2])
+    nest.Connect(parrots, cells, {"rule": "fixed_indegree", "indegree": 30})
+    targets = np.array(nest.GetConnections(parrots[::2], cells).target)
+    nest.Simulate(5.0)
+    assert_same(np.array(cells.V_m), np.bincount(targets)[101:], within=1e-6)
+
+
+@pytest.mark.parametrize("size", [40, 150])
+@pytest.mark.parametrize("way", ["steady", "a schedule", "a sine", "a chain"])
+def test_poisson_spikes_of_one_step_are_repeated_in_one_step(both: Both, size: int, way: str) -> None:
+    def script(nest: Any) -> Any:
+        nest.resolution = 1.0
+        model, params = {
+            "a schedule": (
+                "inhomogeneous_poisson",
+                {"rate_times": [1.0, 400.0], "rate_values": [50.0, 95.0]},
+            ),
+            "a sine": ("sinusoidal_poisson", {"rate": 70.0, "amplitude": 25.0, "frequency": 3.0}),
+        }.get(way, ("poisson", {"rate": 90.0}))
+        nest.Connect(
+            nest.Create(f"{model}_generator", params=params), last := nest.Create("parrot_neuron", size)
+        )
+        if way == "a chain":
+            nest.Connect(last, last := nest.Create("parrot_neuron", size), "one_to_one")
+        read = recorded(nest, last)
+        nest.Simulate(1000.0)
+        events = read()
+        is_second = (np.diff(events["times"]) == 0) & (np.diff(events["senders"]) == 0)
+        return [
+            np.bincount(it.astype(int), minlength=1001)
+            for it in (events["times"], events["times"][1:][is_second])
+        ]
+
+    assert_same_law(*both(script))
+
+
+def test_many_parrots_follow_their_generators_step_by_step(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        nest.resolution = 1.0
+        generators = nest.Create(
+            "poisson_generator", 2, {"rate": [0.0, 90.0], "start": [0.0, 4.0], "stop": 30.0}
+        )
+        schedule = {"rate_times": [3.0, 8.0, 45.0, 46.0], "rate_values": [90.0, 0.0, 90.0, 0.0]}
+        generators += nest.Create("inhomogeneous_poisson_generator", params=schedule)
+        parrots = nest.Create("parrot_neuron", 900)
+        for at, generator in enumerate(generators):
+            nest.Connect(generator, parrots[at::3], syn_spec={"delay": 3.0 - at})
+        read = recorded(nest, parrots)
+        for change in {"rate": 500.0}, {"rate": 0.0}, {"rate": 120.0, "origin": 36.0}, {"stop": 9.0}, {}:
+            nest.Simulate(10.0)
+            generators[0].set(change)
+        events = read()
+        return np.unique([events["senders"] % 3, events["times"]], axis=1)
+
+    assert_same(*both(script))

@@ -1,0 +1,107 @@
+"""What cannot be translated is refused by the call that asks for it, and the script can go on."""
+
+from typing import Any
+
+import pytest
+
+import ranvier as rv
+
+from .comparing import assert_same, recorded
+
+NETWORK = """
+cells = nest.Create("iaf_psc_exp", 2, {"I_e": [500.0, 700.0]})
+recorder, volume = nest.Create("spike_recorder"), nest.Create("volume_transmitter")
+current, noise = nest.Create("dc_generator"), nest.Create("noise_generator")
+cue = nest.Create("spike_generator", params={"spike_times": [30.0]})
+precise = nest.Create("spike_generator", params={"spike_times": [3.33], "precise_times": True})
+gamma, poisson = (nest.Create(f"{it}_generator", params={"rate": 20.0}) for it in ("gamma_sup", "poisson"))
+parrots, meter = nest.Create("parrot_neuron", 101), nest.Create("multimeter", params={"record_from": ["I"]})
+nest.CopyModel("static_synapse", "watched", {"weight_recorder": nest.Create("weight_recorder")})
+nest.Connect(cue + gamma, cells)
+nest.Connect(poisson, parrots)
+nest.Connect(cells[0], volume)
+for model in "stdp_synapse", "stdp_synapse_hom", "tsodyks_synapse":
+    nest.Connect(cells, cells, syn_spec=model)
+"""
+AT_ANY_TIME = [
+    "nest.Connect(current, cells, syn_spec={'synapse_model': 'bernoulli_synapse', 'delay': 0.1})",
+    "nest.Connect(cells, recorder, syn_spec='stdp_synapse')",
+    "nest.Connect(cells, recorder, syn_spec={'receptor_type': 1, 'delay': 0.1})",
+    "nest.Connect(cells[1], volume, syn_spec={'synapse_model': 'bernoulli_synapse', 'p_transmit': 0.5})",
+    "nest.Connect(cells[1], volume, syn_spec={'delay': 2.0})",
+    "nest.Connect(poisson, volume)",
+    "nest.Connect(poisson, cells, syn_spec='stdp_synapse')",
+    "nest.Connect(cells, cells, syn_spec='watched')",
+    "nest.Connect(precise, recorder)",
+    "nest.Connect(meter, noise)",
+    "noise.set(std=2.0, std_mod=1.0)",
+    "volume.start = 5.0",
+]
+AFTER_SIMULATE = [
+    "nest.Connect(cells, cells, syn_spec='stdp_synapse')",
+    "nest.Connect(cells, parrots)",
+    "nest.Connect(cue, parrots)",
+    "nest.Connect(cells[1], volume)",
+    "nest.GetConnections(synapse_model='stdp_synapse').set(weight=50.0, Wmax=60.0)",
+    "nest.GetConnections(synapse_model='tsodyks_synapse').U = 0.1",
+    "nest.SetDefaults('stdp_synapse_hom', {'lambda': 0.5, 'tau_plus': 5.0})",
+    "cells.set(I_e=0.0, tau_minus=5.0)",
+    "cue.spike_weights = [900.0]",
+    "gamma.n_proc = 5",
+    "poisson.rate = 20_000.0",
+]
+
+
+@pytest.mark.parametrize(
+    ("line", "time"), [*((it, 0.0) for it in AT_ANY_TIME), *((it, 20.0) for it in AFTER_SIMULATE)]
+)
+def test_a_refusal_comes_at_once_and_changes_nothing(nest: Any, line: str, time: float) -> None:
+    results = []
+    for tries in False, True:
+        nest.ResetKernel()
+        exec(NETWORK, scope := {"nest": nest})
+        read = recorded(nest, scope["cells"] + scope["parrots"])
+        nest.Simulate(time)
+        if tries:
+            with pytest.raises(nest.NESTError):
+                exec(line, scope)
+        nest.Simulate(30.0)
+        results.append([read(), scope["cells"].V_m, nest.num_connections, nest.min_delay])
+    assert_same(results[0], results[1], within=0)
+
+
+def test_each_parameter_of_a_synapse_can_change_or_is_refused_when_it_is_set(nest: Any) -> None:
+    for model in [it for it in nest.synapse_models if not it.endswith(("_hpc", "_lbl"))]:
+        nest.ResetKernel()
+        if "dopamine" in model:
+            nest.SetDefaults(model, {"volume_transmitter": nest.Create("volume_transmitter")})
+        nest.Connect(cell := nest.Create("aeif_psc_delta_clopath"), cell, syn_spec=model)
+        nest.Simulate(1.0)
+        for name, old in nest.GetConnections().get().items():
+            if isinstance(old, float):
+                try:
+                    if "_hom" in model or "dopamine" in model:
+                        nest.SetDefaults(model, {name: 0.9 * old + 0.01})
+                    else:
+                        nest.GetConnections().set({name: 0.9 * old + 0.01})
+                except nest.Unsupported:
+                    assert nest.GetConnections().get(name) == old
+                nest.Simulate(1.0)
+
+
+def test_a_read_between_two_additions_works_with_a_store(nest: Any) -> None:
+    results = []
+    for store, reads in ("plain", False), ("read", True), ("read", True):
+        nest.ResetKernel()
+        nest.setup(store, threads=1)
+        cells = nest.Create("iaf_psc_delta", 2, {"I_e": [500.0, 900.0]})
+        nest.Connect(cells[0], cells[0])
+        nest.Simulate(10.0)
+        nest.Connect(cells[0], cells[1])
+        cells[0].V_m = -60.0
+        assert not reads or (cells.V_m[0] == -60 and cells.V_m[1] > -70)
+        nest.Connect(cells[1], cells[0])
+        nest.Simulate(10.0)
+        results.append(cells.V_m)
+    assert results[0] == results[1] == results[2]
+    assert len(rv.list_runs("read")) == 2

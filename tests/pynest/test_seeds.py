@@ -1,0 +1,54 @@
+"""A seed decides the same bits on any CPU and with any NumPy."""
+
+from hashlib import sha256
+from typing import Any
+
+import numpy as np
+import pytest
+
+from .comparing import Both, assert_same, recorded, synapses
+from .test_laws import GENERATORS
+
+
+def digest(*columns: Any) -> str:
+    return sha256(np.concatenate(columns).astype("<f8").tobytes()).hexdigest()[:16]
+
+
+def test_the_bits_of_parameters_are_pinned(nest: Any) -> None:
+    x, y, profiles = nest.spatial.pos.x, nest.spatial.pos.y, nest.spatial_distributions
+    values = [
+        it(x) for it in (nest.math.exp, nest.math.sin, nest.math.cos, profiles.gaussian, profiles.exponential)
+    ]
+    values += [x**1.7, profiles.gamma(x, 2.5, 0.7), profiles.gaussian2D(x, y), profiles.gabor(x, y, 20.0)]
+    values += [getattr(nest.random, it)() for it in ("normal", "lognormal", "exponential")]
+    layer = nest.Create("iaf_psc_exp", 500, positions=nest.spatial.free([nest.random.uniform(0, 3)] * 2))
+    assert digest(*(it.apply(layer) for it in values)) == "266b64246e481f82"
+
+
+def test_the_pairs_and_the_trains_that_the_script_draws_are_pinned(nest: Any) -> None:
+    cells = nest.Create("iaf_psc_exp", 20)
+    nest.Connect(cells, cells, {"rule": "fixed_indegree", "indegree": 5, "allow_multapses": False})
+    nest.Connect(cells, cells, {"rule": "fixed_total_number", "N": 50})
+    nest.Connect(cells, cells, {"rule": "pairwise_poisson", "pairwise_avg_num_conns": 0.3})
+    read = recorded(nest, sum(nest.Create(model, 5, params) for model, params in GENERATORS.items()))
+    nest.Simulate(300.0)
+    assert digest(synapses(nest.GetConnections(cells)).ravel(), *read().values()) == "7b5fd595b5a53cc8"
+
+
+@pytest.mark.parametrize("size", [30, 150], ids=["listed", "a rule"])
+def test_the_same_seed_before_two_equal_rules_gives_the_same_pairs(both: Both, size: int) -> None:
+    def script(nest: Any) -> Any:
+        inputs, seen = nest.Create("iaf_psc_exp", size), []
+        for seed, draws_between in (5, False), (5, False), (None, False), (6, False), (5, True):
+            if seed:
+                nest.rng_seed = seed
+            cells = nest.Create("iaf_psc_exp", size, {"I_e": nest.random.uniform() if draws_between else 0.0})
+            nest.Connect(
+                inputs, cells, {"rule": "fixed_indegree", "indegree": 20}, {"weight": nest.random.normal()}
+            )
+            seen.append(synapses(nest.GetConnections(inputs, cells))[:, [0, 3]])
+        return [np.array_equal(it, seen[0]) for it in seen[1:]]
+
+    ours, theirs = both(script)
+    assert theirs == [True, False, False, False]
+    assert_same(ours, theirs)
