@@ -147,7 +147,7 @@ class Ranks:
                 assert self.simulation
                 self._scout = segments.begin(self.simulation.model.copy(), None, options, self._scout)
             assert self._scout
-            self._scout.advance((until - self._scout._session.step) * self._dt)
+            self._scout.advance(until * self._dt - self._scout.time)
         except RanvierError as error:
             self.dismiss_scout()
             raise UnsupportedNow(
