@@ -164,3 +164,22 @@ def test_copies_that_srun_has_started_are_refused(nest: Any, monkeypatch: pytest
     monkeypatch.setenv("SLURM_STEP_NUM_TASKS", "2")
     with pytest.raises(nest.Unsupported, match="several copies"):
         nest.Simulate(1.0)
+
+
+def test_a_rule_that_connects_nothing_leaves_min_delay_alone(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        nest.SetDefaults("static_synapse", {"delay": 1.26})
+        nest.Connect(cells := nest.Create("iaf_psc_exp", 2), cells)
+        nest.Connect(cells, cells, {"rule": "pairwise_bernoulli", "p": 0.0}, {"delay": 0.2})
+        return nest.min_delay, nest.GetDefaults("static_synapse", "delay")
+
+    assert_same(*both(script))
+
+
+def test_which_of_equally_near_nodes_is_the_center(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        cases = product([[4, 4], [6, 2], [10, 10]], [[1.0, 1.0], [1.3, 0.7]], [False, True])
+        grids = (nest.spatial.grid(shape, extent=extent, edge_wrap=wraps) for shape, extent, wraps in cases)
+        return [nest.FindCenterElement(nest.Create("iaf_psc_exp", positions=it)).global_id for it in grids]
+
+    assert_same(*both(script))

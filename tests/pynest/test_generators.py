@@ -174,3 +174,13 @@ def test_a_bad_value_is_refused_and_changes_nothing(both: Both, model: str, para
         return device.get([*params, "start"])
 
     assert_same(*both(script))
+
+
+def test_a_negative_value_in_a_schedule_of_rates_sends_nothing(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        rates = {"rate_times": [1.0, 2.0, 3.0], "rate_values": [4e5, -3e5, 4e5]}
+        read = recorded(nest, nest.Create("inhomogeneous_poisson_generator", params=rates))
+        nest.Simulate(5.0)
+        return np.unique(read()["times"])
+
+    assert_same(*both(script))

@@ -35,6 +35,7 @@ AT_ANY_TIME = [
     "nest.Connect(precise, recorder)",
     "nest.Connect(meter, noise)",
     "noise.set(std=2.0, std_mod=1.0)",
+    "nest.Connect(nest.Create('pulsepacket_generator'), cells, syn_spec='tsodyks_synapse')",
     "volume.start = 5.0",
 ]
 AFTER_SIMULATE = [
@@ -47,6 +48,7 @@ AFTER_SIMULATE = [
     "nest.SetDefaults('stdp_synapse_hom', {'lambda': 0.5, 'tau_plus': 5.0})",
     "cells.set(I_e=0.0, tau_minus=5.0)",
     "cue.spike_weights = [900.0]",
+    "nest.Connect(nest.Create('poisson_generator', params={'rate': 2e4}), parrots)",
     "gamma.n_proc = 5",
     "poisson.rate = 20_000.0",
 ]

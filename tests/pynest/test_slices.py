@@ -115,3 +115,39 @@ def test_a_clopath_synapse_keeps_the_depression_that_nest_keeps_only_with_room(b
     (ours, forgetful), (also_ours, whole) = both(lambda it: weight(it, 1.0)), both(lambda it: weight(it, 3.0))
     assert_same([ours, also_ours], [whole, whole], within=1e-6)
     assert whole < 0.45 < forgetful
+
+
+@pytest.mark.parametrize("model", ["stdp_synapse", "stdp_triplet_synapse", "stdp_nn_symm_synapse"])
+def test_a_weight_recorder_has_the_weight_of_each_listed_spike_of_a_step(both: Both, model: str) -> None:
+    def script(nest: Any) -> Any:
+        times = [5.0, 18.6, 18.6, 30.0, 30.0, 30.0, 30.2], [19.5, 19.5, 30.0, 30.0]
+        cues = nest.Create("spike_generator", 2, [{"spike_times": it} for it in times])
+        parrots, cells = (
+            nest.Create("parrot_neuron", 2),
+            nest.Create("iaf_psc_exp", 2, {"I_e": [700.0, 900.0]}),
+        )
+        nest.SetDefaults(model, {"weight_recorder": (recorder := nest.Create("weight_recorder"))})
+        nest.Connect(cues, parrots, "one_to_one", {"delay": 1.5})
+        nest.Connect(parrots + cells, cells, syn_spec={"synapse_model": model, "weight": 10.0, "delay": 1.5})
+        seen = []
+        for _ in range(2):
+            nest.Simulate(20.0)
+            seen += [synapses(nest.GetConnections(parrots)), in_order(recorder.events)]
+        return seen
+
+    assert_same(*both(script))
+
+
+def test_a_script_that_reads_in_the_middle_of_slices_resumes(nest: Any) -> None:
+    results = []
+    for store, runs in ("whole", 4), ("resumed", 2), ("resumed", 4):
+        nest.ResetKernel()
+        nest.setup(store, threads=1)
+        cells, seen = nest.Create("iaf_psc_exp", 3, {"I_e": [900.0, 4000.0, 9000.0], "t_ref": 0.2}), []
+        nest.Connect(cells, cells, syn_spec={"synapse_model": "stdp_synapse", "delay": 1.5})
+        for _ in range(runs):
+            nest.Simulate(10.0)
+            seen.append(nest.GetConnections().weight)
+            nest.GetConnections(cells[2]).weight = 3.0
+        results.append(seen)
+    assert results[0] == results[2]

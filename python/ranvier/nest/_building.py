@@ -115,6 +115,7 @@ def GetDefaults(model: str, keys: str | Sequence[str] | None = None, output: str
         "synapse_model" if found.role == Role.SYNAPSE else "model": model
     }
     if found.role == Role.SYNAPSE:
+        defaults["delay"] = kernel.network.ms(kernel.network.nearest_steps(defaults["delay"]))
         defaults["synapse_modelid"] = kernel.get("synapse_models").index(model)
     if found.role == Role.SYNAPSE and (keys is None or "num_connections" in keys):
         defaults["num_connections"] = kernel.count_connections(model)

@@ -243,7 +243,8 @@ def _columns(
         own = {name: float(it[rows[0]]) for name, it in arrays.items()}
         kinds[rows] = network.table.number_of(synapse.kind(drawn_by_ranks | own))
     kinds = kinds if arrays else network.table.number_of(synapse.kind(drawn_by_ranks))
-    return weight, network.delay_steps(delay), kinds
+    is_empty = not (sites.size if isinstance(kept, slice) else kept.any())
+    return weight, 0 if is_empty else network.delay_steps(delay), kinds
 
 
 def _drawn_by_ranks(synapse: SynSpec, name: str) -> str:

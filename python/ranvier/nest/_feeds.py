@@ -32,6 +32,8 @@ class Spikes(NamedTuple):
     """When each does."""
     recorded: tuple[Ints, Ints, Ints]
     """The row of the table that leads to a recorder, the sender and the step of each event."""
+    are_listed: bool
+    """Whether the script has given their times."""
 
 
 class Feeds:
@@ -109,7 +111,11 @@ class Feeds:
             steps, fires = fired.steps[spikes] + taken["delay"], taken["neuron"] >= 0
             senders = trains.block.first + trains.generators[taken["train"][~fires]]
             recorded = taken["tap"][~fires], senders, steps[~fires]
-            yield Spikes(*self._with_repeats(taken["neuron"][fires], steps[fires]), recorded)
+            yield Spikes(
+                *self._with_repeats(taken["neuron"][fires], steps[fires]),
+                recorded,
+                "spike_times" in trains.block.values,
+            )
 
     def _with_repeats(self, neurons: Ints, steps: Ints) -> tuple[Ints, Ints]:
         (sources, repeaters, delays), found = self._repeats, [(neurons, steps)]

@@ -14,7 +14,7 @@ import numpy as np
 
 from ranvier._fronts import segments
 from ranvier.errors import ModelError, RunError
-from ranvier.nest._errors import NESTErrors, UnknownKey, UnsupportedNow, refuse, unknown
+from ranvier.nest._errors import NESTErrors, UnknownKey, Unsupported, UnsupportedNow, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._outputs import NEST_VERSION, Files
 from ranvier.nest._pairs import ARGUMENTS
@@ -207,7 +207,10 @@ class Kernel:
         if self.runner and not self._failure:
             self.runner.limits.check_changes()
         with self.timing("time_simulate"), self.running() as runner:
-            runner.simulate(network.step + steps)
+            try:
+                runner.simulate(network.step + steps)
+            except UnsupportedNow as error:
+                raise Unsupported(error.message) from error
             for node in self.recorders.writers:
                 runner.update_recorder(node)
         if (

@@ -12,7 +12,7 @@ from ranvier.nest import random, spatial, spatial_distributions
 from ranvier.nest._arrays import Floats
 from ranvier.nest._building import GetConnections
 from ranvier.nest._errors import NESTErrors, unknown
-from ranvier.nest._geometry import Mask, mask_of
+from ranvier.nest._geometry import Layer, Mask, mask_of
 from ranvier.nest._node_collection import NodeCollection
 from ranvier.nest._parameters import Parameter
 
@@ -66,8 +66,8 @@ def Displacement(from_arg: Any, to_arg: NodeCollection) -> tuple[tuple[float, ..
     if isinstance(from_arg, NodeCollection):
         # Between two nodes, NEST gives the offset from the second to the first, in the layer of the first.
         layer, starts = from_arg._geometry()
-        return _tuples(layer.shortest(starts - ends))
-    return _tuples(layer.shortest(ends - np.atleast_2d(from_arg)))
+        return _shortest(layer, starts - ends)
+    return _shortest(layer, ends - np.atleast_2d(from_arg))
 
 
 def Distance(from_arg: Any, to_arg: NodeCollection) -> tuple[float, ...]:
@@ -143,6 +143,14 @@ def DumpLayerConnections(
         _positions(target_layer, target) - _positions(source_layer, source)
     )
     _dump(outname, [source, target], np.column_stack([weight, delay, offsets]))
+
+
+def _shortest(layer: Layer, offsets: Floats) -> tuple[tuple[float, ...], ...]:
+    """The order of the operations is NEST's, which decides between nodes that are equally near."""
+    if layer.wraps:
+        offsets = np.fmod(offsets + layer.extent / 2, layer.extent) - layer.extent / 2
+        offsets += layer.extent * (offsets < -layer.extent / 2)
+    return _tuples(offsets)
 
 
 def _dump(name: str, ids: list[Any], numbers: Floats) -> None:

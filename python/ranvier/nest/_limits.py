@@ -78,6 +78,8 @@ class Limits:
                 refuse(
                     f"connecting a {block.model.name} to these parrots after Simulate", "connect it before"
                 )
+            if _signals.peak_rates(block, indices).max() * self._network.dt > 1000:
+                refuse("more than a spike a step into these parrots after Simulate", "connect it before")
 
     def allow_changes(self) -> bool:
         """Tell whether `check_changes` would pass."""

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
@@ -124,7 +123,8 @@ class Nodes:
     def __init__(self) -> None:
         self.blocks: list[Block] = []
         self.count = 0
-        self._firsts: list[int] = []
+        # The first id and the role of each block.
+        self._firsts, self._roles = np.empty(0, np.int64), np.empty(0, np.int8)
 
     def add(self, model: Model, size: int, layer: Layer | None) -> Ints:
         """Add nodes with the defaults of their model, and return their ids."""
@@ -141,13 +141,14 @@ class Nodes:
             self.blocks.append(
                 Block(model, self.count + 1, size, layer, dict(model.defaults), is_open, layers)
             )
-            self._firsts.append(self.count + 1)
+            self._firsts = np.append(self._firsts, self.count + 1)
+            self._roles = np.append(self._roles, np.int8(model.role))
         self.count += size
         return ids
 
     def block_of(self, node: int) -> Block:
         """Return the block of one node."""
-        return self.blocks[bisect_right(self._firsts, node) - 1]
+        return self.blocks[self._firsts.searchsorted(node, "right") - 1]
 
     def block_numbers(self, ids: Ints) -> Ints:
         """Return the place of each node's block in `blocks`."""
@@ -155,7 +156,7 @@ class Nodes:
 
     def roles(self, ids: Ints) -> NDArray[np.int8]:
         """Return the `Role` of each node."""
-        return np.array([it.model.role for it in self.blocks], np.int8)[self.block_numbers(ids)]
+        return self._roles[self.block_numbers(ids)]
 
     def are_devices(self, ids: Ints) -> Flags:
         """Return whether the model of each node `is_device`."""

@@ -32,6 +32,9 @@ def check_models(network: Network, source: Model, synapse: Model, target: Model)
         raise NESTErrors.IllegalConnection(
             f"a {synapse.name} cannot lead from a {source.name} to a {target.name}; use a static_synapse"
         )
+    if source.base == "pulsepacket_generator" and not is_static:
+        # NEST's synapse would take all spikes of a step as one.
+        refuse(f"a {synapse.name} from a {source.name}", "put a parrot_neuron behind that")
     check_weight_recorder(synapse, synapse.defaults["weight_recorder"])
     if (
         network.has_run

@@ -6,7 +6,7 @@ again on a model that has them from the start, where they do nothing.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import takewhile
 from typing import Any
 
@@ -119,8 +119,7 @@ class Ranks:
 
     def fire(self, population: str, neurons: Ints, steps: Ints) -> None:
         """Have neurons of a source fire in these steps."""
-        spikes = neurons.astype(np.uint32), steps.astype(np.uint32)
-        self._do(lambda simulation: simulation._fire([(simulation.model._places[population], *spikes)]))
+        self._do(_firing(population, neurons, steps))
 
     def advance(self, until: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32]] | None:
         """Go on through this step. Return the spikes' steps and neurons, unless only the store has them."""
@@ -138,8 +137,11 @@ class Ranks:
         assert self.simulation
         return self.simulation.get(population, name)
 
-    def look_ahead(self, until: int) -> None:
-        """Have `weights` tell those of a later step, until the next `advance`. That changes nothing."""
+    def look_ahead(self, until: int, spikes: Iterable[tuple[str, Ints, Ints]] = ()) -> None:
+        """Have `weights` tell those of a later step, until the next `advance`. That changes nothing.
+
+        They are as if `fire` had been given these `spikes` too.
+        """
         try:
             if not self.is_looking_ahead:
                 options = {it: self._options.get(it) for it in ("seed", "trial", "threads")}
@@ -147,6 +149,8 @@ class Ranks:
                 assert self.simulation
                 self._scout = segments.begin(self.simulation.model.copy(), None, options, self._scout)
             assert self._scout
+            for population, neurons, steps in spikes:
+                _firing(population, neurons, steps)(self._scout)
             self._scout.advance(until * self._dt - self._scout.time)
         except RanvierError as error:
             self.dismiss_scout()
@@ -197,3 +201,8 @@ class Ranks:
         result = action(self.simulation) if self.simulation and self._is_current else None
         self._history.append(action)
         return result
+
+
+def _firing(population: str, neurons: Ints, steps: Ints) -> Callable[[Simulation], None]:
+    spikes = neurons.astype(np.uint32), steps.astype(np.uint32)
+    return lambda simulation: simulation._fire([(simulation.model._places[population], *spikes)])

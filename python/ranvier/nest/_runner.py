@@ -11,8 +11,9 @@ import numpy as np
 from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
 from ranvier.nest import _signals
-from ranvier.nest._arrays import Floats, Ints
+from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import Role
+from ranvier.nest._feeds import Spikes
 from ranvier.nest._limits import OF_TRACES, Limits
 from ranvier.nest._network import NEVER, Network
 from ranvier.nest._nodes import Block
@@ -22,6 +23,7 @@ from ranvier.nest._placement import Population, is_structural, native_values
 from ranvier.nest._ranks import Ranks
 from ranvier.nest._recorders import Recorders
 from ranvier.nest._stimuli import Channel
+from ranvier.nest._synapses import ends_of, pair_keys
 from ranvier.nest._translation import Translation
 from ranvier.nest._weights import Weights
 
@@ -222,14 +224,46 @@ class Runner:
         self.weights.change_rows(rows)
 
     def _feed(self, until: int) -> None:
-        for spikes in self._translation.feeds.fire(self._network.step, until):
+        batches = list(self._translation.feeds.fire(self._network.step, until))
+        bursts = self._recorded_bursts(batches)
+        for spikes in batches:
             self._recorders.take_events(*spikes.recorded)
             for tap in (it for it in self._recorders.weight_taps if it.is_foreseen):
                 tap.take_spikes(self.placement.ids[spikes.neurons], spikes.steps)
-            for population, at in self.placement.by_population(spikes.neurons):
-                self.ranks.fire(population.name, spikes.neurons[at] - population.first, spikes.steps[at])
-                if not population.block or population.block.model.fixed["element_type"] != "neuron":
-                    self._fired_for_generators += len(at)
+            is_single = ~np.isin(pair_keys(spikes.steps, spikes.neurons), bursts)
+            self._fire(spikes.neurons[is_single], spikes.steps[is_single])
+        steps, neurons = ends_of(bursts)
+        for at in groups(steps):
+            self._later(int(steps[at[0]]) - 1, partial(self._fire_bursts, neurons[at], steps[at]))
+
+    def _fire(self, neurons: Ints, steps: Ints) -> None:
+        for population, at in self.placement.by_population(neurons):
+            self.ranks.fire(population.name, neurons[at] - population.first, steps[at])
+            if not population.block or population.block.model.is_device:
+                self._fired_for_generators += len(at)
+
+    def _recorded_bursts(self, batches: list[Spikes]) -> Ints:
+        """Return the listed spikes that share a step and a neuron with recorded weights, as such pairs."""
+        tapped = [it.sources for it in self._recorders.weight_taps if not it.drifts]
+        if not tapped or not (listed := [pair_keys(it.steps, it.neurons) for it in batches if it.are_listed]):
+            return np.empty(0, np.int64)
+        pairs, counts = np.unique(np.concatenate(listed), return_counts=True)
+        steps, neurons = ends_of(pairs)
+        is_tapped = np.isin(self.placement.ids[neurons], np.concatenate(tapped))
+        return pairs.repeat(counts * ((counts > 1) & (steps > 1) & is_tapped))
+
+    def _fire_bursts(self, neurons: Ints, steps: Ints) -> None:
+        """Fire ascending neurons in the next step. Forks with fewer spikes tell the weights between."""
+        step, nth, placement = int(steps[0]), repeats_before(neurons), self.placement
+        for count in range(1, nth.max() + 1):
+            some = neurons[nth < count]
+            spikes = [(it.name, some[at] - it.first, steps[at]) for it, at in placement.by_population(some)]
+            self.ranks.is_looking_ahead = False
+            self.ranks.look_ahead(step + self._network.delay_extremes[0], spikes)
+            for tap in self._recorders.weight_taps:
+                tap.take_interim(placement.ids[neurons[nth == count]], step, self.weights.between)
+        self.ranks.is_looking_ahead = False
+        self._fire(neurons, steps)
 
     def _advance(self, until: int) -> None:
         ids, after = self.placement.ids, self._network.step

@@ -64,6 +64,7 @@ def update_schedules(network: Network, block: Block, indices: Ints) -> None:
             raise NESTErrors.BadProperty(
                 f"{name}_times must lie after 0 and rise, and each needs one of the {name}_values"
             )
+        values = np.maximum(values, 0) if name == "rate" else values
         present, is_ahead = old_steps.searchsorted(network.step, "right") - 1, steps > network.step
         steps, values = steps[is_ahead], np.append(old_values[present], values[is_ahead])
         # Generators stay alike as long as they have the very same schedule.

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ranvier.nest._arrays import Floats, Ints, among, join
+from ranvier.nest._arrays import Floats, Ints, among, groups, join
 from ranvier.nest._network import NEVER
 from ranvier.nest._outputs import Output
 from ranvier.nest._synapses import ends_of
@@ -26,6 +26,7 @@ class WeightTap:
 
     A weight that `drifts` between spikes has to be read in the very step in which a spike shows.
     If the sources only fire what the script gives them, that `is_foreseen`, and the run needs no slices.
+    Spikes of one sender and step show together. `interim` has the weights after each but the last of them.
     """
 
     output: Output
@@ -38,6 +39,14 @@ class WeightTap:
     is_foreseen: bool
     senders: Ints = field(default_factory=lambda: np.empty(0, np.int64))
     steps: Ints = field(default_factory=lambda: np.empty(0, np.int64))
+    interim: dict[tuple[int, int], list[Floats]] = field(default_factory=dict)
+
+    def take_interim(self, senders: Ints, step: int, reader: Reader) -> None:
+        """Keep the weights of some senders after one more of their spikes of this step."""
+        pairs, weights = reader(self.projection, senders, self.targets)
+        sources = ends_of(pairs)[0]
+        for at in groups(sources):
+            self.interim.setdefault((int(sources[at[0]]), step), []).append(weights[at])
 
     def take_spikes(self, senders: Ints, steps: Ints) -> None:
         """Take the next spikes of any neurons."""
@@ -63,4 +72,8 @@ class WeightTap:
         pairs, weights = reader(self.projection, np.unique(senders), self.targets)
         sources, targets = ends_of(pairs)
         spikes, at = join(senders, sources)
-        self.output.add(sources[at], steps[spikes], weights[at], targets[at], np.full(len(at), self.receptor))
+        senders, steps, weights = senders[spikes], steps[spikes], weights[at]
+        for sender, step in [it for it in self.interim if it[1] <= now - self.latency]:
+            known = np.concatenate(self.interim.pop((sender, step)))
+            weights[np.flatnonzero((senders == sender) & (steps == step))[: len(known)]] = known
+        self.output.add(senders, steps, weights, targets[at], np.full(len(at), self.receptor))
