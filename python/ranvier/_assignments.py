@@ -1,4 +1,4 @@
-"""Variables that a script sets once a `Simulation` is under way.
+"""Variables that a script sets while its model has a `Simulation`.
 
 They are no part of the model, which other runs may use too. So they wait beside its tree for the next run.
 """
@@ -18,13 +18,15 @@ from ranvier.stimulus import share_of
 class Assignment(NamedTuple):
     """A `value` for a `variable` of some `neurons` of a `population`, or with `None` of all.
 
-    An array is in the order of those neurons.
+    An array is in the order of those neurons. It `is_initial` if it came before all other input to a run from
+    time 0, and is then an initial value of that run alone.
     """
 
     population: str
     variable: str
     value: Any
     neurons: Indices | None
+    is_initial: bool = False
 
     def entry(self, time: float) -> Tree:
         """Spell it for a run that begins at this time, whose store must not pass it on to other runs."""
@@ -44,6 +46,12 @@ def with_assignments(tree: Tree, assignments: Iterable[Assignment], time: float 
         if entry := entries.get(it.population):
             entries[it.population] = {**entry, "assignments": [*entry.get("assignments", []), it.entry(time)]}
     return {**tree, "populations": list(entries.values())}
+
+
+def joined(earlier: list[Assignment], later: list[Assignment]) -> list[Assignment]:
+    """Return those of two models in order. One may be a copy of the other, and share some with it."""
+    shared = set(map(id, earlier))
+    return earlier + [it for it in later if id(it) not in shared]
 
 
 def gained(tree: Tree, earlier: Tree) -> list[Assignment]:

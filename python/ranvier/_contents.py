@@ -55,7 +55,7 @@ class Contents:
     _feed: weakref.ref[Feed] | None = None
 
     def __init__(self, tree: Tree) -> None:
-        # Whether a `Simulation` has begun with it, so that variables are no longer set as initial values.
+        # Whether a `Simulation` of it has a past, so that variables are no longer set as initial values.
         self._is_under_way = False
         # The variables that were set since its last step. They are set where the model's next run begins.
         self._waiting: list[Assignment] = []
@@ -94,7 +94,8 @@ class Contents:
         return self
 
     def _live_feed(self) -> Feed | None:
-        return self._feed() if self._feed else None
+        feed = self._feed() if self._feed else None
+        return None if not feed or feed.is_inherited else feed
 
     def _note_change(self) -> None:
         """Note a change that its simulation has not been told of."""
@@ -107,15 +108,15 @@ class Contents:
         return other._adopt(copy.deepcopy(self._tree))
 
     def _add_entry(self, entry: Tree) -> Population:
-        self._tree["populations"].append(entry)
         self._note_change()
+        self._tree["populations"].append(entry)
         return self._enrol(entry)
 
     def _add_projection(self, projection: Tree) -> int:
         projections = self._tree.setdefault("projections", [])
         self._projection_numbers[_name_of_projection(projection)].append(len(projections))
-        projections.append(projection)
         self._note_change()
+        projections.append(projection)
         return len(projections) - 1
 
     def _enrol(self, entry: Tree, kept: Population | None = None) -> Population:

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from ranvier import _native
 from ranvier._assignments import Assignment, gained, with_assignments
 from ranvier._contents import Contents, names_at
+from ranvier._feed import complete
 from ranvier._setting import draw_anew, next_draw
 from ranvier._tree import Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import is_timed_array
@@ -34,15 +36,20 @@ def override(model: Contents, changes: Mapping[str, object]) -> None:
     overrides = [f"{path}={to_json(it)}" for path, it in values.items()]
     waiting = [it for it in model._waiting if not _gives_initial_value(model, overrides, it)]
     # If that fails, the whole model says what is wrong, and where.
-    if not _override_in_place(model, values):
+    if not (change := _change_in_place(model, values)):
         changed = parse(_native.overridden(to_json(model._tree), overrides))
         if any(isinstance(it, FromArrays) for it in changes.values()):
             _refuse_lists_in_another_order(model, changed)
         if waiting:
             checked(with_assignments({**changed, "projections": []}, waiting))
-        model._adopt(changed)
-    model._waiting, model._draws = waiting, model._draws | draws
-    model._note_change()
+        change = partial(model._adopt, changed)
+
+    def note() -> None:
+        model._note_change()
+        change()
+        model._waiting, model._draws = waiting, model._draws | draws
+
+    complete(note)
 
 
 def scale(model: Contents, factor: float) -> None:
@@ -74,8 +81,8 @@ def functions_of(tree: Mapping[str, Any]) -> list[str]:
     ]
 
 
-def _override_in_place(model: Contents, values: Tree) -> bool:
-    """Change only the populations and projections that the paths name, and return whether that has worked."""
+def _change_in_place(model: Contents, values: Tree) -> Callable[[], object] | None:
+    """Return what changes only the populations and projections that the paths name, if that can be done."""
     # Each override copies all that it is applied to, so those of each item are applied to that item alone.
     by_item: dict[tuple[str, str], Tree] = {}
     for path, value in values.items():
@@ -83,15 +90,16 @@ def _override_in_place(model: Contents, values: Tree) -> bool:
         by_item.setdefault((table, item), {})[path] = value
     are_apart = all(_is_one_item(model, *it) for it in by_item)
     changes = [_changed_items(model, it) for it in (by_item.values() if are_apart else [values])]
-    if None in changes:
-        return False
-    for entries, projections in filter(None, changes):
-        for entry in entries:
-            model._entries[entry["name"]].clear()
-            model._entries[entry["name"]].update(entry)
-        for number, projection in projections.items():
-            model._tree["projections"][number] = projection
-    return True
+
+    def change() -> None:
+        for entries, projections in filter(None, changes):
+            for entry in entries:
+                model._entries[entry["name"]].clear()
+                model._entries[entry["name"]].update(entry)
+            for number, projection in projections.items():
+                model._tree["projections"][number] = projection
+
+    return None if None in changes else change
 
 
 def _is_one_item(model: Contents, table: str, item: str) -> bool:

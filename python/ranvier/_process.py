@@ -37,5 +37,10 @@ def start(command: list[str], *, background: bool) -> Popen[str]:
             started.set_result(process)
             process.wait()
 
-    threading.Thread(target=hold, daemon=True).start()
-    return started.result()
+    try:
+        threading.Thread(target=hold, daemon=True).start()
+        return started.result()
+    except KeyboardInterrupt:
+        # Nobody would know of the process.
+        started.add_done_callback(lambda it: None if it.exception() else it.result().kill())
+        raise

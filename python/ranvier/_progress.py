@@ -12,7 +12,7 @@ from tqdm import tqdm
 
 
 class Display:
-    """Shows only what went wrong."""
+    """Shows only what went wrong, and what the run has to wait for."""
 
     every_s = 0.1
 
@@ -35,7 +35,7 @@ class Display:
 
     def is_news(self, event: dict[str, Any]) -> bool:
         """Tell whether an event deserves a line of its own."""
-        return bool(event["event"] == "warning")
+        return event["event"] in ("waiting", "warning")
 
     def say(self, text: str) -> None:
         """Leave a line."""

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 from typing import Any, TypeAlias
 
-from ranvier import _command, _native
+from ranvier import _command, _holders, _native
 from ranvier.errors import StoreUnavailableError, UsageError
 from ranvier.reading import Run
 
@@ -34,6 +34,12 @@ def name_of(run: RunOrPlace) -> dict[str, Any]:
 def place_of(run: RunOrPlace) -> str:
     """Return the store or the file that `run` names."""
     return run.store if isinstance(run, Run) else str(name_of(run)["location"])
+
+
+def settle(parent: RunOrPlace | None) -> None:
+    """Have a simulation that is at work in a `parent`'s store save all that a fork needs."""
+    if parent and not (isinstance(parent, Run) and parent._end is not None):
+        _holders.release(place_of(parent), leaves=name_of(parent)["at_ms"] is None)
 
 
 def start_of(parent: RunOrPlace | None, store: str | None = None, *, overwrite: bool = False) -> float:

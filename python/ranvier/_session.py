@@ -3,14 +3,14 @@
 from __future__ import annotations
 
 import contextlib
-import itertools
+import copy
 import os
 import re
 import signal
+import sys
 import threading
 import weakref
 from collections.abc import Callable
-from pathlib import Path
 from subprocess import Popen, TimeoutExpired
 from typing import Any, TypeVar
 
@@ -18,9 +18,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 import ranvier.launch as launch
-from ranvier import _command, _native, _process, _progress, _request
+from ranvier import _command, _holders, _native, _process, _progress, _request
+from ranvier._assignments import Assignment
 from ranvier._clock import Clock
 from ranvier._output import Output
+from ranvier._setting import edit_of, part_of, with_initial_values_of_run
 from ranvier._temporary import TemporaryStore
 from ranvier.errors import RanvierError
 from ranvier.launch import Options, Place
@@ -33,68 +35,117 @@ _Result = TypeVar("_Result")
 _ESCALATION = (None, 2), (signal.SIGTERM, 10), (signal.SIGKILL, None)
 
 
+class Destination:
+    """The store and the options of one run. Places are pinned, since the script may change its directory."""
+
+    def __init__(self, out: Place | None, options: Options) -> None:
+        self.options = options
+        self.what, self.how, self.launcher = launch._sorted_out(options, out)
+        self.temporary = TemporaryStore() if out is None else TemporaryStore.holding(_command.location(out))
+        self.store = _command.location(self.temporary.path if self.temporary and out is None else out or "")
+        self.place, parent = _holders.place_of(self.store), self.what["start_from"]
+        # This refuses a seed or a trial that is none.
+        _request.spelt(self.store, self.store, None, **self.what)
+        _request.settle(parent)
+        self.start = _request.start_of(parent, self.store, overwrite=bool(self.what["overwrite"]))
+        if parent and not isinstance(parent, Run):
+            self.what["start_from"] = f"{_request.place_of(parent)}@{self.start!r}"
+        elif parent:
+            self.what["start_from"] = copy.copy(parent)._ending_at(self.start)
+        self.unsaved = parent._unsaved if isinstance(parent, Run) else None
+        self._parents_temporary = parent and TemporaryStore.holding(_request.place_of(parent))
+
+
 class Session:
     """Takes one run after the other forward on the same processes, which it starts when it first needs them.
 
     They end with `close`, when nothing refers to this any more, or with the script. All is committed first.
+    It is the `Feed` of its simulation's model.
+
+    Attributes:
+        changes: How often the model has been changed or the run given input since the last step.
     """
 
-    _what: dict[str, Any]
-    _how: dict[str, Any]
-    _launcher: list[str]
-    _has_model: bool
-    _step: int
-
-    def __init__(self, model: Model, out: Place | None, options: Options, progress: bool) -> None:
-        self._progress = progress
+    def __init__(self, destination: Destination, progress: bool) -> None:
+        self._progress, self._owner_pid = progress, os.getpid()
         self._machines: _Machines | None = None
         self._ending: weakref.finalize[[], Session] | None = None
-        self._begin(model, out, options)
+        self.turn_to(destination)
+
+    def turn_to(self, destination: Destination) -> None:
+        """Have the next model begin another run."""
+        self.destination, self.is_current, self.changes = destination, False, 0
+        self.unsent: list[Assignment] = []
+        # Set once it has a model of this run, and until it is closed.
+        self._controller: _native.Controller | None = None
+        self._time = destination.start
+
+    @property
+    def is_inherited(self) -> bool:
+        """Whether it belongs to the process from which this one was forked."""
+        return os.getpid() != self._owner_pid
+
+    @property
+    def time(self) -> float:
+        """That of the last step taken, in ms."""
+        return self.clock.ms(self.step) if self._controller else self._time
 
     @property
     def step(self) -> int:
-        """The last step taken."""
-        return self._machines.controller.step if self._machines and self._has_model else self._step
+        """The last step taken, once it has a model."""
+        return self._running().controller.step
 
     @property
-    def seed(self) -> int:
+    def clock(self) -> Clock:
         """That of the run."""
-        parent = self._what["start_from"]
-        if self._what["seed"] is not None or not parent:
-            return int(self._model_seed if self._what["seed"] is None else self._what["seed"])
-        return (parent if isinstance(parent, Run) else Run(_request.place_of(parent))).seed
+        return Clock(self._running().controller.dt)
 
-    def use_model(self, model: Model) -> None:
-        """Simulate this whole model from now on. It replaces the edits that were made at this step."""
-        machines = self._machines = self._machines or _Machines(self._launcher, self._store)
-        path = machines.write(model)
-        if self._has_model:
-            return machines.controller.use_model(path)
-        what: dict[str, Any] = self._what | ({} if self._what["start_from"] else {"seed": self.seed})
-        ports = re.fullmatch(r"(\d+)-(\d+)", str(self._how.get("ports")))
-        options = {
-            "request": _request.spelt(path, self._store, None, **what),
-            "flags": [*_command.flags(self._how), "--json", "--progress=json"],
-            "model": path,
-            "folder": machines.folder,
-            "is_remote": bool(self._launcher) or self._how.get("machines", 1) > 1,
-            "ports": ports and (int(ports[1]), int(ports[2])),
-            "start": self._step,
-            "dt": self._clock.dt,
-        }
-        machines.begin(options, self._temporary)
-        self._has_model = True
-        # The processes must not be kept alive by what ends them.
-        # At exit the newest finalizer runs first, and they must end before a temporary store is removed.
-        if self._ending:
-            self._ending.detach()
-        self._ending = weakref.finalize(self, machines.end)
-        return None
+    def seeds(self, model: Model) -> tuple[int, int]:
+        """Return the seed and the trial of a run of this model."""
+        what, defaults = self.destination.what, (model._seed, 0)
+        if (parent := what["start_from"]) and None in (what["seed"], what["trial"]):
+            parent = parent if isinstance(parent, Run) else Run(_request.place_of(parent))
+            defaults = parent.seed, parent.trial
+        seed, trial = (
+            int(it if what[name] is None else what[name])
+            for name, it in zip(("seed", "trial"), defaults, strict=True)
+        )
+        return seed, trial
 
-    def edit(self, edit: _native.Edit) -> None:
-        """Change the model from now on. An error changes nothing."""
-        machines = self._running()
-        machines.call(machines.controller.edit, edit)
+    def latest_inputs(self) -> str | None:
+        """Return the weights and the spikes that the run has been given since its last step."""
+        return self._running().controller.latest_inputs()
+
+    def catch_up(self, model: Model) -> None:
+        """Simulate this whole model from now on."""
+        to = self.destination
+        if self._machines and self._machines.launcher != to.launcher:
+            self.close()
+        machines = self._machines = self._machines or _Machines(to.launcher, to.store)
+        path = str(launch._write_model(with_initial_values_of_run(model), machines.folder / "model.json"))
+        self.changes += 1
+        if self._controller:
+            self._controller.use_model(path)
+        else:
+            self._begin(machines, model, path)
+        parts = ((part_of(model, it), it) for it in self.unsent)
+        self.edit(
+            [edit_of(model, part, {it.variable: it.value}) for part, it in parts if part], self.unsent.clear
+        )
+        self.is_current = True
+
+    def edit(self, edits: list[_native.Edit], note: Callable[[], None]) -> None:
+        """Make all edits and `note` them in the model, or else do neither. `note` may be called twice."""
+        controller = self._running().controller
+        before = controller.edits
+        self.changes += 1
+        try:
+            controller.edit(edits)
+            note()
+        except BaseException:
+            if controller.edits != before:
+                note()
+            raise
 
     def get(self, query: _native.Query) -> _native.Answer:
         """Read the network as it is now."""
@@ -123,42 +174,48 @@ class Session:
         """Wait until all steps so far are committed, and return their results."""
         machines = self._running()
         identity = machines.call(machines.controller.commit)
-        return Run(self._store, identity)._ending_at(self._clock.ms(self.step))
+        return Run(self.destination.store, identity)._ending_at(self.time)
 
-    def restart(self, model: Model, out: Place | None, options: Options) -> None:
-        """End the run, and begin another. The processes stay unless the launcher is another."""
-        launcher = self._launcher
-        if self._machines:
-            self._machines.finish_run()
-        self._begin(model, out, options)
-        if self._launcher != launcher:
-            self.close()
+    def let_go(self, *, leaves: bool) -> None:
+        """Commit. If it `leaves`, also end its launch and say in the store that the run has an end here."""
+        if self._controller and self._machines:
+            self._machines.call(self._controller.close if leaves else self._controller.commit)
+
+    def finish(self) -> None:
+        """End the run, as the script's last word on it unless an exception is on its way."""
+        if self._controller and self._machines:
+            self._machines.finish_run(is_cut_short=sys.exception() is not None)
 
     def close(self) -> None:
         """Commit, and end the processes."""
-        self._step, self._has_model = self.step, False
+        _holders.forget(self)
+        self._time, self._controller = self.time, None
         ending, self._ending, self._machines = self._ending, None, None
         if ending:
             ending()
 
-    def _begin(self, model: Model, out: Place | None, options: Options) -> None:
-        """Places are pinned now, since the script may change its working directory."""
-        what, self._how, self._launcher = launch._sorted_out(options, out)
-        self._temporary = TemporaryStore() if out is None else TemporaryStore.holding(_command.location(out))
-        self._store = _command.location(
-            self._temporary.path if self._temporary and out is None else out or ""
-        )
-        self._clock, self._model_seed, self._has_model = Clock(model.dt), model._seed, False
-        start = _request.start_of(
-            parent := what["start_from"], self._store, overwrite=bool(what["overwrite"])
-        )
-        if parent and not isinstance(parent, Run):
-            what["start_from"] = f"{_request.place_of(parent)}@{start!r}"
-        self._parents_temporary = parent and TemporaryStore.holding(_request.place_of(parent))
-        self._what, self._step = what, round(start / model.dt)
+    def _begin(self, machines: _Machines, model: Model, path: str) -> None:
+        # The processes must not be kept alive by what ends them.
+        # At exit the newest finalizer runs first, and they must end before a temporary store is removed.
+        earlier, self._ending, to = self._ending, weakref.finalize(self, machines.end), self.destination
+        if earlier:
+            earlier.detach()
+        what: dict[str, Any] = to.what | ({} if to.what["start_from"] else {"seed": self.seeds(model)[0]})
+        ports = re.fullmatch(r"(\d+)-(\d+)", str(to.how.get("ports")))
+        options = {
+            "request": _request.spelt(path, to.store, None, **what),
+            "flags": [*_command.flags(to.how), "--json", "--progress=json"],
+            "folder": str(machines.folder),
+            "is_remote": bool(to.launcher) or to.how.get("machines", 1) > 1,
+            "ports": ports and (int(ports[1]), int(ports[2])),
+            "inputs": to.unsaved and to.unsaved.inputs,
+        }
+        machines.begin(options, path, to.temporary)
+        self._controller = machines.controller
 
     def _running(self) -> _Machines:
-        assert self._machines, "a model is given first"
+        assert self._controller, "a model is given first"
+        assert self._machines
         return self._machines
 
 
@@ -168,25 +225,20 @@ class _Machines:
     controller: _native.Controller
 
     def __init__(self, launcher: list[str], store: str) -> None:
-        self._launcher, self._owner_pid = launcher, os.getpid()
+        self.launcher, self._owner_pid = launcher, os.getpid()
         self._files = contextlib.ExitStack()
         self.folder = launch._inputs_folder(self._files, store if launcher else None)
         self.display, self.output = _progress.Display(), Output()
-        self._numbers = itertools.count()
         self._process: Popen[str] | None = None
         self._readers: list[threading.Thread] = []
         self._temporary: TemporaryStore | None = None
 
-    def write(self, model: Model) -> Path:
-        """Write a model file, which the controller is to delete."""
-        return launch._write_model(model, self.folder / f"{next(self._numbers)}.json")
-
-    def begin(self, options: dict[str, Any], temporary: TemporaryStore | None) -> None:
+    def begin(self, options: dict[str, Any], model: str, temporary: TemporaryStore | None) -> None:
         """Turn to a run, which keeps its `temporary` store."""
         if hasattr(self, "controller"):
-            self.controller.restart(options)
+            self.controller.restart(options, model)
         else:
-            self.controller = _native.Controller(options)
+            self.controller = _native.Controller(options, model)
         self._temporary = temporary
 
     def call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
@@ -201,17 +253,19 @@ class _Machines:
                 code = self._process.returncode
             raise self.output.failure(code) from None
 
-    def finish_run(self) -> None:
-        """Commit the run, and say in its store that it has ended."""
-        self.call(self.controller.close)
+    def finish_run(self, *, is_cut_short: bool) -> None:
+        """Commit the run, and say in its store that it has ended. A script that failed has meant to go on."""
+        self.call(self.controller.close if is_cut_short else self.controller.finish)
 
     def end(self) -> None:
         """Finish the run, and end the processes."""
         if os.getpid() != self._owner_pid:
             return
         with self._files:
+            if not hasattr(self, "controller"):
+                return
             try:
-                self.finish_run()
+                self.finish_run(is_cut_short=sys.exception() is not None or hasattr(sys, "last_value"))
             except RanvierError:
                 if not self._temporary:
                     raise
@@ -239,7 +293,7 @@ class _Machines:
         with launch._writing():
             path.write_text(invitation, encoding="utf-8")
         self._process = _process.start(
-            [*self._launcher, *_command.COMMAND, "serve", str(path), str(controller)], background=True
+            [*self.launcher, *_command.COMMAND, "serve", str(path), str(controller)], background=True
         )
         pipes = self._process.stdout, self._process.stderr
         self._readers = [threading.Thread(target=self._read, args=[pipe], daemon=True) for pipe in pipes]

@@ -4,8 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Mapping
-from itertools import chain
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,19 +12,21 @@ from numpy.typing import NDArray
 from ranvier import _native, _units
 from ranvier._assignments import Assignment
 from ranvier._by_neuron import ByNeuron, distributions_in, is_distribution
-from ranvier._clock import Clock
 from ranvier._contents import Contents
+from ranvier._feed import complete
 from ranvier._indices import Places, as_array
 from ranvier._recording import Recording, SignalTerms, by_variable, has_region, with_recording
 from ranvier._stand_ins import MOST_RECEPTORS, SOURCES, of_few
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, as_tree, checked, given, to_json
 from ranvier._values import by_neuron, held_numbers, names_of
-from ranvier._worked_out import forget, note_joined, note_limits, note_values
+from ranvier._worked_out import NOTES, forget, note_joined, note_limits, note_values
 from ranvier.errors import ModelError
 from ranvier.population import Neurons, Population, select
 from ranvier.stimulus import as_signal, share_of
 from ranvier.values import reusable
+
+_Model = TypeVar("_Model", bound=Contents)
 
 
 def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) -> None:
@@ -38,23 +39,34 @@ def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) 
         share = {name: share_of(it, own, size) if part.size < size else it for name, it in values.items()}
         changes.append(_Change(model, part, share))
 
-    feed = model._live_feed()
-    of_variables = [edit for it in changes for edit in it.edits_of_variables()] if feed else []
-    of_parameters = (
-        [it.edits_of_parameters(feed.session.step) for it in changes] if feed and feed.is_current else None
-    )
-    if feed and of_parameters is not None and None not in of_parameters:
-        # The simulation checks an edit at a cost in proportion to it, which a check here could not match.
-        feed.send([*chain.from_iterable(it or () for it in of_parameters), *of_variables])
-    else:
+    feed, variables = model._live_feed(), [it for change in changes for it in change.variables]
+    waiting, of_run = model._waiting + variables, [it for it in variables if not it.is_initial]
+
+    def note() -> None:
         for change in changes:
-            change.check()
-        model._note_change()
+            change.make()
+        model._waiting = waiting
+        note_limits(model._entries, neurons, members)
+
+    if feed and feed.is_current and len(of_run) == len(variables) and all(it.is_edit() for it in changes):
+        # The simulation checks an edit at a cost in proportion to it, which a check here could not match.
+        of_parameters = [edit_of(model, it.part, it.given) for it in changes if it.given and it.part.size]
+        of_variables = [
+            edit_of(model, change.part, {it.variable: it.value for it in change.variables})
+            for change in changes
+            if change.variables
+        ]
+        return feed.edit(of_parameters + of_variables, note)
     for change in changes:
-        change.make()
-    if feed:
-        feed.keep(of_variables)
-    note_limits(model._entries, neurons, members)
+        change.check()
+    unsent = feed.unsent + of_run if feed else []
+
+    def note_for_later() -> None:
+        if feed:
+            feed.is_current, feed.unsent = False, unsent
+        note()
+
+    return complete(note_for_later)
 
 
 def set_recording(
@@ -71,6 +83,7 @@ def set_recording(
             record |= {it: record[it] | more for it, more in terms(known.variables | known.params).items()}
         [alone] = model._stand_ins([part.name], with_positions=has_region(record))
         records[part.name] = model._checked_alone([{**alone, "record": record}])["populations"][0]["record"]
+    model._note_change()
     for name, record in records.items():
         model._entries[name]["record"] = record
         forget(model._entries[name], [f"record.{it}" for it in variables])
@@ -78,11 +91,10 @@ def set_recording(
         # All spikes are recorded unless the model says otherwise.
         note_joined(model._entries, [it for it in members if name in records[it.name]], [f"record.{name}"])
     note_limits(model._entries, neurons, members)
-    model._note_change()
 
 
 def make_initial(model: Contents) -> None:
-    """Take a model back to time 0, with the variables that wait as its initial values."""
+    """Take a model without a feed back to time 0, with the variables that wait as its initial values."""
     waiting, model._waiting, model._is_under_way = model._waiting, [], False
     for it in waiting:
         if part := part_of(model, it):
@@ -91,6 +103,26 @@ def make_initial(model: Contents) -> None:
             except ModelError:
                 # The equations work out the initial values of the other neurons.
                 model._entries[it.population].setdefault("assignments", []).append(it.entry(0.0))
+
+
+def with_initial_values_of_run(model: _Model) -> _Model:
+    """Return a model that has those among the waiting variables, marked as no part of it."""
+    if not (own := [it for it in model._waiting if it.is_initial and it.population in model._entries]):
+        return model
+    other = model._copy()
+    other._waiting = own
+    make_initial(other)
+    for name in {it.population for it in own}:
+        entry, old = other._entries[name], model._entries[name]
+        variables = {it.variable for it in own if it.population == name}
+        values = {variable: it for variable, it in entry.pop("initial", {}).items() if variable in variables}
+        entry |= given(initial=old.get("initial"), initial_of_run=values)
+        for assignment in entry.get("assignments", [])[len(old.get("assignments", [])) :]:
+            assignment["this_run_only"] = True
+        # What these values were worked out from is nothing to the model.
+        entry.pop(NOTES, None)
+        entry |= given(**{NOTES: old.get(NOTES)})
+    return other
 
 
 def part_of(model: Contents, assignment: Assignment) -> Population | None:
@@ -129,17 +161,20 @@ class _Change:
     def __init__(self, model: Contents, part: Population, values: Mapping[str, object]) -> None:
         self.model, self.part, self.entry = model, part, model._entries[part.name]
         self.names, self.is_source = names_of(model, part.name), self.entry["model"] in SOURCES
-        # What was given: for variables, as assignments, and for the tables of the population.
-        self.variables: Tree = {}
+        # What was given: for a run, for the model's assignments at time 0, and for the population's tables.
+        self.variables: list[Assignment] = []
+        self.assignments: list[Assignment] = []
         self.given: Tree = {}
         # The new contents of those tables. For a part, what they hold now, its new values and their unit.
         self.values: Tree = {}
         self.of_part: dict[str, tuple[ByNeuron, Any, str]] = {}
         self.draws: dict[tuple[str, str], int] = {}
+        is_for_run = model._is_under_way or model._waiting or model._live_feed()
         for name, value in values.items():
             value = self._copy_of(name, value)
-            if name in self.names.variables and (model._is_under_way or name not in self.names.initial):
-                self.variables |= {name: value} if part.size else {}
+            if name in self.names.variables and (is_for_run or name not in self.names.initial):
+                if part.size:
+                    (self.variables if is_for_run else self.assignments).append(self._assignment(name, value))
                 continue
             self.given[name] = value
             if part.size:
@@ -151,21 +186,14 @@ class _Change:
             else:
                 self.of_part[name] = by_neuron(model, part.name, name), *self._for_part(name, value)
 
-    def edits_of_variables(self) -> list[_native.Edit]:
-        """Return what tells a living simulation of the variables."""
-        is_edit = self.variables and self.model._is_under_way
-        return [edit_of(self.model, self.part, self.variables)] if is_edit else []
-
-    def edits_of_parameters(self, step: int) -> list[_native.Edit] | None:
-        """The same for the rest, after this `step`. `None` if that takes the whole model."""
+    def is_edit(self) -> bool:
+        """Return whether a living simulation can be told of it without the whole model."""
         if self.is_source and self.given.keys() == {"times"}:
-            return self._new_spikes(step)
+            return isinstance(self.given["times"], list)
         # A list that is still one here has another length than the part, or units.
-        is_edit = not any(isinstance(it, list | None) for it in self.given.values())
+        is_plain = not any(isinstance(it, list | None) for it in self.given.values())
         # A model has no key for an item of a list by receptor, such as `tau_syn.0`.
-        if not (is_edit and all(it in self.names.params and "." not in it for it in self.given)):
-            return None
-        return [edit_of(self.model, self.part, self.given)] if self.given and self.part.size else []
+        return is_plain and all(it in self.names.params and "." not in it for it in self.given)
 
     def check(self) -> None:
         """Raise what is wrong with it."""
@@ -174,9 +202,9 @@ class _Change:
             checked({**self.model._tree, "populations": list(entries.values())})
         elif self.given:
             self._check_values()
-        if self.variables:
+        if assignments := self.variables + self.assignments:
             [alone] = self.model._stand_ins([self.part.name], with_positions=False)
-            listed = [it._replace(neurons=self.part._places).entry(0.0) for it in self._assignments()]
+            listed = [it._replace(neurons=self.part._places).entry(0.0) for it in assignments]
             self.model._checked_alone([{**alone, "assignments": listed}])
 
     def make(self) -> None:
@@ -194,13 +222,11 @@ class _Change:
             entry.update(self._with(entry, self.values))
             note_values(entry, self.part, [f"{self._table(name)}.{name}" for name in self.values])
         model._draws |= self.draws
-        if model._is_under_way:
-            model._waiting += self._assignments()
-        elif self.variables or "assignments" in entry:
+        if self.assignments or "assignments" in entry:
             # What a script sets later wins, although an assignment at time 0 comes after the initial values.
             replaced = self.values if self.part._holds_all else ()
             kept = [it for it in entry.get("assignments", []) if it["time"] or it["variable"] not in replaced]
-            entry["assignments"] = kept + [it.entry(0.0) for it in self._assignments()]
+            entry["assignments"] = kept + [it.entry(0.0) for it in self.assignments]
 
     def _copy_of(self, name: str, value: Any) -> Any:
         """Return a number as it is, plain numbers by neuron as an array, and anything else as a tree."""
@@ -219,29 +245,21 @@ class _Change:
                     return array.astype(np.float64)
         return as_tree(as_signal(value) if self.is_source else value, self.model.dt)
 
-    def _assignments(self) -> list[Assignment]:
-        return [Assignment(self.part.name, *it, self.part._spelt) for it in self.variables.items()]
+    def _assignment(self, name: str, value: Any) -> Assignment:
+        # What a script sets has to come after the model's own assignments at time 0.
+        is_assigned = any(
+            not it["time"] and it["variable"] == name for it in self.entry.get("assignments", [])
+        )
+        if is_initial := name in self.names.initial and not (self.model._is_under_way or is_assigned):
+            self.draws[self.part.name, name] = draw_anew(value, next_draw(self.model, self.part.name, name))
+            for table in distributions_in(value):
+                table.setdefault("draw", 0)
+        return Assignment(self.part.name, name, value, self.part._spelt, is_initial)
 
     def _may_change_receptors(self) -> bool:
         """A list by receptor or a flag may change which inputs the neurons can take."""
         is_number = (it in self.names.params or it in self.names.initial for it in self.given)
         return not (self.is_source or all(is_number))
-
-    def _new_spikes(self, step: int) -> list[_native.Edit] | None:
-        """New trains only add spikes if all of them are to come, and all of the old ones are past."""
-        trains, old = self.given["times"], self.entry["params"].get("times")
-        if not (old and isinstance(trains, list) and len(trains) == self.part.size):
-            return None
-        if not all(isinstance(it, list) for it in trains):
-            return None
-        new, old = list(chain(*trains)), [time for index in self.part.indices for time in old[index]]
-        if not set(map(type, new + old)) <= {int, float}:
-            return None
-        new_steps, old_steps = (Clock(self.model.dt).steps_until(it) for it in (new, old))
-        if (new_steps <= step).any() or (old_steps > step).any():
-            return None
-        neurons = np.repeat(as_array(self.part._places), list(map(len, trains))).astype(np.uint32)
-        return [_native.Edit.spikes(self.model._places[self.part.name], neurons, new_steps)]
 
     def _check_values(self) -> None:
         size, places = int(self.entry["size"]), as_array(self.part._places if self.of_part else range(0))

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
-from ranvier import _command, _native, _request
+from ranvier import _command, _holders, _native, _request
 from ranvier._temporary import TemporaryStore, removed_if_killed
 from ranvier._time_grid import on_grid
 from ranvier._tree import parse
@@ -185,12 +185,24 @@ def _launch(
     temporary = TemporaryStore.holding(store)
     places = [_request.place_of(it) for it in (model, parent) if it and not isinstance(it, Model)]
     duration = on_grid(duration, _checked_dt(model, [store, *places]))
+    _request.settle(parent)
+    _holders.release(store)
+    unsaved = parent._unsaved if isinstance(parent, Run) and what["change_at"] is None else None
+    if (
+        isinstance(model, Run)
+        and model._unsaved
+        and _holders.place_of(model.store) != _holders.place_of(store)
+    ):
+        what["trial"] = model.trial if what["trial"] is None and not parent else what["trial"]
+        model = model.model
+    elif unsaved and unsaved.has_input:
+        model = _as_model(model)
     if isinstance(model, Model):
         if what["seed"] is None and not parent and what["change_at"] is None:
             what["seed"] = model._seed
-        if model._waiting:
+        if model._waiting or unsaved:
             start = what["change_at"] or _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
-            model = model._for_run(plain(start, "ms"))
+            model = model._for_run(plain(start, "ms"), unsaved)
     with contextlib.ExitStack() as inputs:
         named = _model_file(model, inputs, store if launcher else None) if isinstance(model, Model) else model
         # Temporary stores must last until the command has read them.
@@ -200,6 +212,16 @@ def _launch(
         flags = [*_command.flags(how), "--json", "--progress=json"]
         command = [*launcher, *_command.COMMAND, "run-request", request, *flags]
         return Job(command, store, duration, inputs, background=background, temporary=temporary)
+
+
+def _as_model(model: Model | Run | Place) -> Model:
+    """Return the model that a launch would take from a file, a `STORE` or a `STORE@MS`."""
+    if not isinstance(model, Model | Run):
+        name = _request.name_of(model)
+        if Path(name["location"]).is_file():
+            return Model.load(name["location"])
+        model = Run(name["location"]) if name["at_ms"] is None else Run(name["location"]).at(name["at_ms"])
+    return model.model if isinstance(model, Run) else model
 
 
 def _sorted_out(options: Options, out: Place | None) -> tuple[dict[str, Any], dict[str, Any], list[str]]:

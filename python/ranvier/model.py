@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _connecting, _native, _overrides
-from ranvier._assignments import with_assignments
+from ranvier._assignments import joined, with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
 from ranvier._recording import Recording, SignalTerms, by_variable, recording
@@ -410,16 +410,36 @@ class Model(Contents):
     ) -> None:
         set_recording(self, neurons, variables, interval, terms)
 
-    def _for_run(self, start: float) -> Self:
-        """Return a model for a run from `start`, which sets the variables that wait."""
-        if not self._waiting:
+    def _for_run(self, start: float, unsaved: Unsaved | None = None) -> Self:
+        """Return one for a run from `start`, with the variables that wait and a parent's `unsaved` input."""
+        waiting = joined(unsaved.model._waiting, self._waiting) if unsaved else self._waiting
+        if not waiting and not (unsaved and unsaved.inputs):
             return self
         other = self.copy()
         if start == 0:
             make_initial(other)
             return other
-        other._waiting = []
-        return other._adopt(with_assignments(other._tree, self._waiting, start))
+        tree, other._waiting = with_assignments(other._tree, waiting, start), []
+        if unsaved and unsaved.inputs:
+            tree = parse(_native.Controller.with_inputs(to_json(tree), unsaved.inputs))
+        return other._adopt(tree)
+
+
+class Unsaved(NamedTuple):
+    """What a script has done since the last step of its run. The store gets that only with the next.
+
+    Attributes:
+        model: A copy of the script's, with the variables that wait.
+        inputs: The weights and the spikes, as the controller has spelt them.
+    """
+
+    model: Model
+    inputs: str | None
+
+    @property
+    def has_input(self) -> bool:
+        """Whether any of it belongs to the run and its forks."""
+        return bool(self.inputs or self.model._waiting)
 
 
 def _unless_true(flag: object) -> object:

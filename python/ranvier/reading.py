@@ -25,7 +25,7 @@ from ranvier._units import plain
 from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window, epochs_of, windows_of
-from ranvier.model import Model
+from ranvier.model import Model, Unsaved
 from ranvier.population import Selection, select, terms
 from ranvier.report import Report
 from ranvier.signals import BinnedSignal, lfp_of
@@ -55,6 +55,8 @@ class Run(LearningRun, ReplayableRun):
             are those of these results, or `None` if they end within a window of a longer run.
     """
 
+    _unsaved: Unsaved | None = None
+
     def at(self, time: float) -> Run:
         """Return the same run as it was at a committed time, to read it or to give it as `start_from`.
 
@@ -67,15 +69,19 @@ class Run(LearningRun, ReplayableRun):
                 "give one of those"
             )
         earlier = copy.copy(self)._ending_at(end)
-        earlier.summary = {}
+        earlier.summary, earlier._unsaved = {}, None
         return earlier
 
     @property
     def model(self) -> Model:
         """A copy of the latest model, overrides included. It reads its connection lists from the store.
 
-        Variables that were set between two stages are no part of it, so a new run does not set them again.
+        The variables, weights and spikes that a script gave to this run alone are no part of it.
         """
+        if self._unsaved:
+            model = self._unsaved.model.copy()
+            model._waiting, model._is_under_way, model._seed = [], False, self.seed
+            return model
         self._log.refresh()
         return self._model(self._log.model(self._step_limit))
 
@@ -366,7 +372,7 @@ class Run(LearningRun, ReplayableRun):
         return saved
 
     def __reduce__(self) -> tuple[object, ...]:
-        kept = {"summary": self.summary, "_end": self._end}
+        kept = {"summary": self.summary, "_end": self._end, "_unsaved": self._unsaved}
         return _reopened, (self.store, self._log.name, self._temporary), kept
 
     def __repr__(self) -> str:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Self, TypeVar, Unpack
@@ -9,18 +10,18 @@ from typing import Any, Self, TypeVar, Unpack
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ranvier import _native
-from ranvier._clock import Clock
-from ranvier._feed import Feed
+from ranvier import _holders, _native
+from ranvier._assignments import Assignment, joined
+from ranvier._feed import complete
 from ranvier._inputs import chosen_synapses, factors_by_target, plain_weights, spikes_to_fire
 from ranvier._recording import recorded_neurons
-from ranvier._session import Session
-from ranvier._setting import edit_of, make_initial, part_of
+from ranvier._session import Destination, Session
+from ranvier._setting import make_initial
 from ranvier._values import get_values, names_of
 from ranvier.activity import Spikes
-from ranvier.errors import ModelError, RanvierError, UnknownNameError, UsageError
+from ranvier.errors import ModelError, UsageError
 from ranvier.launch import Options, Place
-from ranvier.model import Model, Synapses
+from ranvier.model import Model, Synapses, Unsaved
 from ranvier.population import Neurons, Population, Selection
 from ranvier.reading import Run
 from ranvier.values import NeuronValue
@@ -42,26 +43,27 @@ class Simulation:
         progress: Whether each `run` shows a bar.
         **options: Those of `ranvier.run`. With `overwrite`, the first stage that differs from what is in the
             store retires that, and begins a new run.
-
-    Attributes:
-        start: The time at which it began, in ms. That is 0 unless it starts from another run.
     """
 
-    start: float
-    # The latest that were committed, and the step at which they end.
+    # Those through the last step, once they are committed.
     _results: Run | None
-    _results_step: int
+    _why_ended: str | None
 
     def __init__(
         self, model: Model, out: Place | None = None, *, progress: bool = True, **options: Unpack[Options]
     ) -> None:
-        self._model, self._options = model, options
-        self._begin(Session(model, out, options, progress))
+        self._model, self._session = model, Session(Destination(out, options), progress)
+        self._begin()
+
+    @property
+    def start(self) -> float:
+        """The time at which it began, in ms. That is 0 unless it starts from another run."""
+        return self._session.destination.start
 
     @property
     def time(self) -> float:
         """The time that it has reached, in ms."""
-        return self._clock.ms(self._session.step)
+        return self._session.time
 
     @property
     def model(self) -> Model:
@@ -71,18 +73,28 @@ class Simulation:
     @model.setter
     def model(self, model: Model) -> None:
         self._check_is_alive()
-        if model is not self._model:
-            self._model._simulation = self._model._feed = None
-            self._take(model, is_under_way=self._model._is_under_way)
+        if model is not (earlier := self._model):
+            self._take(model, earlier._waiting, is_under_way=earlier._is_under_way)
+            earlier._simulation = earlier._feed = None
 
     @property
     def results(self) -> Run:
-        """All that has been simulated so far. It is committed first."""
-        if self._results is None or self._results_step != self._session.step:
-            if self.time == self.start:
-                raise UsageError("nothing has been simulated yet; call `run` first")
-            self._results, self._results_step = self._session.commit(), self._session.step
-        return self._results
+        """All that has been simulated so far. It is committed first.
+
+        Its `model`, and a fork from it, also have what the script has changed since the last step.
+        """
+        if self.time == self.start:
+            raise UsageError("nothing has been simulated yet; call `run` first")
+        if self._why_ended and self._results:
+            return self._results
+        if not self._results:
+            self._check_is_alive()
+            self._results = self._session.commit()
+        if self._session.is_current and not self._session.changes:
+            return self._results
+        present = copy.copy(self._results)
+        present._unsaved = Unsaved(self._model.copy(), self._session.latest_inputs())
+        return present
 
     def run(self, duration: float) -> Run:
         """Simulate so many more ms, which must be whole steps. Commit, and return all results so far."""
@@ -90,13 +102,14 @@ class Simulation:
 
     def run_until(self, time: float) -> Run:
         """The same up to this time, which is rounded to the grid."""
-        return self._run_to(self._later(round(self._clock.time(time) / self._clock.dt)))
+        clock = self._current().clock
+        return self._run_to(self._later(round(clock.time(time) / clock.dt)))
 
     def advance(self, duration: float) -> Spikes:
         """Simulate so many more ms without waiting for a commit, and return their recorded spikes."""
         start, until = self.time, self._step_after(duration)
         steps, neurons = self._call(lambda session: session.advance(until))
-        return Spikes(steps, neurons, self._recorded, start, self.time, self._clock.dt)
+        return Spikes(steps, neurons, self._recorded, start, self.time, self._session.clock.dt)
 
     def get(self, neurons: Neurons, name: str) -> NDArray[np.float64]:
         """Return the present value of a variable or a parameter for each of these neurons, in their order."""
@@ -118,7 +131,7 @@ class Simulation:
             times: In ms from time 0, and later than now: one for all, one for each, or a list for each.
                 The default is the end of the next step.
         """
-        times = self._clock.ms(self._session.step + 1) if times is None else times
+        times = self._current().clock.ms(self._session.step + 1) if times is None else times
         self._fire(spikes_to_fire(self._model, neurons, times))
 
     def weights(
@@ -140,7 +153,7 @@ class Simulation:
             variable: A variable of their equations, which then stands in the place of the weight.
         """
         query = _native.Query.weights(chosen_synapses(self._model, source, target, projection, variable))
-        return Synapses(*self._call(lambda session: session.get(query)).synapses(self._clock.dt))
+        return Synapses(*self._call(lambda session: session.get(query)).synapses(self._session.clock.dt))
 
     def set_weights(
         self,
@@ -160,7 +173,7 @@ class Simulation:
             plain_weights(weights),
         )
         if numbers.ndim == 0:
-            return self._change_weights(_native.Edit.set_weights(chosen, float(numbers)))
+            return self._give([_native.Edit.set_weights(chosen, float(numbers))])
         return self._list_weights(chosen, numbers)
 
     def scale_weights(
@@ -174,9 +187,7 @@ class Simulation:
     ) -> None:
         """Multiply those weights by one factor, or by one for each neuron of `target`, in its order."""
         chosen = chosen_synapses(self._model, source, target, projection, variable)
-        self._change_weights(
-            _native.Edit.scale_weights(chosen, factors_by_target(self._model, target, factor))
-        )
+        self._give([_native.Edit.scale_weights(chosen, factors_by_target(self._model, target, factor))])
 
     def reset(self, out: Place | None = None, **options: Unpack[Options]) -> None:
         """Begin another run, as a new `Simulation` of the model would, but on the network that is built.
@@ -186,10 +197,14 @@ class Simulation:
             **options: Those that differ from the last run's, such as `trial=3` or `start_from`.
         """
         self._check_is_alive()
-        self._finish()
-        self._options = self._options | options
-        self._session.restart(self._model, out, self._options)
-        self._begin(self._session)
+        destination = Destination(out, self._session.destination.options | options)
+        self._session.finish()
+
+        def turn() -> None:
+            self._session.turn_to(destination)
+            self._begin()
+
+        complete(turn)
 
     def close(self) -> None:
         """Commit, and end its processes. Its `results` stay."""
@@ -204,75 +219,92 @@ class Simulation:
     def __repr__(self) -> str:
         return f"<Simulation of {self._model.name!r} at {self.time:g} ms>"
 
-    def _begin(self, session: Session) -> None:
-        self._session, self._feed, self._clock = session, Feed(session), Clock(self._model.dt)
-        self._results, self._results_step = None, 0
-        self._why_ended: str | None = None
+    def _begin(self) -> None:
+        self._results = self._why_ended = None
         self._recorded: list[Population] = []
-        self.start = self.time
-        self._take(self._model, is_under_way=self.start > 0)
+        unsaved = self._session.destination.unsaved
+        self._session.unsent = list(unsaved.model._waiting) if unsaved else []
+        self._take(self._model, self._session.unsent, is_under_way=self.start > 0)
 
-    def _take(self, model: Model, *, is_under_way: bool) -> None:
-        """Become the one simulation of a model."""
-        if (earlier := model._simulation and model._simulation()) and earlier is not self:
+    def _take(self, model: Model, ours: list[Assignment], *, is_under_way: bool) -> None:
+        """Become the one simulation of a model. `ours` are the variables set since the last step."""
+        earlier = model._simulation and model._simulation()
+        if earlier and earlier is not self and model._live_feed():
             earlier._end("its model was given to another; to keep both, give each its own `model.copy()`")
-        self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(self._feed)
-        model._note_change()
-        if not is_under_way:
-            return make_initial(model)
-        model._is_under_way = True
-        waiting = ((part_of(model, it), it) for it in model._waiting)
-        return self._feed.keep(
-            [edit_of(model, part, {it.variable: it.value}) for part, it in waiting if part]
-        )
+        session, model._feed, waiting = self._session, None, joined(ours, model._waiting)
+        session.is_current = False
+        if is_under_way:
+            session.unsent = session.unsent + waiting[len(ours) :]
+            model._waiting = [
+                it._replace(is_initial=False) if it.is_initial and self.time else it for it in waiting
+            ]
+        else:
+            # Initial values stay only with the model for which they were given, and with its copies.
+            kept = [it for it in ours if not it.is_initial or any(it is own for own in model._waiting)]
+            model._waiting = waiting[len(ours) :]
+            make_initial(model)
+            model._waiting = kept
+        model._is_under_way = is_under_way
+        self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(session)
 
     def _end(self, why: str) -> None:
         if self._why_ended is None:
-            self._why_ended, self._model._feed = why, None
             try:
                 self._finish()
             finally:
+                self._why_ended, self._model._feed = why, None
                 self._session.close()
 
-    def _finish(self) -> Run | None:
-        return self.results if self.time > self.start else None
+    def _finish(self) -> None:
+        summary = self._results.summary if self._results else {}
+        self._session.finish()
+        if self.time > self.start:
+            # That may have put a run with only these steps in the place of a longer one.
+            self._results = None
+            self._results = self.results
+            self._results.summary = summary
 
     def _check_is_alive(self) -> None:
         if self._why_ended:
             raise UsageError(f"this simulation ended at {self.time:g} ms, when {self._why_ended}")
 
-    def _call(self, work: Callable[[Session], _Result]) -> _Result:
-        """Have the ranks do something. They are started at the first call."""
+    def _current(self) -> Session:
+        """Return the session, once it has all that is in the model."""
         self._check_is_alive()
-        if not self._feed.is_current:
+        if not self._session.is_current:
             self._recorded = [
                 whole[neurons]
                 for whole in self._model._populations.values()
                 if (neurons := recorded_neurons(self._model._entries[whole.name])) is not None
             ]
-            self._feed.catch_up(self._model)
-        before = self._session.step
-        try:
-            result = work(self._session)
-        except RanvierError as error:
-            # The ranks may have refused an edit that the model holds, and gone back to the step without it.
-            self._feed.is_current = isinstance(error, UnknownNameError)
-            raise
-        finally:
-            if self._session.step != before:
+            self._session.catch_up(self._model)
+        return self._session
+
+    def _call(self, work: Callable[[Session], _Result]) -> _Result:
+        """Have the ranks do something. They are started at the first call."""
+        session = self._current()
+        _holders.hold(session.destination.place, session)
+        before = session.step
+
+        def note_steps() -> None:
+            if session.step != before:
                 self._model._waiting, self._model._is_under_way = [], True
-                self._feed.note_steps()
-        self._model._is_under_way = True
+                self._results, session.changes = None, 0
+
+        try:
+            result = work(session)
+            note_steps()
+        except BaseException:
+            note_steps()
+            raise
         return result
 
-    def _send(self, edits: list[_native.Edit]) -> None:
-        self._call(lambda _: None)
-        self._feed.send(edits)
+    def _give(self, edits: list[_native.Edit]) -> None:
+        """Give the run input of its own."""
+        self._current().edit(edits, lambda: setattr(self._model, "_is_under_way", True))
 
     def _fire(self, batches: list[tuple[int, NDArray[np.uint32], NDArray[np.uint32]]]) -> None:
-        self._send([_native.Edit.spikes(*it) for it in batches])
-        for batch in batches:
-            self._feed.keep_spikes(*batch)
+        self._give([_native.Edit.spikes(*it) for it in batches])
 
     def _list_weights(self, chosen: Any, numbers: NDArray[np.float64]) -> None:
         present = self._call(lambda session: session.get(_native.Query.weights(chosen)))
@@ -281,37 +313,33 @@ class Simulation:
                 f"there are {numbers.size} weights for {count} synapses; give one for all, or a flat array "
                 "in the order in which `weights` lists them"
             )
-        self._change_weights(_native.Edit.list_weights(chosen, present, numbers))
-
-    def _change_weights(self, edit: _native.Edit) -> None:
-        self._send([edit])
-        self._feed.keep([edit])
+        self._give([_native.Edit.list_weights(chosen, present, numbers)])
 
     def _get(self, part: Population, name: str) -> NDArray[np.float64]:
         model, is_variable = self._model, name in names_of(self._model, part.name).variables
         is_ours = model._simulation and model._simulation() is self
+        has_ended = self._why_ended or self._session.is_inherited
         # Until the ranks are started, the script may still add to the network.
-        if is_ours and (not is_variable if self._why_ended else not model._is_under_way):
-            return get_values(model, part, name, self._seeds())
+        if is_ours and (not is_variable if has_ended else not model._is_under_way):
+            seeds = (it.seed, it.trial) if (it := self._results) else self._session.seeds(model)
+            return get_values(
+                model if name in names_of(model, part.name).params else model._for_run(0), part, name, seeds
+            )
         query = _native.Query.values(model._places[part.name], part._for_ranks, name)
         return self._call(lambda session: session.get(query)).values()
 
-    def _seeds(self) -> tuple[int, int]:
-        if self._results is not None:
-            return self._results.seed, self._results.trial
-        return self._options.get("seed", self._model._seed), self._options.get("trial", 0)
-
     def _step_after(self, duration: Any) -> int:
-        return self._later(self._session.step + self._clock.whole_steps(self._clock.time(duration)))
+        clock = self._current().clock
+        return self._later(self._session.step + clock.whole_steps(clock.time(duration)))
 
     def _later(self, step: int) -> int:
         if step <= self._session.step:
-            time = step * self._clock.dt
+            time = step * self._session.clock.dt
             raise UsageError(
                 f"the simulation is at {self.time:g} ms already; give a later time than {time:g} ms"
             )
         return step
 
     def _run_to(self, step: int) -> Run:
-        self._results, self._results_step = self._call(lambda session: session.run(step)), step
+        self._results = self._call(lambda session: session.run(step))
         return self._results

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import fields, replace
 from typing import Any, Self
 
 from ranvier import _native
 from ranvier._contents import Contents
+from ranvier._feed import complete
 from ranvier._indices import from_tree
 from ranvier._tree import Tree, as_tree, to_json
 from ranvier._worked_out import note_apart, note_joined, note_limits
@@ -22,6 +24,9 @@ class Stimulation:
     Attributes:
         stimulus: The `Poisson` or the `Current`, as it is now.
     """
+
+    stimulus: Poisson | Current
+    _entries: list[Tree]
 
     def __init__(self, model: Contents, target: Neurons, stimulus: Poisson | Current) -> None:
         if not isinstance(stimulus, Poisson | Current):
@@ -66,8 +71,11 @@ class Stimulation:
     def _give(self, stimulus: Poisson | Current) -> None:
         entries = self._shares(stimulus)
         placed = zip(self._members, self._places, entries, strict=True)
-        put_stimuli(self._model, [(it.name, self._key, place, entry) for it, place, entry in placed])
-        self._entries, self.stimulus = entries, stimulus
+
+        def keep() -> None:
+            self._entries, self.stimulus = entries, stimulus
+
+        put_stimuli(self._model, [(it.name, self._key, place, entry) for it, place, entry in placed], keep)
 
     def _shares(self, stimulus: Poisson | Current) -> list[Tree]:
         """Return the entry of each member."""
@@ -85,21 +93,26 @@ class Stimulation:
         return entries
 
 
-def put_stimuli(model: Contents, stimuli: list[tuple[str, str, int, Tree]]) -> None:
+def put_stimuli(
+    model: Contents, stimuli: list[tuple[str, str, int, Tree]], then: Callable[[], None] = lambda: None
+) -> None:
     """Put entries into a model and its living simulation, each at a place in a list of a population.
 
-    If one is refused, nothing changes.
+    If one is refused, nothing changes. `then` is a part of the change.
     """
+
+    def note() -> None:
+        for name, key, place, entry in stimuli:
+            model._entries[name].setdefault(key, [])[place : place + 1] = [entry]
+        then()
+
     if (feed := model._live_feed()) and feed.is_current:
         edit = _native.Edit.stimulus
-        feed.send(
-            [edit(model._places[name], key == "poisson", at, to_json(it)) for name, key, at, it in stimuli]
-        )
-    else:
-        for name, key, _, entry in stimuli:
-            [alone] = model._stand_ins(
-                [name], with_positions=isinstance(from_tree(entry.get("neurons")), Mask)
-            )
-            model._checked_alone([{**alone, key: [entry]}])
-    for name, key, place, entry in stimuli:
-        model._entries[name].setdefault(key, [])[place : place + 1] = [entry]
+        edits = [
+            edit(model._places[name], key == "poisson", at, to_json(it)) for name, key, at, it in stimuli
+        ]
+        return feed.edit(edits, note)
+    for name, key, _, entry in stimuli:
+        [alone] = model._stand_ins([name], with_positions=isinstance(from_tree(entry.get("neurons")), Mask))
+        model._checked_alone([{**alone, key: [entry]}])
+    return complete(note)

@@ -20,6 +20,7 @@ from ranvier._table import Table
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, parse, to_json
 from ranvier.errors import RanvierError, StoppedError, UsageError
+from ranvier.launch import _as_model
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.rules import FromArrays
@@ -83,10 +84,19 @@ def sweep(
     if isinstance(slurm, str):
         raise UsageError(f"slurm is one string; give its words, as in {slurm.split()}")
     # The command reads a run's model itself, since it must not retire that run.
-    origin = model if isinstance(model, Run) else None
+    origin = model if isinstance(model, Run) and not model._unsaved else None
+    trial = model.trial if isinstance(model, Run) and not start_from else None
     model = model.model if isinstance(model, Run) else model
+    _request.settle(start_from)
     points, vary = None if points is None else list(points), _axes(vary or {})
     all_points, out = _combinations(points, vary), _command.location(out)
+    if isinstance(start_from, Run) and start_from._unsaved and start_from._unsaved.has_input:
+        if any("model" in point for point in all_points):
+            raise UsageError(
+                "model files cannot be given what was set in the parent since its last step; "
+                "have a function return `Model.load` of each, or take a step first"
+            )
+        origin, model = None, model if callable(model) else _as_model(model)
     # Beside a `model`, the keys of a point are only labels. So the command has to vary the paths.
     paths: Mapping[str, Iterable[Any]] = {}
     if not callable(model) and any("model" in point for point in all_points):
@@ -127,6 +137,7 @@ def sweep(
             duration,
             start_from=start_from,
             seed=None if start_from else seed,
+            trial=trial,
             overwrite=overwrite,
             note=note,
         )
@@ -175,7 +186,9 @@ def _write_models(
 
     def save(model: Model, path: Path) -> None:
         seeds.add(model._seed)
-        model._for_run(_request.start_of(parent) if model._waiting else 0).save(path, lists=lists)
+        unsaved = parent._unsaved if isinstance(parent, Run) else None
+        start = _request.start_of(parent) if model._waiting or unsaved else 0
+        model._for_run(start, unsaved).save(path, lists=lists)
 
     # A list of synapses cannot be spelt as an override, so such points get models of their own.
     if not callable(model) and any(isinstance(it, FromArrays) for point in points for it in point.values()):

@@ -277,6 +277,6 @@ model.add_population("cell", 1)
 simulation = rv.Simulation(model, progress=False)
 simulation.advance(1), simulation.reset(), simulation.advance(1)
 finish, store = _Machines.finish_run, simulation.results.store
-_Machines.finish_run = lambda machines: print(os.path.exists(store)) or finish(machines)
+_Machines.finish_run = lambda machines, **how: print(os.path.exists(store)) or finish(machines, **how)
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "True\n"

@@ -6,8 +6,7 @@ use serde_json::Value as Json;
 
 use crate::compare::{Aspect, differences};
 use crate::error::{ModelError, Result};
-use crate::node::Node;
-use crate::{Dynamics, Edit, Model, Network, Step, Value, check, moved_input};
+use crate::{Dynamics, Edit, Model, Network, Step, moved_input};
 
 /// Where a model goes on from another's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,43 +61,22 @@ impl Model {
         Ok(Relisted(relisted))
     }
 
-    /// Whether any projection is a list. Otherwise there is nothing to [inherit](Self::inheriting).
-    pub fn has_lists(&self) -> bool {
-        self.tree["projections"].as_array().into_iter().flatten().any(|it| it.pointer("/rule/list").is_some())
-    }
-
-    /// This model with the weights that a script has given to the lists of an `earlier` one before this `step`, from
-    /// which it goes on. They belong to the run, as learnt weights do. A list with other rows or another `weight` drops them.
-    pub fn inheriting(mut self, earlier: &Self, step: Step) -> Result<Self> {
-        let is_set = |entry: &&Json| entry["this_run_only"] == true;
-        for (number, theirs) in earlier.tree["projections"].as_array().into_iter().flatten().enumerate() {
-            let entries = theirs["assignments"].as_array().into_iter().flatten().filter(is_set);
-            let ours = &self.tree["projections"][number];
-            let are_alike = self.listed_weights(number) == earlier.listed_weights(number);
-            let learns = theirs["synapse_model"].as_str().is_some_and(crate::schema::learns);
-            if learns || !are_alike || entries.clone().next().is_none() {
-                continue;
+    /// Without its initial values, and without the spikes that it gives to the steps through `step`.
+    pub fn without_past(mut self, step: Step) -> Result<Self> {
+        let network = self.check_populations()?;
+        for place in 0..network.populations.len() {
+            let table = &mut self.tree["populations"][place];
+            let later = |train: &Vec<Step>| {
+                Json::from_iter(train.iter().filter(|&&it| it > step).map(|&it| network.time_ms(it)))
+            };
+            if !network.trains(place).is_empty() {
+                table["params"]["times"] = network.trains(place).iter().map(later).collect();
             }
-            let time_ms = earlier.check_populations()?.time_ms(step);
-            let own = ours["assignments"].as_array().cloned().unwrap_or_default();
-            let is_past = |entry: &&Json| entry["time"].as_f64().is_some_and(|ms| ms < time_ms);
-            // A model that was taken from the run has them already.
-            let (past, others) =
-                (entries.filter(is_past), own.iter().filter(|it| !(is_set(it) && is_past(it))));
-            let (later, before): (Vec<_>, Vec<_>) = others.partition(is_set);
-            self.tree["projections"][number]["assignments"] =
-                before.into_iter().chain(past).chain(later).cloned().collect();
+            if let Some(table) = table.as_object_mut() {
+                table.retain(|key, _| !["initial", "initial_of_run", "fired"].contains(&&**key));
+            }
         }
         Ok(self)
-    }
-
-    /// All that decides the first weights of the list with this `number`, however it is spelt.
-    fn listed_weights(&self, number: usize) -> Option<(Json, Option<Value>)> {
-        let projection = Node::root(&self.tree).find(&format!("/projections/{number}"))?;
-        Some((
-            projection.json.pointer("/rule/list/digest")?.clone(),
-            projection.optional("weight", check::value).ok()?,
-        ))
     }
 
     /// How its initial values differ from those of `earlier`. That has no effect on a fork.
@@ -159,7 +137,7 @@ impl Network {
         self.given_spikes(population, neuron, step) >= count
     }
 
-    fn given_spikes(&self, population: usize, neuron: usize, step: Step) -> usize {
+    pub(crate) fn given_spikes(&self, population: usize, neuron: usize, step: Step) -> usize {
         self.trains(population).get(neuron).map_or(0, |train| {
             train.partition_point(|&it| it <= step) - train.partition_point(|&it| it < step)
         })

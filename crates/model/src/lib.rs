@@ -60,7 +60,8 @@ pub use json_schema::json_schema;
 pub use list::{ListColumns, ListSummary};
 pub use list_id::{ConnectionList, ListId};
 pub use live::{
-    Answer, Change, ChosenPair, Edit, Edited, Editor, GivenValue, Query, StimulusKind, SynapseChoice,
+    Answer, Change, ChosenPair, Edit, Edited, Editor, GivenValue, Query, RunInputs, StimulusKind,
+    SynapseChoice,
 };
 pub use mean_field::{last_spike_ages, rates_after_hz, stationary_rates_hz, stimulus_changes};
 pub use model::Model;

@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
-use crate::{Network, check, list, syntax};
+use crate::{Network, Population, StateAssignment, check, list, syntax};
 
 /// The contents of a model file (see `docs/model-format.md`), right or wrong until [`Model::check`] is called.
 ///
@@ -70,10 +70,24 @@ impl Model {
         Self { tree, file: None }
     }
 
-    /// The same model, which reads each list that `other` has too from the file that `other` names.
-    pub fn with_list_files_of(mut self, other: &Self) -> Self {
+    /// The same model, with what `other` says that decides no result: its name, its rate limit and the files of its lists.
+    pub fn with_settings_of(mut self, other: &Self) -> Self {
+        for key in ["name", "rate_limit"] {
+            match other.tree.get(key) {
+                Some(setting) => self.tree[key] = setting.clone(),
+                None => _ = self.tree.as_object_mut().map(|it| it.shift_remove(key)),
+            }
+        }
         list::take_files(&mut self.tree, &other.tree);
         self
+    }
+
+    /// Whether both spell their populations and projections alike, so that any edit does the same to them.
+    pub fn is_spelt_like(&self, other: &Self) -> bool {
+        let ours = self.clone().with_settings_of(other).tree;
+        ["populations", "projections", "synapse_models"].iter().all(|key| ours[key] == other.tree[key])
+            // Receptors are numbered in the order of their keys.
+            && serde_json::to_vec(&ours["neuron_models"]).ok() == serde_json::to_vec(&other.tree["neuron_models"]).ok()
     }
 
     pub(crate) fn summarise_lists(&mut self, which: list::Summarise) -> Result<()> {
@@ -110,6 +124,19 @@ impl Model {
     /// The same without the projections, which takes far less time to check. It tells what is recorded.
     pub fn check_populations(&self) -> Result<Network> {
         Ok(check::unconnected(Node { was_run: true, ..Node::root(&self.tree) })?.0)
+    }
+
+    /// What each of a population's `assignments` means, in the order in which they are written.
+    pub fn checked_assignments(&self) -> Result<Vec<Vec<StateAssignment>>> {
+        let network = self.check_populations()?;
+        let tables = Node::root(&self.tree).each_of("populations", Ok)?;
+        let as_written = |(table, population): (Node, &Population)| {
+            let mut left = population.assignments.clone();
+            let steps = table
+                .each_of("assignments", |it| network.whole_steps("a time", it.require("time")?.number()?))?;
+            Ok(steps.into_iter().map(|step| left.remove(left.partition_point(|it| it.step < step))).collect())
+        };
+        tables.into_iter().zip(&network.populations).map(as_written).collect()
     }
 }
 

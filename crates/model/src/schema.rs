@@ -55,10 +55,13 @@ pub(crate) const NEURONS: Keys = &[
     "poisson",
     "currents",
     "assignments",
+    "fired",
+    "initial_of_run",
     "positions",
     "worked_out_from",
 ];
 pub(crate) const WORKED_OUT_FROM: Keys = &["size", "positions", "overlap", "outside", "max_size"];
+pub(crate) const FIRED: Keys = &["time", "neurons", "times"];
 pub(crate) const INITIAL: Keys = &["V_m"];
 pub(crate) const DRIVE: Keys = &["rate", "weight", "receptor", "start", "stop", "neurons"];
 pub(crate) const ASSIGNMENT: Keys = &["time", "variable", "value", "neurons", "this_run_only"];

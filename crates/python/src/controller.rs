@@ -1,14 +1,15 @@
 //! The controller of a simulation that stays alive. `python/ranvier/_session.py` starts its machines.
 
-use std::path::PathBuf;
+use std::ffi::OsString;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 
 use numpy::{IntoPyArray, PyArray1};
 use pyo3::prelude::*;
-use ranvier_model::{NeuronId, Step};
+use ranvier_model::{Model, NeuronId, Step};
 use ranvier_run::{self as run, ControlError, ControllerOptions, Invitation, Script};
-use tempfile::TempPath;
-use tokio::runtime::{Builder, Runtime};
+use serde::de::DeserializeOwned;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::edits::{Answer, Edit, Query};
 use crate::error::{PythonError, Result};
@@ -24,45 +25,56 @@ pub struct Controller {
     inner: Mutex<Option<(run::Controller, Runtime)>>,
     /// A process that is forked from this one has a copy of the sockets, but must leave them alone.
     pid: u32,
+    edits: AtomicU64,
 }
 
-/// What a [`run::Controller`] is made from.
+/// What a [`run::Controller`] is made from. Its paths are texts, since Ctrl-C in the conversion of a `Path` would come out
+/// as a `TypeError`.
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 struct Options {
     request: String,
     flags: Vec<String>,
-    model: PathBuf,
-    folder: PathBuf,
+    folder: OsString,
     is_remote: bool,
     ports: Option<(u16, u16)>,
-    start: Step,
-    dt: f64,
+    inputs: Option<String>,
 }
 
 impl Options {
-    fn split(self) -> Result<(ControllerOptions, TempPath)> {
-        let Self { request, flags, model, folder, is_remote, ports, start, dt } = self;
-        let request =
-            serde_json::from_str(&request).map_err(|error| PythonError::usage(&error.to_string()))?;
+    fn read(self) -> Result<ControllerOptions> {
+        let Self { request, flags, folder, is_remote, ports, inputs } = self;
+        let (request, inputs) =
+            (parsed(&request)?, inputs.as_deref().map(parsed).transpose()?.unwrap_or_default());
         let ports = ports.map(|(first, last)| first..=last);
-        Ok((ControllerOptions { request, flags, folder, is_remote, ports, start, dt_ms: dt }, owned(model)?))
+        Ok(ControllerOptions { request, flags, folder: folder.into(), is_remote, ports, inputs })
     }
 }
 
-/// The controller deletes a model's file when it has no more use for it.
-fn owned(model: PathBuf) -> Result<TempPath> {
-    Ok(TempPath::try_from_path(model).map_err(PyErr::from)?)
+fn parsed<T: DeserializeOwned>(json: &str) -> Result<T> {
+    serde_json::from_str(json).map_err(|error| PythonError::usage(&error.to_string()))
 }
 
 #[pymethods]
 impl Controller {
     #[new]
-    fn new(options: Options) -> Result<Self> {
-        let (options, model) = options.split()?;
-        let runtime = Builder::new_current_thread().enable_all().build().map_err(PyErr::from)?;
-        let controller = runtime.block_on(run::Controller::new(options, model))?;
-        Ok(Self { inner: Mutex::new(Some((controller, runtime))), pid: std::process::id() })
+    fn new(py: Python, options: Options, model: OsString) -> Result<Self> {
+        let options = options.read()?;
+        py.detach(|| {
+            let runtime = Builder::new_current_thread().enable_all().build().map_err(PyErr::from)?;
+            let controller = interruptibly(&runtime, run::Controller::new(options, model.as_ref()))?;
+            Ok(Self {
+                inner: Mutex::new(Some((controller, runtime))),
+                pid: std::process::id(),
+                edits: 0.into(),
+            })
+        })
+    }
+
+    /// A `model` in JSON, with `inputs` that `latest_inputs` has given.
+    #[staticmethod]
+    fn with_inputs(model: &str, inputs: &str) -> Result<String> {
+        Ok(Model::with_unread_lists(parsed(model)?).with_inputs(&parsed(inputs)?).to_json())
     }
 
     #[getter]
@@ -70,20 +82,39 @@ impl Controller {
         self.with(py, |controller, _| Ok(controller.step()))
     }
 
-    fn restart(&self, py: Python, options: Options) -> Result<()> {
-        let (options, model) = options.split()?;
-        self.with(py, |controller, _| Ok(controller.restart(options, model)?))
+    #[getter]
+    fn dt(&self, py: Python) -> Result<f64> {
+        self.with(py, |controller, _| Ok(controller.dt_ms()))
     }
 
-    fn use_model(&self, py: Python, model: PathBuf) -> Result<()> {
-        self.with(py, |controller, _| {
-            controller.use_model(owned(model)?);
-            Ok(())
+    /// How many calls of `edit` have succeeded. After Ctrl-C, this tells whether the last one has.
+    #[getter]
+    fn edits(&self) -> u64 {
+        self.edits.load(Ordering::Relaxed)
+    }
+
+    /// The weights and the spikes that the run has been given since its last step, if there are any.
+    fn latest_inputs(&self, py: Python) -> Result<Option<String>> {
+        let inputs = self.with(py, |controller, _| Ok(controller.latest_inputs()))?;
+        Ok((!inputs.is_empty()).then(|| serde_json::to_string(&inputs).expect("they are plain data")))
+    }
+
+    fn restart(&self, py: Python, options: Options, model: OsString) -> Result<()> {
+        let options = options.read()?;
+        self.with(py, |controller, runtime| {
+            interruptibly(runtime, controller.restart(options, model.as_ref()))
         })
     }
 
-    fn edit(&self, py: Python, script: Py<PyAny>, edit: &Edit) -> Result<()> {
-        self.call(py, script, async |controller, script| controller.edit(&edit.0, script).await)
+    fn use_model(&self, py: Python, model: OsString) -> Result<()> {
+        self.with(py, |controller, runtime| interruptibly(runtime, controller.use_model(model.as_ref())))
+    }
+
+    fn edit(&self, py: Python, edits: Vec<Bound<Edit>>) -> Result<()> {
+        let edits = Vec::from_iter(edits.iter().map(|edit| edit.get().0.clone()));
+        self.with(py, |controller, _| Ok(controller.edit(&edits)?))?;
+        self.edits.fetch_add(1, Ordering::Relaxed);
+        Ok(())
     }
 
     fn get(&self, py: Python, script: Py<PyAny>, query: &Query) -> Result<Answer> {
@@ -110,6 +141,10 @@ impl Controller {
 
     fn close(&self, py: Python, script: Py<PyAny>) -> Result<()> {
         self.call(py, script, async |controller, script| controller.close(script).await)
+    }
+
+    fn finish(&self, py: Python, script: Py<PyAny>) -> Result<()> {
+        self.call(py, script, async |controller, script| controller.finish(script).await)
     }
 
     /// Hangs up, so that the machines leave.
@@ -140,7 +175,12 @@ impl Controller {
             })?;
             let (controller, runtime) =
                 inner.as_mut().ok_or_else(|| PythonError::usage("the simulation has been closed"))?;
-            work(controller, runtime)
+            if Handle::try_current().is_err() {
+                return work(controller, runtime);
+            }
+            // Python may collect one simulation in the middle of a call on another, and runtimes cannot be nested.
+            let outcome = std::thread::scope(|scope| scope.spawn(|| work(controller, runtime)).join());
+            outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     }
 
@@ -169,6 +209,20 @@ impl Controller {
             })
         })
     }
+}
+
+/// For `work` that needs no machines, and changes nothing before its end.
+fn interruptibly<T>(
+    runtime: &Runtime,
+    work: impl Future<Output = std::result::Result<T, ControlError>>,
+) -> Result<T> {
+    runtime.block_on(async {
+        tokio::select! {
+            biased;
+            outcome = work => Ok(outcome?),
+            outcome = interruption() => outcome,
+        }
+    })
 }
 
 impl Drop for Controller {

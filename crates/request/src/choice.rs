@@ -67,6 +67,7 @@ impl Experiment {
         // Only its controller could tell whether a retired run has the inputs of an open-ended launch.
         if self.overwrite
             && until != Step::MAX
+            && !self.may_be_empty
             && has != Some(until)
             && let Some(run) = self.retired_run_beyond(store, current, has, until).await?
         {
@@ -88,8 +89,12 @@ impl Experiment {
         if self.unwanted == Some(log.run()) {
             return Err(Error::Different(vec!["it was given other inputs".into()]));
         }
-        if self.change_at == Some(committed)
-            && !self.other_model_after(store, log, committed).await?.is_empty()
+        // A script's edits are stored as edits of the logged model, so that has to be spelt as the script's is.
+        let is_edited = until == Step::MAX && !self.takes_any_past;
+        let begins_here = self.change_at.or(is_edited.then(|| log.header().start())) == Some(committed);
+        let next = if begins_here { Some(self.next_models(store, log).await?) } else { None };
+        if self.change_at.is_some()
+            && next.as_ref().is_some_and(|[theirs, ours]| !theirs.differences(ours).is_empty())
         {
             self.recognise_past(store, log).await?;
             self.refuse_change(store, log, committed).await?;
@@ -109,6 +114,9 @@ impl Experiment {
                  it anew"
             )),
             _ => {}
+        }
+        if is_edited && next.is_some_and(|[theirs, ours]| !theirs.is_spelt_like(&ours)) {
+            return Ok(Choice::Change);
         }
         let has_unasked_end =
             is_older.is_none() && committed >= until && !store.is_asked_end(log, until).await?;

@@ -4,8 +4,8 @@ use ranvier_model::{Continuation, Digest, Edit, GivenSpike, Network, Relisted, S
 use ranvier_store::{LogSummary, Store};
 use ranvier_wiring::{synapse_digest, synapses};
 
-use crate::experiment::{Inherited, stored_model};
-use crate::{Error, Experiment};
+use crate::experiment::stored_model;
+use crate::{Error, Experiment, Inherited};
 
 impl Experiment {
     /// Why our model cannot go on from a committed `step` of `log`, if anything stands in the way.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ranvier_model::{Continuation, Digest, Model, ModelError, Network, Seeds, Step};
 use ranvier_store::{LogSummary, ModelChange, RunHeader, RunId, Store};
 
-use crate::{Error, Parent};
+use crate::{Error, Inherited, Parent};
 
 /// What decides the spikes, and what may be done to get them. Every machine of a run must bring the same.
 #[derive(Clone)]
@@ -36,17 +36,6 @@ pub struct Experiment {
     pub unwanted: Option<RunId>,
     /// The model is good only for going on from there.
     pub inherited: Inherited,
-}
-
-/// Whose inputs a model has been given, of those that belong to a run and its forks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Inherited {
-    /// It can go on from any run as it is.
-    Needless,
-    /// There was no run to go on from.
-    Nothing,
-    /// Those of a run that has this [fingerprint](Store::fingerprint) through this step.
-    From(Step, Digest),
 }
 
 impl Experiment {
@@ -99,8 +88,9 @@ impl Experiment {
 
     /// What tells our model from that of a `change`, or else from the first one of the run.
     pub(crate) fn other_model(&self, theirs: &RunHeader, change: Option<&ModelChange>) -> Vec<String> {
+        let since = change.map_or(theirs.start(), |change| change.step).max(self.change_at.unwrap_or(0));
         match stored_model(theirs, change) {
-            Ok(model) => model.differences(&self.model),
+            Ok(model) => differences_after(theirs, &model, &self.model, since),
             Err(error) => vec![format!("its model cannot be read: {error}")],
         }
     }
@@ -165,18 +155,10 @@ impl Experiment {
         Err(Error::Different(vec![difference]))
     }
 
-    /// What tells our model from the one that the run has for the step after `step`, before any inputs at `step`.
-    pub async fn other_model_after(
-        &self,
-        store: &Store,
-        log: &LogSummary,
-        step: Step,
-    ) -> Result<Vec<String>, Error> {
-        let change = match store.change_in_force(log, step + 1).await? {
-            Some(change) if change.step == step => Some(change),
-            _ => store.model_in_force(log, step).await?,
-        };
-        Ok(self.other_model(log.header(), change.as_ref()))
+    /// The model with which the run would go on from its last commit, and ours.
+    pub(crate) async fn next_models(&self, store: &Store, log: &LogSummary) -> Result<[Model; 2], Error> {
+        let theirs = stored_model(log.header(), change_after(store, log, log.committed()).await?.as_ref())?;
+        Ok([theirs.as_of(log.committed())?, self.model.clone().as_of(log.committed())?])
     }
 
     /// Whether the run of `log` began with the seeds, the parent and the circuit that ours would.
@@ -199,7 +181,7 @@ impl Experiment {
             return if since == until {
                 Ok(Vec::new())
             } else {
-                self.other_model_after(store, log, since).await
+                Ok(self.other_model(log.header(), change_after(store, log, since).await?.as_ref()))
             };
         } else if let Some(step) = store.first_edit(log, since..until).await? {
             return Ok(vec![format!(
@@ -240,6 +222,28 @@ impl Experiment {
             }
         }
     }
+}
+
+/// What tells a model of `theirs`, in the `run` with this header, from `ours` for the steps after `step`. Those of a run's
+/// own inputs that have had all their effect by then do not count.
+pub fn differences_after(run: &RunHeader, theirs: &Model, ours: &Model, step: Step) -> Vec<String> {
+    let present = |model: &Model| {
+        let model = model.clone().as_of(step)?;
+        if step == 0 || run.tells_own_inputs() { Ok(model) } else { model.without_past(step) }
+    };
+    match (theirs != ours).then(|| [theirs, ours].map(present)) {
+        Some([Ok(theirs), Ok(ours)]) => theirs.differences(&ours),
+        // This also says what is wrong with either.
+        _ => theirs.differences(ours),
+    }
+}
+
+/// The change whose model the run has for the step after `step`, before any inputs at `step`.
+async fn change_after(store: &Store, log: &LogSummary, step: Step) -> Result<Option<ModelChange>, Error> {
+    Ok(match store.change_in_force(log, step + 1).await? {
+        Some(change) if change.step == step => Some(change),
+        _ => store.model_in_force(log, step).await?,
+    })
 }
 
 /// The model of a `change`, or else the first one of the run.

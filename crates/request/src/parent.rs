@@ -78,7 +78,12 @@ impl Parent {
     async fn one_end(&self, log: &LogSummary) -> Result<Step, Error> {
         let (ends, location) = (Vec::from_iter(self.store.asked_ends(log).await?), &self.location);
         let ms = |step| log.header().time_grid().ms(step);
+        let is_open = log.epoch().is_some_and(|last| last.until == Step::MAX);
         Err(self.refusal(match ends[..] {
+            _ if is_open && log.state().is_some() => format!(
+                "its script has not ended it; let that finish, or name a time, as in {location}@{}",
+                ms(log.committed())
+            ),
             [end] if end <= log.committed() => return Ok(end),
             [] if log.state().is_some() => return Ok(log.committed()),
             _ if log.state().is_none() => "it holds no committed window".into(),

@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_model::{Digest, Model, Seeds, Step};
-use ranvier_store::{BatchJob, Downloads, GitState, LogSummary, RunHeader, RunId, Store, StoreError};
+use ranvier_model::{Digest, Seeds, Step};
+use ranvier_store::{BatchJob, Downloads, GitState, RunHeader, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::experiment::{Inherited, stored_model};
+use crate::experiment::stored_model;
 use crate::source::step_at;
 use crate::{Error, Experiment, ModelSource, Parent, RunName, is_same_place, read_copy};
 
@@ -36,11 +36,13 @@ pub struct RunRequest {
     pub out: String,
     /// The time through which the store's current run stays as it is. The model is for what comes after.
     pub change_at_ms: Option<f64>,
-    /// The run that a script has taken to that time, as an [`ExpectedRun`](ranvier_store::ExpectedRun).
+    /// The run that a script has taken to that time, as an [`ExpectedRun`](ranvier_store::ExpectedRun). The script's model
+    /// has that run's own inputs already.
     pub run_id: Option<String>,
     /// The end time, which is rounded up to the grid. Without one, the run has no end.
     pub duration_ms: Option<f64>,
-    /// Whether a fork may end where it begins. Then it only holds its parent's state, as a reader of old weights needs it.
+    /// Whether it may end where it begins. Then a fork only holds its parent's state, as a reader of old weights needs it,
+    /// and a run that `replaces` another only that one's steps through `change_at_ms`.
     pub may_be_empty: bool,
     /// Whether another run in the store may be retired.
     pub overwrite: bool,
@@ -93,12 +95,14 @@ impl RunRequest {
         {
             parent.store = origin.clone();
         }
-        let inherited;
-        (source.model, inherited) = self.inherit(source.model, parent.as_ref()).await?;
+        let (inputs, inherited) = self.inherited_inputs(&source.model, parent.as_ref()).await?;
+        source.model = source.model.with_inputs(&inputs);
         let (network, downloads) = source.network().await?;
         let seeds = self.seeds(&source, parent.as_ref()).await?;
         let change_at = self.change_at_ms.map(|ms| network.whole_steps("--change-at", ms)).transpose()?;
-        if change_at.zip(self.duration_ms).is_some_and(|(step, ms)| step >= network.ceil_to_steps(ms)) {
+        if !self.may_be_empty
+            && change_at.zip(self.duration_ms).is_some_and(|(step, ms)| step >= network.ceil_to_steps(ms))
+        {
             return Err(Error::Refused(
                 "--duration is an end time, so give a later one than --change-at".into(),
             ));
@@ -145,61 +149,6 @@ impl RunRequest {
             sibling: self.sibling.as_deref().map(Store::open).transpose()?,
             ..Parent::named(name)?
         }))
-    }
-
-    /// The time at which the run begins or has begun, as far as that can be said without its model.
-    pub async fn start_ms(&self) -> Result<f64, Error> {
-        let Some(parent) = self.parent()? else { return Ok(0.0) };
-        let (_, log, step) = self.origin(parent).await?;
-        Ok(log.header().time_grid().ms(step))
-    }
-
-    /// The run and the step whose state a fork begins with. If no new fork can begin, one that exists stands for its parent.
-    async fn origin(&self, parent: Parent) -> Result<(Store, LogSummary, Step), Error> {
-        let refusal = match parent.start().await {
-            Ok((log, step)) => return Ok((parent.store, log, step)),
-            Err(refusal) => refusal,
-        };
-        for fork in self.existing_runs().await? {
-            if let Some(recorded) = &fork.parent
-                && parent.recognise(&fork, recorded).await.is_ok()
-            {
-                let (store, start) = (Store::open(&self.out)?.of_run(fork.id), fork.start());
-                return Ok((store, LogSummary::new(fork), start));
-            }
-        }
-        Err(refusal)
-    }
-
-    /// The run and the step that it goes on from. Where a store has not come to `change_at`, the choice of a run says so.
-    async fn continued(&self, parent: Option<&Parent>) -> Result<Option<(Store, LogSummary, Step)>, Error> {
-        match (self.change_at_ms, parent) {
-            (Some(ms), _) => {
-                let store = Store::open(&self.out)?;
-                let Some(log) = store.summary().await? else { return Ok(None) };
-                let step = step_at(log.header(), ms);
-                Ok((step <= log.committed()).then(|| (store.of_run(log.run()), log, step)))
-            }
-            (None, Some(parent)) => self.origin(parent.clone()).await.map(Some),
-            (None, None) => Ok(None),
-        }
-    }
-
-    /// Adds to a model the weights that a script has given to its lists in the run that it goes on from.
-    pub async fn inheriting(&self, model: Model) -> Result<Model, Error> {
-        Ok(self.inherit(model, self.parent()?.as_ref()).await?.0)
-    }
-
-    /// The same, and which history that was.
-    async fn inherit(&self, model: Model, parent: Option<&Parent>) -> Result<(Model, Inherited), Error> {
-        if !model.has_lists() {
-            return Ok((model, Inherited::Needless));
-        }
-        let Some((store, log, step)) = self.continued(parent).await? else {
-            return Ok((model, Inherited::Nothing));
-        };
-        let earlier = stored_model(log.header(), store.model_in_force(&log, step).await?.as_ref())?;
-        Ok((model.inheriting(&earlier, step)?, Inherited::From(step, store.fingerprint(&log, step).await?)))
     }
 
     /// The seed and the trial, where `source` has given the model.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 use crate::layout::{FIRST_RECORD, record_key};
 use crate::part::SectionKind;
 use crate::seal::unseal;
-use crate::{Part, Parts, Result, RunId, Store};
+use crate::{Part, Parts, Result, RunHeader, RunId, Store};
 
 /// How the names of the marks begin that format 3 has left among the probes.
 pub const MARKS: [&str; 4] = ["being-removed", "being-forked", "discarded-by-", "run-removed"];
@@ -44,6 +44,14 @@ impl Store {
             }
             None => second.filter(|bytes| unseal::<IgnoredAny>(bytes).is_ok()).map(|_| nameless),
         })
+    }
+}
+
+impl RunHeader {
+    /// Whether its run tells the spikes that a script has fired from the `times` that it has set, and initial values that
+    /// are the run's own from its model's.
+    pub fn tells_own_inputs(&self) -> bool {
+        self.numerics > 7
     }
 }
 

@@ -186,7 +186,7 @@ class Ranks:
         with Simulation(
             self._first_model(), progress=False, **{it: self._options[it] for it in ("seed", "trial")}
         ) as again:
-            for action in takewhile(lambda _: again._session.step < through, self._history):
+            for action in takewhile(lambda _: round(again.time / self._dt) < through, self._history):
                 action(again)
             return int(again.results._totals()["spikes"])
 

@@ -55,16 +55,19 @@ impl Neurons {
                 Self::renew_stimulus(blocks, population, None, now);
                 VaryingInput::set_current(blocks.iter_mut().map(|block| &mut block.varying), *index, current);
             }
-            Change::Spikes { spikes, .. } => {
-                let mut by_neuron = spikes.clone();
-                by_neuron.sort_unstable_by_key(|&(_, neuron)| neuron);
+            Change::Spikes { removed, added, .. } => {
+                let mut by_neuron = [removed.clone(), added.clone()];
+                by_neuron.iter_mut().for_each(|spikes| spikes.sort_unstable_by_key(|&(_, neuron)| neuron));
                 for Self { indices, model, .. } in blocks.iter_mut().map(|block| &mut **block) {
-                    let [first, end] =
-                        [indices.start, indices.end].map(|end| by_neuron.partition_point(|it| it.1 < end));
-                    let own = by_neuron[first..end]
-                        .iter()
-                        .map(|&(step, index)| Spike { step, neuron: index - indices.start });
-                    model.add_spikes(&Vec::from_iter(own), now);
+                    let [removed, added] = by_neuron.each_ref().map(|spikes| {
+                        let [first, end] =
+                            [indices.start, indices.end].map(|end| spikes.partition_point(|it| it.1 < end));
+                        let own = spikes[first..end].iter();
+                        Vec::from_iter(
+                            own.map(|&(step, index)| Spike { step, neuron: index - indices.start }),
+                        )
+                    });
+                    model.change_spikes(removed, &added, now);
                 }
             }
             Change::Weights(_) => unreachable!("weights are no part of the neurons"),

@@ -34,8 +34,8 @@ pub trait NeuronModel: Send {
         unreachable!("only a model with parameters is given new ones")
     }
 
-    /// Takes more `spikes` to fire, after the step `now`.
-    fn add_spikes(&mut self, _spikes: &[Spike], _now: Step) {
+    /// Takes other spikes to fire, after the step `now`.
+    fn change_spikes(&mut self, _removed: Vec<Spike>, _added: &[Spike], _now: Step) {
         unreachable!("only a spike_source is given spikes")
     }
 

@@ -128,14 +128,20 @@ impl NeuronModel for SpikeSource {
         0
     }
 
-    fn add_spikes(&mut self, spikes: &[Spike], now: Step) {
+    fn change_spikes(&mut self, mut removed: Vec<Spike>, added: &[Spike], now: Step) {
+        removed.retain(|spike| spike.step > now);
+        if !removed.is_empty() {
+            removed.sort_unstable();
+            let mut removed = removed.iter().peekable();
+            self.spikes.retain(|spike| removed.next_if(|it| *it == spike).is_none());
+        }
         let past = self.spikes.partition_point(|spike| spike.step <= now);
         if 2 * past > self.spikes.len() {
             self.spikes.drain(..past);
         }
-        let Some(first) = spikes.iter().min() else { return };
+        let Some(first) = added.iter().min() else { return };
         let unmoved = self.spikes.partition_point(|spike| spike <= first);
-        self.spikes.extend(spikes);
+        self.spikes.extend(added);
         // The stable sort makes use of those that are in order already.
         self.spikes[unmoved..].sort();
     }

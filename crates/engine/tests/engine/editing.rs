@@ -53,8 +53,8 @@ proptest! {
         let (mut living, mut reference) = (Record::default().restarted(&network, seeds, &members), Record::default());
         for _ in 0..6 {
             let now = living.step;
-            let may_follow = |it: &Model| it.may_continue(editor.model(), Continuation::Fork).is_ok();
-            if let Some(revised) = dice.revise(editor.model()).filter(may_follow) {
+            let may_follow = |it: &Model| it.may_continue(&editor.model(), Continuation::Fork).is_ok();
+            if let Some(revised) = dice.revise(&editor.model()).filter(may_follow) {
                 let network = Arc::new(revised.check().unwrap());
                 editor = Editor::new(revised, Network::clone(&network));
                 living = living.restarted(&network, seeds, &members);
@@ -170,7 +170,7 @@ fn parameters_are_set_for_any_part_and_drawn_again() {
         assert!(living.get("I_e").iter().zip(&first).all(|(again, first)| again != first));
 
         // What is set together is checked together, and a refusal changes nothing.
-        let before = living.editor.model().clone();
+        let before = living.editor.model();
         assert!(
             living
                 .set(Some(&[2]), &[("V_m", json!(-1)), ("V_reset", json!(5))])
@@ -179,7 +179,7 @@ fn parameters_are_set_for_any_part_and_drawn_again() {
         );
         assert!(living.set(Some(&[2]), &[("C_m", json!(0))]).unwrap_err().contains("C_m"));
         assert!(living.set(None, &[("I_E", json!(1))]).unwrap_err().contains("did you mean \"I_e\""));
-        assert_eq!(*living.editor.model(), before);
+        assert_eq!(living.editor.model(), before);
         let upper = if model == "iaf_psc_exp" { "V_th" } else { "V_peak" };
         living.set(Some(&[2]), &[("V_reset", json!(5)), (upper, json!(6))]).unwrap();
     }

@@ -84,9 +84,7 @@ pub async fn take_part(
         return Ok(Outcome { ending: Ending::Finished, log, cost: known.log.meter.cost });
     }
     let run = log.run();
-    if !settings.invitation.is_empty() {
-        on_event(Event::Opened(run));
-    }
+    on_event(Event::Opened(run));
     let log = Mutex::new(LogTail { summary: log, unseen: Vec::new() });
     let guard = SecretGuard::new(store, run, secret, settings, &host.doubtful_joins).await;
     let mut driver = Driver {

@@ -49,7 +49,10 @@ impl OwnKeys {
 }
 
 fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) -> Result<EquationModel> {
-    let (params, initial) = (population.entries_of("params")?, population.entries_of("initial")?);
+    let (params, of_run) = (population.entries_of("params")?, population.entries_of("initial_of_run")?);
+    let mut initial = population.entries_of("initial")?;
+    initial.retain(|(name, _)| of_run.iter().all(|(own, _)| own != name));
+    initial.extend(of_run);
     let given = definition.defaults.given(population.get("params"), size)?;
     let initialised: Vec<_> = initial.iter().map(|(name, _)| *name).collect();
     let compiled = definition.compile(&given, &initialised, size, dt_ms)?;

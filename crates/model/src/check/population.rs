@@ -39,6 +39,10 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
     }
     let whole = Whole { size: end - first, positions: positions.as_ref() };
     let dynamics = dynamics(node, whole, network)?;
+    if let Some(fired) = node.get("fired").filter(|_| !matches!(dynamics, Dynamics::SpikeSource(_))) {
+        return fired
+            .refuse("these neurons cannot be told when to fire", "give the spikes to a spike_source");
+    }
     let assignments = assignment::assignments(node, &dynamics, whole, network)?;
     let (record_spikes, recorded_part) = record::spikes(node, whole)?;
     let (name, neurons) = (name.text()?.to_owned(), first..end);
@@ -82,14 +86,14 @@ fn dynamics(node: Node, whole: Whole, network: &Network) -> Result<Dynamics> {
         return with_input(Dynamics::Iaf(Box::new(iaf(node, model, size)?)), node, whole, network);
     }
 
-    let membrane = ["initial", "poisson", "currents"].map(|key| node.get(key));
+    let membrane = ["initial", "initial_of_run", "poisson", "currents"].map(|key| node.get(key));
     let traced = node.get("record").and_then(|record| record.get("V_m"));
     let is_empty =
         |part: &Node| part.json.as_array().is_some_and(Vec::is_empty) || *part.json == serde_json::json!({});
     if let Some(part) = membrane.into_iter().chain([traced]).flatten().find(|part| !is_empty(part)) {
         return part.refuse(format!("a {model} has no membrane"), "remove this, or use an iaf_psc model");
     }
-    stimulus::source(node.require("params")?, model, size, network)
+    stimulus::source(node, model, size, network)
 }
 
 /// Gives neurons their input from outside the network.
@@ -149,9 +153,9 @@ pub(crate) fn least_of_iaf(name: &str) -> (f64, &'static str) {
 
 fn iaf(node: Node, model: &str, size: u32) -> Result<Iaf> {
     let refractory_input = node.get("params").and_then(|params| params.get("refractory_input"));
-    let initial = node.optional("initial", |initial| {
-        initial.table(schema::INITIAL)?.optional("V_m", |v_m| neuron_value(v_m, size))
-    })?;
+    let v_m = |initial: Node| initial.table(schema::INITIAL)?.optional("V_m", |v_m| neuron_value(v_m, size));
+    let initial =
+        node.optional("initial_of_run", v_m)?.flatten().or(node.optional("initial", v_m)?.flatten());
     Ok(Iaf {
         shape: match model {
             "iaf_psc_exp" => PscShape::Exp,
@@ -162,7 +166,7 @@ fn iaf(node: Node, model: &str, size: u32) -> Result<Iaf> {
             _ => PscShape::Delta { refractory_input: refractory_input.map_or(Ok(false), Node::flag)? },
         },
         params: iaf_params(node, size)?,
-        initial_v_m_mv: initial.flatten().unwrap_or(NeuronValue::constant(-70.0)),
+        initial_v_m_mv: initial.unwrap_or(NeuronValue::constant(-70.0)),
         drives: Vec::new(),
         currents: Vec::new(),
     })

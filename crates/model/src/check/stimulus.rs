@@ -74,9 +74,10 @@ fn noise(choice: Node, current: Node, size: u32, network: &Network) -> Result<No
 }
 
 /// A population of this `size` whose `model` is one of the sources.
-pub(super) fn source(params: Node, model: &str, size: u32, network: &Network) -> Result<Dynamics> {
+pub(super) fn source(population: Node, model: &str, size: u32, network: &Network) -> Result<Dynamics> {
+    let params = population.require("params")?;
     if model == "spike_source" {
-        return spike_trains(params.require("times")?, size, network).map(Dynamics::SpikeSource);
+        return spike_trains(population, params.require("times")?, size, network).map(Dynamics::SpikeSource);
     }
     let rate_hz = signal::rate(params, size, network, 1.0)?;
     let intervals = match model {
@@ -114,11 +115,31 @@ fn peak_hz(rate_hz: &[Span]) -> f64 {
     rate_hz.iter().map(|span| span.waveform.extremes().1).fold(0.0, f64::max)
 }
 
-fn spike_trains(times: Node, size: u32, network: &Network) -> Result<SpikeTrains> {
-    let trains = times.each(|train| time::spike_steps(train, network))?;
+fn spike_trains(population: Node, times: Node, size: u32, network: &Network) -> Result<SpikeTrains> {
+    let mut trains = times.each(|train| time::spike_steps(train, network))?;
     if trains.len() != size as usize {
         let problem = format!("there are {} lists of times for {size} neurons", trains.len());
         return times.refuse(problem, "give one list for each neuron, empty if it is silent");
     }
+    for entry in population.each_of("fired", Ok)? {
+        // This refuses the times at which no step ends.
+        time::spike_steps(entry.require("times")?, network)?;
+        for (neuron, ms) in fired_spikes(entry, size)? {
+            trains[neuron as usize].push(network.ceil_to_steps(ms));
+        }
+    }
+    trains.iter_mut().for_each(|train| train.sort());
     Ok(SpikeTrains::new(trains))
+}
+
+/// The neuron and the time of each spike in an `entry` of `fired`, for a population of this `size`.
+pub(crate) fn fired_spikes(entry: Node, size: u32) -> Result<Vec<(u32, f64)>> {
+    entry.table(schema::FIRED)?.require("time")?.number()?;
+    let neurons = entry.require("neurons")?.each(|it| Ok(it.whole(0..=u64::from(size) - 1)? as u32))?;
+    let times = entry.require("times")?.each(Node::number)?;
+    if neurons.len() != times.len() {
+        let problem = format!("there are {} times for {} neurons", times.len(), neurons.len());
+        return entry.refuse(problem, "give one neuron for each spike");
+    }
+    Ok(neurons.into_iter().zip(times).collect())
 }

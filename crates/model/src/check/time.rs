@@ -78,7 +78,7 @@ pub(super) fn rising_steps(times: Node, network: &Network) -> Result<Vec<Step>> 
 }
 
 /// One neuron's spike times, in any order.
-pub(super) fn spike_steps(times: Node, network: &Network) -> Result<Vec<Step>> {
+pub(crate) fn spike_steps(times: Node, network: &Network) -> Result<Vec<Step>> {
     if !times.json.is_array() {
         return times.expected("a list of times for each neuron, as in [[1.0, 2.5], [4.0]]");
     }

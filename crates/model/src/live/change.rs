@@ -3,6 +3,7 @@
 use ranvier_equations::Compiled;
 use serde::{Deserialize, Serialize};
 
+use super::inputs::remove_last;
 use crate::{
     Current, Drive, Dynamics, Network, NeuronValue, Span, StateAssignment, Step, View, Waveform,
     WeightAssignment,
@@ -26,8 +27,8 @@ pub enum Change {
     Drive { population: usize, index: usize, drive: Drive },
     /// Likewise.
     Current { population: usize, index: usize, current: Current },
-    /// More spikes for a `spike_source`, each as its step and the index of its neuron.
-    Spikes { population: usize, spikes: Vec<(Step, u32)> },
+    /// Spikes of a `spike_source`, each as its step and the index of its neuron.
+    Spikes { population: usize, removed: Vec<(Step, u32)>, added: Vec<(Step, u32)> },
     /// Each assignment, with the index of its projection.
     Weights(Vec<(usize, WeightAssignment)>),
 }
@@ -55,11 +56,14 @@ impl Network {
             Change::Current { population, index, current } => {
                 put(self.populations[*population].dynamics.stimulus_mut().1, *index, current.clone());
             }
-            Change::Spikes { population, spikes } => {
+            Change::Spikes { population, removed, added } => {
                 let Dynamics::SpikeSource(trains) = &mut self.populations[*population].dynamics else {
                     unreachable!("only a spike_source is given spikes")
                 };
-                for &(step, neuron) in spikes {
+                for &(step, neuron) in removed {
+                    remove_last(&mut trains.steps[neuron as usize], |&it| it == step);
+                }
+                for &(step, neuron) in added {
                     let train = &mut trains.steps[neuron as usize];
                     let [first, end] = [step - 1, step].map(|last| train.partition_point(|&it| it <= last));
                     train.insert(end, step);

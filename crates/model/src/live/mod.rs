@@ -4,7 +4,7 @@
 //! engine from the edited model and a saved state gets the bits of one that was edited in place.
 //!
 //! ```text
-//!            ┌─► the model's tree             what a store keeps, and a later launch checks as a whole
+//!            ┌─► the model and its RunInputs  what a store keeps, and a later launch checks as a whole
 //! Edit ─► Editor
 //!            └─► Change ─► Network::apply     what each engine is given
 //! ```
@@ -14,8 +14,10 @@
 
 mod change;
 mod editor;
+mod inputs;
 mod query;
 mod respelling;
+mod trains;
 mod tree;
 mod values;
 mod weights;
@@ -26,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::change::Change;
 pub use self::editor::{Edited, Editor};
+pub use self::inputs::RunInputs;
 pub use self::query::{Answer, Query};
 pub use self::weights::ChosenPair;
 use crate::{NeuronId, Step, Synapse};

@@ -3,14 +3,14 @@
 use ranvier_equations::{Compiled, DefinitionError};
 use serde_json::{Value as Json, json};
 
-use super::tree::{self, list_at};
-use super::{Change, GivenValue};
+use super::inputs::Given;
+use super::{Change, GivenValue, RunInputs, tree};
 use crate::check::{self, LARGEST};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, EquationModel, Iaf, IntervalDistribution, Network, NeuronValue, Population, StateAssignment,
-    Step, View, schema, syntax,
+    Dynamics, EquationModel, Iaf, IntervalDistribution, Network, NeuronValue, Population, SpikeTrains,
+    StateAssignment, Step, View, schema, syntax,
 };
 
 /// An [`Edit::Set`](super::Edit::Set), with its neurons and their values in ascending order.
@@ -60,9 +60,13 @@ impl<'a> Setting<'a> {
         Ok(Self { index, neurons: part, values: values.iter().map(read).collect::<Result<_>>()?, now })
     }
 
-    /// What it does to the populations of a `network`, whether or not it [fits](Self::fits).
-    pub fn change(&self, network: &Network) -> Option<Change> {
+    /// What it does to the populations of a `model`'s `network`, whether or not it [fits](Self::fits).
+    pub fn change(&self, model: &Json, network: &Network) -> Option<Change> {
         let population = &network.populations[self.index];
+        if let (Dynamics::SpikeSource(_), [("times", new)]) = (&population.dynamics, &self.values[..]) {
+            let old = &model["populations"][self.index]["params"]["times"];
+            return network.other_trains(self.index, &self.neurons, old, new);
+        }
         let (dynamics, size) = (&population.dynamics, population.neurons.len() as u32);
         let (variables, mut parameters, mut assignments) =
             (dynamics.assignable_variables(), Vec::new(), Vec::new());
@@ -97,8 +101,17 @@ impl<'a> Setting<'a> {
 
     /// Whether a check of the edited `model` is sure to pass, and to give its `network` with nothing but this `change`.
     pub fn fits(&self, change: &Change, model: &Json, network: &Network) -> bool {
-        let Change::Values { parameters, compiled, .. } = change else { return false };
-        let Population { dynamics, neurons, params_in_synapses, .. } = &network.populations[self.index];
+        let population @ Population { dynamics, neurons, params_in_synapses, .. } =
+            &network.populations[self.index];
+        let (parameters, compiled) = match change {
+            Change::Values { parameters, compiled, .. } => (parameters, compiled),
+            Change::Spikes { added, .. } => {
+                return added.iter().all(|&(step, _)| step > self.now)
+                    && network.has_room_for(self.index, added)
+                    && population.most_spikes_a_step() == SpikeTrains::ROOM_IN_A_STEP;
+            }
+            _ => return false,
+        };
         let is_plain = |name: &str| match dynamics {
             Dynamics::Equations(model) => model.plain_names.iter().any(|plain| plain == name),
             _ => true,
@@ -117,8 +130,8 @@ impl<'a> Setting<'a> {
             }
     }
 
-    /// Writes it into the `model` that a `network` was made of. It cannot fail if it [fits](Self::fits).
-    pub fn write(self, model: &mut Json, network: &Network) -> Result<()> {
+    /// Writes it into the `model` and the `inputs` that a `network` was made of. It cannot fail if it [fits](Self::fits).
+    pub fn write(self, model: &mut Json, inputs: &mut RunInputs, network: &Network) -> Result<()> {
         let population = &network.populations[self.index];
         let (size, variables) = (population.neurons.len() as u32, population.dynamics.assignable_variables());
         for (name, value) in self.values {
@@ -129,7 +142,10 @@ impl<'a> Setting<'a> {
                 if self.neurons.size() < size {
                     entry["neurons"] = tree::part(&self.neurons);
                 }
-                list_at(&mut model["populations"][self.index], "assignments").push(entry);
+                inputs.push(
+                    network.time_ms(self.now),
+                    Given::Variable { population: population.name.clone(), entry },
+                );
                 continue;
             }
             // An item of a list goes by a name such as `tau_syn.0`.

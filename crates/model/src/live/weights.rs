@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use serde_json::{Value as Json, json};
 
-use super::tree::{self, list_at};
-use super::{Edit, SynapseChoice};
+use super::{Edit, SynapseChoice, tree};
 use crate::check::{LARGEST, possible_weights};
 use crate::error::{ModelError, Result};
 use crate::{
@@ -186,8 +185,8 @@ impl Network {
             && projection.heaviest_among(extremes) == projection.heaviest_assigned()
     }
 
-    /// Adds the assignment of the projection with this `index` to the `model` that this network was made of.
-    pub(super) fn write_assignment(&self, model: &mut Json, index: usize, assignment: &WeightAssignment) {
+    /// An assignment of the projection with this `index`, as a model has it.
+    pub(super) fn entry_of(&self, index: usize, assignment: &WeightAssignment) -> Json {
         let (projection, WeightAssignment { step, sources, targets, variable, weights }) =
             (&self.projections[index], assignment);
         let end = |population: usize, part: &View| match &self.populations[population] {
@@ -209,6 +208,6 @@ impl Network {
             AssignedWeights::Scaled(factor) => entry["factor"] = json!(factor.as_constant()),
             AssignedWeights::Each(lists) => entry["weights"] = json!(lists[..]),
         }
-        list_at(&mut model["projections"][projection.number], "assignments").push(entry);
+        entry
     }
 }

@@ -55,6 +55,8 @@ pub enum News {
 pub struct Machines {
     /// The run that they have worked on, with as much of its log as is known. That tells it from a backup of itself.
     pub run: Option<ExpectedRun>,
+    /// The last that any launch has opened, even if that has failed.
+    pub opened: Option<RunId>,
     invitation: Invitation,
     inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
     accepting: JoinHandle<()>,
@@ -130,6 +132,7 @@ impl Machines {
             starts,
             accepting,
             run,
+            opened: None,
         })
     }
 
@@ -210,9 +213,11 @@ impl Machines {
                     (self.launch, self.starts) = (None, 0);
                     return Err(ControlError::MachinesGone);
                 }
-                (self.starts, self.most_machines, self.has_called) =
-                    (self.starts + 1, self.machines().count(), false);
+                (self.most_machines, self.has_called) = (self.machines().count(), false);
+                // A start that Ctrl-C cuts short says nothing of the machines.
+                let starts = std::mem::take(&mut self.starts) + 1;
                 script.start_machines(&self.invitation)?;
+                self.starts = starts;
             }
             tokio::select! {
                 Some(event) = self.inbox.recv() => return Ok(event),
@@ -254,6 +259,7 @@ impl Machines {
             }
             ToController::Opened(number, run) if number == latest => {
                 self.launch.iter_mut().for_each(|launch| launch.run = Some(run));
+                self.opened = Some(run);
                 self.hand_out_launch();
             }
             ToController::Line(number, line) if number == latest => script.show(&line)?,

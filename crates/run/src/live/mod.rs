@@ -1,6 +1,8 @@
 //! A simulation that stays alive: the script's [`Controller`], and the [`Server`] with which a machine serves it.
 
+mod asking;
 mod controller;
+mod error;
 mod guest;
 mod kept;
 mod machines;
@@ -9,7 +11,9 @@ mod server;
 mod stage;
 mod steered;
 
-pub use self::controller::{ControlError, Controller, ControllerOptions};
+pub use self::asking::ControllerOptions;
+pub use self::controller::Controller;
+pub use self::error::ControlError;
 pub use self::kept::KeptMachine;
 pub use self::machines::Script;
 pub(crate) use self::past::SpikeCursor;

@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
-use ranvier_model::{Answer, Digest, Model, NeuronId, Query, Spike, Step};
-use ranvier_request::Experiment;
+use ranvier_model::{Answer, Digest, Editor, Model, Network, NeuronId, Query, Spike, Step};
+use ranvier_request::{Experiment, differences_after};
 use ranvier_store::{EditSummary, ExpectedRun, History, Input, LogSummary, Reader, Store};
 
 use super::stage::Stage;
@@ -17,6 +16,8 @@ pub struct Past {
     pub history: History,
     /// The inputs of one window, after the index of its commit.
     window: Option<(usize, Vec<Input>)>,
+    /// The run's model at a step. Only made where the script's edits are not the very ones of the run.
+    editor: Option<(Step, Editor)>,
     spikes: Option<SpikeCursor>,
     /// Only built for an answer that was not saved.
     replay: Option<Replay>,
@@ -67,13 +68,20 @@ impl SpikeCursor {
     }
 }
 
+/// For a `model` that a store has.
+pub fn editor_of(model: serde_json::Value) -> Result<Editor, Error> {
+    let model = Model::from_tree(model)?;
+    let network = model.check_for_reading()?;
+    Ok(Editor::new(model, network))
+}
+
 impl Past {
     /// `None` unless the current run of `store` has committed steps after `step`, and is the script's `run`. A script that
     /// has no run yet stands at its start, and takes any that has the seeds and the parent of its `experiment`.
     pub async fn after(
         store: &Store,
         run: Option<ExpectedRun>,
-        experiment: &Experiment,
+        experiment: impl Future<Output = Result<Experiment, Error>>,
         step: Step,
     ) -> Result<Option<Self>, Error> {
         // Whatever is wrong with the store is for a launch to say, which may also replace its run.
@@ -82,27 +90,35 @@ impl Past {
             return Ok(None);
         }
         if run.is_none()
-            && !(log.header().start() == step && experiment.has_first_state_of(store, &log).await?)
+            && !(log.header().start() == step && experiment.await?.has_first_state_of(store, &log).await?)
         {
             return Ok(None);
         }
         let store = store.of_run(log.run()).expecting(run.or(Some(log.run().into())));
         let history = store.existing_history().await?;
-        Ok(Some(Self { store, history, window: None, spikes: None, replay: None, checked_through: 0 }))
+        Ok(Some(Self {
+            store,
+            history,
+            window: None,
+            editor: None,
+            spikes: None,
+            replay: None,
+            checked_through: 0,
+        }))
     }
 
-    /// What the ranks would answer to a `query` at `step`, where the script has the network of its `stage`. It is computed
+    /// What the ranks would answer to a `query` where the script stands, with the `network` of its `stage`. It is computed
     /// unless it was saved for this `question`, which stands for the query and the edits before it.
     pub async fn answer(
         &mut self,
-        step: Step,
         stage: &Stage,
+        network: impl Future<Output = Result<Network, Error>>,
         question: Digest,
         query: &Query,
     ) -> Result<Answer, Error> {
-        let input = self.inputs_from(step).await?.0.first().filter(|input| input.step == step);
-        let saved = input.and_then(|input| input.answers.iter().find(|(asked, _)| *asked == question));
-        if let Some(saved) = saved.and_then(|(_, answer)| postcard::from_bytes(answer).ok())
+        let step = stage.step;
+        let saved = self.input_at(step).await?.answers.into_iter().find(|(asked, _)| *asked == question);
+        if let Some(saved) = saved.and_then(|(_, answer)| postcard::from_bytes(&answer).ok())
             && self.has_model(step, stage).await?
         {
             return Ok(saved);
@@ -116,7 +132,7 @@ impl Past {
             self.checked_through = ahead.step();
         }
         let mut replay = self.replay_to(start, step).await?;
-        let answer = replay.read_with(stage.network(), query)?;
+        let answer = replay.read_with(&network.await?, query)?;
         self.replay = Some(replay);
         Ok(answer)
     }
@@ -133,61 +149,88 @@ impl Past {
 
     /// Whether the run has the model of the script's `stage` at `step`, before any edits there. It must have had the
     /// stage's steps so far.
-    pub async fn has_model(&self, step: Step, stage: &Stage) -> Result<bool, Error> {
-        if step > stage.step {
-            return Ok(self.first_other_model(step, step + 1).await? > step);
+    async fn has_model(&mut self, step: Step, stage: &Stage) -> Result<bool, Error> {
+        if step > stage.since {
+            return Ok(self.next_change(step) > step);
         }
-        Ok(stage.experiment().other_model_after(&self.store, &self.history, step).await?.is_empty())
+        let theirs = self.editor_at(step).await?.model();
+        Ok(differences_after(self.history.header(), &theirs, &stage.first, step).is_empty())
     }
 
-    /// Whether the run has had the model and the edits of the script's `stage` through `step`.
-    pub async fn has_stage_through(&self, stage: &Stage, step: Step) -> Result<bool, Error> {
-        let edits = self.store.edits(&self.history, stage.step..step).await?;
-        Ok(self.has_model(stage.step, stage).await?
-            && self.first_other_model(stage.step + 1, step).await? == step
+    /// Whether the run has had the model and the edits of the script's `stage`.
+    pub async fn has_stage(&mut self, stage: &Stage) -> Result<bool, Error> {
+        let edits = self.store.edits(&self.history, stage.since..stage.step).await?;
+        Ok((stage.since == stage.step || self.has_model(stage.since, stage).await?)
+            && self.next_change(stage.since + 1) >= stage.step
             && EditSummary::of_all(edits.iter().map(Input::edit_summary)) == stage.edits)
     }
 
-    /// The model that has computed `step`, with its edits.
-    pub async fn model_before(&self, step: Step) -> Result<Model, Error> {
-        let change = self.store.model_in_force(&self.history, step).await?;
-        Ok(Model::from_tree(
-            change.map_or_else(|| self.history.header().model.clone(), |change| change.model),
-        )?)
-    }
-
-    /// How far the run has gone on the way to `until` as a script would have it, which makes these `edits` at `step` and
-    /// none later. Whatever model the run took on at `step` itself must be the script's.
-    pub async fn agrees_through(&mut self, step: Step, edits: &[Bytes], until: Step) -> Result<Step, Error> {
-        let until = self.first_other_model(step + 1, until.min(self.history.committed())).await?;
-        let (mut from, mut has_ours) = (step, edits.is_empty());
-        while from < until {
-            let (inputs, end) = self.inputs_from(from).await?;
-            for input in
-                inputs.iter().take_while(|input| input.step < until).filter(|input| !input.edits.is_empty())
-            {
-                if input.step > step || input.edits != edits {
-                    return Ok(if has_ours { input.step } else { step });
-                }
-                has_ours = true;
-            }
-            from = end;
+    /// How far the run has gone on the way to `until` as a script would have it that does nothing more to its `stage`, and
+    /// what tells them apart there. It does not count whether a change came as an edit or with a whole model.
+    pub async fn agrees_through(&mut self, stage: &Stage, until: Step) -> Result<(Step, Vec<String>), Error> {
+        let (mut step, end) = (stage.step, until.min(self.history.committed()));
+        if stage.since < step
+            && self.next_change(step) > step
+            && self.input_at(step).await?.edits == stage.input.edits
+        {
+            step = self.next_edit(step + 1, end).await?.min(self.next_change(step + 1));
         }
-        Ok(if has_ours { until } else { step })
+        while step < end {
+            let mut theirs = self.editor_at(step).await?;
+            self.input_at(step).await?.apply_to(&mut theirs)?;
+            let differences =
+                differences_after(self.history.header(), &theirs.model(), &stage.editor.model(), step);
+            if !differences.is_empty() {
+                return Ok((step, differences));
+            }
+            step = self.next_edit(step + 1, end).await?.min(self.next_change(step + 1));
+        }
+        Ok((end, Vec::new()))
     }
 
-    /// The first step from `start` on and before `end` at which the run took on a model that its edits had not led to, or
-    /// else `end`.
-    async fn first_other_model(&self, start: Step, end: Step) -> Result<Step, Error> {
+    /// The first step from `start` on at which the run took on a whole model.
+    fn next_change(&self, start: Step) -> Step {
         let changes = self.history.changes();
-        let later = &changes[changes.partition_point(|change| change.step < start)..];
-        for change in later.iter().take_while(|change| change.step < end) {
-            let before = self.model_before(change.step).await?;
-            if !before.differences(&Model::from_tree(change.model.clone())?).is_empty() {
-                return Ok(change.step);
+        changes
+            .get(changes.partition_point(|change| change.step < start))
+            .map_or(Step::MAX, |change| change.step)
+    }
+
+    /// The first step from `start` on and before `end` at which it was given an edit, or else `end`.
+    pub async fn next_edit(&mut self, mut start: Step, end: Step) -> Result<Step, Error> {
+        while start < end {
+            let inputs;
+            (inputs, start) = self.inputs_from(start).await?;
+            if let Some(input) = inputs.iter().take_while(|it| it.step < end).find(|it| !it.edits.is_empty())
+            {
+                return Ok(input.step);
             }
         }
         Ok(end)
+    }
+
+    /// The run's model at `step`, before any edits there.
+    async fn editor_at(&mut self, step: Step) -> Result<Editor, Error> {
+        let change = self.history.changes().iter().rfind(|change| change.step <= step);
+        let since = change.map_or(self.history.header().start(), |change| change.step);
+        let (mut from, mut editor) = match self.editor.take().filter(|(at, _)| (since..=step).contains(at)) {
+            Some(known) => known,
+            None => (since, editor_of(change.map_or(&self.history.header().model, |it| &it.model).clone())?),
+        };
+        while from < step {
+            let inputs;
+            (inputs, from) = self.inputs_from(from).await?;
+            for input in inputs.iter().take_while(|input| input.step < step) {
+                input.apply_to(&mut editor)?;
+            }
+        }
+        self.editor = Some((step, editor.clone()));
+        Ok(editor)
+    }
+
+    async fn input_at(&mut self, step: Step) -> Result<Input, Error> {
+        let input = self.inputs_from(step).await?.0.first().filter(|input| input.step == step);
+        Ok(input.cloned().unwrap_or(Input { step, ..Input::default() }))
     }
 
     /// The recorded spikes of the steps after `step` and through `until`.

@@ -1,117 +1,126 @@
-//! One whole model of a script, with the edits that have been made to it since.
+//! Where a script stands: its step, and its model with all that it has done to that.
 
-use std::io::Write;
-use std::path::Path;
+use std::collections::HashSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ranvier_model::{Change, Edit, Edited, Editor, Model, Network, Step};
-use ranvier_request::{Experiment, ResolvedRequest, RunRequest};
-use ranvier_store::{Downloads, EditSummary, Input};
-use tempfile::TempPath;
+use ranvier_store::{EditSummary, Input};
 
 use crate::Error;
+use crate::control::encode;
 
+/// The stretch from one whole model on, as far as it has come.
+#[derive(Clone)]
 pub struct Stage {
-    /// The model's file, which is deleted when no launch needs it any more.
-    pub model: Arc<TempPath>,
+    /// That model, with the run's own inputs. A launch is given this, and then the edits.
+    pub first: Arc<Model>,
     /// The step after which it holds.
-    pub step: Step,
+    pub since: Step,
     /// The edits of the steps that have been left behind.
     pub edits: Option<EditSummary>,
-    has_edits: bool,
-    /// A script that only calls `run` never needs this.
-    loaded: Option<Loaded>,
-}
-
-struct Loaded {
-    /// Its model is that of the file.
-    experiment: Experiment,
-    editor: Editor,
-    _downloads: Downloads,
+    /// The last step taken.
+    pub step: Step,
+    /// What the script has done at this step.
+    pub input: Input,
+    /// The changes of those edits that no launch has been given.
+    pub changes: Vec<Bytes>,
+    pub editor: Editor,
 }
 
 impl Stage {
-    pub fn new(model: TempPath, step: Step) -> Self {
-        Self { model: Arc::new(model), step, edits: None, has_edits: false, loaded: None }
+    pub fn new(editor: Editor, step: Step) -> Self {
+        let (first, input) = (Arc::new(editor.model()), Input { step, ..Input::default() });
+        Self { first, since: step, edits: None, step, input, changes: Vec::new(), editor }
     }
 
-    /// A stage from `step` on, whose model is the edited one of this.
-    pub fn successor(&self, step: Step, folder: &Path) -> Result<Self, Error> {
-        Self::of_model(self.loaded().editor.model(), step, folder)
+    /// Makes the edited model a whole one.
+    pub fn begin_again(&mut self) {
+        *self = Self::new(self.editor.clone(), self.step);
     }
 
-    /// Begins again at `step`, with the `model` that the edits before that step have led to. Those at `step` stay edits.
-    pub fn restate(&mut self, model: Model, step: Step, folder: &Path) -> Result<(), Error> {
-        // The store's model names the files of an earlier process.
-        let model = model.with_list_files_of(&self.experiment().model);
-        let restated = Self::of_model(&model, step, folder)?;
-        let mut loaded = self.loaded.take().expect("it has been compared");
-        loaded.experiment.model = model;
-        *self = Self { loaded: Some(loaded), has_edits: self.has_edits, ..restated };
+    /// Begins again with the `stored` model that the edits before this step have led to, so that those of this step stay
+    /// edits. That takes one of which they make the script's own.
+    pub fn begin_again_with(&mut self, mut stored: Editor) -> Result<(), Error> {
+        let (first, ours) = (stored.model().as_of(self.step)?, self.editor.model().as_of(self.step)?);
+        if self.input.apply_to(&mut stored).is_ok() && stored.model().as_of(self.step)?.is_spelt_like(&ours) {
+            // The store's model names the files of an earlier process.
+            (self.first, self.since, self.edits) = (Arc::new(first.with_settings_of(&ours)), self.step, None);
+        } else {
+            self.begin_again();
+        }
         Ok(())
-    }
-
-    fn of_model(model: &Model, step: Step, folder: &Path) -> Result<Self, Error> {
-        let mut file = tempfile::Builder::new()
-            .prefix("model-")
-            .suffix(".json")
-            .make_in(folder, |path| std::fs::File::create_new(path))?;
-        file.write_all(model.to_json().as_bytes())?;
-        Ok(Self::new(file.into_temp_path(), step))
-    }
-
-    /// Reads and checks the model, which is that of the `request`.
-    pub async fn load(&mut self, request: &RunRequest) -> Result<(), Error> {
-        let ResolvedRequest { experiment, downloads, .. } = request.resolve().await?;
-        let editor = Editor::new(experiment.model.clone(), Network::clone(&experiment.network));
-        self.loaded = Some(Loaded { experiment, editor, _downloads: downloads });
-        Ok(())
-    }
-
-    pub fn is_loaded(&self) -> bool {
-        self.loaded.is_some()
-    }
-
-    /// Whether the model differs from that of the file.
-    pub fn has_edits(&self) -> bool {
-        self.has_edits
-    }
-
-    /// What the launch of this stage asks for.
-    pub fn experiment(&self) -> &Experiment {
-        &self.loaded().experiment
     }
 
     /// With all edits.
     pub fn network(&self) -> &Network {
-        self.loaded().editor.network()
+        self.editor.network()
     }
 
-    /// Makes an edit while the run stands at `step`. `None` if engines cannot make it in place, so that it needs a
-    /// [`successor`](Self::successor).
-    pub fn edit(&mut self, edit: &Edit, step: Step) -> Result<Option<Change>, Error> {
-        let editor = &mut self.loaded.as_mut().expect("it is loaded").editor;
-        let change = match editor.apply(edit, step)? {
-            Edited::InPlace(change) => Some(change),
-            Edited::Anew(edited) => {
-                ranvier_engine::check(edited.network())?;
-                *editor = *edited;
-                None
-            }
+    /// Makes all of the `edits`, or none.
+    pub fn edit(&mut self, edits: &[Edit]) -> Result<(), Error> {
+        let (step, mut touched) = (self.step, HashSet::new());
+        // A copy takes time in proportion to the model. Edits that leave each other alone can be checked beforehand.
+        let is_sure = |edit| {
+            subject(edit, self.editor.network()).is_none_or(|it| touched.insert(it))
+                && self.editor.takes_in_place(edit, step)
         };
-        self.has_edits = true;
-        Ok(change)
-    }
-
-    /// The run has gone from the step of this `input` to `step`.
-    pub fn pass(&mut self, input: &Input, step: Step) {
-        self.edits = EditSummary::of_all([self.edits, input.edit_summary()]);
-        if let Some(loaded) = &mut self.loaded {
-            loaded.editor.forget_before(step);
+        let mut copy = (edits.len() > 1 && !edits.iter().all(is_sure)).then(|| self.editor.clone());
+        let editor = copy.as_mut().unwrap_or(&mut self.editor);
+        let changes = edits.iter().map(|edit| make(editor, edit, step)).collect::<Result<Vec<_>, _>>()?;
+        copy.into_iter().for_each(|copy| self.editor = copy);
+        if changes.contains(&None) {
+            self.begin_again();
+        } else {
+            self.input.edits.extend(edits.iter().map(|edit| Bytes::from(edit.to_bytes())));
+            self.changes.extend(changes.iter().flatten().map(encode));
         }
+        Ok(())
     }
 
-    fn loaded(&self) -> &Loaded {
-        self.loaded.as_ref().expect("it is loaded")
+    /// The run has gone on to this `step`.
+    pub fn arrive_at(&mut self, step: Step) {
+        self.edits = EditSummary::of_all([self.edits, self.input.edit_summary()]);
+        self.editor.forget_before(step);
+        (self.step, self.input, self.changes) = (step, Input { step, ..Input::default() }, Vec::new());
+    }
+}
+
+/// `None` if engines cannot make the edit in place. After an error nothing has changed.
+fn make(editor: &mut Editor, edit: &Edit, step: Step) -> Result<Option<Change>, Error> {
+    Ok(match editor.apply(edit, step)? {
+        Edited::InPlace(change) => Some(change),
+        Edited::Anew(edited) => {
+            ranvier_engine::check(edited.network())?;
+            *editor = *edited;
+            None
+        }
+    })
+}
+
+/// What an edit changes that decides whether another is valid.
+#[derive(PartialEq, Eq, Hash)]
+enum Subject {
+    Neurons { population: usize },
+    Stimulus { population: usize, list: u8, index: usize },
+    Weights,
+}
+
+fn subject(edit: &Edit, network: &Network) -> Option<Subject> {
+    match *edit {
+        Edit::Set { population, ref values, .. } => {
+            let variables = network.populations.get(population)?.dynamics.assignable_variables();
+            values
+                .iter()
+                .any(|(name, _)| !variables.contains(&&**name))
+                .then_some(Subject::Neurons { population })
+        }
+        Edit::Spikes { population, .. } => Some(Subject::Neurons { population }),
+        Edit::Stimulus { population, kind, index, .. } => {
+            Some(Subject::Stimulus { population, list: kind as u8, index })
+        }
+        Edit::SetWeights { .. } | Edit::ScaleWeights { .. } | Edit::ListWeights { .. } => {
+            Some(Subject::Weights)
+        }
     }
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ranvier_epoch::{EditedModel, Replies, Steering};
-use ranvier_model::{Change, Network, Step};
+use ranvier_model::{Change, Model, Network, Step};
 use ranvier_store::Store;
-use tempfile::TempPath;
 
 use super::ControlError;
+use super::asking::CommandLine;
 use super::machines::{Machines, News, Script};
 use super::past::SpikeCursor;
 use crate::control::{decode, encode};
@@ -33,9 +33,9 @@ impl EditedModel for EditedNetwork {
 
 /// An open-ended launch, which is made again whenever its machines are lost.
 pub struct SteeredLaunch {
-    pub words: Vec<String>,
-    /// The file that they name.
-    pub model: Arc<TempPath>,
+    pub command: CommandLine,
+    /// The first of its stage.
+    pub model: Arc<Model>,
     pub steering: Steering<EditedNetwork>,
 }
 
@@ -85,7 +85,7 @@ impl SteeredLaunch {
             if let Some(outcome) = outcome(&mut self.steering) {
                 return Ok(Awaited::Done(outcome));
             } else if !machines.is_launched() {
-                machines.launch(self.words.clone());
+                machines.launch(self.command.words.clone());
             }
             match machines.next(script).await? {
                 News::Joined(connection, joined) => {

@@ -1,9 +1,9 @@
 //! The model that a run passes on to new ones.
 
-use ranvier_model::Step;
+use ranvier_model::{Model, StateAssignment, Step};
 use serde_json::Value;
 
-use super::{History, LogSummary, ModelChange};
+use super::{History, LogSummary};
 use crate::{Result, Store};
 
 impl Store {
@@ -12,7 +12,7 @@ impl Store {
     pub async fn model_for_new_runs(&self, log: &LogSummary, end: Step) -> Result<(Value, Option<Step>)> {
         let (change, mut history) =
             (self.model_in_force(log, end).await?, History::new(log.header().clone()));
-        if change.as_ref().is_some_and(ModelChange::has_assignments) {
+        if change.as_ref().is_some_and(|change| has_assignments(&change.model)) {
             self.read_through(&mut history, log.records()).await?;
         }
         Ok((history.for_new_runs(end, change.as_ref().map(|it| &it.model)), change.map(|it| it.step)))
@@ -20,7 +20,7 @@ impl Store {
 }
 
 impl History {
-    /// The latest model from before the step `end`, without the assignments that are for `this_run_only`, or that came
+    /// The latest model from before the step `end`, without the run's own inputs, and without the assignments that came
     /// with a change at their very time. Those set a variable before a stage, and are nothing that another run should repeat.
     pub fn model_for_new_runs(&self, end: Step) -> Value {
         self.for_new_runs(end, None)
@@ -30,49 +30,35 @@ impl History {
     fn for_new_runs(&self, end: Step, edited: Option<&Value>) -> Value {
         let (mut latest, mut between_stages) = (&self.header().model, Vec::new());
         for change in self.changes().iter().filter(|change| change.step < end) {
-            let time_ms = self.header().time_grid().ms(change.step);
-            let earlier = Vec::from_iter(assignments(latest));
-            between_stages.extend(
-                assignments(&change.model)
-                    .filter(|it| it.1["time"].as_f64() == Some(time_ms) && !earlier.contains(it)),
-            );
+            let mut new = assignments(&change.model);
+            new.retain(|(_, it)| it.step == change.step);
+            let earlier = if new.is_empty() { Vec::new() } else { assignments(latest) };
+            between_stages.extend(new.into_iter().filter(|it| !earlier.contains(it)));
             latest = &change.model;
         }
         let mut model = edited.unwrap_or(latest).clone();
-        let populations = model.get_mut("populations").and_then(Value::as_array_mut).into_iter().flatten();
-        for (index, population) in populations.filter_map(Value::as_object_mut).enumerate() {
+        let mut meanings =
+            if between_stages.is_empty() { Vec::new() } else { assignments(&model) }.into_iter();
+        for population in model.get_mut("populations").and_then(Value::as_array_mut).into_iter().flatten() {
             if let Some(Value::Array(own)) = population.get_mut("assignments") {
-                own.retain(|it| it["this_run_only"] != true && !between_stages.contains(&(index, it)));
-                if own.is_empty() {
-                    population.shift_remove("assignments");
-                }
+                own.retain(|_| meanings.next().is_none_or(|it| !between_stages.contains(&it)));
             }
         }
-        let projections = model.get_mut("projections").and_then(Value::as_array_mut).into_iter().flatten();
-        for projection in projections.filter_map(Value::as_object_mut) {
-            if let Some(Value::Array(own)) = projection.get_mut("assignments") {
-                own.retain(|it| it["this_run_only"] != true);
-                if own.is_empty() {
-                    projection.shift_remove("assignments");
-                }
-            }
-        }
+        Model::remove_inputs(&mut model);
         model
     }
 }
 
-impl ModelChange {
-    /// Without any, its model is the one for new runs, and the log need not be read.
-    fn has_assignments(&self) -> bool {
-        let mut projections = self.model["projections"].as_array().into_iter().flatten();
-        assignments(&self.model).next().is_some() || projections.any(|it| it.get("assignments").is_some())
-    }
+/// Whether its populations have any that are not marked as a run's own.
+fn has_assignments(model: &Value) -> bool {
+    let populations = model["populations"].as_array().into_iter().flatten();
+    populations.filter_map(|it| it["assignments"].as_array()).flatten().any(|it| it["this_run_only"] != true)
 }
 
-/// Each comes with the index of its population.
-fn assignments(model: &Value) -> impl Iterator<Item = (usize, &Value)> {
-    let populations = model["populations"].as_array().into_iter().flatten().enumerate();
-    populations.flat_map(|(index, population)| {
-        population["assignments"].as_array().into_iter().flatten().map(move |it| (index, it))
-    })
+/// What they mean, as they are written, each with the index of its population. A model that cannot be checked has none.
+fn assignments(model: &Value) -> Vec<(usize, StateAssignment)> {
+    let checked =
+        has_assignments(model).then(|| Model::with_unread_lists(model.clone()).checked_assignments());
+    let populations = checked.into_iter().flatten().flatten().enumerate();
+    populations.flat_map(|(index, own)| own.into_iter().map(move |it| (index, it))).collect()
 }

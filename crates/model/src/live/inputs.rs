@@ -1,0 +1,287 @@
+//! What a script gives to one run and its forks, and not to its model: variables, weights and spikes.
+//!
+//! They are kept in one list, beside the model. A launch needs a whole model, so they are written into that with marks, by
+//! which they can be taken out again: `this_run_only` on an assignment, and a population's `fired` and `initial_of_run`.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+
+use super::tree::list_at;
+use crate::error::Result;
+use crate::node::Node;
+use crate::{Dynamics, Model, Network, SpikeTrains, Step, check, schema};
+
+/// A run's own inputs, in the order in which they were given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RunInputs(Vec<RunInput>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RunInput {
+    /// When it was given.
+    time_ms: f64,
+    /// Whether it comes from a stored model. Another that was taken from that store may have it already.
+    is_inherited: bool,
+    given: Given,
+}
+
+/// Populations go by their names, since a model may be another until the run's first step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Given {
+    /// Some that take the place of the model's.
+    InitialValues { population: String, values: Json },
+    /// An `entry` of the population's `assignments`.
+    Variable { population: String, entry: Json },
+    /// The same for a projection. It holds for as long as that has the same [`first_weights`].
+    Weights { projection: usize, first_weights: String, learns: bool, entry: Json },
+    /// Each is the index of a neuron, and a time in ms.
+    Spikes { population: String, spikes: Vec<(u32, f64)> },
+}
+
+impl Given {
+    /// An `entry` for the `projection` at this place in a `model`.
+    pub fn weights(model: &Json, projection: usize, entry: Json) -> Self {
+        let table = &model["projections"][projection];
+        let learns = table["synapse_model"].as_str().is_some_and(schema::learns);
+        Self::Weights { projection, first_weights: first_weights(table), learns, entry }
+    }
+
+    /// Where its population or its projection is in a `model`, if that takes it.
+    fn place_in(&self, model: &Json) -> Option<(&'static str, usize)> {
+        match self {
+            Self::Weights { projection, first_weights: ours, .. } => {
+                let theirs = first_weights(model["projections"].get(projection)?);
+                (theirs == *ours).then_some(("projections", *projection))
+            }
+            Self::InitialValues { population, .. }
+            | Self::Variable { population, .. }
+            | Self::Spikes { population, .. } => {
+                let place =
+                    model["populations"].as_array()?.iter().position(|it| it["name"] == *population)?;
+                Some(("populations", place))
+            }
+        }
+    }
+}
+
+/// All that decides the first weights of a `projection`, however it is spelt.
+fn first_weights(projection: &Json) -> String {
+    let weight = Node::root(projection).optional("weight", check::value).ok().flatten();
+    format!("{} {:?}", projection["rule"]["list"]["digest"], weight.map(|it| it.to_string()))
+}
+
+impl RunInputs {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// These, and then the `later` ones.
+    pub fn followed_by(mut self, later: Self) -> Self {
+        self.0.extend(later.0);
+        self
+    }
+
+    pub(super) fn push(&mut self, time_ms: f64, given: Given) {
+        self.0.push(RunInput { time_ms, is_inherited: false, given });
+    }
+
+    /// The weights and the spikes that were given at this time.
+    pub(super) fn weights_and_spikes_at(&self, time_ms: f64) -> Self {
+        let is_wanted = |it: &&RunInput| {
+            it.time_ms == time_ms && matches!(it.given, Given::Weights { .. } | Given::Spikes { .. })
+        };
+        Self(self.0.iter().filter(is_wanted).cloned().collect())
+    }
+
+    pub(super) fn initial_values(mut self) -> Self {
+        self.0.retain(|it| matches!(it.given, Given::InitialValues { .. }));
+        self
+    }
+
+    /// Those that a `model` takes, and the others.
+    pub(super) fn sorted_for(self, model: &Model) -> (Self, Self) {
+        let (taken, others) = self.0.into_iter().partition(|it| it.given.place_in(&model.tree).is_some());
+        (Self(taken), Self(others))
+    }
+
+    /// Drops what has had all its effect in a state that is saved at this `step`, also from the `network` that has it.
+    pub(super) fn forget_before(&mut self, step: Step, network: &mut Network) {
+        self.0.retain_mut(|RunInput { time_ms, given, .. }| {
+            let given_at = network.ceil_to_steps(*time_ms);
+            let place = |name: &str| {
+                network.populations.iter().position(|it| it.name == name).expect("it has taken them")
+            };
+            match given {
+                _ if given_at >= step => true,
+                Given::InitialValues { .. } | Given::Weights { learns: false, .. } => true,
+                Given::Variable { population, .. } => {
+                    let place = place(population);
+                    remove_last(&mut network.populations[place].assignments, |it| it.step == given_at);
+                    false
+                }
+                Given::Weights { projection, entry, .. } => {
+                    let [source, target] = ["sources", "targets"].map(|end| {
+                        entry[end].get("population").unwrap_or(&entry[end]).as_str().map(str::to_owned)
+                    });
+                    let Network { populations, projections, .. } = network;
+                    let is_named =
+                        |at: usize, name: &Option<String>| name.as_ref() == Some(&populations[at].name);
+                    for pair in projections.iter_mut().filter(|it| it.number == *projection) {
+                        if is_named(pair.source, &source) && is_named(pair.target, &target) {
+                            remove_last(&mut pair.assignments, |it| it.step == given_at);
+                        }
+                    }
+                    false
+                }
+                Given::Spikes { population, spikes } => {
+                    let place = place(population);
+                    spikes.retain(|&(neuron, ms)| {
+                        let fired_at = network.ceil_to_steps(ms);
+                        // A burst that needs more than the usual room decides the scale of its targets' sums for good.
+                        let stays = fired_at > step
+                            || network.given_spikes(place, neuron as usize, fired_at)
+                                > SpikeTrains::ROOM_IN_A_STEP as usize;
+                        if !stays
+                            && let Dynamics::SpikeSource(trains) = &mut network.populations[place].dynamics
+                        {
+                            remove_last(&mut trains.steps[neuron as usize], |&it| it == fired_at);
+                        }
+                        stays
+                    });
+                    !spikes.is_empty()
+                }
+            }
+        });
+    }
+
+    /// Leaves out those spikes of `theirs`, whose inputs these are, that `ours` has among its own times.
+    pub fn without_spikes_of(mut self, ours: &Network, theirs: &Network) -> Self {
+        for input in &mut self.0 {
+            if let Given::Spikes { population, spikes } = &mut input.given
+                && let Some(place) = theirs.populations.iter().position(|it| it.name == *population)
+            {
+                spikes.retain(|&(neuron, ms)| {
+                    let count =
+                        |it: &Network| it.given_spikes(place, neuron as usize, theirs.ceil_to_steps(ms));
+                    count(ours) < count(theirs)
+                });
+            }
+        }
+        self
+    }
+}
+
+/// What a run is given comes after all that its model has at that time.
+pub(super) fn remove_last<T>(items: &mut Vec<T>, is_wanted: impl Fn(&T) -> bool) {
+    if let Some(place) = items.iter().rposition(is_wanted) {
+        items.remove(place);
+    }
+}
+
+impl Model {
+    /// With those of the `inputs` that it takes.
+    pub fn with_inputs(mut self, inputs: &RunInputs) -> Self {
+        let placed =
+            Vec::from_iter(inputs.0.iter().filter_map(|it| Some((it, it.given.place_in(&self.tree)?))));
+        for &(RunInput { time_ms, given, .. }, (list, place)) in placed.iter().filter(|it| it.0.is_inherited)
+        {
+            let key = match given {
+                Given::InitialValues { .. } => continue,
+                Given::Variable { .. } | Given::Weights { .. } => "assignments",
+                Given::Spikes { .. } => "fired",
+            };
+            take_own(&mut self.tree[list][place], key, |ms| ms == *time_ms);
+        }
+        for (RunInput { time_ms, given, .. }, (list, place)) in placed {
+            let table = &mut self.tree[list][place];
+            match given {
+                Given::InitialValues { values, .. } => table["initial_of_run"] = values.clone(),
+                Given::Variable { entry, .. } | Given::Weights { entry, .. } => {
+                    list_at(table, "assignments").push(entry.clone())
+                }
+                Given::Spikes { spikes, .. } => {
+                    let (neurons, times): (Vec<u32>, Vec<f64>) = spikes.iter().copied().unzip();
+                    list_at(table, "fired")
+                        .push(json!({"time": time_ms, "neurons": neurons, "times": times}));
+                }
+            }
+        }
+        self
+    }
+
+    /// Takes out the inputs that its run was given before this `step`, and gives those that still act after it.
+    pub fn take_inputs_before(&mut self, step: Step) -> Result<RunInputs> {
+        let mut inputs = RunInputs::default();
+        if step == 0 || !tables(&self.tree).any(has_inputs) {
+            return Ok(inputs);
+        }
+        let mut network = self.check_populations()?;
+        let is_before = |ms| network.ceil_to_steps(ms) < step;
+        let mut add = |time_ms, given| inputs.0.push(RunInput { time_ms, is_inherited: true, given });
+        for (place, population) in network.populations.iter().map(|it| &it.name).enumerate() {
+            let table = &mut self.tree["populations"][place];
+            if let Some(values) = table.as_object_mut().and_then(|it| it.shift_remove("initial_of_run")) {
+                add(0.0, Given::InitialValues { population: population.clone(), values });
+            }
+            for (ms, entry) in take_own(table, "assignments", is_before) {
+                add(ms, Given::Variable { population: population.clone(), entry });
+            }
+            for (ms, entry) in take_own(table, "fired", is_before) {
+                let spikes = check::fired_spikes(Node::root(&entry), u32::MAX)?;
+                add(ms, Given::Spikes { population: population.clone(), spikes });
+            }
+        }
+        for place in 0..self.tree["projections"].as_array().map_or(0, Vec::len) {
+            for (ms, entry) in take_own(&mut self.tree["projections"][place], "assignments", is_before) {
+                add(ms, Given::weights(&self.tree, place, entry));
+            }
+        }
+        inputs.forget_before(step, &mut network);
+        Ok(inputs)
+    }
+
+    /// Without its run's own inputs that have had all their effect by this `step`.
+    pub fn as_of(mut self, step: Step) -> Result<Self> {
+        let inputs = self.take_inputs_before(step)?;
+        Ok(self.with_inputs(&inputs))
+    }
+
+    /// Removes all of a run's own inputs from the `tree` of its model.
+    pub fn remove_inputs(tree: &mut Json) {
+        for list in ["populations", "projections"] {
+            for table in tree.get_mut(list).and_then(Json::as_array_mut).into_iter().flatten() {
+                take_own(table, "assignments", |_| true);
+                table
+                    .as_object_mut()
+                    .into_iter()
+                    .for_each(|it| it.retain(|key, _| !OWN_KEYS.contains(&&**key)));
+            }
+        }
+    }
+}
+
+const OWN_KEYS: [&str; 2] = ["fired", "initial_of_run"];
+
+fn tables(model: &Json) -> impl Iterator<Item = &Json> {
+    ["populations", "projections"].into_iter().filter_map(|list| model[list].as_array()).flatten()
+}
+
+fn has_inputs(table: &Json) -> bool {
+    OWN_KEYS.iter().any(|key| table.get(key).is_some())
+        || table["assignments"].as_array().into_iter().flatten().any(|it| it["this_run_only"] == true)
+}
+
+/// Takes a run's own entries out of the list at this `key` of a `table`, if their time `is_wanted`. Each comes with that.
+fn take_own(table: &mut Json, key: &str, is_wanted: impl Fn(f64) -> bool) -> Vec<(f64, Json)> {
+    let Some(Json::Array(entries)) = table.get_mut(key) else { return Vec::new() };
+    let time_ms = |entry: &Json| Node::root(entry).get("time")?.number().ok();
+    let is_own = |it: &mut Json| {
+        (key == "fired" || it.get("this_run_only") == Some(&json!(true)))
+            && time_ms(it).is_some_and(&is_wanted)
+    };
+    let taken = entries.extract_if(.., is_own).filter_map(|entry| Some((time_ms(&entry)?, entry))).collect();
+    if entries.is_empty() {
+        table.as_object_mut().map(|it| it.shift_remove(key));
+    }
+    taken
+}

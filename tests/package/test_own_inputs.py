@@ -1,0 +1,132 @@
+"""Variables, weights and fired spikes belong to one run and its forks. All else is the model's."""
+
+import pickle
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+from .test_edits import QUIET, one_listed_synapse
+from .test_living import counters, living, voltages
+
+EITHER_WAY = pytest.mark.parametrize("go", [rv.Simulation.run, rv.Simulation.advance])
+Way = Callable[[rv.Simulation, float], object]
+
+
+@EITHER_WAY
+def test_the_model_of_a_run_has_the_times_that_were_set_and_its_forks_also_those_fired(go: Way) -> None:
+    with living(model := one_listed_synapse(), "store") as simulation:
+        go(simulation, 5)
+        simulation.set("S", times=[[8, 20]])
+        simulation.fire("S", [[9, 20, 21]])
+        go(simulation, 10)
+    for each in model, rv.open("store").model, "store":
+        assert rv.run(each, 30, **QUIET).spikes("S").times.tolist() == [8, 20]
+        assert rv.run(each, 30, start_from="store@15", **QUIET).spikes("S").times.tolist() == [20, 20, 21]
+
+
+def test_a_spike_that_waits_is_fired_once_with_the_model_of_its_run() -> None:
+    with living(one_listed_synapse(), "store") as simulation:
+        simulation.fire("S", 25)
+        simulation.model = simulation.run(20).model
+        assert simulation.advance(10).of("S").times.tolist() == [25]
+
+
+def test_a_model_can_change_long_after_a_burst() -> None:
+    with living(model := one_listed_synapse()) as simulation:
+        simulation.fire("S", [[2] * 65])
+        simulation.advance(50)
+        model.set("populations.E.params.I_e", 1)
+        assert len(simulation.run(10).spikes("S")) == 65
+
+
+@pytest.mark.parametrize(("order", "expected"), [(1, 40), (-1, 20)])
+def test_the_calls_of_one_step_act_in_their_order(order: int, expected: float) -> None:
+    with living(model := one_listed_synapse()) as simulation:
+        simulation.advance(1)
+        calls: list[Callable[[], object]] = [
+            lambda: simulation.scale_weights(0.5),
+            lambda: model.set("projections.0.weight", 40),
+        ]
+        for call in calls[::order]:
+            call()
+        assert simulation.weights().weight.tolist() == [expected]
+
+
+@pytest.mark.parametrize("reads", [False, True])
+def test_a_variable_that_is_set_at_the_start_is_an_initial_value_of_that_run_alone(reads: bool) -> None:
+    model, _, cells = counters()
+    drawn = voltages(model.copy().set("populations.cells.initial.V_m", rv.Uniform(1, 2)).populations["cells"])
+    with living(model, "kicked") as simulation:
+        if reads:
+            simulation.weights()
+        cells.set(V_m=rv.Uniform(1, 2))
+        simulation.run(1)
+        model.set("populations.cells.params.t_ref", 1)
+        simulation.advance(1)
+        assert voltages(cells) == drawn
+        simulation.reset()
+        simulation.advance(1)
+        assert voltages(cells) == voltages(rv.open("kicked").model.populations["cells"]) == [0, 0, 0]
+
+
+def test_a_fork_from_the_results_has_what_was_done_since_the_last_step() -> None:
+    model, source, cells = counters(1)
+    model.connect(source, cells.record("V_m"), rv.FromArrays([0], [0]), weight=30, delay=1)
+    with living(model) as simulation:
+        stage = simulation.run(1)
+        simulation.scale_weights(0.5)
+        simulation.fire(source)
+        cells.set(V_m=100, I_e=1000)
+        results = simulation.results
+        results.model.save("model.json")
+        [row] = rv.sweep(results, "swept", 3, start_from=results, cores=1, progress=False)
+        forks = [rv.run(it, 3, start_from=results, **QUIET) for it in (model, results, "model.json")]
+        forks += [living(results.model, start_from=results).run(2), rv.open(row["store"]), simulation.run(2)]
+        assert [it.voltages().values[-1] for it in forks] == pytest.approx([2115] * 6)
+        assert rv.run(stage, 3, start_from=stage, **QUIET).voltages().values[-1].round(6) == 0
+
+
+def test_so_has_one_from_results_that_were_pickled_after_the_end() -> None:
+    with living(one_listed_synapse(), "store") as simulation:
+        simulation.advance(1)
+        simulation.set_weights(0)
+    fork = living(one_listed_synapse(), start_from=pickle.loads(pickle.dumps(simulation.results)))
+    assert fork.weights().weight.tolist() == [0]
+
+
+def test_a_stage_stores_only_its_own_inputs() -> None:
+    model = rv.Model()
+    cells, cue = model.add_population("E", 300), model.add_spike_source("cue", [[]] * 300)
+    model.connect(cue, cells, rv.OneToOne(), weight=20, delay=1, synapse_model="stdp_synapse")
+    with living(model, "store") as simulation:
+        for _ in range(8):
+            simulation.run(10)
+            simulation.fire(cue, simulation.time + 1)
+            simulation.scale_weights(np.linspace(0.9, 1, 300), target=cells)
+            cells.set(V_m=np.linspace(-70, -60, 300))
+    sizes = [len(text) for it in Path("store/log").iterdir() if '"fired"' in (text := it.read_text())]
+    assert len(sizes) == 7
+    assert max(sizes) < 1.1 * min(sizes)
+
+
+def test_a_model_keeps_its_own_assignment_when_a_change_respells_it() -> None:
+    for value, current in (-60, 0), ("-0.06*volt", 5):
+        model = one_listed_synapse().set("populations.E.params.I_e", current)
+        model.set("populations.E.assignments", [{"time": 10, "variable": "V_m", "value": value}])
+        change: Any = 10 if current else None
+        run = rv.run(model, "store", 10 + current, change_at=change, **QUIET)
+    assert len(run.model.to_dict()["populations"][1]["assignments"]) == 1
+
+
+def test_the_time_step_is_that_of_the_model_that_runs() -> None:
+    model = rv.Model()
+    model.add_spike_source("S", [[5, 25]])
+    with living(model) as simulation:
+        simulation.fire("S", 15)
+        model.set("dt", 0.05)
+        assert (simulation.advance(20).times.tolist(), simulation.results.committed) == ([5, 15], 20)
