@@ -19,7 +19,21 @@ impl RunForecaster<'_> {
         let among = |least_speed: f64| {
             self.dealt_among(&|it| self.mean.machines[it].speed >= least_speed, steps_behind, options, memory)
         };
-        spares_stragglers.then(|| among(STRAGGLER_SPEED)).flatten().or_else(|| among(0.0))
+        let quickest = spares_stragglers.then(|| among(STRAGGLER_SPEED)).flatten().or_else(|| among(0.0));
+        quickest.or_else(|| self.dealt_among_largest(steps_behind, options, memory))
+    }
+
+    /// Heirs are chosen by their load, so a small machine can spoil every choice. This tries the half of the machines with
+    /// the most memory, then the quarter, and so on.
+    fn dealt_among_largest(&self, steps_behind: f64, options: &Options, memory: &dyn Memory) -> Option<Plan> {
+        let machines = self.mean.machines;
+        let mut sizes = Vec::from_iter(machines.iter().map(|it| it.memory_bytes));
+        sizes.sort_unstable();
+        let bounds =
+            (1..=sizes.len().checked_ilog2()?).map(|halvings| sizes[sizes.len() - (sizes.len() >> halvings)]);
+        BTreeSet::from_iter(bounds.filter(|&bound| bound > sizes[0])).into_iter().find_map(|bound| {
+            self.dealt_among(&|it| machines[it].memory_bytes >= bound, steps_behind, options, memory)
+        })
     }
 
     /// The same for heirs that are among the machines for which it `is_heir`.
@@ -37,7 +51,7 @@ impl RunForecaster<'_> {
         least_loaded.sort_by(|&a, &b| {
             loads_s[a].total_cmp(&loads_s[b]).then(mean.power(b).total_cmp(&mean.power(a)))
         });
-        let idle = loads_s.iter().filter(|&&load_s| load_s == 0.0).count();
+        let idle = least_loaded.iter().take_while(|&&machine| loads_s[machine] == 0.0).count();
         let counts = (0..=least_loaded.len().checked_ilog2()?)
             .flat_map(|bits| [1 << bits, 3 << bits])
             .filter(|&count| count < least_loaded.len())

@@ -1,5 +1,6 @@
 //! What plans promise, seen from outside.
 
+mod any_machines;
 mod balancing;
 mod choices;
 mod estimates;
