@@ -1,15 +1,18 @@
 //! Making plans. That can take minutes, so it is done apart from the protocol, which has to show all the while that
 //! its machine lives.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::LocalBoxFuture;
 use ranvier_model::{Network, Step};
-use ranvier_plan::{Balancer, Machine, Measured, Plan, ProposedPlan};
+use ranvier_plan::{Balancer, Costs, Machine, Measured, Options, Placement, Plan, ProposedPlan};
 
-use crate::{HandoverMemory, Listeners, LocalRanks, Settings, Survey};
+use crate::{Event, HandoverMemory, Listeners, LocalRanks, Settings, Survey};
+
+const FAILURE: &str = "planning failed, so the run may be slower than it could be; please report this bug";
 
 /// Each gets one [`Answer`], of the same name.
 pub(crate) enum Question {
@@ -52,7 +55,7 @@ pub(crate) struct Planning<'a> {
 
 struct Running {
     questions: UnboundedSender<Question>,
-    answers: UnboundedReceiver<Answer>,
+    answers: UnboundedReceiver<(Answer, Option<Event>)>,
     work: LocalBoxFuture<'static, ()>,
 }
 
@@ -68,9 +71,18 @@ impl<'a> Planning<'a> {
             let (network, survey) = (network.clone(), ranks.survey());
             let memory = self.settings.handover_memory.clone();
             let work = ranks.aside(Box::pin(async move {
-                let mut balancer = Balancer::new(&network, options, carrier).until(until);
+                let new_balancer = || Balancer::new(&network, options, carrier).until(until);
+                let mut balancer = new_balancer();
                 while let Some(question) = asked.next().await {
-                    _ = answered.unbounded_send(answer(&mut balancer, &*survey, memory.as_deref(), question));
+                    let (survey, memory) = (&*survey, memory.as_deref());
+                    let mut attempts =
+                        Attempts { network: &network, options, survey, memory, has_failed: false };
+                    let answer = attempts.answer(&mut balancer, question);
+                    if attempts.has_failed {
+                        balancer = new_balancer();
+                    }
+                    let warning = attempts.has_failed.then(|| Event::Warning(FAILURE.into()));
+                    _ = answered.unbounded_send((answer, warning));
                 }
             }));
             Running { questions, answers, work }
@@ -78,8 +90,8 @@ impl<'a> Planning<'a> {
         _ = self.running.get_or_insert_with(start).questions.unbounded_send(question);
     }
 
-    /// Waits for an answer. Dropping the future loses nothing.
-    pub async fn next(&mut self) -> Answer {
+    /// Waits for an answer, which may come with a warning. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> (Answer, Option<Event>) {
         let Some(Running { answers, work, .. }) = &mut self.running else {
             return std::future::pending().await;
         };
@@ -88,37 +100,73 @@ impl<'a> Planning<'a> {
             () = work => None,
             answer = answers.next() => answer,
         };
-        answer.expect("planning does not panic")
+        answer.expect("each question is answered")
     }
 }
 
-fn answer(
-    balancer: &mut Balancer,
-    survey: &dyn Survey,
-    memory: Option<&dyn HandoverMemory>,
-    question: Question,
-) -> Answer {
-    match question {
-        Question::Plan { members, listeners, last, loss } => {
-            if let Some((Loss { members, behind, left }, last)) = loss.zip(last.as_ref())
-                && let Some(plan) = balancer.plan_after_loss(&members, last, behind, left, survey)
-            {
-                return Answer::Plan(Ok(plan));
+/// The work on one question. No result depends on a plan, so a panic of the planner only calls for a plainer answer.
+struct Attempts<'a> {
+    network: &'a Network,
+    options: Options,
+    survey: &'a dyn Survey,
+    memory: Option<&'a dyn HandoverMemory>,
+    has_failed: bool,
+}
+
+impl Attempts<'_> {
+    fn answer(&mut self, balancer: &mut Balancer, question: Question) -> Answer {
+        let Self { survey, memory, .. } = *self;
+        match question {
+            Question::Plan { members, listeners, last, loss } => {
+                if let Some((Loss { members, behind, left }, last)) = loss.zip(last.as_ref())
+                    && let Some(plan) = self
+                        .attempt(|| balancer.plan_after_loss(&members, last, behind, left, survey))
+                        .flatten()
+                {
+                    return Answer::Plan(Ok(plan));
+                }
+                Answer::Plan(self.plan_for(balancer, &members, &listeners, last.as_ref()))
             }
-            let latency_s = survey.latency(&listeners).map(|latency| latency.as_secs_f64());
-            let plan_after = |last| {
-                let plan = balancer.plan_for(&members, last, latency_s, survey);
-                survey.check(&plan).map(|()| plan)
-            };
-            // Rates that were measured in a burst may ask for more memory than the run was ever held to.
-            let afresh = |lack| if last.is_some() { plan_after(None) } else { Err(lack) };
-            Answer::Plan(plan_after(last.as_ref()).or_else(afresh))
+            Question::Proposal { plan, window, until } => {
+                Answer::Proposal(self.attempt(|| balancer.observe(&plan, &window, until, survey)).flatten())
+            }
+            Question::Room { old, new, places } => {
+                let has_room = || memory.is_none_or(|memory| memory.has_room(&old, &new, &places));
+                Answer::Room(self.attempt(has_room).unwrap_or(false))
+            }
         }
-        Question::Proposal { plan, window, until } => {
-            Answer::Proposal(balancer.observe(&plan, &window, until, survey))
+    }
+
+    fn plan_for(
+        &mut self,
+        balancer: &Balancer,
+        members: &[(Machine, Option<usize>)],
+        listeners: &[Listeners],
+        last: Option<&Plan>,
+    ) -> Result<Plan, String> {
+        let Self { network, options, survey, .. } = *self;
+        let latency_s = survey.latency(listeners).map(|latency| latency.as_secs_f64());
+        let checked = |plan: Plan| survey.check(&plan).map(|()| plan);
+        let mut plan_after =
+            |last| self.attempt(|| checked(balancer.plan_for(members, last, latency_s, survey)));
+        let mut plan = plan_after(last);
+        // Rates that were measured in a burst may ask for more memory than the run was ever held to.
+        if last.is_some() && !matches!(plan, Some(Ok(_))) {
+            plan = plan_after(None);
         }
-        Question::Room { old, new, places } => {
-            Answer::Room(memory.is_none_or(|memory| memory.has_room(&old, &new, &places)))
-        }
+        let plainest = || {
+            let machines = Vec::from_iter(members.iter().map(|&(machine, _)| machine));
+            let options = Options { placement: Placement::Interleaved, ..options };
+            checked(Plan::fitting(network, &machines, &Costs::estimate(network), &options, survey))
+        };
+        plan.or_else(|| self.attempt(plainest))
+            .unwrap_or_else(|| Err("no plan could be made for these".into()))
+    }
+
+    /// `None` if the `work` panics.
+    fn attempt<T>(&mut self, work: impl FnOnce() -> T) -> Option<T> {
+        let result = catch_unwind(AssertUnwindSafe(work)).ok();
+        self.has_failed |= result.is_none();
+        result
     }
 }

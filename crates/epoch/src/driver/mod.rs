@@ -186,7 +186,10 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                     Interrupt::Abort => return Ok(Ending::Aborted),
                     Interrupt::Finish => return Ok(Ending::Finished),
                 },
-                answer = self.planning.next() => self.protocol.leadership.handle_answer(&self.protocol.known, answer),
+                (answer, warning) = self.planning.next() => {
+                    warning.into_iter().for_each(&mut self.on_event);
+                    self.protocol.leadership.handle_answer(&self.protocol.known, answer)
+                }
                 response = self.requests.calls.next(intervals, self.hints.next_round) => {
                     response?.map_or(Ok(()), |response| self.handle_response(response))?
                 }

@@ -3,6 +3,9 @@
 //! The ranks agree on a last window and stand still at its end. Once that is committed, the leader dismisses the
 //! machines that want to leave. So whoever is stopped a moment later has nothing left to save.
 
+use std::time::Duration;
+
+use ranvier_model::Step;
 use tokio::time::Instant;
 
 use super::view::LeaderView;
@@ -22,6 +25,8 @@ pub(super) struct Closing {
     reason: String,
     /// When the last window is to end wherever the ranks are. `None` once that has been asked for.
     cut_short_at: Option<Instant>,
+    /// When ranks were last seen at work on a recovery, counted from the leader's launch.
+    last_at_work: Duration,
 }
 
 impl Closing {
@@ -41,17 +46,28 @@ impl Closing {
             (true, false) => format!("{gone} left or died"),
             (true, true) => return None,
         };
-        scheduler.close(view.now);
+        scheduler.close(owed(&epoch), view.now);
         let cut_short_at = Some(view.now + view.settings.grace / PATIENCE_DIVISOR);
-        Some(Self { reason, cut_short_at })
+        Some(Self { reason, cut_short_at, last_at_work: Duration::ZERO })
     }
 
     pub fn update(&mut self, view: &LeaderView, epoch: &Epoch, scheduler: &mut WindowScheduler) {
         let is_under_way =
             view.position(epoch).zip(scheduler.held_at()).is_some_and(|(at, end)| at.step < end);
         if is_under_way && self.cut_short_at.take_if(|at| view.now >= *at).is_some() {
-            scheduler.cut_short(view.now);
+            scheduler.cut_short(owed(epoch), view.now);
         }
+        if is_recovering(view, epoch) {
+            self.last_at_work = view.since_launch();
+        }
+    }
+
+    /// Grows with the parts that the workers write, and in a recovery with their steps and the time that they work.
+    pub fn progress(&self, view: &LeaderView, epoch: &Epoch) -> u64 {
+        let replayed = |it: &Heartbeat| it.furthest_step().unwrap_or(0).clamp(epoch.start, epoch.reached());
+        let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
+        self.last_at_work.as_secs()
+            + heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum::<u64>()
     }
 
     /// Gives the reason for the next epoch, once this one has nothing more to commit.
@@ -66,6 +82,12 @@ impl Closing {
     }
 }
 
+/// The steps of earlier epochs that the last window has to take in, even if no rank has had the memory to keep them. A script
+/// may have taken its steps back.
+fn owed(epoch: &Epoch) -> Step {
+    if epoch.until == OPEN_END { 0 } else { epoch.reached().min(epoch.until) }
+}
+
 /// Whether some ranks can never get to the next window's end, since their script has died before it told them how.
 fn lacks_instructions(view: &LeaderView, epoch: &Epoch, schedule: &Schedule) -> bool {
     let next_end = schedule.ends.first().filter(|_| schedule.request.is_none());
@@ -78,11 +100,19 @@ fn lacks_instructions(view: &LeaderView, epoch: &Epoch, schedule: &Schedule) -> 
         && heartbeats.any(|it| it.has_lost_controller && it.epoch == epoch.number && is_stuck(it))
 }
 
-/// Counts the parts that the workers have written, and the steps that they have replayed in a recovery.
-pub(super) fn progress(view: &LeaderView, epoch: &Epoch) -> u64 {
-    let replayed = |it: &Heartbeat| it.furthest_step().unwrap_or(0).clamp(epoch.start, epoch.reached());
-    let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
-    heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum()
+/// Whether any rank is at work on the recovery of uncommitted steps. Building and loading the lost neurons can take minutes
+/// without a step or a part. A rank that hangs in that is restarted by its machine, but one may wait for a script for ever.
+fn is_recovering(view: &LeaderView, epoch: &Epoch) -> bool {
+    let is_at_work = |it: &Heartbeat| {
+        it.epoch == epoch.number
+            && it.standstill.time.is_zero()
+            && it.store_trouble.is_none()
+            && view.liveness(it.id()) == Liveness::Alive
+    };
+    epoch.metadata.recovery.is_some()
+        && view.committed < owed(epoch)
+        && view.me.store_trouble.is_none()
+        && epoch.workers().filter_map(|member| view.heartbeat(member.process.id)).any(is_at_work)
 }
 
 /// Whether a member that has no share in any window is gone. It may have been stopped before it had read of its epoch, and

@@ -82,8 +82,10 @@ pub(crate) struct Leader {
     vacancy: Option<(String, Duration)>,
     /// The epoch is over for a reason that would hold again if anybody kept any work.
     must_roll_back: bool,
-    /// The epoch has failed with work that a recovery can save. Nobody who wants to leave may do so before that.
+    /// The epoch is over, and may have left work that a recovery can save. Nobody who wants to leave may do so before that.
     has_work_to_save: bool,
+    /// A stop has got all of that epoch's work that it is going to get.
+    is_closed: bool,
     /// The machines for which the plan that ends the vacancy is being made.
     planned_for: Option<Vec<u64>>,
     /// Set by a commit, after which it looks for a better epoch. Holds the balancer's proposal, if it made one.
@@ -99,16 +101,17 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// A leader that has yet to find its members.
-    pub fn new(since: u64, reason: String, store_time: Duration) -> Self {
-        Self { since, vacancy: Some((reason, store_time)), ..Self::default() }
+    /// A leader that has yet to find its members, and to hear from those of the last epoch what work they have.
+    pub fn new(since: u64, reason: String, view: &LeaderView) -> Self {
+        let vacancy = Some((reason, view.detector.store_time()));
+        Self { since, vacancy, has_work_to_save: view.epoch.is_some(), ..Self::default() }
     }
 
     /// No work has been committed or dropped since `uncommitted_since`.
     pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings, uncommitted_since: Instant) {
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
         (self.opportunity, self.change, self.closing, self.looked) = (None, None, None, None);
-        (self.planned_for, self.must_roll_back, self.has_work_to_save) = (None, false, false);
+        (self.planned_for, self.must_roll_back, self.is_closed) = (None, false, false);
         let earlier = self.scheduler.as_ref();
         let mut scheduler =
             WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier)
@@ -184,11 +187,21 @@ impl Leader {
                 Ok(decision) => return decision,
                 Err(why) => self.vacancy = Some((why, view.detector.store_time())),
             }
-            let recovery = self.recovery(view, &Vec::from_iter(view.present()));
-            self.has_work_to_save =
-                self.closed(view, epoch).is_none() && recovery.is_some_and(|it| it.reached > view.committed);
+            self.is_closed = self.closed(view, epoch).is_some();
         }
+        self.has_work_to_save = !self.is_closed && self.may_find_work(view);
         self.next_epoch(view, plan_for)
+    }
+
+    /// Whether those who are left of the last epoch have uncommitted steps, or have yet to tell this leader.
+    fn may_find_work(&self, view: &LeaderView) -> bool {
+        let Some(last) = view.epoch else { return false };
+        // A later launch finds the heartbeats of machines that died long ago.
+        let may_live =
+            |id| last.involves(view.me.id()) || !view.me.leaving || view.detector.has_shown_life(id);
+        let present = Vec::from_iter(view.present().filter(|it| may_live(it.id())));
+        present.iter().any(|it| it.epoch < self.since && view.is_member(it.id()))
+            || self.recovery(view, &present).is_some_and(|it| it.reached > view.committed)
     }
 
     /// Gives the reason if the epoch cannot go on.
@@ -272,7 +285,7 @@ impl Leader {
 
     /// While a stop waits for its last commit: a number that grows whenever that has come nearer.
     pub fn closing_progress(&self, view: &LeaderView) -> Option<u64> {
-        Some(closing::progress(view, view.epoch.filter(|_| self.closing.is_some())?))
+        Some(self.closing.as_ref()?.progress(view, view.epoch?))
     }
 
     /// Says what holds the epoch up, if anything does, or else why it is over.

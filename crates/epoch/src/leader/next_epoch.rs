@@ -62,7 +62,8 @@ impl Leader {
         let missing = missing(view, &selection);
         // An epoch that only saves the work for a stop may have fewer.
         let only_saves = selection.chosen.iter().chain([&view.me]).any(|heartbeat| heartbeat.leaving);
-        self.has_work_to_save &= present > 0;
+        let may_get_more = !selection.undecided.is_empty() || !selection.quarantined.is_empty();
+        self.has_work_to_save &= present > 0 || may_get_more;
         if present == 0 || present < min_machines && !only_saves {
             return Decision::Wait(Some(format!(
                 "for machines: {present} here, {min_machines} needed{missing}"
@@ -87,7 +88,8 @@ impl Leader {
             }
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
             Err(lack) => {
-                self.has_work_to_save = false;
+                // No step can be committed without the lost neurons, and nobody has room to compute those.
+                self.has_work_to_save &= may_get_more;
                 Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}")))
             }
         }

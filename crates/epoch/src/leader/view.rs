@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_plan::Rank;
+use ranvier_plan::{Carrier, Rank};
 use ranvier_store::Author;
 use tokio::time::Instant;
 
@@ -61,6 +61,23 @@ impl<'a> LeaderView<'a> {
 
     pub(super) fn is_member(&self, id: u64) -> bool {
         self.epoch.is_some_and(|epoch| epoch.place_of(id).is_some())
+    }
+
+    /// Whether a recovery could save steps that this `machine` has taken, or that were taken before its epoch. None can
+    /// without the script that steers them, nor under MPI.
+    pub fn has_unsaved_steps(&self, machine: &Heartbeat) -> bool {
+        let Some(last) = self.epoch.filter(|_| self.takes_part(machine.id())) else { return false };
+        let own = machine.furthest_step().max(machine.paused.as_ref().map(|it| it.step)).unwrap_or(0);
+        own.max(last.reached()) > self.committed
+            && !machine.has_lost_controller
+            && self.settings.carrier != Carrier::Mpi
+    }
+
+    /// Whether a machine is a member of the last epoch, or still hands its neurons over to that one.
+    pub fn takes_part(&self, id: u64) -> bool {
+        let handing_over = self.epoch.filter(|epoch| self.committed <= epoch.start);
+        self.is_member(id)
+            || handing_over.is_some_and(|it| it.metadata.relieved.iter().any(|it| it.process.id == id))
     }
 
     /// Of all who work in `epoch`, once they have all begun.

@@ -55,7 +55,7 @@ impl<'a> Leadership<'a> {
     }
 
     pub(super) fn enter(&mut self, known: &Knowledge, epoch: &Epoch) {
-        let first = || Leader::new(epoch.number, epoch.metadata.reason.clone(), known.detector.store_time());
+        let first = || Leader::new(epoch.number, epoch.metadata.reason.clone(), &known.view());
         if known.leads() && self.leader.is_none() {
             // What it waited for as a follower is not what the run waits for.
             self.held_up = None;
@@ -90,9 +90,18 @@ impl<'a> Leadership<'a> {
         self.leader.as_ref().map_or_else(|| vacancy(known).is_some(), Leader::needs_new_epoch)
     }
 
-    /// The same, unless this machine leads and is about to have the epoch's work recovered.
+    /// The same, unless work of that epoch can still be recovered.
     pub(super) fn has_nothing_to_save(&self, known: &Knowledge) -> bool {
-        self.leader.as_ref().map_or_else(|| vacancy(known).is_some(), Leader::has_nothing_to_save)
+        let view = known.view();
+        let Some(leader) = &self.leader else {
+            return vacancy(known).is_some() && !view.has_unsaved_steps(view.me);
+        };
+        // Such a machine would take over and try again, unless it reads first that it is dismissed.
+        let would_take_over = |&id: &u64| {
+            view.detector.liveness(id) == Liveness::Alive
+                && view.heartbeat(id).is_some_and(|it| view.has_unsaved_steps(it))
+        };
+        leader.has_nothing_to_save() && !view.me.dismissed.iter().any(would_take_over)
     }
 
     /// Puts the leader's latest schedule into its heartbeat, and whom it lets go.
@@ -119,9 +128,9 @@ impl<'a> Leadership<'a> {
     ) -> Result<Option<NextRecord>, Error> {
         let mut candidate = None;
         if self.leader.is_none() {
+            let stays = !known.heartbeat.leaving || known.view().has_unsaved_steps(&known.heartbeat);
             // Others take a leader without a heartbeat for one that has left.
-            let Some(reason) = vacancy(known).filter(|_| known.news.written > 0 && !known.heartbeat.leaving)
-            else {
+            let Some(reason) = vacancy(known).filter(|_| known.news.written > 0 && stays) else {
                 self.held_up = what_a_follower_waits_for(known, is_member);
                 return Ok(None);
             };
@@ -129,7 +138,7 @@ impl<'a> Leadership<'a> {
                 return Ok(Some(self.epoch(known, &[], None, reason, Succession::Rollback)));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
-            candidate = Some(Leader::new(0, reason, known.detector.store_time()));
+            candidate = Some(Leader::new(0, reason, &known.view()));
         }
         let knows_everyone =
             || known.is_standalone() || (known.has_listed_machines && known.detector.has_read_everyone());

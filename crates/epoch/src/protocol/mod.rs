@@ -177,6 +177,7 @@ impl<'a> Protocol<'a> {
         self.membership.publish_building(&mut self.known);
         self.extend_stop();
         if self.may_stop() {
+            self.report_unsaved_steps();
             return true;
         }
         self.known.set_waiting(store_trouble, self.leadership.held_up.as_deref());

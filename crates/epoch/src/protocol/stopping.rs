@@ -3,7 +3,7 @@
 use tokio::time::Instant;
 
 use super::Protocol;
-use crate::Interrupt;
+use crate::{Event, Interrupt};
 
 impl Protocol<'_> {
     pub fn handle_stop_request(&mut self, interrupt: Interrupt) {
@@ -26,11 +26,24 @@ impl Protocol<'_> {
         }
     }
 
+    /// Says so if it leaves with steps that the run could not commit.
+    pub(super) fn report_unsaved_steps(&mut self) {
+        let known = &mut self.known;
+        if let Some(why) =
+            self.leadership.held_up.as_ref().filter(|_| known.view().has_unsaved_steps(&known.heartbeat))
+        {
+            let committed_ms = known.network.time_ms(known.log.committed);
+            known.report(Event::Warning(format!(
+                "the steps after {committed_ms} ms are not committed, and a resume takes them again: the run was waiting {why}"
+            )));
+        }
+    }
+
     /// Whether it was asked to stop, and no window waits for it any more, or can be committed in time.
     pub(super) fn may_stop(&self) -> bool {
         let (Some(deadline), known) = (self.stop_deadline, &self.known) else { return false };
         let (me, view) = (known.id(), known.view());
-        let takes_part = known.leads() || self.membership.is_member() || known.stands_by();
+        let takes_part = known.leads() || view.takes_part(me);
         let has_nothing_to_save = known.heartbeat.is_still_building
             && view.epoch.is_some_and(|epoch| view.committed >= epoch.reached());
         let leader = known.log.leader().and_then(|leader| view.heartbeat(leader.id));

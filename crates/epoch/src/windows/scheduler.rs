@@ -143,17 +143,18 @@ impl WindowScheduler {
         }
     }
 
-    /// Has the ranks end the window in progress, and stand still there for good. This replaces any other hold.
-    pub fn close(&mut self, now: Instant) {
+    /// Has the ranks end a window as soon as they can, but not before the step `earliest`, and stand still there for good.
+    /// This replaces any other hold.
+    pub fn close(&mut self, earliest: Step, now: Instant) {
         (self.schedule.is_last, self.schedule.awaits_handover) = (true, false);
-        (self.hold, self.is_for_handover) = (Hold::Requested { earliest: 0 }, false);
+        (self.hold, self.is_for_handover) = (Hold::Requested { earliest }, false);
         self.request(now);
     }
 
     /// The same, but the window need not reach its fixed length.
-    pub fn cut_short(&mut self, now: Instant) {
+    pub fn cut_short(&mut self, earliest: Step, now: Instant) {
         self.length.steps = None;
-        self.close(now);
+        self.close(earliest, now);
     }
 
     /// The step at which they will stand still, once it is agreed.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use ranvier_epoch::{
-    Assignment, Command, DeadEnd, Listeners, OPEN_END, Origin, PhaseTimes, Position, RankEvent,
+    Assignment, Command, DeadEnd, Listeners, OPEN_END, Origin, PhaseTimes, Position, RankEvent, Standstill,
 };
 use ranvier_exchange::{Exchange, KeptSpikes, Migration, pace_neighbours};
 use ranvier_model::Step;
@@ -248,7 +248,7 @@ impl RunningRanks {
                     .waiting_for()
                     .or(last.exchange.waiting_for())
                     .filter(|_| is_stalled),
-                standstill: Default::default(),
+                standstill: Standstill { time: world.physics.tick * u32::from(is_stalled), waiter: None },
             });
         }
     }

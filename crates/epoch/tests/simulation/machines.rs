@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -22,6 +24,7 @@ use ranvier_model::{Network, Step};
 use ranvier_plan::{Memory, Plan};
 use tokio::time::{Instant, sleep};
 
+use crate::auditor::Promise;
 use crate::datagrams::{DatagramQueue, Socket, address_of};
 use crate::local_ranks::{Frame, RunningRanks, listeners, machine_at};
 use crate::steering::Word;
@@ -222,6 +225,10 @@ impl Machine {
         self.result.borrow().as_ref().expect("it has exited").as_ref().unwrap_err().to_string()
     }
 
+    pub fn has_warned(&self, words: &str) -> bool {
+        self.events.borrow().iter().any(|event| matches!(event, Event::Warning(text) if text.contains(words)))
+    }
+
     pub fn has_waited(&self, words: &str) -> bool {
         self.events.borrow().iter().any(|event| matches!(event, Event::Waiting(why) if why.contains(words)))
     }
@@ -256,6 +263,11 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
         world.trace(format!("{}: {event:?}", machine.process));
         if let Event::Committed { step, .. } | Event::Epoch { committed: step, .. } = event {
             world.auditor.told(step);
+        }
+        // A run outlives some of its own bugs, and the tests must not.
+        if let Event::Warning(text) = &event {
+            let is_expected = world.bug.is_some() || !text.contains("report this bug");
+            world.auditor.require(is_expected, Promise::Progress, || text.clone());
         }
         machine.events.borrow_mut().push(event);
     };
@@ -378,7 +390,7 @@ impl LocalRanks for Ranks {
     fn survey(&self) -> Arc<dyn Survey> {
         let (network, machines_needed) =
             (self.world.experiment.network.clone(), self.world.physics.machines_for_memory);
-        Arc::new(NeuronMemory { network, machines_needed })
+        Arc::new(NeuronMemory { network, machines_needed, panics: self.world.planning_panics.clone() })
     }
 
     /// Whenever the work has something to do, that takes the world's `planning_time`.
@@ -408,6 +420,7 @@ const NEURON_BYTES: u64 = 1 << 20;
 struct NeuronMemory {
     network: Arc<Network>,
     machines_needed: usize,
+    panics: Arc<AtomicU32>,
 }
 
 impl Survey for NeuronMemory {}
@@ -420,6 +433,7 @@ impl Memory for NeuronMemory {
     }
 
     fn check(&self, plan: &Plan) -> Result<(), String> {
+        assert!(self.panics.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err(), "planted");
         let (machines, needed) = (plan.machines().len(), self.machines_needed);
         if let Some(machine) = (0..machines).find(|&machine| !self.holds(plan, machine)) {
             return Err(format!("machine {machine} cannot hold its neurons"));

@@ -12,7 +12,7 @@ use crate::schedule::{
     BY_CLOCK, CHANGE_OUTCOMES, CHANGES, DRIFT, Fault, LOG_FEATURES, RARE_COMMITS, REPLACEMENTS,
     SHORT_WINDOWS, play, play_on,
 };
-use crate::world::Bug;
+use crate::world::{Aftermath, Bug};
 
 /// Each way in which an epoch can come about.
 const REASONS: [&str; 11] = [
@@ -37,6 +37,18 @@ pub fn number(variable: &str) -> Option<u64> {
 pub fn seeds(first: u64, usual: u64) -> Range<u64> {
     let start = first + number("SKIP").unwrap_or(0);
     start..start + number("SCHEDULES").unwrap_or(usual)
+}
+
+/// Plays those [`seeds`], or only the one in `SEED` with its trace.
+pub fn assert_no_breaches<T>(first: u64, usual: u64, play: impl Fn(u64) -> Aftermath<T> + Sync) {
+    if let Some(seed) = number("SEED") {
+        let aftermath = play(seed);
+        println!("{}", aftermath.trace);
+        return assert_eq!(aftermath.breaches, []);
+    }
+    let failure = |seed| play(seed).breaches.first().map(|breach| format!("SEED={seed}: {breach:?}"));
+    let failures: Vec<_> = seeds(first, usual).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} failed: {:#?}", failures.len(), &failures[..failures.len().min(20)]);
 }
 
 #[test]

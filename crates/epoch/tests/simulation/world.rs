@@ -4,6 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -51,6 +53,8 @@ pub enum Bug {
     ForgetEdits,
     /// They answer a query without waiting for the spikes of the last steps.
     AnswerOnPartialInput,
+    /// The planner panics as often as [`World::planning_panics`] says.
+    PanicInPlanning,
 }
 
 /// What the protocol has no say in.
@@ -83,6 +87,8 @@ pub struct World {
     pub most_neurons_a_machine: Cell<usize>,
     /// How long it takes to make a plan, and to look for a better one.
     pub planning_time: Cell<Duration>,
+    /// How many of the next attempts at a plan panic.
+    pub planning_panics: Arc<AtomicU32>,
     /// The step that the first neuron cannot take, until the model is changed.
     pub dead_end: Cell<Option<Step>>,
     /// How much more each neuron saves than its hash.
@@ -171,6 +177,7 @@ impl World {
             hint_faults,
             most_neurons_a_machine: Cell::new(1024),
             planning_time: Cell::default(),
+            planning_panics: Arc::default(),
             dead_end: Cell::default(),
             ballast_bytes: Cell::default(),
             chunk_steps: Cell::new(8),

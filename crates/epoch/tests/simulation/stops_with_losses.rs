@@ -1,0 +1,175 @@
+//! Stops that meet the loss of machines, the leader among them. All times are simulated.
+//!
+//! `SEED=8000000123 cargo test -p ranvier-epoch --test simulation stops_with_losses -- --nocapture` replays a schedule.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use ranvier_epoch::{Epoch, Interrupt, Settings, WindowLength};
+use ranvier_model::Step;
+use ranvier_plan::{Options, Placement};
+use tokio::time::sleep;
+
+use crate::auditor::Promise;
+use crate::machines::{Fate, Machine};
+use crate::recovery::{CLUSTER, SECOND, settings};
+use crate::seeded::assert_no_breaches;
+use crate::world::{Aftermath, Physics, World, scenario, simulate};
+
+const STOPS_WITH_LOSSES: u64 = 8_000_000_000;
+const ENDLESS: Physics = Physics { until: 5000, ..CLUSTER };
+
+fn in_one_window(machines: usize) -> Settings {
+    Settings { until: ENDLESS.until, window: WindowLength::fixed(ENDLESS.until), ..settings(machines) }
+}
+
+/// Starts a run, and lets it take some steps.
+async fn at_work(world: &Rc<World>, settings: &Settings) {
+    (0..settings.machines).for_each(|_| _ = world.launch(settings));
+    assert!(world.within(600 * SECOND, || world.auditor.furthest.get() > 300).await);
+}
+
+async fn leader(world: &World) -> Rc<Machine> {
+    world.machine(Epoch::of(world.history().await.epoch().unwrap()).unwrap().metadata.leader.pid as usize)
+}
+
+/// Stops the `machines`, and gives the furthest step that any of them had taken.
+fn stop(machines: &[Rc<Machine>]) -> Step {
+    machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+    machines.iter().map(|machine| machine.reached.get().1).max().unwrap()
+}
+
+fn play(seed: u64) -> Aftermath<Option<()>> {
+    let (mut rng, ms) = (Rng::with_seed(!seed), Duration::from_millis);
+    let physics = Physics { build: ms(rng.u64(1..3000)), store_latency_ms: rng.u64(1..60), ..ENDLESS };
+    let (machines, placement) = (rng.usize(2..=5), [Placement::Area, Placement::Interleaved][rng.usize(..2)]);
+    let mut settings = Settings {
+        min_machines: [1, machines][rng.usize(..2)],
+        plan: Options { placement, ..Options::default() },
+        ..in_one_window(machines)
+    };
+    if rng.bool() {
+        settings.window = WindowLength { steps: None, time: Some(3600 * SECOND) };
+    }
+    simulate(seed, physics, None, async |world| {
+        world.trace(format!("{physics:?}\n{settings:?}"));
+        world.planning_time.set(ms(rng.u64(..1000)));
+        world.medium.disk().weather.part_time = ms(rng.u64(..3000));
+        if rng.u8(..4) == 0 {
+            let mut faults = world.hint_faults.get();
+            faults.lost = 1.0;
+            world.hint_faults.set(faults);
+        }
+        at_work(world, &settings).await;
+        if rng.bool() {
+            world.launch(&settings);
+        }
+        sleep(ms(rng.u64(..8000))).await;
+
+        // Each machine is either lost or stopped. What it had taken before the first of these events is owed too.
+        let mut owed = Vec::from_iter(world.alive().iter().map(|machine| machine.reached.get().1));
+        let losses = rng.usize(1..=2).min(machines - 1);
+        let mut are_losses = Vec::from_iter((0..owed.len()).map(|nth| nth < losses));
+        rng.shuffle(&mut are_losses);
+        let spread = ms([0, 300, 2000, 8000][rng.usize(..4)]);
+        for is_loss in are_losses {
+            sleep(spread.mul_f64(rng.f64())).await;
+            let leader = Some(leader(world).await).filter(|it| is_loss && it.is_alive() && rng.u8(..4) > 0);
+            let candidates = world.alive().into_iter().filter(|it| is_loss || !it.is_interrupted.get());
+            let Some(machine) = leader.or(rng.choice(Vec::from_iter(candidates))) else { continue };
+            world.trace(format!("{} of {}", if is_loss { "LOSS" } else { "STOP" }, machine.process));
+            if is_loss {
+                machine.end(if rng.bool() { Fate::Killed } else { Fate::Vanished });
+            } else {
+                owed[machine.index] = owed[machine.index].max(machine.reached.get().1);
+                machine.interrupt(Interrupt::Stop);
+            }
+        }
+        world.alive().iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+        assert!(world.within(150 * SECOND, || world.alive().is_empty()).await);
+        for machine in
+            world.machines.borrow().iter().filter(|it| it.exited.get().is_some() && owed[it.index] > 0)
+        {
+            let (kept, owed) = (machine.outcome().log.committed(), owed[machine.index]);
+            world.auditor.require(kept >= owed, Promise::CleanStop, || {
+                format!("{} left with {kept} of {owed} steps committed", machine.process)
+            });
+        }
+    })
+}
+
+#[test]
+fn a_stop_commits_every_step_whoever_is_lost_before_or_during_it() {
+    assert_no_breaches(STOPS_WITH_LOSSES, 500, play);
+}
+
+#[test]
+fn so_it_does_long_after_a_new_leader_has_begun_to_wait_for_machines() {
+    for stopped in [0..1, 1..2, 0..2] {
+        scenario(ENDLESS, async |world| {
+            at_work(world, &Settings { min_machines: 3, ..in_one_window(3) }).await;
+            leader(world).await.end(Fate::Killed);
+            sleep(60 * SECOND).await;
+            let machines = world.alive()[stopped].to_vec();
+            let taken = stop(&machines);
+            sleep(60 * SECOND).await;
+            assert!(machines.iter().all(|machine| machine.outcome().log.committed() >= taken));
+        });
+    }
+}
+
+#[test]
+fn so_it_does_if_the_lost_neurons_take_minutes_to_build() {
+    scenario(Physics { build: 120 * SECOND, ..ENDLESS }, async |world| {
+        at_work(world, &in_one_window(3)).await;
+        leader(world).await.end(Fate::Vanished);
+        let taken = stop(&world.alive());
+        world.settle().await;
+        assert!(world.committed() >= taken);
+    });
+}
+
+#[test]
+fn a_stop_waits_for_a_machine_whose_memory_is_needed_and_whose_ranks_are_starting() {
+    scenario(Physics { machines_for_memory: 3, ..ENDLESS }, async |world| {
+        at_work(world, &in_one_window(3)).await;
+        world.machine((leader(world).await.index + 1) % 3).lose_a_rank(15 * SECOND);
+        sleep(10 * SECOND).await;
+        assert!(leader(world).await.has_waited("more memory"));
+        let taken = stop(&[leader(world).await]);
+        stop(&world.alive());
+        world.settle().await;
+        assert!(world.committed() >= taken);
+    });
+}
+
+#[test]
+fn a_lack_of_memory_that_is_over_does_not_cost_a_stop_its_steps() {
+    scenario(Physics { machines_for_memory: 3, ..ENDLESS }, async |world| {
+        at_work(world, &in_one_window(3)).await;
+        world.machine((leader(world).await.index + 1) % 3).end(Fate::Killed);
+        sleep(30 * SECOND).await;
+        let survivors = world.alive();
+        world.planning_time.set(5 * SECOND);
+        world.launch(&in_one_window(3));
+        sleep(2 * SECOND).await;
+        let taken = stop(&survivors);
+        sleep(60 * SECOND).await;
+        assert!(survivors.iter().all(|machine| machine.outcome().log.committed() >= taken));
+    });
+}
+
+#[test]
+fn machines_without_room_for_the_lost_neurons_leave_at_once_and_say_what_is_not_committed() {
+    scenario(Physics { machines_for_memory: 4, ..ENDLESS }, async |world| {
+        at_work(world, &in_one_window(4)).await;
+        leader(world).await.end(Fate::Killed);
+        sleep(30 * SECOND).await;
+        let (survivors, records) = (world.alive(), world.history().await.records());
+        stop(&survivors);
+        assert!(world.within(3 * SECOND, || world.alive().is_empty()).await);
+        assert!(survivors.iter().all(|machine| machine.has_warned("more memory")));
+        assert!(world.history().await.records() <= records + 1, "they took the lead one after the other");
+    });
+}
