@@ -2,13 +2,14 @@
 //! no more memory.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use bytes::Bytes;
-use ranvier_model::{Digest, Network, NeuronStates, Population, Sample, Spike, Step};
+use ranvier_model::{Digest, Network, NeuronId, NeuronStates, Population, Sample, Spike, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::part::{RecordedEvent, Section, SectionKind};
-use crate::{Activity, EditSummary, Input};
+use crate::{Activity, Coverage, EditSummary, Input};
 
 /// The most state in one section. A resuming machine fetches whole sections, so this bounds what it reads beyond its
 /// own neurons.
@@ -17,6 +18,10 @@ pub const STATE_SECTION_BYTES: usize = 256 << 10;
 /// Some of what one rank produces in one window.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RankOutput {
+    /// The neurons whose spikes and samples it has, ascending.
+    pub neurons: Vec<Range<NeuronId>>,
+    /// It has all of those after this step, and through [`step`](Self::step).
+    pub start: Step,
     /// The last step that the rank had taken. With any state, that is the window's end.
     pub step: Step,
     /// The spikes of all its neurons since the last piece. All are counted and digested; only recorded ones are kept.
@@ -29,12 +34,16 @@ pub struct RankOutput {
     pub in_flight: Vec<Spike>,
     /// A controller's inputs since the last piece, in order. One rank of an epoch saves them for all.
     pub inputs: Vec<Input>,
+    /// It has all inputs that were given at these steps.
+    pub input_steps: Range<Step>,
 }
 
 /// The output of one or more ranks, compressed and checksummed. Cloning copies no data.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub(crate) step: Step,
+    /// What it stands for.
+    pub coverage: Coverage,
     pub(crate) activity: Activity,
     /// Each with the index of its population.
     pub(crate) spikes: Vec<(usize, Section)>,
@@ -61,7 +70,7 @@ impl RankOutput {
 
     /// Counts, digests and compresses the output. Each rank does this itself, so that the work is spread.
     pub fn encode(&self, network: &Network) -> Piece {
-        let mut encoded = Piece { step: self.step, ..Piece::default() };
+        let mut encoded = Piece { step: self.step, coverage: self.coverage(), ..Piece::default() };
         let activity = &mut encoded.activity;
         for (index, runs) in by_population(network, &in_order(&self.spikes)).into_iter().enumerate() {
             let digest = Digest::of_spikes(runs.iter().copied().flatten());
@@ -132,7 +141,7 @@ impl Piece {
 
     /// The same without a controller's inputs.
     pub fn without_inputs(self) -> Self {
-        Self { inputs: Vec::new(), edits: None, ..self }
+        Self { inputs: Vec::new(), edits: None, coverage: self.coverage.without_inputs(), ..self }
     }
 
     /// Only its state and what its neurons did, as a fork needs it.
@@ -143,6 +152,7 @@ impl Piece {
     /// Adds another piece of the same window.
     pub fn merge(&mut self, other: Self) {
         self.step = self.step.max(other.step);
+        self.coverage = self.coverage + other.coverage;
         self.activity += &other.activity;
         self.spikes.extend(other.spikes);
         self.samples.extend(other.samples);

@@ -6,7 +6,7 @@ use ranvier_model::{Spike, Step};
 
 use crate::layout::{INPUTS, SPIKES, STATE, part_name};
 use crate::part::Section;
-use crate::{Activity, Author, EditSummary, EncodedPart, Part, Piece, Result, RunId, Share, Store};
+use crate::{Activity, Author, Coverage, EditSummary, EncodedPart, Part, Piece, Result, RunId, Share, Store};
 
 /// Large enough that a store's latency hardly counts, and small enough that several can be on their way at once.
 pub const PART_BYTES: u64 = 16 << 20;
@@ -44,6 +44,7 @@ impl ShareBuilder {
             member,
             start,
             end: start,
+            coverage: Coverage::default(),
             spikes,
             state,
             lacks_state: false,
@@ -76,6 +77,7 @@ impl ShareBuilder {
                 .for_each(|part| _ = part.epoch.get_or_insert(earlier));
         }
         (share.member, share.inputs, share.edits, self.inputs) = (member, Vec::new(), None, Vec::new());
+        share.coverage = share.coverage.without_inputs();
         last
     }
 
@@ -88,6 +90,7 @@ impl ShareBuilder {
     pub fn push(&mut self, piece: Piece) -> Vec<EncodedPart> {
         let mut full = Vec::new();
         self.share.end = self.share.end.max(piece.step);
+        self.share.coverage = self.share.coverage + piece.coverage;
         self.share.activity += &piece.activity;
         let events = piece.spikes.iter().map(|(_, section)| section).chain(&piece.samples);
         self.event_bytes += events.map(Section::memory_bytes).sum::<u64>();
@@ -164,6 +167,7 @@ impl Share {
     pub fn followed_by(mut self, next: &Self) -> Self {
         self.spikes.extend_from_slice(&next.spikes);
         self.inputs.extend_from_slice(&next.inputs);
+        self.coverage = self.coverage + next.coverage;
         self.activity += &next.activity;
         let edits = EditSummary::of_all([self.edits, next.edits]);
         Self { end: next.end, state: next.state.clone(), lacks_state: next.lacks_state, edits, ..self }

@@ -204,6 +204,11 @@ impl Leader {
             || self.recovery(view, &present).is_some_and(|it| it.reached > view.committed)
     }
 
+    /// Ends the epoch, and has all begin again at the last commit.
+    pub fn roll_back(&mut self, view: &LeaderView, reason: String) {
+        (self.vacancy, self.must_roll_back) = (Some((reason, view.detector.store_time())), true);
+    }
+
     /// Gives the reason if the epoch cannot go on.
     fn continue_epoch<'a>(
         &mut self,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::{Placement, Plan, Rank};
-use ranvier_store::{Commit, Handover, LogSummary, Record, StoreError};
+use ranvier_store::{Commit, Handover, LogSummary, LogViolation, Record, StoreError};
 use tokio::time::Instant;
 
 use super::knowledge::Knowledge;
@@ -13,7 +13,10 @@ use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 use crate::leader::{Decision, Leader, Succession, check_for_lost_messages};
 use crate::planning::Answer;
-use crate::{DeadEnd, Epoch, EpochMetadata, Error, Member, OPEN_END, Recovery, Timing, recovery};
+use crate::{DeadEnd, Epoch, EpochMetadata, Error, Event, Member, OPEN_END, Recovery, Timing, recovery};
+
+/// Output that is refused this often without a commit will be no better next time.
+const MOST_REFUSALS: u32 = 3;
 
 pub(crate) struct Leadership<'a> {
     /// Set while this machine leads the latest epoch.
@@ -21,6 +24,8 @@ pub(crate) struct Leadership<'a> {
     pub planner: Planner<'a>,
     /// Whom the run waits for, as far as this machine can tell.
     pub(super) held_up: Option<String>,
+    /// How often this machine has refused the members' output since the last commit.
+    refusals: u32,
 }
 
 /// What is next offered to the log.
@@ -51,7 +56,7 @@ impl NextRecord {
 
 impl<'a> Leadership<'a> {
     pub(super) fn new(known: &Knowledge<'a>) -> Self {
-        Self { leader: None, planner: Planner::new(known.settings), held_up: None }
+        Self { leader: None, planner: Planner::new(known.settings), held_up: None, refusals: 0 }
     }
 
     pub(super) fn enter(&mut self, known: &Knowledge, epoch: &Epoch) {
@@ -67,6 +72,7 @@ impl<'a> Leadership<'a> {
     }
 
     pub(super) fn handle_commit(&mut self, known: &Knowledge, commit: &Commit, timing: &Timing) {
+        self.refusals = 0;
         let (Some(leader), Some(epoch)) = (&mut self.leader, &known.log.epoch) else { return };
         leader.committed(commit.end(), Duration::from_micros(timing.checkpoint_us), Instant::now());
         leader.look_for_better_epoch(None);
@@ -153,6 +159,10 @@ impl<'a> Leadership<'a> {
         let decision = leader.decide(&view, &mut |members, reached| {
             self.planner.plan_for(members, view.epoch, reached.map(|it| view.committed..it))
         });
+        if let Err(fault) = check_coverage(&decision, known) {
+            leader.roll_back(&view, fault.to_string());
+            return self.note_refusal(known, &fault).map(|()| None);
+        }
         self.planner.ask(view.epoch, || leader.question(&view));
         if known.settings.replan && !leader.needs_new_epoch() {
             self.planner.observe_efforts(&view);
@@ -183,6 +193,16 @@ impl<'a> Leadership<'a> {
             known.detector.note_failed_epoch();
         }
         Ok(record)
+    }
+
+    fn note_refusal(&mut self, known: &mut Knowledge, fault: &LogViolation) -> Result<(), Error> {
+        let advice = "if all machines run the same release, please report this bug";
+        self.refusals += 1;
+        if self.refusals == MOST_REFUSALS {
+            return Err(Error::LocalRanks(format!("{fault}, after {MOST_REFUSALS} tries; {advice}")));
+        }
+        known.report(Event::Warning(format!("{fault}, so the run goes back to the last commit; {advice}")));
+        Ok(())
     }
 
     /// The epoch that tells the other machines of a `dead_end`. Like any claim to lead, it needs nobody's consent.
@@ -262,6 +282,21 @@ impl<'a> Leadership<'a> {
             _ => {}
         }
         NextRecord::Epoch(Box::new(epoch))
+    }
+}
+
+/// Output enters the log by a commit, or by a handover that carries it. Neither may have a gap or an overlap.
+fn check_coverage(decision: &Decision, known: &Knowledge) -> Result<(), LogViolation> {
+    let (log, is_steering) =
+        (&known.log.summary, known.log.epoch.as_ref().is_some_and(|it| it.until == OPEN_END));
+    match decision {
+        Decision::Commit(saved) => {
+            log.check_coverage(saved.iter().map(|(_, it)| &it.share), saved[0].1.share.end, is_steering)
+        }
+        Decision::NewEpoch { succession: Succession::Handover { step, so_far }, .. } => {
+            log.check_coverage(so_far.iter().map(|(_, it)| &it.share), *step, is_steering)
+        }
+        _ => Ok(()),
     }
 }
 

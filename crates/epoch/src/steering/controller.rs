@@ -145,7 +145,7 @@ impl<M: EditedModel> Steering<M> {
         let (mut model, mut instructions) = (self.model.clone(), self.uncommitted.clone());
         skip_to(start, &mut model, &mut instructions);
         let recipient = (machine, joined.saves_inputs);
-        self.send(recipient, &Steer::Model(model.encode()));
+        self.send(recipient, &Steer::Model { model: model.encode(), saves_inputs: true });
         if joined.works {
             self.machines.push(recipient);
             for instruction in instructions {

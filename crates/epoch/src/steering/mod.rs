@@ -35,8 +35,13 @@ pub const OPEN_END: Step = Step::MAX;
 /// What a controller tells the ranks of an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Steer {
-    /// The model at the epoch's start, as [`EditedModel::encode`] gives it. This comes first, and nothing is built without it.
-    Model(Bytes),
+    /// This comes first, and nothing is built without it.
+    Model {
+        /// The model at the epoch's start, as [`EditedModel::encode`] gives it.
+        model: Bytes,
+        /// Whether the instructions come with their inputs.
+        saves_inputs: bool,
+    },
     /// What to do once all earlier ones are done.
     Instruction(Instruction),
 }
@@ -158,7 +163,7 @@ impl Steer {
             Self::Instruction(instruction) => {
                 Self::Instruction(Instruction { input: None, ..instruction.clone() })
             }
-            Self::Model(model) => Self::Model(model.clone()),
+            Self::Model { model, .. } => Self::Model { model: model.clone(), saves_inputs: false },
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 
 use bytes::Bytes;
 use ranvier_model::Step;
@@ -23,19 +24,33 @@ pub struct InstructionQueue {
     permitted: Step,
     /// The latest step at which a window was asked to end.
     window_end: Option<Step>,
+    saves_inputs: bool,
     unsaved: VecDeque<Input>,
+    /// The inputs that were given before this step have been taken.
+    taken_before: Step,
 }
 
 impl InstructionQueue {
     /// For a rank that stands at `start`.
     pub fn new(start: Step) -> Self {
         let (model, waiting, current, window_end, unsaved) = Default::default();
-        Self { model, waiting, current, permitted: start, window_end, unsaved }
+        Self {
+            model,
+            waiting,
+            current,
+            permitted: start,
+            window_end,
+            saves_inputs: false,
+            unsaved,
+            taken_before: start,
+        }
     }
 
     pub(crate) fn push(&mut self, steer: Steer) {
         match steer {
-            Steer::Model(model) => self.model = Some(model),
+            Steer::Model { model, saves_inputs } => {
+                (self.model, self.saves_inputs) = (Some(model), saves_inputs)
+            }
             Steer::Instruction(instruction) => self.waiting.push_back(instruction),
         }
     }
@@ -65,9 +80,12 @@ impl InstructionQueue {
         self.current.take()?.reply
     }
 
-    /// The inputs that have acted on a step through `step`, and so belong to that step's window.
-    pub fn take_inputs(&mut self, step: Step) -> Vec<Input> {
-        self.unsaved.drain(..self.unsaved.partition_point(|input| input.step < step)).collect()
+    /// The inputs that have acted on a step through `step`, and so belong to that step's window. They come with the steps
+    /// that this rank answers for.
+    pub(crate) fn take_inputs(&mut self, step: Step) -> (Vec<Input>, Range<Step>) {
+        let inputs = self.unsaved.drain(..self.unsaved.partition_point(|input| input.step < step)).collect();
+        let start = mem::replace(&mut self.taken_before, step);
+        (inputs, if self.saves_inputs { start..step } else { step..step })
     }
 
     /// The step that the rank may not pass for now.

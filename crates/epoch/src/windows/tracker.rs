@@ -100,7 +100,7 @@ impl WindowTracker {
     /// [carries](Self::carried) those steps. All output passes through here, whatever made the rank give it.
     pub fn to_save(&mut self, mut output: RankOutput) -> RankOutput {
         if let Some(queue) = &mut self.instructions {
-            output.inputs = queue.take_inputs(output.step);
+            (output.inputs, output.input_steps) = queue.take_inputs(output.step);
         }
         if output.step > self.carried {
             return output;

@@ -108,6 +108,7 @@ impl RunningRanks {
                 position: None,
                 fired: Vec::new(),
                 streamed_through: *start,
+                claimed_through: *start,
                 cut_since: None,
                 is_broken: false,
                 idle_ticks: 0,
@@ -327,7 +328,14 @@ impl RunningRanks {
                     .extend(of_waiting.iter().filter(|spike| spike.step > step).chain(&fired));
                 worker.fired.extend(fired);
                 worker.idle_ticks = 0;
-                if step < worker.windows.carried() && world.bug != Some(Bug::RepeatCarriedOutput) {
+                let carried = worker.windows.carried();
+                if step < carried && world.bug == Some(Bug::RepeatCarriedOutput) {
+                    worker.flush_blindly(world, machine);
+                } else if step < carried {
+                    if step + 1 == carried || step + 1 - worker.streamed_through >= world.stride_steps.get() {
+                        worker.take_spikes();
+                    }
+                } else if step == 0 && world.bug == Some(Bug::ForgetFirstStep) {
                     worker.take_spikes();
                 } else if is_one_short {
                     self.end_window(
@@ -366,7 +374,8 @@ impl RunningRanks {
             ..PhaseTimes::default()
         };
         let SavedState { states, in_flight, .. } = worker.state_of(world, &worker.owned);
-        let spikes = RankOutput { step: end, in_flight, ..worker.take_spikes() };
+        let spikes = RankOutput { in_flight, ..worker.take_output(end) };
+        let spikes = worker.windows.to_save(spikes);
         worker.windows.begin_saving(end);
         worker.hand_over(world, machine, &spikes, None);
         worker.hand_over(

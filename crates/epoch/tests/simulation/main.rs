@@ -13,6 +13,7 @@ mod kept_states;
 mod large_parts;
 mod local_ranks;
 mod lopsided;
+mod losses_in_a_row;
 mod machines;
 mod medium;
 mod neurons;

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::losses_in_a_row::{LOSSES_IN_A_ROW, play};
 use crate::machines::Fate;
 use crate::recovery::{CLUSTER, running, settings};
 use crate::world::{Aftermath, Bug, World, simulate};
@@ -25,4 +26,26 @@ fn a_run_goes_on_under_the_same_leader_if_planning_panics() {
             assert!(machines[0].has_warned("planning failed") && world.planning_panics.load(Relaxed) == 0);
         });
     }
+}
+
+#[test]
+fn output_with_an_overlap_or_a_gap_is_refused_and_computed_again() {
+    for bug in [Bug::FlushCarriedOutput, Bug::ForgetToFlush] {
+        let mut refusals = 0;
+        for seed in LOSSES_IN_A_ROW..LOSSES_IN_A_ROW + 10 {
+            let Aftermath { value, breaches, .. } = play(seed, Some(bug));
+            assert_eq!(breaches, [], "{bug:?} with the seed {seed}");
+            refusals += usize::from(value == Some(true));
+        }
+        assert!(refusals >= 3, "{bug:?} was refused in {refusals} schedules");
+    }
+}
+
+#[test]
+fn a_run_whose_output_is_never_whole_commits_nothing_and_ends_with_an_error() {
+    despite(Bug::ForgetFirstStep, async |world| {
+        let machine = world.launch(&settings(1));
+        world.settle().await;
+        assert!(machine.error().contains("exactly once") && world.committed() == 0);
+    });
 }

@@ -47,6 +47,8 @@ pub struct SimulatedRank {
     pub fired: Vec<Spike>,
     /// The spikes through this step have been handed over.
     pub streamed_through: Step,
+    /// The same as its pieces have said it. Only a planted bug makes the two differ.
+    pub claimed_through: Step,
     pub cut_since: Option<Instant>,
     pub is_broken: bool,
     pub idle_ticks: u32,
@@ -79,7 +81,17 @@ impl SimulatedRank {
     }
 
     fn piece(&self, world: &World, output: &RankOutput) -> RankPiece {
-        let (start, piece) = (self.windows.start(), output.encode(&world.experiment.network));
+        let (start, mut piece) = (self.windows.start(), output.encode(&world.experiment.network));
+        // These two deceive the commit's check, so that only the auditor can catch them.
+        match world.bug {
+            Some(Bug::RepeatCarriedOutput) if output.step <= self.windows.carried() => {
+                piece.coverage = Default::default()
+            }
+            Some(Bug::DisagreeOnEnd) => {
+                piece.coverage = RankOutput { spikes: Vec::new(), ..output.clone() }.coverage()
+            }
+            _ => {}
+        }
         RankPiece {
             epoch: self.epoch,
             rank: self.rank,
@@ -120,6 +132,13 @@ impl SimulatedRank {
             if !waiting.kept.reaches_back_to(start) {
                 self.is_broken = true;
                 return machine.report(RankEvent::CannotKeep { epoch, reason: "spikes were dropped".into() });
+            }
+            match world.bug {
+                Some(Bug::FlushCarriedOutput) if waiting.neurons.step < waiting.windows.carried() => {
+                    waiting.flush_blindly(world, machine)
+                }
+                Some(Bug::ForgetToFlush) => _ = waiting.take_spikes(),
+                _ => {}
             }
             waiting.flush(world, machine, Some(PhaseTimes::default()));
             if !neurons_without(&waiting.owned, &self.owned).is_empty() {
@@ -187,16 +206,24 @@ impl SimulatedRank {
             .slice(neurons)
     }
 
+    /// What is to be saved of its output so far.
     pub fn take_spikes(&mut self) -> RankOutput {
+        let output = self.take_output(self.neurons.step);
+        self.windows.to_save(output)
+    }
+
+    /// All its output so far, which it says to end at `step`.
+    pub fn take_output(&mut self, step: Step) -> RankOutput {
         let after = std::mem::replace(&mut self.streamed_through, self.neurons.step);
         let spikes = self.fired.iter().filter(|spike| spike.step > after).copied().collect();
-        let inputs = self.windows.instructions.as_mut().map(|queue| queue.take_inputs(self.neurons.step));
-        RankOutput {
-            step: self.neurons.step,
-            spikes,
-            inputs: inputs.unwrap_or_default(),
-            ..RankOutput::default()
-        }
+        let start = std::mem::replace(&mut self.claimed_through, step);
+        RankOutput { neurons: self.owned.clone(), start, step, spikes, ..RankOutput::default() }
+    }
+
+    /// Hands over all its output so far, even what is carried.
+    pub fn flush_blindly(&mut self, world: &World, machine: &Machine) {
+        let output = self.take_output(self.neurons.step);
+        self.hand_over(world, machine, &output, None);
     }
 
     pub fn hear_others(&mut self) {

@@ -43,8 +43,14 @@ pub enum Bug {
     ForgetTail,
     /// Neurons that have caught up do not hear again what is on its way when they join the others.
     ForgetAtJoin,
-    /// Inherited neurons give their output from before a handover once more.
+    /// Inherited neurons give their output from before a handover once more, and say that they give none.
     RepeatCarriedOutput,
+    /// A recovery hands over the stride in which a link broke, although the log carries those steps.
+    FlushCarriedOutput,
+    /// A recovery drops the output that the ranks have not handed over yet.
+    ForgetToFlush,
+    /// The ranks drop the output of the run's first step.
+    ForgetFirstStep,
     /// The ranks of a launch that changes the model go on with the old one.
     KeepOldModel,
     /// All runs in a place give their objects the same names.
@@ -97,6 +103,8 @@ pub struct World {
     pub kept_spike_bytes: Cell<usize>,
     /// After how many steps it sends its keeper a copy.
     pub chunk_steps: Cell<Step>,
+    /// After how many steps a rank looks at its output. An epoch can end in between.
+    pub stride_steps: Cell<Step>,
     /// What a machine that is launched now remembers of earlier secrets.
     pub doubtful_joins: Cell<u32>,
     pub script: ScriptInbox,
@@ -181,6 +189,7 @@ impl World {
             dead_end: Cell::default(),
             ballast_bytes: Cell::default(),
             chunk_steps: Cell::new(8),
+            stride_steps: Cell::new(1),
             kept_spike_bytes: Cell::new(1 << 20),
             doubtful_joins: Cell::default(),
             script: ScriptInbox::default(),

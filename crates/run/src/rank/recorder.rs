@@ -12,6 +12,8 @@ use crate::host;
 use crate::resources::sample_bytes_a_step;
 
 pub struct Recorder {
+    /// Those of the engine.
+    neurons: Vec<Range<NeuronId>>,
     piece_bytes: usize,
     /// What the engine has fired since the last piece.
     spikes: Vec<Spike>,
@@ -41,6 +43,7 @@ impl Recorder {
         engine.receive(&in_flight);
         Self {
             sample_bytes_a_step: sample_bytes_a_step(network, &owned),
+            neurons: owned,
             piece_bytes,
             spikes: Vec::new(),
             sampled_through: engine.step(),
@@ -107,11 +110,11 @@ impl Recorder {
         let has_arrived = |spike: &Spike| step - spike.step >= self.memory_steps;
         self.in_flight.drain(..self.in_flight.partition_point(has_arrived));
         self.in_flight.extend_from_slice(&self.spikes[self.spikes.partition_point(has_arrived)..]);
-        self.sampled_through = step;
+        let (neurons, start) = (self.neurons.clone(), mem::replace(&mut self.sampled_through, step));
         // All threads wait while this is filled. Small fresh pages would take as long to get as the spikes take to sort.
         let room = ranvier_simd::hints::with_huge_pages(2 * self.spikes.len());
         let spikes = mem::replace(&mut self.spikes, room);
-        RankOutput { step, spikes, samples: engine.take_samples(), ..RankOutput::default() }
+        RankOutput { neurons, start, step, spikes, samples: engine.take_samples(), ..RankOutput::default() }
     }
 }
 

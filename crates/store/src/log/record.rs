@@ -396,6 +396,9 @@ pub struct Share {
     pub start: Step,
     /// The window's last step.
     pub end: Step,
+    /// Which steps of which neurons it stands for. The heartbeats that earlier releases have left do not say.
+    #[serde(default)]
+    pub coverage: crate::Coverage,
     /// Its spikes and samples, if any are kept.
     pub spikes: Vec<Part>,
     /// Its states and the spikes in flight, if it owns neurons.

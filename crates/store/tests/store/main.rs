@@ -4,6 +4,7 @@ mod absence;
 mod changes;
 mod checkpoints;
 mod collection;
+mod coverage;
 mod damage;
 mod fixture;
 mod links;
