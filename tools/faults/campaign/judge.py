@@ -138,6 +138,8 @@ class Judge:
             self.complain("G20", f"{host} exits with {launch.code}: {launch.lines[-3:]}", launch.began)
         for event in launch.events:
             self.counts["rollbacks of a machine"] += "goes back to the last commit" in event.get("text", "")
+            if "report this bug" in event.get("text", ""):
+                self.complain("G20", f"{host} says: {event['text']}", event["t"])
             if event["event"] == "progress" and event["committed_ms"] != last_ms:
                 if event["committed_ms"] < last_ms:
                     self.complain("T2", f"{host} goes back from {last_ms} ms", event["t"])

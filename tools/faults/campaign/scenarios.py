@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from . import course, judge_readers
+from . import course, judge_readers, one_window
 from .dead_ends import run_into_dead_ends
 from .doctoring import doctor_records
 from .editing import edit_and_repeat
@@ -12,7 +12,7 @@ from .lab import Lab
 from .loops import run_closed_loop
 from .replacing import replace_runs
 from .restoring import retire_and_restore
-from .scenario import Scenario, Settings
+from .scenario import FOR_EVER_MS, Scenario, Settings
 
 NODE = "kill kill kill_many rank power pause pause pause_all cut deaf partition one_way one_link"
 NODE += " stop stop stop_all ctrl_c"
@@ -116,9 +116,22 @@ ONE_RUN = {
 }
 
 
-def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
+ONE_WINDOW = {
+    "one-window": Settings("", "rewarded", 5, ranks=(1, 1, 2), options=f"{SLICES} --window {FOR_EVER_MS}"),
+    "one-window-areas": Settings("", "unrecorded", 6, least=6, options=f"{AREA} --window {FOR_EVER_MS}"),
+    "s3-one-window": Settings("", "own", 4, options=f"{SLICES} --window {FOR_EVER_MS}"),
+}
+
+
+def one_run(
+    settings: Settings,
+    lab: Lab,
+    seed: int,
+    seconds: float,
+    live_through: Callable[[Scenario, float], None] = course.live_through,
+) -> None:
     run = Scenario(lab, seed, settings)
-    course.live_through(run, seconds)
+    live_through(run, seconds)
     judge = Judge(run)
     for store in judge.logs:
         judge.log(store)
@@ -149,4 +162,5 @@ SCENARIOS: dict[str, Callable[[Lab, int, float], None]] = {
     "nan": run_into_dead_ends,
     "edits": edit_and_repeat,
     **{name: partial(one_run, settings) for name, settings in ONE_RUN.items()},
+    **{name: partial(one_run, it, live_through=one_window.live_through) for name, it in ONE_WINDOW.items()},
 }

@@ -39,9 +39,16 @@ def is_window_doomed(run: Scenario) -> bool:
 
 
 def ask_to_stop(
-    run: Scenario, hosts: list[str], moment: str, gap_s: float = 0, lagging: bool = False, limit_s: int = 27
+    run: Scenario,
+    hosts: list[str],
+    moment: str,
+    gap_s: float = 0,
+    lagging: bool = False,
+    limit_s: int = 27,
+    is_judged: bool = False,
 ) -> None:
-    lab, is_doomed = run.lab, is_window_doomed(run)
+    """If it `is_judged`, it is held to its promise whatever has struck its window."""
+    lab, is_doomed = run.lab, not is_judged and is_window_doomed(run)
     launches = [lab.live[host] for host in hosts]
     for launch in launches:
         wait_for(partial(catches_signals, launch), 10, 0.0005)
