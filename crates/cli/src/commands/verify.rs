@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ranvier_model::Step;
 use ranvier_run::{PartialReplay, ReplayRequest, ReplaySubject, Results, repair};
@@ -21,6 +21,7 @@ struct Findings<'a> {
     window_ends_ms: Vec<f64>,
     damaged: &'a [Damage],
     repaired: &'a [Damage],
+    windows_with_repeats_ms: &'a [[f64; 2]],
     replayed: Option<ReplayedSample>,
 }
 
@@ -52,12 +53,15 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
 
     let Verification { history, damage, .. } = &verification;
     let (results, windows) = (Results::of(history), history.commits().len());
-    let replayed = match args.sample.filter(|_| damage.is_empty()) {
+    let grid = history.header().time_grid();
+    let repeats =
+        Vec::from_iter(history.windows_with_repeats().map(|it| [grid.ms(it.start), grid.ms(it.end())]));
+    let is_sound = damage.is_empty() && repeats.is_empty();
+    let replayed = match args.sample.filter(|_| is_sound) {
         Some(count) => Some(replay_sample(&store.of_run(history.run()), history, count).await?),
         None => None,
     };
     let printed = if args.json {
-        let grid = history.header().time_grid();
         let window_ends_ms = history.commits().iter().map(|commit| grid.ms(commit.end())).collect();
         print_json(&Findings {
             results,
@@ -65,18 +69,29 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
             window_ends_ms,
             damaged: damage,
             repaired: &repaired,
+            windows_with_repeats_ms: &repeats,
             replayed,
         })
     } else {
         let mut rows = results_table(&results);
         rows.extend(repaired.iter().map(|part| ("repaired", part.key.clone())));
         rows.extend(damage.iter().map(|part| ("damaged", part.to_string())));
-        rows.extend(damage.is_empty().then(|| ("verified", format!("all {windows} windows are sound"))));
+        rows.extend(
+            repeats.iter().map(|[start, end]| ("repeats", format!("in the window from {start} to {end} ms"))),
+        );
+        rows.extend(is_sound.then(|| ("verified", format!("all {windows} windows are sound"))));
         rows.extend(replayed.map(|ReplayedSample { neurons, spikes }| {
             ("replayed", format!("{neurons} neurons fired their {spikes} spikes again"))
         }));
         print_table(rows)
     };
+    if let Some([start, end]) = repeats.first() {
+        bail!(
+            "an earlier release has committed some spikes or samples twice in the window from {start} to {end} ms, so its \
+             counts, signals and digest are wrong too. The weights and the state are right. No repair can mend that: run the \
+             model again with the same seed, into a new store"
+        );
+    }
     let keys: Vec<_> = damage.iter().map(|part| part.key.as_str()).collect();
     ensure!(
         keys.is_empty(),

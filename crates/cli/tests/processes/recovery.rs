@@ -75,6 +75,11 @@ impl<'a> Cluster<'a> {
         self.compare();
     }
 
+    fn stop(&mut self) {
+        self.machines.iter().for_each(|machine| kill(machine.pid(), Signal::SIGTERM).unwrap());
+        self.machines.iter_mut().for_each(|machine| assert_eq!(machine.exit_code(), Some(75)));
+    }
+
     /// What each machine has said, also those that were lost.
     fn messages(&self) -> impl Iterator<Item = String> {
         (0..self.started)
@@ -149,8 +154,7 @@ fn machines_join_and_are_lost_without_any_save_or_rollback() {
             assert!(cluster.lose(is_leader).carried.is_some());
         }
         assert_eq!(lab.committed_ms("store"), 0.0);
-        cluster.machines.iter().for_each(|machine| kill(machine.pid(), Signal::SIGTERM).unwrap());
-        cluster.machines.iter_mut().for_each(|machine| assert_eq!(machine.exit_code(), Some(75)));
+        cluster.stop();
         assert!(lab.committed_ms("store") > 0.0);
         cluster.compare();
         assert_same_samples_and_weights(&lab);
@@ -259,5 +263,37 @@ fn signals_have_each_neuron_once_after_a_loss() {
         let [disturbed, reference] =
             ["store", "reference"].map(|it| lab.stdout(&format!("signal {it} {name}")));
         assert!(disturbed.lines().count() > 5 && disturbed == reference, "{name} differs");
+    }
+}
+
+#[test]
+fn verify_reports_spikes_that_an_earlier_release_has_committed_twice() {
+    let lab = crate::old_stores::lab_with_copy_of("repeats");
+    let spikes = lab.stdout("spikes store");
+    assert!(spikes.lines().zip(spikes.lines().skip(1)).any(|(row, next)| row == next));
+    for line in ["verify store", "verify store --repair", "verify store --sample 5 --json"] {
+        let refusal = lab.refusal(line);
+        assert!(refusal.contains("twice in the window from 0") && refusal.contains("new store"), "{refusal}");
+    }
+    assert_eq!(lab.stdout("spikes store"), spikes);
+}
+
+#[test]
+fn a_stop_commits_the_survivors_steps_just_after_the_leaders_death_and_under_its_successor() {
+    for awaits_successor in [false, true] {
+        let lab = crate::plasticity::lab();
+        let mut cluster = Cluster::launch(&lab, 3, &format!("--window {FOR_EVER_MS} --min-machines 3"));
+        let mut taken_ms = 0.0;
+        eventually("some steps", || {
+            taken_ms = lab.status("store")["simulated_ms"].as_f64().unwrap_or(0.0);
+            taken_ms > 20.0
+        });
+        let before = cluster.last_epoch();
+        cluster.machines.retain(|job| job.pid().as_raw().cast_unsigned() != before.metadata.leader.pid);
+        eventually("a new leader", || !awaits_successor || epochs(&lab).len() as u64 > before.number);
+        cluster.stop();
+        assert!(lab.committed_ms("store") >= taken_ms);
+        cluster.compare();
+        assert_same_samples_and_weights(&lab);
     }
 }

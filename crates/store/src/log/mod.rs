@@ -14,6 +14,7 @@ mod loss;
 mod past_rates;
 mod record;
 mod recording;
+mod repeats;
 mod reuse;
 mod search;
 mod summary;
