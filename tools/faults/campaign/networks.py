@@ -70,6 +70,8 @@ def make(name: str, folder: Path) -> Network:
             return Network(models.sheet(3000), outputs, lambda n: [f"populations.I.params.I_e={5 * n}"])
         case ["apart" | "listening" as kind]:
             return with_busy_spells(is_fed=kind == "listening")
+        case ["distant"]:
+            return with_signals(distant_areas())
         case ["heavy"]:
             return heavy()
         case ["family", seed]:
@@ -242,6 +244,21 @@ def with_busy_spells(is_fed: bool) -> Network:
     ]
     tree = {"populations": populations, "projections": projections}
     return Network(tree, [], lambda n: [f"populations.A.params.I_e={5 * n}"])
+
+
+def distant_areas() -> Network:
+    """Its steps are dear and its delays long, so links mostly break while the ranks compute."""
+    names = ["A0/E", "A1/E", "A2/E", "A3/I"]
+    cells = {"size": 2000, "model": "iaf_psc_exp", "poisson": [{"rate": 6000, "weight": 30}]}
+    cells["record"] = {"V_m": {"neurons": {"step": 500}, "interval": 2}}
+    links = [(name, name, 10000, -0.05) for name in names]
+    links += [(names[area - 1], name, 50, 2) for area, name in enumerate(names)]
+    projections = [
+        {"source": source, "target": target, "rule": {"fixed_indegree": count}, "weight": weight, "delay": 30}
+        for source, target, count, weight in links
+    ]
+    tree = {"populations": [{"name": name, **cells} for name in names], "projections": projections}
+    return Network(tree, ["samples V_m"], lambda n: [f"populations.*.params.I_e={n}"])
 
 
 def heavy() -> Network:

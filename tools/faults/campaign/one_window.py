@@ -51,8 +51,11 @@ def _lose_in_a_row(run: Scenario) -> None:
     place = run.random.randrange(len(working))
     pair = [working[place], working[(place + len(working) // 2) % len(working)]]
     lab.begin("lose_with_its_keeper", pair)
+    dead = {lab.live[host].pid for host in pair}
     run.kill(pair)
-    if not wait_for(lambda: not set(pair) & set(lab.working()), 45, 0.002):
+    if len(run.alive()) < run.settings.least:
+        run.relaunch()
+    if not wait_for(lambda: dead.isdisjoint(_pids(lab.last("epoch", workers))), 45, 0.002):
         lab.complain("G2", f"no epoch without {pair} after 45 s")
     time.sleep(run.random.uniform(0, 0.7))
     run.kill(lab.begin("loss_during_a_replay", [run.victim()])["hosts"])

@@ -118,6 +118,7 @@ ONE_RUN = {
 
 ONE_WINDOW = {
     "one-window": Settings("", "rewarded", 5, ranks=(1, 1, 2), options=f"{SLICES} --window {FOR_EVER_MS}"),
+    "one-window-distant": Settings("", "distant", threads=(1,), options=f"{AREA} --window {FOR_EVER_MS}"),
     "one-window-areas": Settings("", "unrecorded", 6, least=6, options=f"{AREA} --window {FOR_EVER_MS}"),
     "s3-one-window": Settings("", "own", 4, options=f"{SLICES} --window {FOR_EVER_MS}"),
 }

@@ -285,7 +285,9 @@ fn a_stop_commits_the_survivors_steps_just_after_the_leaders_death_and_under_its
         let mut cluster = Cluster::launch(&lab, 3, &format!("--window {FOR_EVER_MS} --min-machines 3"));
         let mut taken_ms = 0.0;
         eventually("some steps", || {
-            taken_ms = lab.status("store")["simulated_ms"].as_f64().unwrap_or(0.0);
+            let machines = &lab.status("store")["machines"];
+            let each_ms = (0..3).map(|place| machines[place]["simulated_ms"].as_f64().unwrap_or(0.0));
+            taken_ms = each_ms.fold(f64::MAX, f64::min);
             taken_ms > 20.0
         });
         let before = cluster.last_epoch();

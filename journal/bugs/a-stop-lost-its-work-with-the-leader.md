@@ -1,0 +1,23 @@
+# A stop lost its work with the leader
+
+**How it showed.** The leader was killed, and the others were stopped: just before, just after, or while they waited for `--min-machines` under a new leader. They exited with 75 and committed nothing.
+With a large state that can be the whole run.
+
+**Found by.** An independent search of the cluster under faults, and a second one for the stop just after the death. That the leader could die during a stop was known.
+
+**Cause.** Only a leader whose own epoch had failed knew that there was work to save. A machine that had paused for a new leader counted as no member, and one that was asked to stop never took over.
+Three more ways to lose the steps showed on the way. A lack of memory was remembered after it had ended. A recovery that built or loaded for 25 s counted as making no progress.
+And if no rank could keep its neurons under the new plan, the last window ended before the steps that had been taken.
+
+**Fix.** The leader works out from the heartbeats, each time anew, whether there is work to save, and assumes so until it has heard from all members. Any member with unsaved steps stays, and takes over if need be.
+A last window never ends before the step that the run had reached. The time in which ranks work on a recovery counts as progress.
+
+**Test.** The simulation's `stops_with_losses.rs`, and `a_stop_commits_the_survivors_steps_just_after_the_leaders_death_and_under_its_successor` with real processes.
+
+**Cost.** Such a stop takes as long as the recovery and the save. That also holds if the leader leaves while it still builds, and another machine has taken its first few steps.
+
+**Still open.** If the machines that are left have no room for the lost neurons, a stop commits nothing. They wait for a machine whose ranks are starting, and otherwise leave at once and say what is not committed.
+A commit needs all neurons at one step. The survivors stand at different steps and cannot go back, and to go on they need the lost neurons beside them, step by step.
+
+**Tried in vain.** All on paper. Taking turns through the store would save and load the state once for each shortest delay. Computing all neurons again in parts, from the kept spikes, takes longer than the work that it saves.
+Going beyond `--memory` helps only where that is lower than what the host has, and breaks the promise that a machine stays within it.
