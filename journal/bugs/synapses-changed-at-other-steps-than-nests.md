@@ -11,8 +11,8 @@ neurons, and the ranks learn a fixed `min_delay` after a spike, which is the sam
 
 **Fix.** `nest/_weights.py` has the one function that says when a change is due. In mid-slice a change of plastic synapses waits for the slice's end,
 and a read takes a fork there: those weights depend only on the past. A latency of one step was rejected, since a `set` would come too late. So was
-running the real simulation ahead, since the script may still change it. Generators that are relayed now take new weights too. Still open: a new
-`p_transmit` acts by a projection's shortest delay.
+running the real simulation ahead, since the script may still change it. Generators that are relayed now take new weights too. A projection has one `p_transmit`,
+so a new one is refused where delays differ.
 
 **Test.** `tests/pynest/test_slices.py`, and `test_a_generators_spike_keeps_the_weight_that_it_was_sent_with` in `test_generators.py`.
 

@@ -184,3 +184,14 @@ def test_a_negative_value_in_a_schedule_of_rates_sends_nothing(both: Both) -> No
         return np.unique(read()["times"])
 
     assert_same(*both(script))
+
+
+def test_a_generator_that_is_connected_late_leaves_each_bit_of_the_past(nest: Any) -> None:
+    cells = nest.Create("izhikevich", 60, {"I_e": np.linspace(5, 15, 60)})
+    nest.Connect(cells, cells, syn_spec={"weight": -0.0123})
+    nest.Connect(meters := nest.Create("voltmeter", 2, {"stop": 40.0}), cells)
+    nest.Simulate(50.0)
+    before = meters[0].events
+    nest.Connect(nest.Create("spike_generator"), cells)
+    nest.Simulate(10.0)
+    assert_same(meters[1].events, before, within=0)

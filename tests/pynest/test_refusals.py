@@ -20,6 +20,7 @@ nest.CopyModel("static_synapse", "watched", {"weight_recorder": nest.Create("wei
 nest.Connect(cue + gamma, cells)
 nest.Connect(poisson, parrots)
 nest.Connect(cells[0], volume)
+nest.Connect(cells, cells, "one_to_one", {"synapse_model": "bernoulli_synapse", "delay": [1.0, 2.0]})
 for model in "stdp_synapse", "stdp_synapse_hom", "tsodyks_synapse":
     nest.Connect(cells, cells, syn_spec=model)
 """
@@ -49,6 +50,7 @@ AFTER_SIMULATE = [
     "cells.set(I_e=0.0, tau_minus=5.0)",
     "cue.spike_weights = [900.0]",
     "nest.Connect(nest.Create('poisson_generator', params={'rate': 2e4}), parrots)",
+    "nest.GetConnections(synapse_model='bernoulli_synapse').p_transmit = 0.0",
     "gamma.n_proc = 5",
     "poisson.rate = 20_000.0",
 ]

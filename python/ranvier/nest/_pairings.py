@@ -36,11 +36,7 @@ def check_models(network: Network, source: Model, synapse: Model, target: Model)
         # NEST's synapse would take all spikes of a step as one.
         refuse(f"a {synapse.name} from a {source.name}", "put a parrot_neuron behind that")
     check_weight_recorder(synapse, synapse.defaults["weight_recorder"])
-    if (
-        network.has_run
-        and target.role <= Role.PARROT
-        and (is_plastic or (source.role <= Role.PARROT and not is_static))
-    ):
+    if network.has_run and target.role <= Role.PARROT and not is_static:
         refuse("new synapses with a state after Simulate", "connect them before, or use a static_synapse")
     if network.has_run and target.role == Role.PARROT and source.role <= Role.PARROT:
         refuse("connecting a neuron to a parrot after Simulate", "connect them before")

@@ -79,14 +79,13 @@ class Projections:
         keys = {"source": ends[0], "target": ends[1], **rule.keys, **self._model_keys(rule.kind)}
         return given(**keys, receptor=receptors.pop())
 
-    def add_rows(self, rows: Ints, *, are_silent: bool) -> list[Tree]:
-        """Return the lists for these rows of the table. If they `are_silent`, their weights are 0."""
-        weights = np.zeros(len(rows)) if are_silent else self._table.weight[rows]
-        return self._add_lists(rows, self._placement.numbers(self._table.source[rows]), weights)
+    def add_rows(self, rows: Ints) -> list[Tree]:
+        """Return the lists for these rows of the table."""
+        return self._add_lists(rows, self._placement.numbers(self._table.source[rows]))
 
     def add_relays(self, rows: Ints, sources: Ints, factors: Floats) -> list[Tree]:
         """Return the lists by which the neurons `sources` take the place of the generators of these rows."""
-        return self._add_lists(rows, sources, self._table.weight[rows] * factors, factors)
+        return self._add_lists(rows, sources, factors)
 
     def adopt_rows(self, projection: Projection, rows: Ints, first_weights: Floats) -> None:
         """Note that these rows of the table are its synapses."""
@@ -183,11 +182,14 @@ class Projections:
         )
         return self.all[-1]
 
-    def _add_lists(
-        self, rows: Ints, sources: Ints, weights: Floats, factors: Floats | None = None
-    ) -> list[Tree]:
-        """Return a list for each kind of synapses and each population of targets."""
+    def _add_lists(self, rows: Ints, sources: Ints, factors: Floats | None = None) -> list[Tree]:
+        """Return a list for each kind of synapses and each population of targets.
+
+        Late ones begin with the weight 0. Any other would change the unit of their targets' sums in the past.
+        """
         table, placement, entries = self._table, self._placement, []
+        weights = np.zeros(len(rows)) if self._network.has_run else table.weight[rows]
+        weights = weights if factors is None else weights * factors
         targets = placement.numbers(table.target[rows])
         owners = placement.population_numbers(targets)
         if np.count_nonzero(np.bincount(table.kind[rows])) > _MOST_KINDS:

@@ -197,11 +197,6 @@ class Recorders:
         meter.taken = max(meter.taken, network.delivered)
         return None
 
-    def catch_up_meters(self, placement: Placement, results: Callable[[], Run]) -> None:
-        """The same for all multimeters."""
-        for node in self._meters:
-            self.catch_up(node, placement, results)
-
     def _grid(self, node: int) -> tuple[int, int]:
         device = self[node].device
         interval, offset = (

@@ -131,9 +131,6 @@ class Runner:
     def _extend(self) -> None:
         network = self._network
         is_late, added = network.has_run, self._translation.extend()
-        if is_late and (added.populations or added.projections):
-            # The past is about to be simulated again, and its samples may then have other last bits.
-            self._recorders.catch_up_meters(self.placement, self.ranks.results)
         self.ranks.extend(added.populations, added.projections, self.projections.lists)
         for projection in self.projections.all[len(self.projections.all) - len(added.projections) :]:
             if len(recorder := network.catalog[projection.kind.model].defaults["weight_recorder"]):

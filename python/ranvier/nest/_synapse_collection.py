@@ -306,11 +306,8 @@ class SynapseCollection:
             return None
         for kind in kinds if network.has_run else ():
             check_synapses(kind, name)
-        if (
-            name == "p_transmit"
-            and (network.nodes.roles(self._connections["target"]) == Role.TRANSMITTER).any()
-        ):
-            refuse("a new p_transmit on the way to a volume_transmitter", "put a parrot between them")
+        if name == "p_transmit":
+            self._check_failures()
         return values
 
     def _set(self, name: str, values: Floats) -> None:
@@ -327,6 +324,19 @@ class SynapseCollection:
                 owner.move_to(table)
                 [(_, owner)] = self[at]._pieces()
             self._set_rows(np.asarray(owner), name, own)
+
+    def _check_failures(self) -> None:
+        """Refuse a new `p_transmit` that could not act when NEST's does."""
+        roles = self._network.nodes.roles(self._connections["target"])
+        if (roles == Role.TRANSMITTER).any():
+            refuse("a new p_transmit on the way to a volume_transmitter", "put a parrot between them")
+        if kernel.runner:
+            some = self[roles <= Role.PARROT]
+            for at, owner in some._pieces():
+                numbers = 0 if isinstance(owner, Rule) else self._network.table.projection[owner]
+                kernel.runner.weights.check_in_step(
+                    numbers, *map(some[at]._column, ("source", "target", "delay"))
+                )
 
     def _has_weights(self, owner: Rule | Ints, weights: Floats) -> bool:
         """Tell whether they are known to have these already. Setting them again could change last bits."""

@@ -135,10 +135,10 @@ class Translation:
 
         is_synapse = (placement.numbers(sources) >= 0) & onto_neuron & ~(from_generator & network.has_run)
         if is_synapse.any():
-            added.synapses = rows[is_synapse]
-            added.projections += self.projections.add_rows(added.synapses, are_silent=network.has_run)
+            added.projections += self.projections.add_rows(rows[is_synapse])
         if len(relayed := rows[from_generator & onto_neuron & ~is_stimulus & ~is_synapse]):
             self._relay(relayed, added)
+        added.synapses = rows[table.projection[rows] >= 0]
 
     def _relay(self, rows: Ints, added: Addition) -> None:
         """Give each of these connections from generators a neuron of its own, which fires its train."""

@@ -14,6 +14,7 @@ import numpy as np
 
 from ranvier.nest._arrays import Floats, Ints, groups
 from ranvier.nest._catalog import learns
+from ranvier.nest._errors import refuse
 from ranvier.nest._network import Network
 from ranvier.nest._projections import Projection
 from ranvier.nest._ranks import Ranks
@@ -84,6 +85,16 @@ class Weights:
             self._projections.adopt_rows(projection, rows, rule.first_weights)
             if not learns(rule.kind.base):
                 self._ranks.change_projection(projection.number, self._projections.as_list(projection))
+
+    def check_in_step(self, projections: Ints | int, source: Ints, target: Ints, delay: Ints) -> None:
+        """Refuse a new `p_transmit` unless it is due at one step for all these synapses of a projection."""
+        lags = delay + self._placement.have_model(target, *_TAKE_WEIGHTS_LATE)
+        projections = np.broadcast_to(projections, lags.shape)
+        if len(groups(projections, lags, self._network.nodes.are_devices(source))) > len(groups(projections)):
+            refuse(
+                "a new p_transmit after Simulate for synapses with different delays or models at their ends",
+                "connect each such set by a CopyModel of its own",
+            )
 
     def change_kinds(self) -> None:
         """Give the ranks the present parameters of all projections."""
