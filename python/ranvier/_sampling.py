@@ -44,7 +44,13 @@ def samples_of(
     return Samples(steps, neurons, chosen, *span, run.dt, values, variable, min(units, default=""))
 
 
-def signal_of(run: OpenedRun, name: str, selection: Selection, span: tuple[int, int]) -> BinnedSignal:
+def signal_of(
+    run: OpenedRun,
+    name: str,
+    selection: Selection,
+    span: tuple[int, int],
+    proxy: tuple[float, float] | None = None,
+) -> BinnedSignal:
     """Read a signal. An area or a pattern stands for those of its populations that have it."""
     wanted = None if selection is None else terms(selection)
     names, chosen = list(run.populations), select(run.populations, wanted)
@@ -52,7 +58,7 @@ def signal_of(run: OpenedRun, name: str, selection: Selection, span: tuple[int, 
         raise UsageError("a signal is read of whole populations; a part is chosen when it is recorded")
     index_of = {name: index for index, name in enumerate(names)}
     groups = [[index_of[it.name] for it in select(run.populations, term)] for term in wanted or []]
-    edges, rows = run._log.signal(*span, name, groups)
+    edges, rows = run._log.signal(span, run._last_step(), name, proxy, groups)
     return BinnedSignal(
         name, [names[it[0]] for it in rows], edges, np.stack([it[2] for it in rows]), rows[0][1]
     )

@@ -26,9 +26,9 @@ from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window, epochs_of, windows_of
 from ranvier.model import Model, Unsaved
-from ranvier.population import Selection, select, terms
+from ranvier.population import Selection, select
 from ranvier.report import Report
-from ranvier.signals import BinnedSignal, lfp_of
+from ranvier.signals import BinnedSignal
 from ranvier.statistics import Statistics
 
 POLL_S = 0.05
@@ -205,9 +205,7 @@ class Run(LearningRun, ReplayableRun):
         weight: float = 1.65,
     ) -> BinnedSignal:
         """Return the [LFP proxy](signals.md#lfp) of Mazzoni et al. (2015), from what `record_lfp` kept."""
-        span, chosen = self._span(start, stop), None if populations is None else terms(populations)
-        excitatory, inhibitory = (signal_of(self, it, chosen, span) for it in ("lfp_ex", "lfp_in"))
-        return lfp_of(excitatory, inhibitory, plain(delay, "ms"), weight)
+        return signal_of(self, "LFP", populations, self._span(start, stop), (plain(delay, "ms"), weight))
 
     def rates(
         self,

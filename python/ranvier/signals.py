@@ -1,4 +1,4 @@
-"""Signals of whole populations, and the LFP and the BOLD signal that follow from them."""
+"""Signals of whole populations, and the BOLD signal that follows from them."""
 
 from __future__ import annotations
 
@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from ranvier import _native
 from ranvier._units import plain
 from ranvier.activity import Rates
-from ranvier.errors import UsageError
 
 if TYPE_CHECKING:
     import pandas
@@ -69,16 +68,3 @@ class BinnedSignal:
     def _bin_ms(self) -> float:
         """Any length will do if there are no bins."""
         return round(float(self.edges[1] - self.edges[0]), 9) if len(self.times) else 1.0
-
-
-def lfp_of(
-    excitatory: BinnedSignal, inhibitory: BinnedSignal, delay_ms: float, weight: float
-) -> BinnedSignal:
-    """Return the weighted sum of the sizes of two currents, the first of which is delayed."""
-    if excitatory.populations != inhibitory.populations or not np.array_equal(
-        excitatory.edges, inhibitory.edges
-    ):
-        raise UsageError("lfp_ex and lfp_in differ in their populations or bins; use `record_lfp`")
-    pairs = zip(excitatory.values, inhibitory.values, strict=True)
-    values = np.stack([_native.lfp(*pair, inhibitory._bin_ms, delay_ms, weight) for pair in pairs])
-    return BinnedSignal("LFP", inhibitory.populations, inhibitory.edges[-1 - values.shape[1] :], values, "pA")

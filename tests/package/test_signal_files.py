@@ -1,9 +1,11 @@
 """Signals, LFP and BOLD in each export and in the report, against sums of what each neuron has recorded."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 
 import libsonata
+import neo
 import numpy as np
 import pyarrow.parquet
 import pynwb
@@ -51,11 +53,17 @@ def balloon(inputs: Real) -> Real:
 
 def expected(run: rv.Run, name: str, area: str) -> tuple[Real, Real]:
     """Return the times and the values of a signal after `START_MS`."""
+    times, values = whole(run, name, area)
+    is_later = times - (times[1] - times[0]) >= START_MS
+    return times[is_later], values[is_later]
+
+
+def whole(run: rv.Run, name: str, area: str) -> tuple[Real, Real]:
     if name == "LFP":
-        currents = (run.samples(it, area, START_MS).values for it in ("I_syn_ex", "I_syn_in"))
+        currents = (run.samples(it, area).values for it in ("I_syn_ex", "I_syn_in"))
         ampa, gaba = (it.reshape(-1, SIZE).sum(axis=1) for it in currents)
-        return np.arange(START_MS + 7.0, END_MS + 1), ampa[:-6] - 1.65 * gaba[6:]
-    edges = np.arange(START_MS + 1.0, END_MS + 1, 2)
+        return np.arange(7.0, END_MS + 1), ampa[:-6] - 1.65 * gaba[6:]
+    edges = np.arange(0.0, END_MS + 1, 2)
     hz = np.histogram(run.spikes(area).times - 0.05, edges)[0] / SIZE / 0.002
     if name == "rate":
         return edges[1:], hz
@@ -72,8 +80,11 @@ def check(run: rv.Run, name: str, area: str, times: Real, values: Real, rtol: fl
 
 @pytest.mark.parametrize("name", UNITS)
 def test_python_the_plot_and_the_command(run: rv.Run, name: str) -> None:
-    rate = run.signal("rate", start=START_MS)
-    own = {"rate": rate, "LFP": run.lfp(start=START_MS), "rate.BOLD": rate.bold()}[name]
+    bold = run.signal("rate").bold()
+    bold = replace(bold, edges=bold.edges[6:], values=bold.values[:, 6:])
+    own = {"rate": run.signal("rate", start=START_MS), "LFP": run.lfp(start=START_MS), "rate.BOLD": bold}[
+        name
+    ]
     _, times, *columns = printed("signal", run.store, name, f"--from={START_MS}")
     for signal in own, run.signal(name, start=START_MS):
         axes = rv.plot.signal(signal)
@@ -112,9 +123,7 @@ def test_nwb(run: rv.Run, only: str | None, tmp_path: Path) -> None:
         assert not pynwb.validate(io=file)
         found = file.read().acquisition
         assert len(found) == (2 if only else 14)
-        for name, si_unit in zip(
-            UNITS, [("hertz", 1), ("amperes", 1e-12), ("dimensionless", 0.01)], strict=True
-        ):
+        for name, si_unit in zip(UNITS, [("hertz", 1), ("amperes", 1e-12), ("percent", 1)], strict=True):
             for area in AREAS if only in (None, name) else []:
                 series = found[f"{name}.{area.replace('/', '_')}"]
                 assert (series.unit, series.conversion) == si_unit
@@ -147,3 +156,34 @@ def test_a_run_with_only_signals_and_a_silent_population(tmp_path: Path) -> None
         for suffix in "parquet", "h5":
             run.export(tmp_path / f"rate.{suffix}", stop=stop, signal="in/s")
         assert len(pyarrow.parquet.read_table(tmp_path / "rate.parquet")) == int(stop)
+
+
+@pytest.mark.parametrize("name", ["LFP", "rate.BOLD"])
+def test_a_range_of_time_only_selects_rows(run: rv.Run, name: str, tmp_path: Path) -> None:
+    uncut, middle = run.signal(name), 200
+    first, second = run.signal(name, stop=middle), run.signal(name, start=middle)
+    np.testing.assert_array_equal(np.r_[first.times, second.times], uncut.times)
+    np.testing.assert_array_equal(np.c_[first.values, second.values], uncut.values)
+    if name == "LFP":
+        np.testing.assert_array_equal(run.lfp(start=middle).values, second.values)
+    run.export(tmp_path / "late.nwb", start=middle)
+    with pynwb.NWBHDF5IO(tmp_path / "late.nwb") as file:
+        series = file.read().acquisition[f"{name}.{second.populations[0].replace('/', '_')}"]
+        np.testing.assert_array_equal(series.data[:].ravel(), second.values[0])
+
+
+def test_neo_reads_an_export_whatever_its_units() -> None:
+    model = rv.Model()
+    neuron = rv.NeuronModel("own", "dq/dt = 1*pA : pA*ms", threshold="q > 10*pA*ms", reset="q = 0")
+    model.add_population("E", 5, neuron).record_signal("rate", mean="spikes").record("q")
+    rv.run(model, duration=100, threads=1, progress=False).export("run.nwb")
+    [segment] = neo.io.NWBIO("run.nwb", "r").read_all_blocks()[0].segments
+    assert len(segment.spiketrains) == 5
+    assert {it.name: it.dimensionality.string for it in segment.analogsignals}["rate.BOLD.E"] == "%"
+
+
+def test_libsonata_counts_the_frames_of_a_long_signal() -> None:
+    model = rv.Model(dt=0.4)
+    model.add_population("E", 1).record_signal("rate", mean="spikes", bin=0.4)
+    rv.run(model, duration=200_000, threads=1, progress=False).export("rate.h5", signal="rate")
+    assert len(libsonata.SomaReportReader("rate.h5")["E"].get().times) == 500_000

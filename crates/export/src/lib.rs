@@ -69,7 +69,7 @@ pub async fn export_samples(selection: &Selection, variable: usize, path: &Path)
     Ok(samples)
 }
 
-/// Writes a [`SignalSeries::table`] of the selection.
+/// Writes a [`ranvier_statistics::SignalTable`] of the selection.
 pub async fn export_signal(
     selection: &Selection,
     table: &[SignalSeries],

@@ -12,6 +12,9 @@ use serde_json::{Value, json};
 use crate::table::{GROUP_ROWS, properties, write_column};
 use crate::{AtomicFile, Result, Selection, hdf5, sonata};
 
+/// Half of what libsonata allows for rounding.
+const SONATA_SLACK_MS: f64 = 5e-7;
+
 const SCHEMA: &str = "message signal {
     required int32 step (integer(32, false));
     required double time_ms;
@@ -19,7 +22,7 @@ const SCHEMA: &str = "message signal {
     required double value;
 }";
 
-/// A table with a row for each bin and population. `all` are a [`SignalSeries::table`].
+/// A table with a row for each bin and population. `all` are a [`ranvier_statistics::SignalTable`].
 pub async fn write_parquet(selection: &Selection, output: &AtomicFile, all: &[SignalSeries]) -> Result<()> {
     let (schema, properties) = (parse_message_type(SCHEMA)?, properties(&provenance(selection, all), 1));
     let mut file = SerializedFileWriter::new(output.file(), Arc::new(schema), Arc::new(properties))?;
@@ -61,7 +64,10 @@ pub fn write_sonata(selection: &Selection, output: &AtomicFile, all: &[SignalSer
         let time = hdf5::array::<f64>(&mapping, "time", &[3])?;
         let first_and_after_last =
             [steps.start, steps.end, 0].map(|step| step.saturating_add(signal.bin_steps));
-        time.write_raw(&first_and_after_last.map(|step| selection.ms(step)))?;
+        let [first, end, bin] = first_and_after_last.map(|step| selection.ms(step));
+        // libsonata counts the frames by adding up their steps, and finds one too many if that sum falls short of the end.
+        let summed = values.iter().fold(first, |time, _| time + bin);
+        time.write_raw(&[first, if end - summed < SONATA_SLACK_MS { end } else { summed }, bin])?;
         hdf5::set_text(&time, "units", "ms")?;
     }
     Ok(file.close()?)
@@ -76,8 +82,13 @@ pub async fn for_each(
     let recorded = BTreeSet::from_iter(all.iter().map(|series| &series.signal.name));
     for group in all.chunk_by(SignalSeries::belongs_with) {
         let mut group = group.to_vec();
-        SignalSeries::read(selection.store(), selection.log(), &mut group).await?;
-        let mut derived = SignalSeries::derived_from(&group, selection.time_grid());
+        let mut derived = SignalSeries::read_with_derived(
+            selection.store(),
+            selection.log(),
+            &mut group,
+            &selection.span(),
+        )
+        .await?;
         derived.retain(|series| !recorded.contains(&series.signal.name));
         group.iter().chain(&derived).try_for_each(&mut write)?;
     }

@@ -49,7 +49,7 @@ mod native {
     #[pymodule_export]
     use crate::portable::portable;
     #[pymodule_export]
-    use crate::proxies::{bold, lfp};
+    use crate::proxies::bold;
     #[pymodule_export]
     use crate::replay::Replay;
     #[pymodule_export]

@@ -11,7 +11,7 @@ use pyo3::types::PyDict;
 use pythonize::{depythonize, pythonize};
 use ranvier_model::{Digest, NeuronId, Population, Sample, Spike, Step, Trace};
 use ranvier_run::{Results, StatusReport};
-use ranvier_statistics::{NeuronGroup, SignalSeries, Statistics};
+use ranvier_statistics::{LfpProxy, NeuronGroup, SignalQuery, Statistics};
 use ranvier_store::{
     Alike, Commit, ExpectedRun, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId,
     Store,
@@ -271,19 +271,30 @@ impl Log {
         Ok(crate::statistics::to_dict(py, statistics)?)
     }
 
-    /// A signal of some groups of `populations` in the steps `(after, through]`: the edges of its bins, and the index, the unit and the
-    /// values of each population.
+    /// A signal of some groups of `populations` in a `span` of steps: the edges of its bins, and the index, the unit and the
+    /// values of each population. With the delay and the weight of a `proxy`, it is the LFP.
     fn signal<'py>(
         &self,
         py: Python<'py>,
-        after: Step,
-        through: Step,
+        span: (Step, Step),
+        last_step: Step,
         name: &str,
+        proxy: Option<(f64, f64)>,
         populations: Vec<Vec<usize>>,
     ) -> Result<(Array<'py, f64>, Vec<SignalRow<'py>>)> {
         let log = self.summary(py);
         let all = wait(py, async || {
-            Ok(SignalSeries::table(&self.store()?, &log, after..through, name, &populations).await?)
+            let query = SignalQuery {
+                store: &self.store()?,
+                log: &log,
+                span: span.0..span.1,
+                last_step,
+                chosen: &populations,
+            };
+            Ok(match proxy {
+                Some((delay_ms, weight)) => query.lfp(LfpProxy { delay_ms, weight }).await?,
+                None => query.table(name).await?,
+            })
         })?;
         let all = all.map_err(ranvier_run::Error::Refused)?;
         let edges = Vec::from_iter(all[0].edges().map(|step| log.header().time_grid().ms(step)));

@@ -10,7 +10,7 @@ use ranvier_store::StoreError;
 use crate::traces::{BINS, MOST_LINES, MOST_VARIABLES, TraceFigure, TraceLine, envelope};
 
 /// That is 100 s in bins of 1 ms.
-const MOST_BINS_READ: Step = 100_000;
+const MOST_BINS_SHOWN: Step = 100_000;
 
 pub async fn figures(selection: &Selection) -> Result<Vec<TraceFigure>, StoreError> {
     let (store, log) = (selection.store(), selection.log());
@@ -25,13 +25,12 @@ pub async fn figures(selection: &Selection) -> Result<Vec<TraceFigure>, StoreErr
         shown.extend((0..count).map(|nth| latest[nth * (latest.len() - 1) / (count - 1).max(1)].clone()));
         recorded.insert(name, latest.len());
     }
-    for SignalSeries { signal, steps, .. } in &mut shown {
-        steps.start =
-            steps.start.max(steps.end.saturating_sub(MOST_BINS_READ.saturating_mul(signal.bin_steps)));
-    }
-    SignalSeries::read(store, log, &mut shown).await?;
-    let derived = SignalSeries::derived_from(&shown, log.header().time_grid());
+    let derived = SignalSeries::read_with_derived(store, log, &mut shown, &selection.span()).await?;
     shown.extend(derived.into_iter().filter(|series| !recorded.contains_key(&series.signal.name)));
+    for series in &mut shown {
+        let end = series.steps.end;
+        series.cut_to(&(end.saturating_sub(MOST_BINS_SHOWN.saturating_mul(series.signal.bin_steps))..end));
+    }
 
     let mut figures = Vec::new();
     for shown in shown.chunk_by(|a, b| a.signal.name == b.signal.name) {

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::bins::TimeBins;
 use self::correlation::Coincidences;
 pub use self::correlation::Correlations;
+pub use self::derived::{SignalQuery, SignalTable};
 use self::groups::GroupIndex;
 pub use self::groups::NeuronGroup;
 pub use self::proxies::{BalloonModel, LfpProxy};

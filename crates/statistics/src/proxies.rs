@@ -78,7 +78,10 @@ impl BalloonModel {
     pub fn of(self, values: &[f64], bin_ms: f64) -> Result<Vec<f64>, String> {
         let mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
         if mean(values).is_nan() {
-            return Err("the signal is empty or has NaN; choose another span of time".into());
+            return Err(
+                "the signal is empty or has NaN; read a span of it that has none, and call `bold` on that"
+                    .into(),
+            );
         }
         let baseline = self.baseline.unwrap_or_else(|| mean(values));
         let joined = Self::joined_bins(bin_ms);

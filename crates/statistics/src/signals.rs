@@ -7,6 +7,8 @@ use std::ops::Range;
 use ranvier_model::{ExactSum, NeuronId, PopulationSignal, Sample, Step};
 use ranvier_store::{LogSummary, Query, Store, StoreError};
 
+use crate::{SignalQuery, SignalTable};
+
 /// One signal of one population, in consecutive bins.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SignalSeries {
@@ -20,11 +22,12 @@ pub struct SignalSeries {
     pub values: Vec<f64>,
     /// The step after which its stretch begins.
     pub(crate) since: Step,
+    pub(crate) meets_span: bool,
 }
 
 impl SignalSeries {
-    /// Those of each population that `is_wanted`, with the bins that lie wholly in the committed steps `(start, end]` and
-    /// were wholly recorded. They are in the order of their names, and then of their populations.
+    /// Those of each population that `is_wanted`, over the whole of each stretch of recording that meets the steps
+    /// `(start, end]`. They are in the order of their names, and then of their populations.
     ///
     /// A signal that is defined anew within the `span`, or has a gap, comes once for each stretch.
     pub async fn list(
@@ -36,8 +39,10 @@ impl SignalSeries {
         let end = span.end.min(log.committed());
         let span = span.start.max(log.header().start()).min(end)..end;
         let mut all = Vec::new();
-        for stretch in store.recordings(log).await?.into_iter().filter(|stretch| stretch.overlaps(&span)) {
-            let (since, end) = (stretch.steps.start.max(span.start), stretch.steps.end.min(span.end));
+        for stretch in store.recordings(log).await? {
+            let (since, end) =
+                (stretch.steps.start.max(log.header().start()), stretch.steps.end.min(log.committed()));
+            let meets_span = stretch.overlaps(&span);
             for (population, checked) in stretch.checked_populations(log)?.into_iter().enumerate() {
                 let wanted = checked.signals.into_iter().filter(|_| is_wanted(population));
                 all.extend(wanted.map(|signal| Self {
@@ -46,6 +51,7 @@ impl SignalSeries {
                     steps: since..end,
                     values: Vec::new(),
                     since,
+                    meets_span,
                 }));
             }
         }
@@ -54,8 +60,10 @@ impl SignalSeries {
             let goes_on = (later.population, &later.signal, later.since)
                 == (earlier.population, &earlier.signal, earlier.steps.end);
             earlier.steps.end = if goes_on { later.steps.end } else { earlier.steps.end };
+            earlier.meets_span |= goes_on && later.meets_span;
             goes_on
         });
+        all.retain(|series| series.meets_span);
         for Self { signal, steps, .. } in &mut all {
             let end = steps.end - steps.end % signal.bin_steps;
             *steps = steps.start.min(end).next_multiple_of(signal.bin_steps)..end;
@@ -63,48 +71,18 @@ impl SignalSeries {
         Ok(all)
     }
 
-    /// The [`table`](Self::table) of a signal that was recorded.
-    pub(crate) async fn recorded_table(
-        store: &Store,
-        log: &LogSummary,
-        span: Range<Step>,
-        name: &str,
-        chosen: &[Vec<usize>],
-    ) -> Result<Result<Vec<Self>, String>, StoreError> {
-        let wanted = BTreeSet::from_iter(chosen.concat());
-        let mut all =
-            Self::list(store, log, span, |index| chosen.is_empty() || wanted.contains(&index)).await?;
-        let mut names = Vec::from_iter(all.iter().map(|series| series.signal.name.clone()));
-        names.dedup();
-        all.retain(|series| series.signal.name == name);
-        if let Some(pair) = all.windows(2).rfind(|pair| pair[0].key() == pair[1].key()) {
-            return Err(StoreError::RecordingChanges(log.header().time_grid().ms(pair[1].since).to_string()));
-        }
-        let (name_of, fix) =
-            (|index: usize| &log.header().populations[index].name, "add it to the model, and run that");
-        let lacks = |&index: &usize| all.binary_search_by_key(&index, |series| series.population).is_err();
-        let form =
-            |series: &Self| (series.steps.clone(), series.signal.bin_steps, series.signal.unit.clone());
-        if all.is_empty() {
-            let others =
-                if names.is_empty() { String::new() } else { format!(" (only {})", names.join(", ")) };
-            return Ok(Err(format!("no signal {name:?} was recorded{others}; {fix}")));
-        } else if let Some(&index) =
-            chosen.iter().find(|group| group.iter().all(lacks)).and_then(|it| it.first())
-        {
-            return Ok(Err(format!("no signal {name:?} of {:?} was recorded; {fix}", name_of(index))));
-        } else if let Some(other) = all.iter().find(|series| form(series) != form(&all[0])) {
-            let [ours, theirs] = [&all[0], other].map(|series| name_of(series.population));
-            return Ok(Err(format!(
-                "{ours:?} and {theirs:?} have {name:?} in other bins or units; read them apart"
-            )));
-        }
-        Self::read(store, log, &mut all).await?;
-        Ok(Ok(all))
+    /// Leaves it the bins that lie wholly in the steps `(start, end]`.
+    pub fn cut_to(&mut self, span: &Range<Step>) {
+        let (Range { start, end }, bin_steps) = (self.steps.clone(), self.signal.bin_steps);
+        let last = (span.end.clamp(start, end) - start) / bin_steps;
+        let first = span.start.saturating_sub(start).div_ceil(bin_steps).min(last);
+        self.steps = start + first * bin_steps..start + last * bin_steps;
+        self.values.truncate(last as usize);
+        self.values.drain(..self.values.len().min(first as usize));
     }
 
     /// Gives those of a [`list`](Self::list) their values.
-    pub async fn read(store: &Store, log: &LogSummary, all: &mut [Self]) -> Result<(), StoreError> {
+    pub(crate) async fn read(store: &Store, log: &LogSummary, all: &mut [Self]) -> Result<(), StoreError> {
         let (header, grid) = (log.header(), log.header().time_grid());
         let mut groups = BTreeMap::<_, BTreeMap<NeuronId, (&mut Self, usize, ExactSum)>>::new();
         for series in all.iter_mut().filter(|series| !series.steps.is_empty()) {
@@ -154,5 +132,37 @@ impl SignalSeries {
 
     fn key(&self) -> (&str, usize) {
         (&self.signal.name, self.population)
+    }
+}
+
+impl SignalQuery<'_> {
+    /// The recorded signal with this `name`, with its values in those `steps` of its stretch.
+    pub(crate) async fn recorded(&self, name: &str, steps: Range<Step>) -> SignalTable {
+        let &Self { store, log, chosen, .. } = self;
+        let wanted = BTreeSet::from_iter(chosen.concat());
+        let is_wanted = |index| chosen.is_empty() || wanted.contains(&index);
+        let mut all = SignalSeries::list(store, log, self.span.clone(), is_wanted).await?;
+        let mut names =
+            Vec::from_iter(all.iter().map(|series| series.signal.name.escape_debug().to_string()));
+        names.dedup();
+        all.retain(|series| series.signal.name == name);
+        if let Some(pair) = all.windows(2).rfind(|pair| pair[0].key() == pair[1].key()) {
+            return Err(StoreError::RecordingChanges(log.header().time_grid().ms(pair[1].since).to_string()));
+        }
+        let (name_of, fix) =
+            (|index: usize| &log.header().populations[index].name, "add it to the model, and run that");
+        let lacks = |&index: &usize| all.binary_search_by_key(&index, |series| series.population).is_err();
+        if all.is_empty() {
+            let others =
+                if names.is_empty() { String::new() } else { format!(" (only {})", names.join(", ")) };
+            return Ok(Err(format!("no signal {name:?} was recorded{others}; {fix}")));
+        } else if let Some(&index) =
+            chosen.iter().find(|group| group.iter().all(lacks)).and_then(|it| it.first())
+        {
+            return Ok(Err(format!("no signal {name:?} of {:?} was recorded; {fix}", name_of(index))));
+        }
+        all.iter_mut().for_each(|series| series.cut_to(&steps));
+        SignalSeries::read(store, log, &mut all).await?;
+        Ok(Ok(all))
     }
 }

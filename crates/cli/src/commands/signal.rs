@@ -1,7 +1,7 @@
 //! `ranvier signal`
 
 use anyhow::{Result, bail};
-use ranvier_statistics::SignalSeries;
+use ranvier_statistics::{SignalQuery, SignalSeries};
 use ranvier_store::{LogSummary, Store, StoreError};
 
 use crate::output::Csv;
@@ -18,7 +18,7 @@ pub(super) async fn read(
     let index_of = |name: &String| header.populations.iter().position(|it| it.name == *name);
     let chosen = Vec::from_iter(selection.population.iter().filter_map(index_of).map(|index| vec![index]));
     let span = steps.start() - 1..*steps.end();
-    match SignalSeries::table(store, log, span, name, &chosen).await {
+    match (SignalQuery { store, log, span, last_step: log.committed(), chosen: &chosen }).table(name).await {
         Err(StoreError::RecordingChanges(ms)) => {
             bail!("the signal {name:?} changes at {ms} ms; give --from {ms} or --to {ms}")
         }

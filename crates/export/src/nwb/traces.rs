@@ -1,7 +1,7 @@
 //! Time series: one for each signal of each population, and one for each trace with a column for each neuron.
 
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use ranvier_model::{Network, Sample, Step, Trace, si_unit};
 use ranvier_statistics::SignalSeries;
@@ -22,9 +22,12 @@ const SI_UNITS: [(&str, &str, f64); 9] = [
     ("ms", "seconds", 1e-3),
     ("kHz", "hertz", 1e3),
     ("Hz", "hertz", 1.0),
-    ("%", "dimensionless", 0.01),
+    ("%", "percent", 1.0),
     ("", "dimensionless", 1.0),
 ];
+
+/// Neo refuses a whole file with a factor that is no prefix from pico to giga. Such a series keeps its own unit.
+const FACTORS_OF_NEO: RangeInclusive<f64> = 1e-13..=1e10;
 
 pub async fn write(selection: &Selection, network: &Network, acquisition: &H5Group) -> Result<()> {
     for variable in network.recorded_variables().into_iter().enumerate() {
@@ -126,7 +129,9 @@ fn lay_out_data(
     let data = hdf5::array::<f64>(group, "data", &[samples.into(), columns as u64])?;
     let (conversion, unit) = match SI_UNITS.iter().find(|(ours, ..)| *ours == unit) {
         Some(&(_, name, factor)) => (factor, name.to_owned()),
-        None => si_unit(unit).map_err(std::io::Error::other)?,
+        None => Some(si_unit(unit).map_err(std::io::Error::other)?)
+            .filter(|(factor, _)| FACTORS_OF_NEO.contains(factor))
+            .unwrap_or((1.0, unit.to_owned())),
     };
     hdf5::set_text(&data, "unit", &unit)?;
     for (name, number) in [("conversion", conversion), ("offset", 0.0), ("resolution", -1.0)] {
