@@ -1,6 +1,7 @@
 # Soaking the random tests
 
-**Decision.** The property tests go on drawing fresh cases in each run. Shrinking stops after 30 s.
+**Decision.** The Rust tests draw their cases and faults from one fixed seed, and `make soak` tries fresh ones. Shrinking stops after 30 s.
+At first we kept fresh cases in each run, as below. The failure that was left [has been fixed](bugs/plastic-input-was-rounded-twice.md).
 
 **The problem.** Random tests had failed several CI runs, each in another way. The aim was that fewer than 1 run in 100 fails by chance. **That is not shown.**
 

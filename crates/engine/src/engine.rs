@@ -96,6 +96,10 @@ pub trait Engine: Send {
     /// After an error it is of no more use, and nothing that it has given since the call began may be kept.
     fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault>;
 
+    /// Has its synapses take the events that have reached them, and says whether all had a valid result. Some put that
+    /// off, so call this before their state is committed.
+    fn settle(&mut self) -> Result<(), NeuronFault>;
+
     /// A copy of the state of those of these `neurons` that are its own, in their order, and then any
     /// [supplements](NeuronStates::is_supplement). The ranges must ascend.
     fn save(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates>;

@@ -29,6 +29,19 @@ impl NeuronFault {
     }
 }
 
+/// The earliest of some `faults`, and of those the one of the first neuron and then of the first source. So no order of
+/// the work decides which is reported.
+pub fn first_fault(
+    faults: impl IntoIterator<Item = (Step, NeuronId, FaultKind)>,
+) -> Option<(Step, NeuronId, FaultKind)> {
+    faults.into_iter().min_by_key(|(step, neuron, kind)| match *kind {
+        FaultKind::RunawayWeight { presynaptic, .. }
+        | FaultKind::WeightOutOfBounds { presynaptic, .. }
+        | FaultKind::StrayWeight { presynaptic, .. } => (*step, *neuron, presynaptic),
+        _ => (*step, *neuron, NeuronId::MAX),
+    })
+}
+
 /// What can go wrong in a neuron's step.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
@@ -64,6 +77,11 @@ pub enum FaultKind {
          {greatest}; check its equations and their parameters. If such weights are meant, give the synapse model wider \"weights\""
     )]
     WeightOutOfBounds { projection: usize, presynaptic: NeuronId, weight: f64, least: f64, greatest: f64 },
+    #[error(
+        "the weight of its synapse from neuron {presynaptic} (projections[{projection}]) became {weight:.4e}, which is not between {least} \
+         and {greatest}; check its equations and their parameters, or give the synapse model a min and a max in \"weights\""
+    )]
+    StrayWeight { projection: usize, presynaptic: NeuronId, weight: f64, least: f64, greatest: f64 },
     #[error(
         "projections[{projection}].assignments gives it {} weights for {} synapses; give one for each", .counts.weights, .counts.synapses
     )]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Mutex, PoisonError};
 
 use ranvier_model::{Distribution, DrawEnds, Family, Network, Projection, Value};
-use ranvier_wiring::{self as wiring, ComputedWeights, MOST_SYNAPSES};
+use ranvier_wiring::{self as wiring, ComputedWeights, HARMLESS_QUANTUM, MOST_SYNAPSES};
 
 use crate::BuildError;
 
@@ -12,8 +12,6 @@ use crate::BuildError;
 const MOST_LOST_IN_TAILS: f64 = 0.02;
 /// Those of a formula may lose less, since nothing makes up for it there.
 const MOST_LOST_BY_FORMULA: f64 = 0.001;
-/// In mV, pA or nS. Sums that count in finer steps lose nothing of a list that a neuron could feel.
-const HARMLESS_QUANTUM: f64 = 1e-9;
 /// A neuron's heaviest listed weight must be this many quanta, and so is right to 1%.
 const FEWEST_QUANTA: f64 = 50.0;
 /// About so many rows of a list are in memory at a time.

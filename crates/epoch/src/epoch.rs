@@ -195,6 +195,7 @@ impl Epoch {
             start: log.committed(),
             change: log.change_record(),
             change_fingerprint: log.change_fingerprint(),
+            numerics: Some(ranvier_request::NUMERICS_VERSION),
             handover: self.handover,
             carried: self.carried.clone(),
             until: self.until,

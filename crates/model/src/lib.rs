@@ -47,6 +47,7 @@ mod time_grid;
 mod units;
 mod view;
 mod weight_assignment;
+mod weight_bounds;
 
 pub use activity::{NeuronId, Payload, Sample, Spike, Step};
 pub use continuation::{Continuation, GivenSpike, Relisted};

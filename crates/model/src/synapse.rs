@@ -22,7 +22,10 @@ pub enum SynapseModel {
         p_transmit: f64,
     },
     /// There are no synapses. The spikes reach all plastic ones of the projections with the same number and the same target.
-    Modulator,
+    Modulator {
+        /// Only those have them from here whose [`Network::steps_to_sums`] are so many.
+        lookahead: Step,
+    },
 }
 
 /// Synapses whose weights follow the timing of spikes.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::LARGEST;
 use crate::error::{ModelError, Result};
-use crate::{Digest, Network, NeuronValue, Projection, Step, SynapseVariable, Value, View};
+use crate::{Digest, Network, NeuronValue, Projection, Step, SynapseVariable, View};
 
 /// New weights for some synapses of one [`Projection`], which learns or is a list.
 ///
@@ -155,64 +155,5 @@ impl Projection {
     /// Its assignments through those that come just after the step `now`.
     pub fn assignments_through(&self, now: Step) -> &[WeightAssignment] {
         &self.assignments[..self.assignments.partition_point(|it| it.step <= now)]
-    }
-
-    /// The least and the greatest weight at time 0.
-    pub(crate) fn initial_extremes(&self) -> (f64, f64) {
-        match self.weight {
-            Value::Drawn(column) if self.rule.list().is_some_and(|list| list.has_weights) => {
-                column.bounds.into()
-            }
-            other => other.extremes(),
-        }
-    }
-
-    /// Its `weight`, or for a list with assignments one that spans all that its synapses ever have.
-    pub fn weight_over_time(&self) -> Value {
-        self.assigned_extremes.map_or(self.weight, |(least, greatest)| Value::uniform(least, greatest))
-    }
-
-    /// A bound on the magnitudes that assignments give to a list, if they pass its initial ones. It is a power of two, so
-    /// that weights which grow bit by bit seldom change the scale of their targets' sums.
-    pub fn heaviest_assigned(&self) -> Option<f64> {
-        self.heaviest_among(self.assigned_extremes?)
-    }
-
-    pub(crate) fn heaviest_among(&self, extremes: (f64, f64)) -> Option<f64> {
-        let [initial, assigned] = [self.initial_extremes(), extremes].map(|(least, most)| most.max(-least));
-        (assigned > initial).then(|| libm::scalbn(1.0, libm::frexp(assigned).1))
-    }
-
-    /// What [`Self::weight_over_time`] spans with these `assignments`. Each target is followed by itself, since the
-    /// greatest factors of several normalisations are seldom those of one target.
-    pub(crate) fn extremes_under<'a>(
-        &self,
-        network: &Network,
-        assignments: impl Iterator<Item = &'a WeightAssignment>,
-    ) -> Option<(f64, f64)> {
-        let mut assignments = assignments.filter(|_| self.stdp().is_none()).peekable();
-        assignments.peek()?;
-        let hull = |a: (f64, f64), b: (f64, f64)| (a.0.min(b.0), a.1.max(b.1));
-        let (own_sources, mut ever) = (network.ends(self).sources.view, self.initial_extremes());
-        let mut by_target = vec![ever; network.populations[self.target].neurons.len()];
-        for WeightAssignment { sources, targets, weights, .. } in assignments {
-            let is_for_all = own_sources.indices().all(|source| sources.position(source).is_some());
-            for (position, target) in (0..).zip(targets.indices()) {
-                let old = by_target[target as usize];
-                let new = match weights {
-                    AssignedWeights::Same(weight) => (*weight, *weight),
-                    AssignedWeights::Scaled(factors) => {
-                        let factor = factors.of(position).quantile(0.5);
-                        (old.0 * factor, old.1 * factor)
-                    }
-                    AssignedWeights::Each(lists) => {
-                        lists[position as usize].iter().map(|&it| (it, it)).reduce(hull).unwrap_or(old)
-                    }
-                };
-                by_target[target as usize] = if is_for_all { new } else { hull(old, new) };
-                ever = hull(ever, new);
-            }
-        }
-        Some(ever)
     }
 }

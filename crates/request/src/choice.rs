@@ -101,7 +101,7 @@ impl Experiment {
             return Ok(Choice::Change);
         }
         let mut warnings = Vec::from_iter(self.recognise(store, log, until).await?);
-        let is_older = self.other_numerics(log.header());
+        let is_older = self.other_numerics(store, log).await?;
         match &is_older {
             Some(older) if self.overwrite => return Err(Error::Different(vec![older.clone()])),
             Some(older) if committed < until => {
@@ -196,7 +196,7 @@ impl Experiment {
     }
 
     async fn refuse_change(&self, store: &Store, log: &LogSummary, step: Step) -> Result<(), Error> {
-        let reason = match self.other_numerics(log.header()) {
+        let reason = match self.other_numerics(store, log).await? {
             Some(older) => Some(format!(
                 "{older}; go on with that release, or begin anew from the first stage with --overwrite"
             )),
@@ -216,7 +216,7 @@ impl Experiment {
             )));
         }
         let (log, step) = parent.start().await?;
-        let obstacle = match self.other_numerics(log.header()) {
+        let obstacle = match self.other_numerics(&parent.store, &log).await? {
             Some(older) => {
                 Some(format!("{older}; fork it with that release, or compute it anew with --overwrite"))
             }

@@ -2,13 +2,14 @@
 
 use std::path::Path;
 
-use ranvier_engine::{KNOWN_WIRINGS, NUMERICS_VERSION, wire_as_in};
+use ranvier_engine::{NUMERICS_VERSION, wire_as_in};
 use ranvier_model::{ErrorKind, Model, Network, Seeds, Step};
 use ranvier_store::{Downloads, History, LogSummary, ModelChange, RunHeader, Store};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::{Error, RunName, is_same_place};
+use crate::numerics::other_draws;
+use crate::{Error, RunName, is_same_place, other_numerics, other_wiring};
 
 /// A model, and what else its origin tells.
 #[derive(Clone)]
@@ -26,22 +27,6 @@ pub struct ModelSource {
     pub changed_at_ms: Option<f64>,
     /// The store to take the lists from, unless all were read from their own files.
     pub lists_in: Option<Store>,
-}
-
-/// A message for the user if the run has another numerics version, so that this release may give other spikes for
-/// its model and seed.
-pub fn other_numerics(RunHeader { numerics, version, .. }: &RunHeader) -> Option<String> {
-    (*numerics != NUMERICS_VERSION).then(|| {
-        format!(
-            "the run was made by Ranvier {version} with numerics version {numerics}, and this release, with version \
-             {NUMERICS_VERSION}, draws another network from the same seed"
-        )
-    })
-}
-
-/// The same, but only if this release cannot tell which synapses the run had.
-pub fn other_wiring(header: &RunHeader) -> Option<String> {
-    other_numerics(header).filter(|_| !KNOWN_WIRINGS.contains(&header.numerics))
 }
 
 impl ModelSource {
@@ -93,7 +78,8 @@ impl ModelSource {
         let store = &store.of_run(log.run());
         let step = at_ms.map(|ms| committed_step(store, &log, ms)).transpose()?.unwrap_or(Step::MAX);
         let (tree, since) = store.model_for_new_runs(&log, step).await?;
-        Self::of_tree(store, log.header(), &tree, since)
+        let other_numerics = other_numerics(store, &log).await?;
+        Ok(Self { other_numerics, ..Self::of_tree(store, log.header(), &tree, since)? })
     }
 
     /// The model for new runs that has computed `step`.
@@ -114,7 +100,7 @@ impl ModelSource {
         Ok(Self {
             model: Model::deserialize(tree).map_err(unreadable)?,
             seeds: Some(header.seeds()),
-            other_numerics: other_numerics(header),
+            other_numerics: other_draws(header),
             other_wiring: other_wiring(header),
             numerics: header.numerics,
             changed_at_ms: since.map(|step| header.time_grid().ms(step)),

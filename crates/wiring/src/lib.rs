@@ -35,7 +35,7 @@ pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synaps
 pub use old::{KNOWN_WIRINGS, wire_as_in};
 use ranvier_model::{ConnectionList, Degree, Network, Projection, Rule, SpatialRule};
 pub use row_index::RowIndex;
-pub use scale::{FixedPointScale, coarsest_quantum, fixed_point_scale, incoming};
+pub use scale::{FixedPointScale, HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, incoming};
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
 pub use table::{SynapseRecords, SynapseTable};
 pub use tails::{share_lost_in_tails, weight_inverse_cdf};

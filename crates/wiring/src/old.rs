@@ -16,11 +16,14 @@ use crate::batch::{BatchColumn, mix_words};
 use crate::constants::{CHEAP_WIDTH, MOST_DEALT_SINGLY, NARROWEST_TILE, WANTED_MEAN_BAND};
 
 /// The numerics versions whose synapses [`wire_as_in`] can give.
-pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=7;
+pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=8;
+
+/// The first whose synapses are those of today.
+const OLDEST_CURRENT: u32 = 7;
 
 /// Makes the listings of a network give the synapses that it had in a run of these `numerics`. No engine may run it then.
 pub fn wire_as_in(numerics: u32, network: &mut Network) {
-    let old = Some(numerics).filter(|numerics| numerics < KNOWN_WIRINGS.end());
+    let old = Some(numerics).filter(|&numerics| numerics < OLDEST_CURRENT);
     network.projections.iter_mut().for_each(|projection| projection.old_numerics = old);
 }
 

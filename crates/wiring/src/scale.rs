@@ -5,6 +5,11 @@ use ranvier_random::InverseCdf;
 
 use crate::Wiring;
 
+/// In mV, pA or nS. Sums that count in finer steps lose nothing of a list that a neuron could feel.
+pub const HARMLESS_QUANTUM: f64 = 1e-9;
+/// What a list's heaviest weight is raised by, for its bound.
+const LIST_MARGIN: f64 = 1.0 + 1e-9;
+
 /// The weight that one count of a population's sums stands for, its quantum: a power of two.
 #[derive(Clone, Copy)]
 pub struct FixedPointScale(f64);
@@ -58,8 +63,10 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> FixedPointSca
 /// The largest quantum with which a projection's weights still follow their distribution.
 pub fn coarsest_quantum(projection: &Projection) -> f64 {
     let weight = &projection.weight;
-    // Half a quantum is then one part in 10⁷ of a constant, or of a list's heaviest weight.
-    let for_constant = heaviest(projection) / 5e6;
+    // Half a quantum is then one part in 10⁷ of a constant, or of a list's heaviest weight. Those that it begins
+    // with must keep their digits too, however heavy its assignments make them.
+    let for_initial = (heaviest_at_start(projection) / 5e6).max(HARMLESS_QUANTUM);
+    let for_constant = for_initial.min(heaviest(projection) / 5e6);
     let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
     match weight {
         // Weights that are learnt from 0 are taken to come to 1 (mV, pA or nS), unless their bound is lower.
@@ -84,16 +91,20 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
 
 /// The greatest magnitude that a weight can have.
 fn heaviest(projection: &Projection) -> f64 {
+    projection
+        .heaviest_assigned()
+        .map_or_else(|| heaviest_at_start(projection), |assigned| LIST_MARGIN * assigned)
+}
+
+fn heaviest_at_start(projection: &Projection) -> f64 {
     // A list has its very extremes, which lie a hair beyond the last quantiles, and its counts have no bit to spare.
     // The same goes for a formula, whose results are rounded to short floats.
     let (rarest, margin) = match projection.rule.list() {
-        Some(_) => (0.0, 1.0 + 1e-9),
+        Some(_) => (0.0, LIST_MARGIN),
         None if has_weight_formula(projection) => (0.0, 1.0 + 1e-6),
         None => (InverseCdf::RAREST, 1.0),
     };
-    let initial =
-        projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs());
-    margin * projection.heaviest_assigned().unwrap_or(initial)
+    margin * projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs())
 }
 
 fn has_weight_formula(projection: &Projection) -> bool {

@@ -16,6 +16,7 @@ use super::progress::Progress;
 use crate::delivery::{
     self, BlockProjection, Inputs, InputsContext, PartialInput, Preparation, STEPS_AHEAD, SpikeHistory,
 };
+use crate::fault::first_fault;
 use crate::lock::lock;
 use crate::neurons::{self, Arrivals, Neurons, SignalScratch};
 use crate::ordered::{OrderedInput, OrderedScratch, RecentSpikes, SourceTraces};
@@ -155,7 +156,13 @@ impl BlockState {
     /// The first step of any of its neurons that had no valid result.
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
         let of_inputs = self.ordered.iter().filter_map(|input| input.fault());
-        of_inputs.chain(self.neurons.fault()).min_by_key(|fault| fault.0)
+        first_fault(of_inputs.chain(self.neurons.fault()))
+    }
+
+    /// The same, once its synapses have taken the events that they had put off.
+    pub fn settle(&mut self) -> Option<(Step, NeuronId, FaultKind)> {
+        self.ordered.iter_mut().for_each(|input| input.settle());
+        self.fault()
     }
 
     pub fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {

@@ -34,6 +34,7 @@ pub use self::contention::time_queued;
 use self::output::collect;
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, SourcePopulations};
+use crate::fault::first_fault;
 use crate::layout::EngineLayout;
 use crate::neurons::SignalSums;
 use crate::short_term::SourceFactors;
@@ -339,7 +340,8 @@ impl Engine for CpuEngine {
             }
             // A thread that is left alone has to find out by itself when the machine is free again.
             let clock = self.measured.is_held_to_one_thread().then(CoreClock::start);
-            self.take_steps(until, fired)?;
+            // An event that was put off may have failed still earlier.
+            self.take_steps(until, fired).or_else(|fault| self.settle().and(Err(fault)))?;
             clock.into_iter().for_each(|clock| self.scheduler.contention.add(clock));
             if self.step < self.meeting {
                 return Ok(());
@@ -357,6 +359,18 @@ impl Engine for CpuEngine {
         }
         self.scheduler.is_called.store(!self.measured.is_waiting, Relaxed);
         Ok(())
+    }
+
+    fn settle(&mut self) -> Result<(), NeuronFault> {
+        if self.network.projections.iter().all(|projection| projection.synapse_equations().is_none()) {
+            return Ok(());
+        }
+        let threads = self.threads_for(self.measure_state(std::slice::from_ref(&(0..NeuronId::MAX))));
+        let shared = self.scheduler.read();
+        let faults =
+            self.builder.pool.map(threads, Vec::from_iter(&shared.blocks), |block| block.state().settle());
+        first_fault(faults.into_iter().flatten())
+            .map_or(Ok(()), |first| Err(NeuronFault::new(&self.network, first)))
     }
 
     fn save(&mut self, neurons: &[Range<NeuronId>]) -> Vec<NeuronStates> {

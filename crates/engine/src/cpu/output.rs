@@ -5,6 +5,7 @@ use std::sync::MutexGuard;
 
 use ranvier_model::{Network, NeuronId, Payload, Spike, Step};
 
+use crate::fault::first_fault;
 use crate::{FaultKind, NeuronFault};
 
 /// Of one block, in the order of the steps.
@@ -39,7 +40,7 @@ pub fn collect<'a>(
         payloads.extend(block.payloads.drain(..due));
         faults.extend(block.fault.clone().filter(|fault| fault.0 <= steps.end));
     }
-    if let Some(first) = faults.into_iter().min_by_key(|fault| fault.0) {
+    if let Some(first) = first_fault(faults) {
         return Err(NeuronFault::new(network, first));
     }
     for step in steps.start + 1..=steps.end {

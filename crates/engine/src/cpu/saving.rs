@@ -99,7 +99,7 @@ impl CpuEngine {
         supplements.into_iter().try_for_each(|supplement| self.builder.traces.load(supplement))
     }
 
-    fn threads_for(&self, bytes: usize) -> usize {
+    pub(super) fn threads_for(&self, bytes: usize) -> usize {
         self.measured.threads().min(bytes / BYTES_FOR_A_THREAD)
     }
 }

@@ -4,6 +4,16 @@ use ranvier_model::{End, NeuronId, Value};
 use ranvier_random::{InverseCdf, Purpose};
 use ranvier_wiring::{Listing, SynapseTable};
 
+/// A distribution with so wide a spread keeps its shape if it is drawn in the unit 1.
+const WIDE_SPREAD: f64 = 1.0 / 65536.0;
+
+/// The power of two in which a `value` is drawn. A draw is a short float that counts from a whole number of those, and it
+/// has no digits far below one.
+pub fn unit_of_draws(value: &Value) -> f64 {
+    let spread = value.unclipped().quantile(0.75) - value.unclipped().quantile(0.25);
+    if spread.is_normal() && spread < WIDE_SPREAD { libm::scalbn(1.0, libm::frexp(spread).1) } else { 1.0 }
+}
+
 /// The `value` of the `nth` parameter, which has this `name`, for each synapse of a `table`.
 ///
 /// It is keyed by the positions of the synapse's source and target at the ends of the projection, and by how many
@@ -20,7 +30,8 @@ pub fn draw_parameter(
         return vec![least; count];
     }
     let (network, projection) = (listing.network, &listing.network.projections[listing.index]);
-    let (ends, sampler) = (network.ends(projection), InverseCdf::new(value, 1.0));
+    let unit = unit_of_draws(value);
+    let (ends, sampler) = (network.ends(projection), InverseCdf::new(value, unit));
     let position = |end: &End, population: usize, neuron: NeuronId| {
         end.position(neuron - network.populations[population].neurons.start)
     };
@@ -35,7 +46,7 @@ pub fn draw_parameter(
             let drawn = sampler.draw(key.words([repeat, target])[0]);
             // A draw that is clipped at 0 comes out a hair above it, but a time constant of 0 may be a case of its own.
             let drawn = if drawn.is_subnormal() { 0.0 } else { drawn };
-            values.push((sampler.origin as f64 + f64::from(drawn)).clamp(least, most));
+            values.push(((sampler.origin as f64 + f64::from(drawn)) * unit).clamp(least, most));
         }
     }
     values

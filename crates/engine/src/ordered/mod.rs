@@ -21,6 +21,7 @@ use ranvier_model::{
 
 use ranvier_wiring::Listing;
 
+pub use self::drawn::unit_of_draws;
 pub use self::sizes::{
     TracedSources, archive_bytes, awaited_ms_each, bytes, saved_bytes_each, source_bytes,
     usual_archive_bytes_each,
@@ -89,6 +90,9 @@ pub trait OrderedInput: Send {
     /// Moves what it has recorded to the lists of `samples`, each of which has the number of its variable.
     fn take_samples(&mut self, _samples: &mut [Vec<Sample>]) {}
 
+    /// Takes the events that it has put off. That changes no later bit.
+    fn settle(&mut self) {}
+
     /// The first step that had no valid result, and for which neuron.
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
         None
@@ -137,7 +141,7 @@ pub fn build(listings: &[Listing]) -> Result<Box<dyn OrderedInput>, ModelError> 
     Ok(match &listings[0].network.projections[listings[0].index].synapse {
         SynapseModel::Stdp(_) => Box::new(StdpInput::new(listings)?),
         SynapseModel::Tsodyks(tsodyks) => Box::new(TsodyksInput::new(&listings[0], tsodyks)?),
-        SynapseModel::Static | SynapseModel::Bernoulli { .. } | SynapseModel::Modulator => {
+        SynapseModel::Static | SynapseModel::Bernoulli { .. } | SynapseModel::Modulator { .. } => {
             unreachable!("these have no state")
         }
     })

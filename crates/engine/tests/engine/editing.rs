@@ -354,3 +354,21 @@ fn a_network_that_takes_no_step_hands_the_state_on_as_it_got_it() {
     let [seen, expected] = [passed_through, record].map(|it| it.continued(&fine, 1, &members, 700));
     seen.assert_same(&expected, "after the detour");
 }
+
+/// The first engine takes the target's spike only as it saves, which a handover does without a look at its faults.
+#[test]
+fn a_stray_weight_is_a_fault_of_the_engine_that_takes_it_over() {
+    let network = network(json!({
+        "synapse_models": {"own": {"equations": "w : 1", "on_post": "w -= 5"}},
+        "populations": [
+            {"name": "cell", "size": 1, "model": "iaf_psc_delta", "initial": {"V_m": 0}},
+            {"name": "pre", "size": 1, "model": "spike_source", "params": {"times": [[]]}},
+        ],
+        "projections": [{"source": "pre", "target": "cell", "rule": "all_to_all", "weight": 1, "delay": 1,
+            "synapse_model": "own"}],
+    }));
+    let mut first = run_alone(&network, 1, 50);
+    let mut second = first.saved().restarted(&network, 1, &sole(&network));
+    let [expected, seen] = [&mut first, &mut second].map(|it| it.engines[0].0.settle().unwrap_err());
+    assert_eq!((seen.step, &seen), (21, &expected));
+}

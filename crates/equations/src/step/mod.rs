@@ -6,13 +6,14 @@ mod shared;
 use serde::{Deserialize, Serialize};
 
 use self::neuron::SymbolicNeuron;
+use crate::Construct;
 use crate::codegen::SlotUpdates;
 use crate::definition::{Definition, Parameter, SolverMethod, Usage};
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id, Substitution};
 use crate::machine::{Program, Routine, Slot};
 use crate::solvers::{self, Attempt, Odes};
-use crate::system::{Refractory, System};
+use crate::system::{Refractory, Statements, System};
 
 /// A neuron that needs more tries than this in one step is given up.
 pub const MOST_SUBSTEPS: u32 = 10_000;
@@ -145,9 +146,8 @@ pub fn programs(
     if takes_sums && !definition.input_within_step {
         neuron.take_sums();
     }
-    if !definition.input_within_step {
-        neuron.update();
-    }
+    let [_, after_step] = update_in_parts(neuron.graph, system, definition);
+    neuron.run(&after_step);
     let counted = definition.reset_within_step.then(|| neuron.graph.slot(locals.spikes));
     let mut result = neuron.finish_step(counted);
     if is_adaptive {
@@ -187,6 +187,23 @@ fn needs_no_substeps(definition: &Definition, usage: Usage) -> bool {
             let odes = Odes::of(graph, &system);
             solvers::have_fixed_coefficients(graph, &odes)
         })
+}
+
+/// The statements of the update that are run after the first substep, and those after the step. Each neuron has substeps of
+/// its own, so shared variables wait for the end of the step if that moment matters to them.
+fn update_in_parts(graph: &mut Graph, system: &System, definition: &Definition) -> [Statements; 2] {
+    if !definition.input_within_step {
+        return [Vec::new(), system.update.clone()];
+    }
+    let (shared, own): (Statements, _) =
+        system.update.iter().partition(|it| system.variables[it.0].is_shared);
+    let any_moves =
+        system.variables.iter().any(|variable| variable.is_shared && variable.derivative.is_some());
+    if shared.iter().any(|&(_, value)| any_moves || graph.reads(value, |slot| slot == Slot::Time)) {
+        graph.constructs.insert(Construct::SharedUpdateWithinStep);
+        return [own, shared];
+    }
+    [system.update.clone(), Vec::new()]
 }
 
 fn any_nonzero(graph: &mut Graph, values: &[Id]) -> Id {
@@ -268,7 +285,8 @@ fn adaptive_substep(
         if definition.input_within_step {
             let (before, is_first) = (neuron.values.clone(), neuron.graph.select(elapsed, 0.0, moves));
             neuron.take_sums();
-            neuron.update();
+            let [within_step, _] = update_in_parts(neuron.graph, system, definition);
+            neuron.run(&within_step);
             neuron.undo_unless(is_first, before);
         }
         let may_fire = neuron.may_fire();

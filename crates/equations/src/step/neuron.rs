@@ -50,7 +50,7 @@ impl<'a> SymbolicNeuron<'a> {
     }
 
     /// Runs statements that leave a held variable alone while the neuron is refractory.
-    fn run(&mut self, statements: &Statements) {
+    pub fn run(&mut self, statements: &Statements) {
         for &(variable, value) in statements {
             let (old, new) = (self.values[variable], self.evaluate(&[value])[0]);
             let may_change = self.not_refractory();
@@ -118,10 +118,6 @@ impl<'a> SymbolicNeuron<'a> {
         for (value, before) in self.values.iter_mut().zip(before) {
             *value = self.graph.select(condition, *value, before);
         }
-    }
-
-    pub fn update(&mut self) {
-        self.run(&self.system.update);
     }
 
     /// All that follows the update. Gives the number of spikes, which the substeps may have `counted`.

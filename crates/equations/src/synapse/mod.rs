@@ -5,17 +5,19 @@
 mod between;
 mod lowering;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use self::lowering::Lowering;
-use crate::compiled::Requirement;
+use crate::compiled::{Construct, Requirement};
 use crate::definition::{Definition, Parameter, Usage};
 use crate::dimensions::KnownUnits;
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::Graph;
 use crate::machine::{Routine, Slot};
 use crate::syntax::{self, Equation, EquationKind, Expression, ExpressionKind, Statement};
-use crate::system::{self, Scope};
+use crate::system::{self, Scope, nearest_steps};
 use crate::units::Dimension;
 
 /// A name that ends with this is a variable or a parameter of the synapse's target.
@@ -92,6 +94,8 @@ pub struct CompiledSynapse {
     pub idle: Routine,
     /// `None` unless `w` has a derivative.
     pub drifting: Option<DriftingWeight>,
+    /// Those that its texts have.
+    pub constructs: BTreeSet<Construct>,
 }
 
 impl CompiledSynapse {
@@ -252,6 +256,7 @@ impl SynapseDefinition {
             on_pre,
             on_post,
             on_modulator,
+            constructs: model.scope.graph.constructs.clone(),
         })
     }
 
@@ -347,7 +352,11 @@ impl SynapseDefinition {
                 let fix = "name one that the statements read, as in \"V_m_post = 5*ms\"";
                 return origin.at(line).unknown("variable of the target", target.name, names, fix);
             };
-            let steps = (constant(&mut model.scope, origin, &value)? / model.dt_ms).round();
+            let ms = constant(&mut model.scope, origin, &value)?;
+            let steps = nearest_steps(ms, model.dt_ms);
+            if steps != (ms / model.dt_ms).round() {
+                model.scope.graph.constructs.insert(Construct::DelayAtHalfStep);
+            }
             if !(0.0..=1e4).contains(&steps) {
                 return origin
                     .at(line)

@@ -1,6 +1,7 @@
 //! The operators and the functions of the language, in terms of the machine's few operations.
 
 use super::rounding;
+use crate::Construct;
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id};
 use crate::machine::HIGHEST_WHOLE_POWER;
@@ -13,6 +14,8 @@ pub struct TypedNode {
     pub is_condition: bool,
     /// If it is worked out from the time, how far [rounding] may have moved it.
     pub margin: Option<Id>,
+    /// Whether that margin is one of a [`Construct::ChosenTime`].
+    pub is_chosen: bool,
 }
 
 impl TypedNode {
@@ -23,7 +26,7 @@ impl TypedNode {
 
 impl From<Id> for TypedNode {
     fn from(id: Id) -> Self {
-        Self { id, is_condition: false, margin: None }
+        Self { id, is_condition: false, margin: None, is_chosen: false }
     }
 }
 
@@ -67,21 +70,27 @@ pub fn call(
     arguments: &[TypedNode],
 ) -> Result<TypedNode> {
     if let Some(id) = condition(graph, function, arguments) {
+        note_rounding(graph, arguments);
         return Ok(TypedNode::condition(id));
     }
-    if let ("if", [test, a, b]) = (function, arguments) {
+    if let ("if", &[test, a, b]) = (function, arguments) {
+        let margin = rounding::margin_of_either(graph, test.id, [a, b]);
         return Ok(TypedNode {
             id: graph.if_else(test.id, a.id, b.id),
             is_condition: a.is_condition && b.is_condition,
-            margin: None,
+            margin,
+            is_chosen: margin.is_some(),
         });
     }
     if let ("int", [TypedNode { id, is_condition: true, .. }]) = (function, arguments) {
         return Ok((*id).into());
     }
-    let ids: Vec<_> = arguments.iter().map(|argument| argument.id).collect();
-    if let Some(id) = stepwise(graph, function, arguments).or_else(|| number(graph, function, &ids)) {
-        return Ok(TypedNode { margin: rounding::margin_of(graph, function, arguments, id), ..id.into() });
+    if let Some(id) = stepwise(graph, function, arguments) {
+        note_rounding(graph, arguments);
+        return Ok(with_margin(graph, function, arguments, id));
+    }
+    if let Some(id) = number(graph, function, &Vec::from_iter(arguments.iter().map(|argument| argument.id))) {
+        return Ok(with_margin(graph, function, arguments, id));
     }
     let names = FUNCTIONS.map(|usage| usage.split('(').next().unwrap_or(usage));
     match names.iter().position(|name| *name == function) {
@@ -97,11 +106,35 @@ pub fn call(
     }
 }
 
+/// The sum of the items of a list.
+pub fn sum(graph: &mut Graph, terms: &[TypedNode]) -> TypedNode {
+    let id = graph.sum(terms.iter().map(|term| term.id));
+    let sum = with_margin(graph, "+", terms, id);
+    TypedNode { is_chosen: sum.margin.is_some(), ..sum }
+}
+
+fn with_margin(graph: &mut Graph, function: &str, arguments: &[TypedNode], result: Id) -> TypedNode {
+    let margin = rounding::margin_of(graph, function, arguments, result);
+    TypedNode {
+        margin,
+        is_chosen: margin.is_some() && arguments.iter().any(|it| it.is_chosen),
+        ..result.into()
+    }
+}
+
+/// Call for `values` that are compared or rounded.
+fn note_rounding(graph: &mut Graph, values: &[TypedNode]) {
+    graph.constructs.extend(values.iter().any(|it| it.is_chosen).then_some(Construct::ChosenTime));
+}
+
 /// A `value` as a variable of this `kind` holds it.
 pub fn converted(graph: &mut Graph, value: TypedNode, kind: NumberKind) -> TypedNode {
     match kind {
         NumberKind::Real => value,
-        NumberKind::Integer => rounding::truncate(graph, value).into(),
+        NumberKind::Integer => {
+            note_rounding(graph, &[value]);
+            rounding::truncate(graph, value).into()
+        }
         NumberKind::Boolean => TypedNode::condition(truth(graph, value)),
     }
 }

@@ -9,11 +9,13 @@ mod scope;
 pub use self::functions::TypedNode;
 pub use self::functions::converted;
 pub use self::receptors::ReceptorCode;
+pub use self::rounding::nearest_steps;
 use self::scope::item_name;
 pub use self::scope::{Scope, Statements};
+use crate::Construct;
 use crate::definition::{Definition, Parameter, Usage};
 use crate::error::{Result, TextLocation};
-use crate::graph::{Graph, Id, Substitution};
+use crate::graph::{Graph, GraphNode, Id, Substitution};
 use crate::machine::Slot;
 use crate::syntax::{self, Equation, EquationKind, NumberKind};
 
@@ -107,12 +109,41 @@ impl<'a> System<'a> {
         if let Some(Refractory::For(ms)) = system.refractory
             && graph.reads(ms, |slot| system.changes_between_spikes(slot))
         {
-            system.refractory = Some(Refractory::ForChanging(ms));
+            let origin = TextLocation::field("refractory", &definition.refractory);
+            system.refractory = Some(Refractory::ForChanging(system.with_kept_draws(graph, origin, ms)));
         }
         Ok(system)
     }
 
-    /// Random numbers do not count, since a period that only draws is meant to be drawn once for each spike.
+    /// A `period` whose random numbers are those of the last spike. Each becomes a hidden variable, which the reset draws.
+    fn with_kept_draws(&mut self, graph: &mut Graph, origin: TextLocation<'a>, period: Id) -> Id {
+        let mut kept = Substitution::new();
+        for draw in graph.reachable([period]) {
+            let GraphNode::Slot(Slot::Uniform(stream) | Slot::SharedUniform(stream)) = *graph.node(draw)
+            else {
+                continue;
+            };
+            let nth = self.variables.len();
+            let [value, previous] = [Slot::State(nth), Slot::Local(1 + nth)].map(|slot| graph.slot(slot));
+            self.variables.push(StateVariable {
+                name: format!("refractory.draw_{stream}"),
+                origin,
+                value,
+                previous,
+                derivative: None,
+                is_held: false,
+                is_shared: false,
+                kind: NumberKind::Real,
+            });
+            self.initial.push((nth, graph.constant(0.5)));
+            self.reset.push((nth, draw));
+            kept.insert(draw, value);
+            graph.constructs.insert(Construct::ChangingRandomPeriod);
+        }
+        graph.substitute(period, &kept)
+    }
+
+    /// Random numbers do not count, since they are drawn once for each spike.
     fn changes_between_spikes(&self, slot: Slot) -> bool {
         let mut statements = self.receptors.iter().flat_map(|it| &it.statements).chain(&self.update);
         match slot {

@@ -17,6 +17,12 @@ const LEAST_MARGIN_MS: f64 = 1e-10;
 /// However much a time is magnified, whole numbers and their halves stay apart.
 const WIDEST_MARGIN: f64 = 1.0 / 16.0;
 
+/// The whole number of steps that is nearest to a time. Halves go up, also where the division falls a hair short of one.
+#[inline]
+pub fn nearest_steps(ms: f64, dt_ms: f64) -> f64 {
+    (ms / dt_ms + 0.5 + 1e-9).floor()
+}
+
 /// What `t` stands for.
 pub fn time(graph: &mut Graph) -> TypedNode {
     let time = graph.slot(Slot::Time);
@@ -33,10 +39,24 @@ pub fn margin_of(graph: &mut Graph, function: &str, arguments: &[TypedNode], res
         ("/", [a, b]) if b.margin.is_none() => graph.divide(a.margin?, b.id),
         _ => return None,
     };
+    Some(narrowed(graph, scaled))
+}
+
+/// The margin of the first of two `values` if a `test` holds, and else of the second. One that is no time has only its own
+/// rounding.
+pub fn margin_of_either(graph: &mut Graph, test: Id, values: [TypedNode; 2]) -> Option<Id> {
+    values[0].margin.or(values[1].margin)?;
+    let [a, b] =
+        values.map(|value| value.margin.unwrap_or_else(|| graph.multiply(value.id, RELATIVE_MARGIN)));
+    let margin = graph.select(test, a, b);
+    Some(narrowed(graph, margin))
+}
+
+fn narrowed(graph: &mut Graph, margin: Id) -> Id {
     // Unlike `min`, this also replaces a NaN, as of a margin of 0 that is divided by 0.
-    let size = graph.abs(scaled);
+    let size = graph.abs(margin);
     let is_narrow = graph.less(size, WIDEST_MARGIN);
-    Some(graph.select(is_narrow, size, WIDEST_MARGIN))
+    graph.select(is_narrow, size, WIDEST_MARGIN)
 }
 
 /// The margin of the one among the `candidates` that is the `result`. A bound has only its own rounding.

@@ -275,9 +275,9 @@ impl<'a, 'b> Scope<'a, 'b> {
             }
             ("sum", [term]) if term.index().is_some() && binding.is_none() => {
                 let bindings = self.bindings(origin, term.index())?.into_iter();
-                let terms = bindings.map(|binding| Ok(self.lower(origin, term, binding)?.id));
+                let terms = bindings.map(|binding| self.lower(origin, term, binding));
                 let terms = terms.collect::<Result<Vec<_>>>()?;
-                self.graph.sum(terms)
+                return Ok(functions::sum(self.graph, &terms));
             }
             ("sum", [_]) if binding.is_some() => {
                 let fix = "give the sum a name of its own, in the equations";
@@ -315,9 +315,8 @@ impl<'a, 'b> Scope<'a, 'b> {
         }
         match *self.meaning(origin, name, binding)? {
             Meaning::Variable(variable) => Ok(TypedNode {
-                id: self.graph.slot(Slot::State(variable)),
                 is_condition: self.variables[variable].unit.kind == NumberKind::Boolean,
-                margin: None,
+                ..self.graph.slot(Slot::State(variable)).into()
             }),
             Meaning::Known(value) => Ok(value),
             Meaning::Open => origin.refuse(

@@ -1,6 +1,6 @@
 //! The neurons whose spikes reach all synapses of a projection, as through NEST's volume transmitter.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::{Assembly, time};
 use crate::error::Result;
@@ -33,8 +33,9 @@ pub(super) fn feeds(
     };
     let delay = node.optional("modulator_delay", |it| time::interval_steps(it, network))?;
     let delay = delay.unwrap_or(network.round_to_steps(DEFAULT_DELAY_MS).max(1));
-    let mut feeds = Vec::new();
-    for onto in pairs.chunk_by(|a, b| a.target == b.target).map(|same_target| &same_target[0]) {
+    let (mut feeds, mut served) = (Vec::new(), HashSet::new());
+    // With delays by distance, each population of the sources may have a lookahead of its own.
+    for onto in pairs.iter().filter(|pair| served.insert((pair.target, network.steps_to_sums(pair)))) {
         // The synapses are behind their targets by their lookahead, so the modulator's spikes are needed that much later.
         let behind = network.steps_to_sums(onto) - onto.stdp().map_or(0, |it| it.axonal_steps);
         let steps = delay.saturating_add(behind) - network.populations[onto.target].input_lag_steps();
@@ -56,7 +57,7 @@ pub(super) fn feeds(
             weight: Value::Constant(0.0),
             delay_extremes_ms: delay_ms.extremes(),
             delay_ms,
-            synapse: SynapseModel::Modulator,
+            synapse: SynapseModel::Modulator { lookahead: network.steps_to_sums(onto) },
             value_streams: Default::default(),
             assignments: Vec::new(),
             assigned_extremes: None,

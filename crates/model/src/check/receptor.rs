@@ -44,7 +44,7 @@ pub(crate) fn possible_weights(model: &SynapseModel, initial: Value) -> NeuronVa
         SynapseModel::Tsodyks(_) => {
             Value::uniform(initial.extremes().0.min(0.0), initial.extremes().1.max(0.0))
         }
-        SynapseModel::Static | SynapseModel::Bernoulli { .. } | SynapseModel::Modulator => initial,
+        SynapseModel::Static | SynapseModel::Bernoulli { .. } | SynapseModel::Modulator { .. } => initial,
     })
 }
 

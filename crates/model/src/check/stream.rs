@@ -31,7 +31,7 @@ pub(super) fn of_values(
     match synapse {
         SynapseModel::Tsodyks(tsodyks) => _ = tsodyks.map(|name, it| are_drawn.insert(name, is_drawn(it))),
         SynapseModel::Bernoulli { .. } => _ = are_drawn.insert("p_transmit", true),
-        SynapseModel::Static | SynapseModel::Stdp(_) | SynapseModel::Modulator => {}
+        SynapseModel::Static | SynapseModel::Stdp(_) | SynapseModel::Modulator { .. } => {}
     }
     let mut streams = BTreeMap::new();
     for (name, stream) in projection.entries_of("stream")?.into_iter().filter(|(name, _)| *name != "pairs") {

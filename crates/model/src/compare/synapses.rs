@@ -25,7 +25,7 @@ impl FactList {
                 return;
             }
             SynapseModel::Stdp(stdp) => stdp,
-            SynapseModel::Modulator => unreachable!("a modulator follows the pairs that it is for"),
+            SynapseModel::Modulator { .. } => unreachable!("a modulator follows the pairs that it is for"),
         };
         match &stdp.rule {
             StdpRule::Traces(rule) => self.trace_rule(rule, pairs),

@@ -256,7 +256,7 @@ impl Network {
 
     /// Rounds a delay to the nearest step. Halves go up, also those that division left a hair short.
     pub fn round_to_steps(&self, ms: f64) -> Step {
-        (ms / self.dt_ms + 0.5 + 1e-9) as Step
+        ranvier_equations::nearest_steps(ms, self.dt_ms) as Step
     }
 
     /// Rounds a time up to the grid, unless it is on it but for the error of division.

@@ -74,7 +74,7 @@ impl Projection {
 
     /// Whether it only brings a [modulator](SynapseModel::Modulator)'s spikes to its targets.
     pub fn is_modulator(&self) -> bool {
-        self.synapse == SynapseModel::Modulator
+        matches!(self.synapse, SynapseModel::Modulator { .. })
     }
 
     /// Its short-term plasticity, if each of its synapses has parameters and a state of its own.

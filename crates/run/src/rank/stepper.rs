@@ -100,6 +100,9 @@ impl<'a> Stepper<'a> {
             if self.computation.windows.is_at_odds(step) {
                 return Err(Interruption::CannotKeep("has ended its windows elsewhere than the others"));
             } else if self.computation.windows.ends_at(step) {
+                if !self.computation.is_saving() {
+                    self.computation.engine.settle()?;
+                }
                 if !self.end_window() {
                     self.wait(true)?;
                 }

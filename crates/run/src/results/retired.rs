@@ -126,7 +126,7 @@ async fn make_whole(store: &Store, run: RunId, mut on_window: impl FnMut(Step, S
     let verification = store.verify().await?;
     let (is_sound, last) = (verification.damage.is_empty(), verification.history.committed());
     let on_window = |end| on_window(end, last);
-    let outcome = match (other_numerics(verification.history.header()), was_trimmed) {
+    let outcome = match (other_numerics(store, &verification.history).await?, was_trimmed) {
         (Some(_), false) => Ok(()),
         (Some(difference), true) => Err(Error::Refused(format!(
             "only the log of that run was kept, and {difference}; restore it with the release that made it"

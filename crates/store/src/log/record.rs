@@ -248,6 +248,9 @@ pub struct EpochRecord {
     /// releases left it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub change_fingerprint: Option<Digest>,
+    /// The numerics version that computes it, which may be later than that of the header. Those before 8 left it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub numerics: Option<u32>,
     /// Who owns which neurons. The crate `epoch` interprets it, and the store does not.
     pub plan: Value,
 }

@@ -123,11 +123,7 @@ impl PlasticSynapses {
                 if !is_within(weights[at]) {
                     let (weight, spike) = (std::mem::take(&mut weights[at]), &spikes[part.spike as usize]);
                     let target = self.table.neurons.start + batch.places[at];
-                    self.fault.get_or_insert((
-                        spike.step + self.lookahead,
-                        target,
-                        fault(spike.source, weight),
-                    ));
+                    self.note_fault((spike.step + self.lookahead, target, fault(spike.source, weight)));
                 }
             }
         }

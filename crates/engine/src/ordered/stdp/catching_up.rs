@@ -50,11 +50,13 @@ impl StdpInput {
         self.behind.take().into_iter().for_each(|now| self.catch_up_with(now));
     }
 
-    /// Keeps the archives short. Call at each sweep, which is after this `step`.
+    /// Keeps the archives short. Call after each `step`, before anything is sampled or read, so that all see the same.
     pub(super) fn catch_up_to_forget(&mut self, step: Step) {
         let interval = SWEEPS_A_CATCH_UP * self.sweep_steps;
         match self.projections[0].is_up_to_date_when_read() {
-            _ if !step.is_multiple_of(interval) => {}
+            _ if self.projections[0].rule.equations().is_none()
+                || step == 0
+                || !step.is_multiple_of(interval) => {}
             true => self.catch_up(),
             // Only a lazy synapse whose source has been silent for so long takes any event early.
             false => self.catch_up_with(step - interval),

@@ -57,6 +57,7 @@ pub use self::target_variables::{ReadVariable, TargetVariables};
 use super::columns::ColumnNames;
 use super::pending::{self, PendingEvents};
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
+use crate::fault::first_fault;
 use crate::sums::Sums;
 use crate::{FaultKind, StateError};
 
@@ -258,15 +259,15 @@ impl OrderedInput for StdpInput {
             archives.push(place, decay.next(archives.all[place].last().expect("there is a sentinel"), step));
         }
         self.behind = self.projections[0].is_up_to_date_when_read().then_some(step);
+        self.catch_up_to_forget(step);
         for projection in &mut self.projections {
             projection.sample(step, &self.targets.before(step + 1), scratch);
         }
     }
 
     fn forget(&mut self, step: Step, traces: &SourceTraces) {
-        match self.projections[0].rule {
-            Rule::Traces(_) => self.sweep(step, traces),
-            Rule::Equations(_) => self.catch_up_to_forget(step),
+        if let Rule::Traces(_) = self.projections[0].rule {
+            self.sweep(step, traces);
         }
     }
 
@@ -303,10 +304,11 @@ impl OrderedInput for StdpInput {
         filled.for_each(|probe| samples[probe.number].append(&mut probe.samples));
     }
 
+    fn settle(&mut self) {
+        self.catch_up();
+    }
+
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
-        self.projections
-            .iter()
-            .filter_map(|projection| projection.synapses.fault.clone())
-            .min_by_key(|fault| fault.0)
+        first_fault(self.projections.iter().filter_map(|projection| projection.synapses.fault.clone()))
     }
 }

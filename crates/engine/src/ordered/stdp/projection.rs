@@ -64,15 +64,7 @@ impl PlasticProjection {
         let (rule, synapses) = match &stdp.rule {
             StdpRule::Traces(rule) => {
                 let synapses = PlasticSynapses::new(listing, 1)?;
-                (
-                    Rule::Traces(TraceRule::new(
-                        rule,
-                        stdp.is_learning,
-                        synapses.sees_target_at_once,
-                        network.dt_ms,
-                    )),
-                    synapses,
-                )
+                (Rule::Traces(TraceRule::new(rule, stdp.is_learning, &synapses, network.dt_ms)), synapses)
             }
             StdpRule::Equations(equations) => {
                 let (rule, synapses) = EquationRule::with_synapses(listing, equations)?;

@@ -105,7 +105,11 @@ impl PlasticProjection {
             let loaded = table
                 .load(&name, states, |records, synapse, value| records.set_value(synapse, number, value));
             loaded.ok_or_else(|| missing(states, &name))
-        })
+        })?;
+        if let Some(rule) = self.rule.equations() {
+            self.synapses.check_loaded(rule, self.synapses.table.places_of(&states.neurons));
+        }
+        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@ use ranvier_model::{ModelError, NeuronId, Stdp, Step, Value};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use crate::FaultKind;
+use crate::fault::first_fault;
 
 /// The number of the value that is a synapse's weight as it is read. One that follows equations has more.
 pub const WEIGHT: usize = 0;
@@ -69,6 +70,11 @@ impl PlasticSynapses {
     /// The step through which they have had their events when their targets have taken the step `now`.
     pub fn clock_after(&self, now: Step) -> Step {
         (now + self.axonal_steps).saturating_sub(self.lookahead)
+    }
+
+    /// Keeps a `fault` if it is the first.
+    pub fn note_fault(&mut self, fault: (Step, NeuronId, FaultKind)) {
+        self.fault = first_fault(self.fault.take().into_iter().chain([fault]));
     }
 
     /// A spike of a source that is still to come may be earlier than those of the targets' last so many steps.

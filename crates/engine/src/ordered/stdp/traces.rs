@@ -27,8 +27,9 @@ pub struct TraceRule {
     /// Of the presynaptic traces.
     pub decay: TraceDecay,
     pub has_slow_traces: bool,
-    /// The two traces of each source at time 0.
+    /// The two traces that each synapse has of its source at time 0.
     initial_traces: [f64; 2],
+    axonal_steps: Step,
     /// Undoes the decay of one step, where a synapse finds its target's spikes a step after they have arrived.
     undecayed: f64,
 }
@@ -61,7 +62,7 @@ impl TraceRule {
     pub fn new(
         rule: &ranvier_model::TraceRule,
         is_learning: bool,
-        sees_target_at_once: bool,
+        &PlasticSynapses { sees_target_at_once, axonal_steps, .. }: &PlasticSynapses,
         dt_ms: f64,
     ) -> Self {
         let decay = TraceDecay::new(time_constants_ms(rule), dt_ms);
@@ -70,22 +71,31 @@ impl TraceRule {
             is_bounded: rule.kind().is_bounded,
             has_slow_traces: decay.slow.is_some(),
             initial_traces: [rule.params.get("Kplus"), rule.params.find("Kplus_triplet").unwrap_or(0.0)],
+            axonal_steps,
             undecayed: if sees_target_at_once { decay.fast.after(1).recip() } else { 1.0 },
             decay,
         }
     }
 
-    /// A source's spike, whose traces began at 0, with what is left of the projection's initial ones.
+    /// A source's spike, whose traces began at 0, with what is left of the projection's initial ones when it reaches the
+    /// synapse. Before the first spike, the step is 0 and the fast trace that of time 0.
     #[inline(always)]
     pub fn with_initial_traces(&self, spike: TracedSpike) -> TracedSpike {
         match self.initial_traces {
             [0.0, 0.0] => spike,
             [trace, slow] => TracedSpike {
                 step: spike.step,
-                trace: spike.trace + trace * self.decay.fast.after(spike.step),
-                slow: spike.slow + slow * self.decay.slow.map_or(0.0, |decay| decay.after(spike.step)),
+                trace: spike.trace + trace * self.decay.fast.after(self.arrival(spike.step)),
+                slow: spike.slow
+                    + slow * self.decay.slow.map_or(0.0, |decay| decay.after(spike.step + self.axonal_steps)),
             },
         }
+    }
+
+    /// When a source's spike in a `step` reaches the synapse. The step 0 stands for none.
+    #[inline(always)]
+    fn arrival(&self, step: Step) -> Step {
+        if step == 0 { 0 } else { step + self.axonal_steps }
     }
 
     /// For so many steps after the `last` spike of a source, a spike of a target finds something left of its trace.
@@ -139,10 +149,11 @@ impl PlasticSynapses {
             slots.assign(simd, &self.table.records, parts, #[inline(always)] |at, spike| {
                 let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
                 // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
-                let span = (step - previous.step).min(rule.pairing_steps(&previous));
-                let seen = if span > 0 { previous.step } else { step };
+                let (since, until) = (rule.arrival(previous.step), rule.arrival(step));
+                let span = (until - since).min(rule.pairing_steps(&previous));
+                let seen = if span > 0 { since } else { until };
                 simd::store(u32x16::splat(simd, step), &mut fired[..], at);
-                simd::store(u32x16::splat(simd, seen + SHIFT + self.post_advance), &mut search.seen[..], at);
+                simd::store(u32x16::splat(simd, seen + SHIFT + self.post_advance - self.axonal_steps), &mut search.seen[..], at);
                 simd::store(u32x16::splat(simd, span), &mut search.spans[..], at);
                 pre_traces[at..at + LANES].fill(previous.trace * rule.undecayed);
             });

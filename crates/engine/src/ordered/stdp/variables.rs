@@ -7,7 +7,7 @@ use super::batch::Targets;
 use super::equations::Event;
 use super::program::Lanes;
 use super::projection::{PlasticProjection, StdpScratch};
-use super::synapses::{PlasticSynapses, WEIGHT};
+use super::synapses::WEIGHT;
 use crate::FaultKind;
 
 impl PlasticProjection {
@@ -52,34 +52,31 @@ impl PlasticProjection {
                 (SynapseVariable::Weight, Some(rule)) => rule.w,
                 (SynapseVariable::Other(nth), Some(rule)) => rule.variables[nth],
             };
-            if self.is_up_to_date_when_read() {
-                // A value that may change between events holds from now on, so the clocks have to be set.
-                self.visit(
-                    if number == WEIGHT { Event::Read } else { Event::Idle },
-                    now,
-                    None,
-                    targets,
-                    scratch,
-                );
+            let numbers = self.assignments.numbers(&self.synapses.table, &self.assignments.due(now)[nth]);
+            if self.is_up_to_date_when_read() && !numbers.is_empty() {
+                // A value that may change between events holds from now on, so the clocks have to be set. That is an
+                // event, at which a weight is clipped, and the other synapses must not have it.
+                let event = if number == WEIGHT { Event::Read } else { Event::Idle };
+                let runs = numbers.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len());
+                self.visit(event, now, Some(&Vec::from_iter(runs)), targets, scratch);
             }
-            let Self {
-                synapses: PlasticSynapses { table, fault, number: projection, .. }, assignments, ..
-            } = self;
+            let Self { synapses, assignments, .. } = self;
             let assignment = &assignments.due(now)[nth];
-            let numbers = assignments.numbers(table, assignment);
             let mut values =
-                Vec::from_iter(numbers.iter().map(|&synapse| table.records.value(synapse, number)));
-            if let Err((neuron, counts)) = assignments.apply(assignment, table, &numbers, &mut values) {
-                fault.get_or_insert((
+                Vec::from_iter(numbers.iter().map(|&synapse| synapses.table.records.value(synapse, number)));
+            if let Err((neuron, counts)) =
+                assignments.apply(assignment, &synapses.table, &numbers, &mut values)
+            {
+                synapses.note_fault((
                     now + 1,
                     neuron,
-                    FaultKind::MiscountedWeights { projection: *projection, counts },
+                    FaultKind::MiscountedWeights { projection: synapses.number, counts },
                 ));
             }
             numbers
                 .into_iter()
                 .zip(values)
-                .for_each(|(synapse, value)| table.records.set_value(synapse, number, value));
+                .for_each(|(synapse, value)| synapses.table.records.set_value(synapse, number, value));
         }
     }
 

@@ -71,7 +71,7 @@ impl Replay {
         start: Step,
         focus: Option<Focus>,
     ) -> Result<Self, Error> {
-        if let Some(difference) = other_numerics(history.header()) {
+        if let Some(difference) = other_numerics(store, history).await? {
             return Err(Error::Refused(format!(
                 "{difference}; only the release that made it can compute it again"
             )));

@@ -77,12 +77,15 @@ impl PlasticSynapses {
             self.read_values(rule, batch, own, parts, targets, step_of);
             let len = batch.slots.len;
             if let Some(on_post) = on_post {
-                self.take_post_events(on_post, batch, own, targets);
+                self.take_post_events((rule, on_post), batch, own, targets);
             }
             for (program, first) in
                 program.into_iter().flat_map(|it| (0..len).step_by(LANES).map(move |first| (it, first)))
             {
-                self.run_on_slots((program, times), first..len.min(first + LANES), batch, own, targets);
+                let slots = first..len.min(first + LANES);
+                self.run_on_slots((program, times), slots.clone(), batch, own, targets);
+                let events = slots.map(|at| (batch.slots.number(at), batch.fired[at]));
+                self.check_events((rule, program), &own.registers, events, targets);
             }
 
             if matches!(event, Event::Read | Event::ReadAsIfLearning) && program.is_some() {
@@ -158,17 +161,18 @@ impl PlasticSynapses {
     /// Shows the synapses of a batch the events of their targets.
     fn take_post_events(
         &mut self,
-        on_post: &BoundProgram,
+        (rule, on_post): (&EquationRule, &BoundProgram),
         batch: &mut Batch,
         own: &mut EquationBatch,
         targets: &Targets,
     ) {
-        let (Batch { slots, search, pairings, old_pairings, .. }, archives) = (batch, targets.archives);
+        let (Batch { slots, fired, search, pairings, old_pairings, .. }, archives) =
+            (batch, targets.archives);
         search.run(self.level, slots.len, archives, pairings);
         while search.next_old_round(archives, old_pairings, |at, index, _| own.indices[at] = index) {
-            old_pairings
-                .rounds()
-                .for_each(|round| self.run_on_round(on_post, slots, (old_pairings, round), own, targets));
+            old_pairings.rounds().for_each(|round| {
+                self.run_on_round((rule, on_post), (slots, fired), (old_pairings, round), own, targets)
+            });
         }
         for (depth, round) in pairings.rounds().enumerate().rev() {
             for (index, &key) in own
@@ -179,14 +183,14 @@ impl PlasticSynapses {
             {
                 *index = archives.all[place_and_slot(key).0].len() - 1 - depth;
             }
-            self.run_on_round(on_post, slots, (pairings, round), own, targets);
+            self.run_on_round((rule, on_post), (slots, fired), (pairings, round), own, targets);
         }
     }
 
     fn run_on_round(
         &mut self,
-        on_post: &BoundProgram,
-        slots: &Slots,
+        (rule, on_post): (&EquationRule, &BoundProgram),
+        (slots, fired): (&Slots, &Column<Step>),
         (pairings, round): (&Pairings, Range<usize>),
         EquationBatch { registers, indices, seen }: &mut EquationBatch,
         targets: &Targets,
@@ -206,6 +210,11 @@ impl PlasticSynapses {
             on_post.read(&self.table.records, &synapses, registers);
             on_post.run(registers, synapses.len);
             on_post.write(&mut self.table.records, &synapses, registers);
+            let events = keys.iter().zip(lags).map(|(&key, &lag)| {
+                let slot = place_and_slot(key).1;
+                (slots.number(slot), if rule.is_lazy { fired[slot] } else { seen[slot].ceil() as Step + lag })
+            });
+            self.check_events((rule, on_post), registers, events, targets);
         }
     }
 

@@ -6,12 +6,13 @@
 //! To *catch up* is to take the events of the target that have arrived. A synapse takes the same events in the same order
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
+mod bounds;
 mod events;
 
 use std::cmp::Ordering;
 
 use ranvier_equations::{CompiledSynapse, Slot};
-use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
+use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations, SynapseModel};
 use ranvier_wiring::Listing;
 
 pub use self::events::{EquationBatch, Event};
@@ -36,6 +37,8 @@ pub struct EquationRule {
     /// The number and the name of each value that is saved, beside the weight.
     pub saved: Vec<(usize, String)>,
     pub is_lazy: bool,
+    /// An event that leaves `w` outside these is a fault.
+    weight_bounds: (f64, f64),
     initialize: BoundProgram,
     on_pre: BoundProgram,
     on_post: Option<BoundProgram>,
@@ -94,8 +97,9 @@ impl EquationRule {
         let bind = |routine| BoundProgram::new(listing.level, routine, number_of);
         let same_number =
             network.projections[listing.index..].iter().take_while(|it| it.number == projection.number);
+        let feed = SynapseModel::Modulator { lookahead: network.steps_to_sums(projection) };
         let modulators =
-            same_number.filter(|it| it.is_modulator() && it.target == projection.target).map(|it| {
+            same_number.filter(|it| it.synapse == feed && it.target == projection.target).map(|it| {
                 Modulator {
                     population: it.source,
                     first_neuron: network.populations[it.source].neurons.start,
@@ -110,6 +114,7 @@ impl EquationRule {
             as_if_learning,
             saved: saved.filter(|&(number, _)| number != WEIGHT).collect(),
             is_lazy: equations.definition.is_lazy,
+            weight_bounds: stdp_of(listing).weight_bounds(),
             initialize: bind(&compiled.initialize),
             on_pre: bind(&compiled.on_pre),
             on_post: compiled.on_post.as_ref().map(bind),
