@@ -13,3 +13,5 @@ A script that ends without an error holds the store to its end, as a launch does
 **Test.** The last five tests of `tests/package/test_whole_calls.py`.
 
 **Cost.** A loop whose script was killed can be forked only with a time.
+
+**Found later.** A second search of the clients showed that a script's own reads of its store did not wait for an outage to end, and that under a launcher its files stayed in the first trial's store. They wait now, and the files move with each `reset`.

@@ -124,5 +124,6 @@ class OpenedRun:
     def _spikes(self, chosen: list[Population], after: int, through: int) -> Spikes:
         steps, neurons = self._log.spikes(after, through, bounds(chosen))
         start, stop = self._clock.ms(after), self._clock.ms(through)
-        has_gaps = bool(self._recording.changes(chosen, after, through))
-        return Spikes(steps, neurons, chosen, start, stop, self.dt, has_gaps)
+        return Spikes(
+            steps, neurons, chosen, start, stop, self.dt, self._recording.stretches_in(after, through)
+        )

@@ -123,6 +123,9 @@ def _changed_items(model: Contents, values: Tree) -> tuple[list[Tree], dict[int,
             # A list by receptor or a flag may change which inputs the neurons can take.
             if key == "params" and not _is_number(model, meant, rest[0]):
                 return None
+            # Synapses can read only a parameter that is one number.
+            if key == "params" and isinstance(value, list | dict) and _may_be_read(model, meant):
+                return None
             names.update(meant)
         elif item.isdecimal() and int(item) < len(model._tree.get("projections", [])):
             numbers[int(item)] = None
@@ -149,6 +152,15 @@ def _changed_items(model: Contents, values: Tree) -> tuple[list[Tree], dict[int,
         return None
     entries = [entry for entry in changed["populations"] if entry["name"] in names]
     return entries, dict(zip(numbers, changed["projections"], strict=True))
+
+
+def _may_be_read(model: Contents, populations: list[str]) -> bool:
+    """Return whether any synapses may read their parameters: onto them, or from them at a named receptor."""
+    return any(
+        key in it and not set(names_at(it[end])).isdisjoint(populations)
+        for it in model._tree.get("projections", [])
+        for key, end in (("synapse_model", "target"), ("receptor", "source"))
+    )
 
 
 def _is_number(model: Contents, populations: list[str], parameter: str) -> bool:

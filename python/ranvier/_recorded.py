@@ -36,6 +36,12 @@ class RecordedSpikes:
         """Return whether the spikes of all neurons of a population were recorded."""
         return name in self.names and name not in self.parts
 
+    def has(self, chosen: Population) -> bool:
+        """Return whether the spikes of all these neurons were recorded."""
+        if part := self.parts.get(chosen.name):
+            return set(chosen.indices) <= set(part.indices)
+        return chosen.name in self.names or not chosen.size
+
     def narrow(self, chosen: list[Population]) -> list[Population]:
         """Let a whole population stand for its recorded part, and refuse any other unrecorded neuron."""
         if lost := {it.name for it in chosen if it.size}.difference(self.names):
@@ -68,7 +74,21 @@ class Recording:
     @cached_property
     def traces(self) -> tuple[list[Trace], list[Trace], list[str]]:
         """All traces, those of a membrane potential, and the variables in the order of their numbers."""
-        return self._log.traces(self._limit)
+        return self._log.traces(0, self._limit)
+
+    def traces_in(self, after: int, through: int) -> tuple[list[Trace], list[Trace], list[str]]:
+        """Return the same for what was recorded at any time in these steps."""
+        return self.traces if self._key is None else self._log.traces(after, through)
+
+    def stretches_in(self, after: int, through: int) -> tuple[RecordedSpikes, ...]:
+        """Return whose spikes were recorded in each part of these steps, unless that has never changed."""
+        ends = [*(step for step, _ in self._stretches), through][1:]
+        pairs = zip(self._stretches, ends, strict=True)
+        return tuple(
+            RecordedSpikes(self._populations, it)
+            for (start, it), end in pairs
+            if start < through and after < end
+        )
 
     def spikes_in(self, after: int, through: int) -> RecordedSpikes:
         """Return whose spikes were recorded at any time in these steps."""

@@ -9,14 +9,16 @@ import os
 import shlex
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 from ranvier import _command, _holders, _native
 from ranvier.errors import StoreUnavailableError, UsageError
 from ranvier.reading import Run
 
 RunOrPlace: TypeAlias = Run | str | os.PathLike[str]
+_Result = TypeVar("_Result")
 
 # `python -c` may be given a whole program.
 _LONGEST_COMMAND = 10_000
@@ -49,10 +51,15 @@ def start_of(parent: RunOrPlace | None, store: str | None = None, *, overwrite: 
     if isinstance(parent, Run) and parent._end is not None:
         return parent._end
     request = {"parent": name_of(parent), "out": store or place_of(parent), "overwrite": overwrite}
+    return patiently(lambda: _native.start_ms(json.dumps(request)))
+
+
+def patiently(read: Callable[[], _Result]) -> _Result:
+    """Wait for as long as a store is away, as a launch does."""
     has_said = False
     while True:
         try:
-            return _native.start_ms(json.dumps(request))
+            return read()
         except StoreUnavailableError as error:
             if not has_said:
                 print(f"waiting for the store: {error.message}", file=sys.stderr)

@@ -21,7 +21,7 @@ def samples_of(
 ) -> Samples:
     """Read a variable, or else the membrane potential, which may have several names."""
     after, through = run._span(start, stop)
-    everything, voltages, variables = run._recording.traces
+    everything, voltages, variables = run._recording.traces_in(after, through)
     traces = [trace for trace in everything if trace[0] == variable] if variable else voltages
     chosen = _with_traces(run, variable := variable or "V_m", traces, selection)
     traces = [trace for trace in traces if hold_any(chosen, trace[2])]
@@ -76,6 +76,8 @@ def _with_traces(
     fix = f"give the population {option}, and run the model again"
     if not (traced := neurons_of(traces)):
         names = dict.fromkeys(name for name, _, _ in run._recording.traces[0])
+        if variable in names:
+            raise UsageError(f"no {what} was recorded in that time; give another start or stop")
         others = f" (`samples` can read {', '.join(names)})" if names else ""
         raise UsageError(f"no {what} of any neuron was recorded{others}; {fix}")
     wanted = None if selection is None else terms(selection)

@@ -11,6 +11,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable
+from pathlib import Path
 from subprocess import Popen, TimeoutExpired
 from typing import Any, TypeVar
 
@@ -121,7 +122,9 @@ class Session:
         to = self.destination
         if self._machines and self._machines.launcher != to.launcher:
             self.close()
-        machines = self._machines = self._machines or _Machines(to.launcher, to.store)
+        machines = self._machines = self._machines or _Machines(to.launcher)
+        if not self._controller:
+            machines.make_folder(to.store)
         path = str(launch._write_model(with_initial_values_of_run(model), machines.folder / "model.json"))
         self.changes += 1
         if self._controller:
@@ -167,14 +170,14 @@ class Session:
             machines.display.close()
             machines.display = quiet
         summary, run = machines.output.summary, self.commit()
-        run.summary = summary | run._totals() if run._is_passed() else summary
+        run.summary = _request.patiently(lambda: summary | run._totals() if run._is_passed() else summary)
         return run
 
     def commit(self) -> Run:
         """Wait until all steps so far are committed, and return their results."""
         machines = self._running()
         identity = machines.call(machines.controller.commit)
-        return Run(self.destination.store, identity)._ending_at(self.time)
+        return _request.patiently(lambda: Run(self.destination.store, identity))._ending_at(self.time)
 
     def let_go(self, *, leaves: bool) -> None:
         """Commit. If it `leaves`, also end its launch and say in the store that the run has an end here."""
@@ -223,15 +226,21 @@ class _Machines:
     """The command `serve` on each machine, and its files. The controller calls the last three methods."""
 
     controller: _native.Controller
+    folder: Path
 
-    def __init__(self, launcher: list[str], store: str) -> None:
+    def __init__(self, launcher: list[str]) -> None:
         self.launcher, self._owner_pid = launcher, os.getpid()
         self._files = contextlib.ExitStack()
-        self.folder = launch._inputs_folder(self._files, store if launcher else None)
         self.display, self.output = _progress.Display(), Output()
         self._process: Popen[str] | None = None
         self._readers: list[threading.Thread] = []
         self._temporary: TemporaryStore | None = None
+
+    def make_folder(self, store: str) -> None:
+        """Under a launcher it lies in the store, and that of an earlier run may be deleted at any time."""
+        if self.launcher or not hasattr(self, "folder"):
+            self._files.close()
+            self.folder = launch._inputs_folder(self._files, store if self.launcher else None)
 
     def begin(self, options: dict[str, Any], model: str, temporary: TemporaryStore | None) -> None:
         """Turn to a run, which keeps its `temporary` store."""

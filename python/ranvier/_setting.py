@@ -254,7 +254,25 @@ class _Change:
             self.draws[self.part.name, name] = draw_anew(value, next_draw(self.model, self.part.name, name))
             for table in distributions_in(value):
                 table.setdefault("draw", 0)
+        elif distributions_in(value):
+            # The step keys an assignment's draws, so it would repeat those of an earlier call in this one.
+            earlier = (
+                it
+                for it in self.model._waiting
+                if it.variable == name and not it.is_initial and self._meets(it)
+            )
+            draw_anew(
+                value,
+                max(
+                    (table.get("draw", 0) + 1 for it in earlier for table in distributions_in(it.value)),
+                    default=0,
+                ),
+            )
         return Assignment(self.part.name, name, value, self.part._spelt, is_initial)
+
+    def _meets(self, assignment: Assignment) -> bool:
+        other = part_of(self.model, assignment) if assignment.population == self.part.name else None
+        return other is not None and bool(np.isin(as_array(self.part._places), as_array(other._places)).any())
 
     def _may_change_receptors(self) -> bool:
         """A list by receptor or a flag may change which inputs the neurons can take."""

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from ranvier import _native
 from ranvier._clock import Clock
 from ranvier._indices import as_array, taken
+from ranvier._recorded import RecordedSpikes
 from ranvier.errors import UsageError
 from ranvier.population import Neurons, Population, bounds, locate, select, terms
 
@@ -97,13 +98,12 @@ class Events:
 class Spikes(Events):
     """Spikes: `times` and `neurons` hold an entry for each."""
 
-    _has_gaps: bool = False
+    _recordings: tuple[RecordedSpikes, ...] = ()
 
     @property
     def rate(self) -> float:
         """The mean over all neurons of the populations, in Hz."""
-        if self._has_gaps:
-            raise UsageError("these neurons were not recorded all the time; use the run's `rates`")
+        self._refuse_gaps()
         neuron_seconds = sum(it.size for it in self.populations) * (self.stop - self.start) / 1e3
         return len(self) / neuron_seconds if neuron_seconds else float("nan")
 
@@ -139,8 +139,15 @@ class Spikes(Events):
         times, (starts, stops) = self.times[order], self._stretches(self.neurons[order])
         return [times[start:stop] for start, stop in zip(starts, stops, strict=True)]
 
+    def _refuse_gaps(self) -> None:
+        """A time in which a neuron was not recorded must not pass for silence."""
+        if not all(recorded.has(it) for recorded in self._recordings for it in self.populations):
+            fix = "read a time in which they were, or use the run's `rates`"
+            raise UsageError(f"these neurons were not recorded all the time; {fix}")
+
     def _stretches(self, ascending: NDArray[np.uint32]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         """Return where the spikes of each neuron begin and end among these neurons of all spikes."""
+        self._refuse_gaps()
         numbers = (as_array(taken(it._everyone, it._places)) for it in self.populations)
         everyone = np.concatenate([np.empty(0, np.intp), *numbers]).astype(np.uint32)
         return np.searchsorted(ascending, everyone), np.searchsorted(ascending, everyone, "right")

@@ -277,11 +277,12 @@ class Run(LearningRun, ReplayableRun):
         It waits through crashes, relaunches and a store that is away, and gives each spike once.
 
         Args:
-            populations: Whose.
+            populations: Whose. The default is all that were recorded in each window.
             start: Only those later than this.
             until: Asked now and then, in the place of whether the run is finished.
         """
-        chosen = self._with_spikes(populations, 0, self._last_step())
+        named = None if populations is None else terms(populations)
+        self._with_spikes(named, 0, self._last_step())
         after, _ = self._clock.span(start, None, self._first, self._step_limit)
         while True:
             with contextlib.suppress(StoreUnavailableError):
@@ -289,7 +290,9 @@ class Run(LearningRun, ReplayableRun):
                 over = until() if until else self._end is not None or self._log.is_over()
                 last = self._last_step()
                 for window in self._log.windows(after, last) if after < last else ():
-                    yield self._spikes(chosen, after, through := min(window["end"], last))
+                    through = min(window["end"], last)
+                    chosen = self._with_spikes(named, *((after, through) if named is None else (0, last)))
+                    yield self._spikes(chosen, after, through)
                     after = through
                 if over:
                     return

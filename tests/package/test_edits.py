@@ -147,3 +147,82 @@ def test_a_parameter_that_synapses_read_is_no_mere_initial_value() -> None:
         simulation.advance(10)
         cell.set(gain=20)
         assert simulation.run(10).weights().weight.tolist() == [21]
+
+
+def test_a_parameter_that_synapses_read_cannot_be_overridden_by_neuron() -> None:
+    with pytest.raises(rv.ModelError, match="differs between their targets"):
+        clopath()[0].set("populations.E.params.A_LTP", [0, 1])
+
+
+def test_an_initial_value_cannot_be_overridden_where_an_assignment_overrules_it() -> None:
+    assignments = "populations.E.assignments"
+    model = one_listed_synapse().set(assignments, [{"time": 0, "variable": "V_m", "value": -65}])
+    with pytest.raises(rv.ModelError, match="assignment at time 0"):
+        model.set("populations.E.initial.V_m", -56)
+    assert model.set({"populations.E.initial.V_m": -56, assignments: None}).populations["E"].get("V_m") == -56
+
+
+def test_each_call_in_one_step_draws_a_variable_anew() -> None:
+    model, cells = clopath()
+    with living(model) as simulation:
+        simulation.advance(1)
+        assert len({cells.set(V_m=rv.Uniform(-70, -60)).get("V_m")[0] for _ in range(3)}) == 3
+
+
+@pytest.mark.parametrize(("first", "second"), [(0, 1), (1, 0)])
+def test_a_replay_goes_by_the_model_of_its_time(first: float, second: float) -> None:
+    equations = "dv/dt = (u - v)/(10*ms) + I_stim/pF : mV; u = 20*mV + k*I_stim/nS : mV"
+    model = rv.Model()
+    cell = model.add_population("E", 1, rv.NeuronModel("driven", equations, params={"k": first}))
+    with living(model) as simulation:
+        simulation.run(2)
+        cell.set(k=second)
+        run = simulation.run(2)
+    assert run.replay("E", "u", 2 * first, 2 * first + 2).values.tolist() == [20] * 20
+    with pytest.raises(rv.UsageError, match='no variable "u"'):
+        run.replay("E", "u")
+
+
+@pytest.mark.parametrize("other", ["order", "neurons", "modulator"])
+def test_a_reset_keeps_no_synapses_that_were_built_for_another_network(other: str) -> None:
+    def network(*, is_first: bool) -> rv.Model:
+        model, differs = rv.Model(), other if is_first else None
+        equations = ["dV_m/dt = (-50*mV - V_m)/(10*ms) : mV", "dq/dt = 1/ms : 1"][
+            :: -1 if differs == "order" else 1
+        ]
+        neuron = rv.NeuronModel("leaky", "\n".join(equations), receptors={"input": "V_m += weight"})
+        reading = rv.SynapseModel(
+            "reading", "w : 1", on_pre="w += 1e-4*V_m_post/mV", weights={"min": 0, "max": 9}
+        )
+        source, rule = model.add_poisson_source("S", 20, 100), rv.FixedIndegree(5)
+        model.connect(
+            source, model.add_population("A", 2, neuron), rule, weight=1, delay=1, synapse_model=reading
+        )
+        late = model.add_population(
+            "B", 20, "iaf_psc_delta" if differs == "neurons" else "iaf_psc_exp", {"I_e": 500}
+        )
+        model.connect(source, late, rule, weight=20, delay=2, synapse_model="stdp_synapse")
+        modulator = source[:3] if differs == "modulator" else source[3:]
+        modulated = model.add_population("C", 2, params={"I_e": 900})
+        model.connect(
+            source,
+            modulated,
+            rule,
+            weight=20,
+            delay=2,
+            synapse_model="stdp_dopamine_synapse",
+            modulator=modulator,
+        )
+        return model.set("projections.1.latency", 0.1)
+
+    warm = rv.run(model := network(is_first=False), 20, **QUIET)
+    fresh = rv.run(model, 100, start_from=warm, **QUIET)
+    with living(network(is_first=True)) as simulation:
+        simulation.run(20)
+        simulation.model = model
+        simulation.reset(start_from=warm)
+        second = simulation.run(80)
+    assert (second.digest, second.weights().weight.tolist()) == (
+        fresh.digest,
+        fresh.weights().weight.tolist(),
+    )

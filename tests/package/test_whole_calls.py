@@ -2,6 +2,7 @@
 
 import gc
 import multiprocessing
+import shutil
 import sys
 from collections.abc import Callable
 from itertools import count
@@ -189,3 +190,12 @@ def test_a_simulation_that_is_collected_during_a_call_on_another_commits(
     monkeypatch.setattr(_session._Machines, "show", drop_and_show)
     living(one_listed_synapse()).run(1)
     assert rv.open("dropped").committed == 1
+
+
+def test_the_store_of_an_earlier_trial_can_be_deleted_under_a_launcher() -> None:
+    with living(one_listed_synapse(), "first", launcher=["env"]) as simulation:
+        simulation.run(1)
+        simulation.reset("second")
+        simulation.run(1)
+        shutil.rmtree("first")
+        assert simulation.run(1).committed == 2

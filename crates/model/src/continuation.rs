@@ -56,6 +56,7 @@ impl Model {
         }
         let (network, earlier) = (self.check()?, earlier.check()?);
         has_room_for_spikes_in_flight(&network, &earlier)?;
+        has_same_state(&network, &earlier)?;
         moved_input::check(&network, &earlier)?;
         relisted.dedup();
         Ok(Relisted(relisted))
@@ -161,6 +162,23 @@ impl Network {
             _ => &[],
         }
     }
+}
+
+/// A parameter of 0 can leave a part of the equations out, and with it what a neuron has to remember.
+fn has_same_state(network: &Network, parent: &Network) -> Result<()> {
+    for (ours, theirs) in network.populations.iter().zip(&parent.populations) {
+        let saved = theirs.dynamics.state_variables();
+        if let Some(lacking) = ours.dynamics.state_variables().into_iter().find(|it| !saved.contains(it)) {
+            return Err(ModelError::invalid(
+                format!(
+                    "this model cannot continue the run: with these parameters {} needs {lacking}, which its state lacks",
+                    ours.name
+                ),
+                "give a parameter that switches a term on or off a tiny value in the place of 0, or start from time 0",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// The sums of a run are scaled for its own sources, but the spikes that it finds in flight are its parent's.

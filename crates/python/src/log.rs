@@ -206,10 +206,15 @@ impl Log {
         plain(py, &self.as_recorded(py, after..through, Alike::Nothing)?.header().populations)
     }
 
-    /// The variable, the unit and the neurons of each trace `through` a step, and those of a membrane potential among them, and
+    /// The variable, the unit and the neurons of each trace in some steps, and those of a membrane potential among them, and
     /// the names of the variables in the order of their numbers.
-    fn traces(&self, py: Python, through: Step) -> Result<(Vec<TraceInfo>, Vec<TraceInfo>, Vec<String>)> {
-        let network = self.as_recorded(py, 0..through, Alike::Nothing)?.header().checked_populations()?;
+    fn traces(
+        &self,
+        py: Python,
+        after: Step,
+        through: Step,
+    ) -> Result<(Vec<TraceInfo>, Vec<TraceInfo>, Vec<String>)> {
+        let network = self.as_recorded(py, after..through, Alike::Nothing)?.header().checked_populations()?;
         let info = |trace: &Trace| (trace.variable.clone(), trace.unit.clone(), trace.neurons.clone());
         let all = network.populations.iter().flat_map(|population| &population.traces);
         let voltages = network.populations.iter().filter_map(Population::voltage_trace);

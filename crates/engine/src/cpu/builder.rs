@@ -8,6 +8,7 @@ use fearless_simd::Level;
 use ranvier_model::{ModelError, Network, NeuronId, NeuronStates, Projection, Seeds, Step};
 use ranvier_wiring::{self as wiring, FixedPointScale, Listing};
 
+use super::basis::Basis;
 use super::block::{Block, BlockState};
 use super::scheduler::Shared;
 use super::sources::SourcePopulations;
@@ -68,17 +69,11 @@ impl Builder {
         let scale_of = |population: usize| wiring::fixed_point_scale(new, &incoming[population]);
         self.scales.retain(|&population, scale| scale.quantum() == scale_of(population).quantum());
         self.synapses.change_network([old, new], seeds, |population| self.scales.contains_key(&population));
-        let [old_records, new_records] = [old, new].map(|it| Vec::from_iter(it.weight_records()));
         self.outdated = BTreeSet::from_iter((0..new.projections.len()).filter(|&index| {
-            let [was, is] = [old, new].map(|network| &network.projections[index]);
-            let is_same = || {
-                was.is_wired_like(is)
-                    && (was.weight, &was.synapse, was.receptor) == (is.weight, &is.synapse, is.receptor)
-                    && old.steps_to_sums(was) == new.steps_to_sums(is)
-                    && self.scales.contains_key(&is.target)
-                    && (old_records == new_records || is.stdp().is_none_or(|stdp| stdp.records.is_empty()))
-            };
-            is.has_state() && !is_same()
+            let projection = &new.projections[index];
+            projection.has_state()
+                && (!self.scales.contains_key(&projection.target)
+                    || Basis::of(old, index) != Basis::of(new, index))
         }));
         self.seeds = seeds;
     }

@@ -1,6 +1,7 @@
 //! The engine that runs on the threads of one process.
 
 mod adapt;
+mod basis;
 mod block;
 mod builder;
 mod contention;

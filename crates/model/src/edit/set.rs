@@ -33,7 +33,27 @@ impl Model {
         let Some(edited) = edited else { return Ok(()) };
         edited.refuse_outdated(self, &["size", "positions"])?;
         edited.refuse_other_unions(self)?;
+        edited.refuse_overruled_initial_values(self)?;
         *self = edited;
+        Ok(())
+    }
+
+    /// Refuses an initial value that differs from the `earlier` one, and that no neuron begins with.
+    fn refuse_overruled_initial_values(&self, earlier: &Self) -> Result<()> {
+        for (index, population) in self.tree["populations"].as_array().into_iter().flatten().enumerate() {
+            for assignment in population["assignments"].as_array().into_iter().flatten() {
+                let name = assignment["variable"].as_str().unwrap_or_default();
+                let time_ms = Node::root(assignment).get("time").and_then(|time| time.number().ok());
+                if let Some(initial) =
+                    Node::root(&self.tree).find(&format!("/populations/{index}/initial/{name}"))
+                    && (time_ms, assignment.get("neurons")) == (Some(0.0), None)
+                    && *initial.json != earlier.tree["populations"][index]["initial"][name]
+                {
+                    let problem = format!("an assignment at time 0 gives all neurons another {name}");
+                    return initial.refuse(problem, "change the value of that assignment, or remove it");
+                }
+            }
+        }
         Ok(())
     }
 

@@ -92,6 +92,7 @@ impl Focus {
         variable: &str,
         interval_steps: Step,
     ) -> Result<String, Error> {
+        self.traces.clear();
         for neurons in chosen.chunk_by(|a, b| network.population_of(*a) == network.population_of(*b)) {
             let index = network.population_of(neurons[0]);
             let Population { name, dynamics, .. } = &network.populations[index];
@@ -121,10 +122,15 @@ impl Focus {
         Ok(self.traces.first().map_or_else(String::new, |(_, trace)| trace.unit.clone()))
     }
 
-    /// The same network, which records only what is sampled here.
+    /// The same network, which records only what is sampled here. A model on the way there may lack the variable.
     pub fn applied_to(&self, mut network: Network) -> Network {
         network.populations.iter_mut().for_each(|population| population.traces.clear());
-        self.traces.iter().for_each(|(index, trace)| network.populations[*index].traces.push(trace.clone()));
+        for (index, trace) in &self.traces {
+            let Population { dynamics, traces, .. } = &mut network.populations[*index];
+            traces.extend(
+                dynamics.recordables().iter().any(|it| it.0 == trace.variable).then(|| trace.clone()),
+            );
+        }
         network
     }
 }

@@ -111,7 +111,15 @@ impl PartialReplay {
         recordings.retain(|recording| recording.overlaps(&(start..request.steps.end)));
         let (mut focus, mut unit) = (Focus::new(&network, &chosen, &recordings)?, String::new());
         if let ReplaySubject::Variable(name) = &request.subject {
-            unit = focus.sample(&network, &chosen, name, interval_steps)?;
+            // Which expressions can be recorded depends on the parameters, so each model of the span is asked.
+            let (changes, first) = (history.changes(), request.steps.start.max(history.header().start()));
+            let (earlier, later) = changes.split_at(changes.partition_point(|change| change.step <= first));
+            let later = later.iter().take_while(|change| change.step < request.steps.end);
+            for change in [earlier.last()].into_iter().chain(later.map(Some)) {
+                let network =
+                    ModelSource::of_run(store, history.header(), change)?.model.check_populations()?;
+                unit = focus.sample(&network, &chosen, name, interval_steps)?;
+            }
         }
         let replay = Replay::focused(store, history, start, Some(focus.clone())).await?;
         let known = KnownSpikes::open(store, history, start, &replay.stage.network, &focus).await?;
@@ -166,7 +174,9 @@ impl PartialReplay {
         outputs.push(replay.recorder.take_events(&mut *replay.engine));
 
         let mut replayed = Replayed { step: until, spikes: committed.len(), ..Replayed::default() };
-        if let ReplaySubject::Variable(name) = subject {
+        if let ReplaySubject::Variable(name) = subject
+            && until > steps.start
+        {
             let place = replay.stage.network.recorded_variables().iter().position(|it| it == name);
             let samples = outputs.iter().flat_map(|it| &it.samples[place.expect("the focus records it")]);
             replayed.samples.extend(samples.filter(|sample| sample.step > steps.start));
