@@ -22,6 +22,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Lost runs and results
 
+- [`--overwrite` trimmed runs that could not be brought back](trimming-lost-runs.md)
+- [A stop lost its work with the leader](a-stop-lost-its-work-with-the-leader.md)
+- [Valid edits left a store that called itself damaged](valid-edits-made-a-store-look-damaged.md)
 - [One failed read deleted the only copy of a list](a-failed-read-deleted-a-list.md)
 - [Ranks took another projection's list](ranks-took-another-list.md)
 - [A finished sweep dropped its note](a-finished-sweep-dropped-its-note.md)
@@ -76,6 +79,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## One run's results for another's, and false reports
 
+- [A state that was computed again was not checked in mid-window](a-recomputed-state-was-not-checked.md)
+- [Readers took what was not recorded for silence](unrecorded-time-passed-for-silence.md)
+- [A commit took whatever output it was given](a-commit-took-any-output.md)
 - [A closed pipe hid a failure](a-closed-pipe-hid-a-failure.md)
 - [A run that had passed its rate limit finished if it was launched often enough](a-runaway-finished-when-repeated.md)
 - [A sweep reported a finished run as cancelled](a-finished-task-was-reported-as-cancelled.md)
@@ -120,6 +126,27 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers
 
+- [Spikes were committed twice after a join and losses in a row](spikes-were-committed-twice.md)
+- [Synapses kept their target's old parameter](synapses-kept-their-targets-old-parameter.md)
+- [A live run's own inputs were lost, repeated or passed on](a-run-had-four-copies-of-its-model.md)
+- [A refused or interrupted call left a simulation in two states](a-call-could-be-half-made.md)
+- [A fork that was launched a moment early missed its parent's lesion](a-fork-missed-its-parents-lesion.md)
+- [A reset kept plastic synapses that were built for another network](a-reset-kept-stale-synapses.md)
+- [An override or a second draw had no effect](overrides-without-effect.md)
+- [A bound on a list's weights only grew](a-bound-on-listed-weights-only-grew.md)
+- [A time left the grid in a conditional](a-chosen-time-left-the-grid.md)
+- [Setting one synapse changed the others](a-lesion-changed-other-synapses.md)
+- [A modulator reached a union's populations at different times](a-modulator-came-early-to-a-union.md)
+- [A pairing was forgotten behind a long axonal delay](a-pairing-was-forgotten-behind-an-axon.md)
+- [A random refractory period was drawn in each step](a-random-period-was-drawn-in-each-step.md)
+- [A shared variable followed each neuron's substeps](a-shared-update-followed-substeps.md)
+- [A range of time changed the values of BOLD](a-span-changed-bold.md)
+- [A stray weight was committed](a-stray-weight-was-committed.md)
+- [Half a step of a synapse's `post_delays` went down](half-a-step-of-a-post-delay.md)
+- [`Kplus` began at the source's time 0](kplus-began-at-the-source.md)
+- [Lazy weights were sampled before they caught up](lazy-weights-were-sampled-too-soon.md)
+- [Plastic input was rounded twice](plastic-input-was-rounded-twice.md)
+- [Tiny drawn parameters of synapses had a floor](tiny-drawn-parameters.md)
 - [An old run listed other weights and delays where a formula of distance had a draw](an-old-run-listed-other-draws-of-a-formula.md)
 - [A sampled current depended on the layout in the step of an assignment](a-sampled-current-saw-the-next-weights.md)
 - [A recorded synaptic current was too low](a-recorded-current-was-too-low.md)
@@ -183,6 +210,22 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The learnt weights of a union came in another order than documented](weights-of-a-union-out-of-order.md)
 - [`voltages` gave another variable, or left a population out](which-variable-is-the-voltage.md)
 
+## Scripts for NEST
+
+- [Defaults and roundings were NEST's only at a resolution of 0.1 ms](nests-defaults-at-other-resolutions.md)
+- [Any `set` of a `noise_generator` drew its noise anew](a-set-drew-the-noise-anew.md)
+- [A generator's spikes depended on its targets and its neighbours](a-generator-had-several-processes.md)
+- [What a parrot repeated depended on the parrots beside it](a-parrot-depended-on-its-block.md)
+- [Synapses were read and changed at other steps than in NEST](synapses-changed-at-other-steps-than-nests.md)
+- [The CPU changed the spikes of a NEST script](the-cpu-changed-a-nest-script.md)
+- [Small answers of the NEST front were not NEST's](small-answers-of-the-nest-front.md)
+- [A `weight_recorder` gave two spikes of one step the same weight](two-spikes-of-a-step-had-one-weight.md)
+- [A generator that was connected after `Simulate` changed the past](a-late-generator-changed-the-past.md)
+- [What the NEST front cannot do was ignored, or refused too late](a-nest-script-was-refused-late-or-not-at-all.md)
+- [A read between two additions took the store of the second](a-read-between-two-additions-took-a-store.md)
+- [STDP with drawn delays, or delays by distance, often could not run](stdp-with-drawn-delays-could-not-run.md)
+- [A Clopath synapse differs from NEST's, which forgets depression](nest-forgets-clopath-depression.md)
+
 ## Wrong numbers in PyNN and SONATA
 
 - [A FixedProbabilityConnector moved its generator on, which PyNN's does not](pynn-connector-moved-its-generator.md)
@@ -238,6 +281,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [A panic of the planner ended the leader](the-planner-ended-its-leader.md)
+- [An idle simulation held its store and its last steps](an-idle-simulation-held-its-store.md)
+- [A parameter of 0 changed what a neuron holds and shows](a-parameter-of-zero-changed-a-neurons-form.md)
 - [Building from a connection list could hang](a-thread-took-a-task-under-a-lock.md)
 - [A dead machine's last heartbeat counted as a sign of life](a-dead-machines-heartbeat-counted-as-life.md)
 - [A loop was refused for a spike that it had fired](a-fired-spike-passed-for-a-missed-one.md)
@@ -298,6 +344,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [Neo and libsonata refused some exports](exports-that-their-readers-refused.md)
 - [One fault of two machines cost two epochs](one-fault-cost-two-epochs.md)
 - [A `prune` that was killed hid the rest of a run](a-killed-prune-hid-the-rest-of-a-run.md)
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)

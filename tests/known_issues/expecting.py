@@ -1,10 +1,12 @@
 """Marks for expected failures. They excuse only what `require` finds, and no error in a test's set-up."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from subprocess import CompletedProcess
 
 import pytest
+
+import ranvier as rv
 
 
 class BrokenPromiseError(Exception):
@@ -32,6 +34,15 @@ def require_no(known_error: str) -> Iterator[None]:
     except Exception as error:
         require(known_error not in str(error), error)
         raise
+
+
+def refusal(call: Callable[[], object]) -> str:
+    """The message of the error that it raises, or nothing."""
+    try:
+        call()
+    except rv.RanvierError as error:
+        return str(error)
+    return ""
 
 
 fails = pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a known issue")

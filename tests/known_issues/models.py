@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import pyarrow.parquet
+
 Tree = dict[str, Any]
 
 
@@ -52,6 +54,13 @@ def assemblies(count: int, *, are_parts: bool, size: int = 200) -> Tree:
         ends = [f"E{number}" for number in range(count)]
         populations = [firing(name, size) for name in ends]
     return network(populations, [fast(a, b, 2, **stdp(0.1, 0.2)) for a in ends for b in ends])
+
+
+def listed(compression: str = "snappy") -> Tree:
+    """A model with the synapses of `list.parquet`, which this writes."""
+    table = pyarrow.table({"source": [0, 1], "target": [1, 2]})
+    pyarrow.parquet.write_table(table, "list.parquet", compression=compression)
+    return network([firing("E", 3)], [fast("E", "E", 0, rule={"list": "list.parquet"})])
 
 
 def pair(size: int = 400, indegree: int = 20, **synapse: Any) -> Tree:

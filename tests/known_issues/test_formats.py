@@ -1,18 +1,14 @@
-"""Files of other tools that are misread, and exports that those tools cannot read."""
+"""Files of other tools that are misread."""
 
 from contextlib import suppress
 from pathlib import Path
 
-import libsonata
-import neo
 import pytest
 from package import sonata_circuit
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_no
-from .lab import Lab, ranvier
-from .models import firing, network
+from .expecting import fails_with, require
 
 
 @fails_with("dt", 0.3, control=0.2)
@@ -35,23 +31,3 @@ def test_input_spikes_of_a_misspelt_population_are_not_left_out(name: str) -> No
     sonata_circuit.configure(inputs={"lgn": table})
     with suppress(*([] if name == "lgn" else [rv.ModelError])):
         require(sonata_circuit.simulated() == sonata_circuit.AS_BUILT, "a spike is missing")
-
-
-@fails_with("quantity", "spikes", control="V_m")
-def test_neo_reads_the_nwb_export_of_a_run_with_a_signal(lab: Lab, quantity: str) -> None:
-    """Each rate brings a BOLD signal with the `conversion` 0.01, and Neo takes only powers of 1000."""
-    lab.run(network([firing("E", 5, record={"activity": {"mean": quantity}})], []), duration_ms=100)
-    ranvier("export", lab.store, "run.nwb")
-    with require_no("conversion factor"):
-        (block,) = neo.io.NWBIO("run.nwb", "r").read_all_blocks()
-    assert len(block.segments[0].spiketrains) == 5
-
-
-@fails_with("bin_ms", 0.4, control=0.5)
-def test_libsonata_reads_a_long_signal(lab: Lab, bin_ms: float) -> None:
-    """It counts frames by adding up their length, and `write_sonata` leaves no slack for its rounding."""
-    record = {"spikes": False, "rate": {"mean": "spikes", "bin": bin_ms}}
-    lab.run(network([firing("E", 1, record=record)], []), duration_ms=200_000)
-    ranvier("export", lab.store, "rate.h5", "--signal", "rate")
-    with require_no("Out of range"):
-        assert len(libsonata.SomaReportReader("rate.h5")["E"].get().times) == round(200_000 / bin_ms)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import ranvier as rv
 
-from .expecting import fails_with, require
+from .expecting import fails_with, refusal, require
 
 
 @fails_with("earlier_window", 300, control=100)
@@ -19,9 +19,5 @@ def test_a_new_limit_counts_unrecorded_spikes_of_its_first_window(
         rv.run(model, tmp_path / "store", until, window=window, threads=1, progress=False)
 
     run(350, earlier_window, None)
-    said = ""
-    try:
-        run(400, 200, 20)
-    except rv.RanvierError as error:
-        said = str(error)
+    said = refusal(lambda: run(400, 200, 20))
     require("above the limit" in said, "the run passed its limit and finished")

@@ -13,17 +13,17 @@ from .lab import PATIENCE_S, RANVIER, Lab, call, output, python
 from .models import fast, firing, network, pair
 
 
-@fails_with("launcher", ["PMIX_RANK=0"], control=["PMI_RANK=0", "PMI_SIZE=2"])
-def test_a_script_that_srun_starts_on_each_node_runs_or_is_refused(lab: Lab, launcher: list[str]) -> None:
-    """`_COUNTS_OF_COPIES` lacks Slurm's variables. The command heeds them, in a store of this copy alone."""
-    step = ["SLURM_STEP_ID=0", "SLURM_STEP_NUM_TASKS=2", "SLURM_STEP_NUM_NODES=2", "SLURM_PROCID=0"]
+@fails_with("nodes", 2, control=1)
+def test_a_script_that_srun_starts_on_each_node_runs_or_is_refused(lab: Lab, nodes: int) -> None:
+    """The command heeds Slurm's variables, in a temporary store that no other copy has."""
+    step = [f"SLURM_STEP_NUM_TASKS={nodes}", f"SLURM_STEP_NUM_NODES={nodes}", "SLURM_STEP_ID=0"]
     script = python("""
-        import ranvier.nest as nest
-        nest.setup(address="127.0.0.1", threads=1)
-        nest.Create("iaf_psc_alpha")
-        nest.Simulate(10)
+        import ranvier as rv
+        model = rv.Model()
+        model.add_population("E", 1)
+        rv.run(model, 10, address="127.0.0.1", threads=1)
     """)
-    copy = lab.start("env", f"TMPDIR={lab.folder}", *step, *launcher, *script)
+    copy = lab.start("env", f"TMPDIR={lab.folder}", "SLURM_PROCID=0", *step, *script)
 
     def waits() -> bool:
         stores = (folder for folder, names, _ in os.walk(lab.folder) if "headers" in names)

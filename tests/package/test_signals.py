@@ -210,3 +210,11 @@ def test_bold_is_the_solution_of_the_balloon_model(bin_ms: int) -> None:
     v, q = solved.y[2:]
     np.testing.assert_allclose(bold["E"], 2 * (2.38 * (1 - q) + 2 * (1 - q / v) + 0.48 * (1 - v)), atol=1e-5)
     assert 4000 < bold.times[bold["E"].argmax()] < 7000
+
+
+def test_an_error_spells_out_control_characters_in_the_name_of_a_signal() -> None:
+    model = rv.Model()
+    model.add_population("E", 1).record_signal("rate\x1b]0;title\x07", mean="spikes")
+    with pytest.raises(rv.UsageError, match=r"no signal.*0;title") as raised:
+        rv.run(model, 2, threads=1, progress=False).signal("other")
+    assert str(raised.value).isprintable()

@@ -1,0 +1,26 @@
+"""Work that is lost with a machine, although the others still have it."""
+
+import signal
+
+from .expecting import fails_with, require
+from .lab import FOR_EVER_MS, Lab
+from .models import learning
+
+
+@fails_with("is_by_memory", True, control=False)
+def test_a_stop_commits_when_too_few_machines_are_left(lab: Lab, is_by_memory: bool) -> None:
+    """The lost neurons would have to be computed again, and no plan has room for them."""
+    model, options = learning(8000, 1000, delay=5), ["--window", FOR_EVER_MS, "--placement", "interleaved"]
+    whole_mib = lab.plan(model, "--threads", 1, "--memory", "1MiB", *options)["memory_per_rank_mib"]
+    options += ["--memory", f"{0.85 * whole_mib:.0f}MiB"] if is_by_memory else ["--min-machines", 2]
+    machines = [lab.launch(model, "--machines", 2, "--timeout", 20, *options) for _ in range(2)]
+    lab.wait_for(lambda: all(it.reached_ms() for it in machines))
+    follower, leader = sorted(
+        machines, key=lambda it: it.pid == lab.records("epoch")[-1]["plan"]["leader"]["pid"]
+    )
+    taken_ms = leader.reached_ms()
+    follower.kill()
+    lab.wait_for(lambda: leader.says("missing: "))
+    leader.send(signal.SIGTERM)
+    assert leader.wait() == 75
+    require(lab.committed() >= round(10 * taken_ms), f"{lab.committed()} steps of {taken_ms} ms")

@@ -1,0 +1,123 @@
+"""Numbers that are not what the manual says, and valid models that are refused."""
+
+import math
+from typing import Any
+
+import numpy as np
+import pytest
+import quantities as pq
+
+import ranvier as rv
+
+from .expecting import fails_with, refusal, require, require_no
+from .lab import QUIET, Lab, call
+from .models import Tree, cells, fast, network
+
+
+def simulate(model: Tree, duration_ms: float) -> rv.Run:
+    return rv.run(rv.Model.from_dict(model), duration_ms, **QUIET)
+
+
+def one_synapse(rule: Tree, times: list[float]) -> Tree:
+    source = cells("S", 1, model="spike_source", params={"times": [times]})
+    synapse = fast("S", "E", 1, weight=1, synapse_model="own")
+    return network([source, cells("E", 1)], [synapse], synapse_models={"own": rule})
+
+
+@fails_with("rows", 1_000_000, control=1000)
+def test_a_light_weight_keeps_its_digits_in_a_long_list(rows: int) -> None:
+    """`Wiring::greatest_indegree` takes the length of the whole list for a neuron's in-degree."""
+    model, places = rv.Model(), np.arange(rows)
+    neurons, weights = model.add_population("E", 10_000), np.where(places, 100, 1.2345678e-6)
+    model.connect(neurons, neurons, rv.FromArrays(places % 100, places // 100, weights), delay=1)
+    lightest = model.synapses().weight.min()
+    require(lightest == pytest.approx(weights[0], rel=2e-7, abs=0), lightest)
+
+
+@fails_with("space", {"mask": {"circular": {"radius": 0.2}}}, control={})
+def test_weights_1000_apart_are_taken_beside_a_spatial_fixed_outdegree(space: Tree) -> None:
+    """`Wiring::greatest_indegree` assumes that all synapses of the rule end on one neuron."""
+    sheet = {"positions": {"extent": [1, 1], "wrap": True}}
+    sources = cells("S", 20_000, model="gamma_source", params={"rate": 1, "order": 2}, **sheet)
+    heavy = fast("S", "E", 0, rule={"fixed_outdegree": 1000}, weight=100, **space)
+    with require_no("would be distorted"):
+        simulate(
+            network([sources, cells("E", 20_000, **sheet)], [heavy, fast("E", "E", 10, weight=0.1)]), 0.1
+        )
+
+
+@fails_with("unit", pq.ms, control=1)
+def test_a_time_in_single_precision_falls_on_its_step(unit: Any) -> None:
+    """The unit widens it to double precision, where it lies just after its step."""
+    model = rv.Model()
+    model.add_spike_source("S", [np.array([10.1], np.float32) * unit])
+    times = rv.run(model, 11, **QUIET).spikes().times
+    require(times.tolist() == [10.1], f"it came at {times}")
+
+
+@fails_with("times", [1], control=[1, 40])
+def test_a_weight_that_drifts_past_its_sign_ends_the_run(times: list[float]) -> None:
+    """It is checked only at its synapse's events."""
+    model = one_synapse({"equations": "dw/dt = -0.1/ms : 1 (event-driven)", "on_pre": "weight = w"}, times)
+    said = refusal(lambda: simulate(model, 50))
+    require(said, "a negative weight was committed")
+    assert "its synapse from neuron 0" in said
+
+
+@fails_with("changed", "weight", control="delay")
+def test_another_stream_of_one_value_leaves_the_failures(changed: str) -> None:
+    """`Failures::draw` keys a synapse by the random bits of its weight."""
+
+    def who_fires(number: int) -> list[int]:
+        stream = {"pairs": 7, "weight": 1, "delay": 1, "p_transmit": 1, changed: number}
+        drawn = {"weight": {"uniform": {"min": 20, "max": 30}}, "delay": {"uniform": {"min": 1, "max": 2}}}
+        failing = {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.5}, "stream": stream}
+        source = cells("S", 1, model="spike_source", params={"times": [[1]]})
+        model = network([source, cells("E", 100)], [fast("S", "E", 0, rule="all_to_all") | drawn | failing])
+        return sorted(simulate(model, 10).spikes().neurons.tolist())
+
+    first = who_fires(1)
+    assert 30 < len(first) < 70
+    require(who_fires(2) == first, "other synapses have failed")
+
+
+@fails_with("distance", 0.45, control=0.3)
+def test_partners_with_a_probability_of_4e_5_are_within_reach(distance: float) -> None:
+    """Only one below 1e-15 should count as 0, but `check_partners_of` has a far higher floor."""
+
+    def at(name: str, *points: list[float]) -> Tree:
+        return cells(name, len(points), positions={"extent": [1, 1], "points": list(points)})
+
+    inputs = fast("S", "E", 1000, p="gaussian(distance, 0, 0.1)")
+    model = network([at("S", [0, 0], [0, 0.01]), at("E", [distance, 0])], [inputs])
+    with require_no("0 within reach"):
+        assert len(rv.Model.from_dict(model).synapses().weight) == 1000
+
+
+@fails_with("length", 3, control=2)
+def test_a_synapse_may_have_a_chain_of_traces_with_one_time_constant(length: int) -> None:
+    """`between::solve` has no course for a variable that follows another of the same time constant."""
+    lines = ["w : 1", "dx0/dt = -x0/tau : 1 (event-driven)"]
+    lines += [f"dx{k}/dt = (x{k - 1} - x{k})/tau : 1 (event-driven)" for k in range(1, length)]
+    on_pre = f"w += x{length - 1}; x0 += 1; weight = w"
+    model = one_synapse(
+        {"equations": "\n".join(lines), "on_pre": on_pre, "params": {"tau": "10*ms"}}, [5, 15]
+    )
+    with require_no("follows a variable that follows another"):
+        (weight,) = simulate(model, 30).weights().weight
+    assert weight == pytest.approx(1 + math.exp(-1) / math.factorial(length - 1))
+
+
+@fails_with("ranks", 4, control=1)
+def test_a_run_names_its_first_invalid_neuron(lab: Lab, ranks: int) -> None:
+    """The first rank to report is named. Each has the first fault in turn, and would have to win 40 times."""
+    neuron = {"equations": "x : 1", "params": {"end": 1000}, "update": "x = sqrt((end - t)/ms)"}
+    for launch in range(40):
+        ends = np.roll([50.15, 50.35, 50.55, 50.75], launch).repeat(1000).tolist()
+        population = cells("E", 4000, model="own", params={"end": ends})
+        own = neuron | {"receptors": {"input": "x += weight"}}
+        model = network([population], [fast("E", "E", 10, delay=1.5)], neuron_models={"own": own})
+        lab.store = lab.folder / f"store{launch}"
+        error = call(*lab.words(model, "--ranks", ranks, duration_ms=100)).stderr
+        assert "became NaN" in error
+        require("at 50.2 ms" in error, error)

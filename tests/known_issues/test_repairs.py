@@ -1,0 +1,55 @@
+"""Stores that could be mended or resumed, and are not."""
+
+import shutil
+from pathlib import Path
+
+from .expecting import fails_with, require_success
+from .faults import flip_a_bit
+from .lab import Lab, call
+from .models import listed, pair
+
+
+@fails_with("damages_the_first", True, control=False)
+def test_a_fork_with_a_damaged_first_state_is_repaired_from_a_kept_one(
+    lab: Lab, damages_the_first: bool
+) -> None:
+    """`repair` refuses all work once it finds a first state damaged."""
+    lab.run(pair(20), duration_ms=50)
+    lab.store = Path("fork")
+    lab.run(pair(20), "--from", "store", "--keep-state-at", 200, duration_ms=250)
+    flip_a_bit(max(lab.store.glob("state/epoch-*/*.part")))
+    if damages_the_first:
+        flip_a_bit(*lab.store.glob("state/fork-*/*.part"))
+    call("verify", "--repair", lab.store)
+    require_success(call(*lab.words(pair(20), "--from", "store", duration_ms=300)), "fails its checksum")
+
+
+@fails_with("compression", "zstd", control="snappy")
+def test_a_damaged_list_is_repaired_from_its_recompressed_file(lab: Lab, compression: str) -> None:
+    """`replace_list` wants the same bytes, where a launch wants the same rows."""
+    lab.run(listed(), duration_ms=50)
+    (copy,) = lab.store.glob("connection-lists/*")
+    lab.run(listed(compression), duration_ms=100)
+    copy.write_bytes(b"")
+    require_success(call("verify", "--repair", lab.store), "is gone or has changed")
+
+
+@fails_with("is_live", True, control=False)
+def test_a_backup_of_a_live_run_in_the_documented_order_resumes(lab: Lab, is_live: bool) -> None:
+    """A commit during the copy deletes the state that the copied log names."""
+    machine = lab.launch(pair(20), "--window", 100, "--timeout", 600)
+    lab.wait_for(lab.committed)
+    if not is_live:
+        machine.kill()
+    first = ["run-log", "headers", "log"]
+    for name in first:
+        shutil.copytree(lab.store / name, Path("backup", name), ignore=shutil.ignore_patterns("*~*"))
+    copied = lab.committed()
+    if is_live:
+        lab.wait_for(
+            lambda: min(int(it.name.split("-")[1]) for it in lab.store.glob("state/*/*.part")) > copied
+        )
+        machine.kill()
+    shutil.copytree(lab.store, "backup", ignore=lambda *_: first, dirs_exist_ok=True)
+    lab.store = Path("backup")
+    require_success(call(*lab.words(pair(20), duration_ms=copied / 10 + 10)), "is missing")
