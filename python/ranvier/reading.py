@@ -26,7 +26,7 @@ from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window, epochs_of, windows_of
 from ranvier.model import Model, Unsaved
-from ranvier.population import Selection, select
+from ranvier.population import Selection, select, terms
 from ranvier.report import Report
 from ranvier.signals import BinnedSignal
 from ranvier.statistics import Statistics
