@@ -9,20 +9,11 @@ import ranvier as rv
 
 from .expecting import fails_with, refusal, require, require_success
 from .lab import QUIET, Lab, call, ranvier
-from .models import Tree, cells, listed, network, pair
+from .models import Tree, listed, pair
 
 
 def sweep(lab: Lab, model: Tree, duration_ms: float, *more: object) -> list[object]:
     return ["sweep", lab.file_of(model), "--out", "scan", "--duration", duration_ms, "--cores", 1, *more]
-
-
-@fails_with("assignments", [{"time": 0, "variable": "V_m", "value": -65}], control=[])
-def test_a_swept_initial_value_has_an_effect(assignments: list[Tree]) -> None:
-    """A variable that a script has set after a pilot becomes such an assignment."""
-    population = cells("E", 1, params={"I_e": 400}, assignments=assignments)
-    model, vary = rv.Model.from_dict(network([population], [])), {"populations.E.initial.V_m": [-70, -56]}
-    digests = rv.sweep(model, "scan", 50, vary=vary, cores=1, progress=False).column("spike_digest")
-    require(len(set(digests)) == 2, "both points have the same spikes")
 
 
 @fails_with("is_of_a_run", True, control=False)

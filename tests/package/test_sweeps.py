@@ -161,3 +161,13 @@ def test_the_initial_value_that_is_swept_replaces_a_variable_that_was_set_after_
     points = [{}, *({"populations.E.initial.V_m": it} for it in (-80, -75))]
     table = rv.sweep(model, tmp_path / "out", 1, points=points, progress=False)
     assert [round(rv.open(row["store"]).voltages().values[0]) for row in table] == [-58, -80, -75]
+
+
+def test_a_swept_initial_value_of_a_run_replaces_a_variable_that_was_set_after_a_pilot() -> None:
+    model = rv.Model()
+    neurons = model.add_population("E", 10, V_m=rv.Uniform(-70, -60), record_V_m=1)
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    neurons[:3].set(V_m=-58)
+    run = rv.run(model, 1, threads=1, progress=False)
+    (row,) = rv.sweep(run, "scan", 1, vary={"populations.E.initial.V_m": [-80]}, cores=1, progress=False)
+    assert [round(it.voltages().values[0]) for it in (run, rv.open(row["store"]))] == [-58, -80]

@@ -1,0 +1,63 @@
+"""Calls of the Python package that disagree with each other, or are refused for no good reason."""
+
+import pytest
+
+import ranvier as rv
+
+from .expecting import fails_with, require, require_no
+from .lab import QUIET
+from .models import learning
+
+
+@pytest.fixture
+def model() -> rv.Model:
+    return rv.Model.from_dict(learning(20, 5))
+
+
+@fails_with("duration_ms", 10.00005, control=10)
+def test_a_time_ends_a_stage_and_a_run_at_one_step(model: rv.Model, duration_ms: float) -> None:
+    """`Clock.whole_steps` allows a thousandth of a step, and all other places a millionth."""
+    of_a_run = rv.run(model, duration_ms, **QUIET).committed
+    with rv.Simulation(model, **QUIET) as simulation:
+        require(simulation.run(duration_ms).committed == of_a_run, "the stage ends a step earlier")
+
+
+@fails_with("bin_ms", 0.25, control=0.3)
+def test_rates_and_statistics_round_a_bin_alike(model: rv.Model, bin_ms: float) -> None:
+    """Python rounds halves to even, and Rust up."""
+    run = rv.run(model, 100, **QUIET)
+    of_statistics = run.statistics(spectrum_bin=bin_ms).binning["spectrum_bin_ms"]
+    require(run.rates(bin=bin_ms).edges[1] == of_statistics, "the bins differ")
+
+
+@fails_with("seed", 5, control=1)
+def test_a_closed_fork_tells_the_parameters_of_its_network(seed: int) -> None:
+    model = rv.Model()
+    neurons = model.add_population("E", 10, params={"I_e": rv.Uniform(0, 9)})
+    with rv.Simulation(model, start_from=rv.run(model, 10, seed=seed, **QUIET), **QUIET):
+        drawn = neurons.get("I_e").tolist()
+    require(neurons.get("I_e").tolist() == drawn, "these are the values of seed 1")
+
+
+@fails_with("time_ms", 0, control=5)
+def test_the_weights_of_any_committed_time_can_be_read(model: rv.Model, time_ms: float) -> None:
+    """They come from a fork that ends at that time."""
+    run = rv.run(model, 10, **QUIET)
+    with require_no("it has no state at 0 ms"):
+        assert len(run.at(time_ms).weights().weight) == 100
+
+
+@fails_with("first", 0, control=0.5)
+def test_a_parameter_of_the_refractory_period_can_change(first: float) -> None:
+    """The columns of the state are decided after constants are folded."""
+    equations, period = "dv/dt = 1/ms : 1\ndx/dt = (1 - x)/ms : 1", "(2 + k*x)*ms"
+    own = rv.NeuronModel(
+        "own", equations, params={"k": first}, threshold="v > 5", reset="v = 0", refractory=period
+    )
+    model = rv.Model()
+    neurons = model.add_population("E", 1, own)
+    with rv.Simulation(model, **QUIET) as simulation:
+        simulation.run(10)
+        with require_no("refractory"):
+            neurons.set(k=1)
+            simulation.run(10)
