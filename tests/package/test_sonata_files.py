@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import ranvier as rv
+from ranvier._fronts import portable
 
 from .sonata_circuit import (
     AS_BUILT,
@@ -86,9 +87,17 @@ def test_an_input_plays_the_population_that_it_names(key: str) -> None:
 
 
 def test_a_silent_population_does_not_play_the_spikes_of_another() -> None:
-    write_spikes("spikes.h5", lgn=np.empty(0), other=[30.0, 40.0])
-    with pytest.warns(UserWarning, match='2 spikes of "other"'):
+    write_spikes("spikes.h5", lgn=np.empty(0), v1=[30.0, 40.0])
+    with pytest.warns(UserWarning, match='2 spikes of "v1"'):
         assert simulated() == []
+
+
+@pytest.mark.parametrize(("dt", "delay"), [(0.2, 1.0), (0.3, 1.2), (0.75, 1.5), (3.0, 3.0)])
+def test_the_default_delay_is_rounded_up(dt: float, delay: float) -> None:
+    write_spikes("spikes.h5", lgn=[6.0])
+    configure(run={"tstop": 60.0, "dt": dt})
+    Path("edges.csv").write_text("edge_type_id model_template\n1 static_synapse\n")
+    assert simulated() == [(6 + delay, 0)]
 
 
 def test_ignoring_one_name_leaves_the_names_that_it_contains() -> None:
@@ -154,3 +163,43 @@ def test_an_hdf5_file_cannot_take_data_from_another_file(add: Callable[[Any], No
         add(file["edges/lgn_to_v1/0"])
     with pytest.raises(rv.ModelError, match=r"(nsyns|outside) from another file"):
         rv.sonata.load("config.json")
+
+
+@pytest.mark.parametrize(
+    "decay",
+    [
+        lambda nodes: np.exp(-nodes["x"]),
+        lambda nodes: np.exp(-nodes.x.values),
+        lambda nodes: np.exp(-nodes[["x"]]).x,
+        lambda nodes: np.exp(-nodes[["x"]].to_numpy()[:, 0]),
+        lambda nodes: np.exp(nodes.x.values - 2 * nodes.x),
+        lambda nodes: np.exp(np.where(nodes.x > 0, -nodes.x, 0)),
+        lambda nodes: np.exp(-np.clip(nodes.x, 0, 9)),
+        lambda nodes: (-nodes.x).apply(np.exp),
+    ],
+)
+def test_a_weight_function_gives_the_same_bits_on_any_cpu(decay: Callable[[Any], Any]) -> None:
+    """The engine's `exp` rounds otherwise than any of NumPy's for some of these numbers."""
+    x, found = np.linspace(0.1, 3, 200), []
+    with h5py.File("lgn.h5", "w") as file:
+        file["nodes/lgn/node_type_id"], file["nodes/lgn/0/x"] = np.ones(len(x), int), x
+    with h5py.File("edges.h5", "w") as file:
+        file["edges/in/edge_type_id"] = np.ones(len(x), int)
+        for end, population, ids in ("source", "lgn", np.arange(len(x))), ("target", "v1", 0 * x):
+            file[f"edges/in/{end}_node_id"] = ids
+            file[f"edges/in/{end}_node_id"].attrs["node_population"] = population
+    Path("edges.csv").write_text("edge_type_id weight_function\n1 decay\n")
+
+    def weights(_edges: Any, sources: Any, _targets: Any) -> Any:
+        found.extend([decay(sources), sources.x**-0.7, 3**sources.x, np.power(sources.x, sources.x.values)])
+        return found[0]
+
+    rv.sonata.load("config.json", weight_functions={"decay": weights})
+    powers = [portable.power(*it) for it in ((x, -0.7), (3, x), (x, x))]
+    assert np.array_equal(found, [portable.exp(-x), *powers])
+
+
+@pytest.mark.parametrize(("t_ref", "interval"), [(float(np.float32(2.2)), 2.3), (2.2004, 2.3), (2.2006, 2.4)])
+def test_a_refractory_period_counts_in_microseconds(t_ref: float, interval: float) -> None:
+    write_json("cell.json", {"t_ref": t_ref, "I_e": 1e6})
+    assert simulated()[2][0] == pytest.approx(0.1 + interval)

@@ -134,9 +134,7 @@ def test_what_changes_nothing_in_pointnet_changes_nothing(name: str) -> None:
 
 
 DOUBTFUL: list[tuple[Change, str]] = [
-    (spikes(SPIKES + "30.0 LGN 0\n"), r'1 spikes of "LGN" in \S*spikes.csv are left out'),
-    (spikes(SPIKES + "30.0 LGN 0\n", population="lgn"), '1 spikes of "LGN"'),
-    (lambda: write_spikes("spikes.h5", lgn=[10.0, 20.0], lng=[5.0, 6.0]), '2 spikes of "lng"'),
+    (spikes(SPIKES + "30.0 v1 0\n"), r'1 spikes of "v1" in \S*spikes.csv are left out'),
     (spikes(SPIKES + "30.0 lgn 7\n"), r"the node 7, in \S*spikes.csv, line 4"),
     (dataset("spikes.h5", "spikes/other/timestamps", [1.0]), "/spikes/other lacks timestamps or node_ids"),
     (text("edges.csv", "edge_type_id delay NSyns\n1 2 3\n"), '"NSyns" has no effect'),
@@ -161,6 +159,9 @@ def test_two_inputs_may_share_a_file_and_one_may_be_a_trial_of_several() -> None
 
 
 WRONG: list[tuple[Change, str]] = [
+    (spikes(SPIKES + "30.0 LGN 0\n"), 'spikes.csv, line 4: 1 spikes are of "LGN"'),
+    (spikes(SPIKES + "30.0 LGN 0\n", population="lgn"), '1 spikes are of "LGN"'),
+    (lambda: write_spikes("spikes.h5", lgn=[10.0, 20.0], lng=[5.0, 6.0]), '2 spikes are of "lng"'),
     (text("edges.csv", "Edge_Type_ID delay\n1 2\n"), 'edges.csv, line 1: the header .* lacks "edge_type_id"'),
     (text("edges.csv", "My types\nedge_type_id delay\n1 2\n"), "edges.csv, line 1: the header 'My types'"),
     (text("edges.csv", "edge_type_id:delay\n1:2\n"), "edges.csv, line 1: .* commas or semicolons between"),

@@ -38,6 +38,13 @@ def nearest_steps(ms: ArrayLike, step_ms: float) -> NDArray[np.float64]:
     return np.asarray(np.floor(steps + 0.5 + np.clip(1e-15 * steps, 1e-9, 1e-3)))
 
 
+def refractory_period(ms: ArrayLike, step_ms: float) -> Any:
+    """Spell one for each neuron. NEST rounds it to microseconds before it rounds it up to steps."""
+    given, on_grid = np.asarray(ms, np.float64), nearest_steps(ms, step_ms) * step_ms
+    is_barely_longer = (given - on_grid > 1e-9) & (given - on_grid < 0.0005)
+    return by_neuron(np.where(is_barely_longer, on_grid, given))
+
+
 def mixed(*parts: object) -> int:
     """Return a stream that depends on all `parts`, and is unrelated to each."""
     text = json.dumps(parts, default=lambda numpys: numpys.tolist())

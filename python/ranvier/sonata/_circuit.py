@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
 import numpy as np
 
+from ranvier._fronts.spelling import refractory_period
 from ranvier.activity import Events, _optional
 from ranvier.errors import ModelError
 from ranvier.model import Model
@@ -100,7 +101,7 @@ def load(
             clamps += [(entry, chosen, pulse) for pulse in _pulses(entry, dt)]
         else:
             _refuse_kind(name, entry, 'input_type "{}" with module "{}"'.format(*kind))
-    trains.warn_of_unplayed()
+    trains.check_unplayed()
     times = trains.by_neuron
     if not run["precise_times"].flag(default=True) or run["allow_offgrid_spikes"].flag():
         # NEST then takes a time for the nearest microsecond.
@@ -137,6 +138,9 @@ def _add_neurons(
     """Add the population that has the neurons `own` of the model."""
     kind = nodes.name, nodes.size, str(nodes.model)
     params, initial, place = nodes.parameters(config)
+    # The model says what is wrong with any other value.
+    if {type(it) for it in np.asarray(params.get("t_ref"), object).flat} == {float}:
+        params["t_ref"] = refractory_period(params["t_ref"], model.dt)
     wanted = [it for it in traces if it.neurons[own].any()]
     record: dict[str, Mask] = {}
     for variable, neurons in ((it.variable.text(), it.neurons[own]) for it in wanted):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import cache
@@ -19,6 +20,7 @@ from ranvier.rules import FromArrays
 from ranvier.sonata import _types
 from ranvier.sonata._config import Config, Entry
 from ranvier.sonata._csv import as_numbers, first_that_is_no_id
+from ranvier.sonata._frames import portable_frame
 from ranvier.sonata._hdf5 import OWN_PARAMETER
 from ranvier.sonata._nodes import Nodes
 from ranvier.sonata._places import warn, within
@@ -143,9 +145,8 @@ class _Edges:
         edges = rows.table.assign(nsyns=rows.numbers("nsyns", 1), delay=delays)
         if "syn_weight" in edges:
             edges["syn_weight"] = rows.numbers("syn_weight")
-        result = functions[name](
-            edges, *(self._nodes.table.loc[it].set_index("node_id") for it in ends.values())
-        )
+        nodes = (self._nodes.table.loc[it].set_index("node_id") for it in ends.values())
+        result = np.asarray(functions[name](*map(portable_frame, (edges, *nodes))))
         weights, wrong = as_numbers(_optional("pandas").Series(np.ravel(result)))
         if len(weights) not in (1, len(edges)) or wrong is not None:
             gave = (
@@ -157,7 +158,9 @@ class _Edges:
         return np.broadcast_to(weights, len(edges))
 
     def _delays(self, dt: float) -> NDArray[np.float64]:
-        of_file = self._of_file["delay"].number() if "delay" in self._of_file else _NEST_DEFAULT_DELAY_MS
+        # NEST rounds its default up, and a delay that is given to the nearest step.
+        default = round(math.ceil(_NEST_DEFAULT_DELAY_MS / dt - 1e-9) * dt, 9)
+        of_file = self._of_file["delay"].number() if "delay" in self._of_file else default
         delays = self._own("delay", self._rows.numbers("delay", of_file))
         at = int(delays.argmin())
         if delays[at] / dt + 1e-9 < 0.5:

@@ -41,8 +41,8 @@ class Trains:
         self._nodes, self._node_sets = nodes, node_sets
         self.by_neuron: list[list[float]] = [[] for _ in range(len(nodes.table))]
         self.files: dict[str, None] = {}
-        # By file and population: how many spikes an input has passed over, and which some input has played.
-        self._passed_over: dict[tuple[Path, str], int] = {}
+        # By file and population: the spikes that an input has passed over, and which some input has played.
+        self._passed_over: dict[tuple[Path, str], _Spikes] = {}
         self._played: set[tuple[Path, str]] = set()
 
     def add(self, entry: Entry) -> None:
@@ -72,10 +72,16 @@ class Trains:
             for neuron, time in zip(neurons[is_kept].tolist(), spikes.times[is_kept].tolist(), strict=True):
                 self.by_neuron[neuron].append(time)
 
-    def warn_of_unplayed(self) -> None:
-        """Point out the populations in the files that no input has played, such as a misspelt one."""
-        for (path, name), count in self._passed_over.items():
-            if count and (path, name) not in self._played:
+    def check_unplayed(self) -> None:
+        """Point out the populations in the files that no input has played, and refuse a misspelt one."""
+        for (path, name), spikes in self._passed_over.items():
+            if (count := len(spikes.times)) and (path, name) not in self._played:
+                if name not in (known := self._nodes.populations):
+                    raise ModelError(
+                        f'{spikes.place(0)}: {count} spikes are of "{name}", and the circuit has no such '
+                        f"population; choose from {', '.join(known)}, or remove them. "
+                        'The input of an HDF5 file can also choose its own by "population"'
+                    )
                 warn(f'{count} spikes of "{name}" in {path} are left out, since no input is for such nodes')
 
     def _spikes_of(self, populations: list[str], path: Path, entry: Entry) -> dict[str, _Spikes]:
@@ -89,7 +95,7 @@ class Trains:
             found = _read_hdf5(path, named or populations)
         # PointNet plays all rows of a CSV file, also if its input chooses a population.
         if is_csv or not named:
-            self._passed_over |= {(path, name): len(it.times) for name, it in found.items()}
+            self._passed_over |= {(path, name): it for name, it in found.items()}
         if named and found.keys() - {""}:
             if missing := set(named) - found.keys():
                 key.refuse(f'{path} has no population "{min(missing)}"; choose from {", ".join(found)}')

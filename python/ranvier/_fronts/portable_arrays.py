@@ -1,0 +1,101 @@
+"""Arguments for a script's own functions, on which NumPy computes the same bits everywhere.
+
+They take `np.exp`, `**` and the like to the engine's functions, and so does all that is computed from them.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+
+from ranvier._fronts import portable
+
+# For each of NumPy's functions that may round either way, its name in C.
+INEXACT = {
+    **{it: it for it in ("exp", "exp2", "expm1", "cbrt", "log", "log1p", "log2", "log10", "hypot")},
+    **{it: it for it in ("sin", "cos", "tan", "sinh", "cosh", "tanh", "erf", "erfc")},
+    **{f"arc{it}": f"a{it}" for it in ("sin", "cos", "tan", "tan2", "sinh", "cosh", "tanh")},
+    "power": "pow",
+    "float_power": "pow",
+}
+
+
+def call(function: Callable[..., Any], *arguments: Any) -> Any:
+    """Call a function with portable arguments, and return its result as NumPy's own."""
+    return unwrapped(function(*wrapped(arguments)))
+
+
+def wrapped(value: Any) -> Any:
+    """Make NumPy's arrays and numbers portable, also those in a tuple or a list."""
+    kind = type(value)
+    if kind in (tuple, list):
+        return kind(map(wrapped, value))
+    if kind is np.ndarray:
+        return value.view(_Array)
+    return _Float(value) if kind is np.float64 else _Integer(value) if kind is np.int64 else value
+
+
+def unwrapped(value: Any) -> Any:
+    """Undo `wrapped`."""
+    kind = type(value)
+    if kind in (tuple, list):
+        return kind(map(unwrapped, value))
+    if kind is dict:
+        return {key: unwrapped(it) for key, it in value.items()}
+    if kind is _Array:
+        return value.view(np.ndarray)
+    return np.float64(value) if kind is _Float else np.int64(value) if kind is _Integer else value
+
+
+class _Portable:
+    def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **keywords: Any) -> Any:
+        inputs, keywords = unwrapped((inputs, keywords))
+        if any(
+            hasattr(it, "__array_ufunc__") and not isinstance(it, np.ndarray | np.generic) for it in inputs
+        ):
+            # Such as a series of pandas, which calls again with its array.
+            return NotImplemented
+        if any(np.isscalar(it) for it in keywords.get("out", ())):
+            # `x += 1` gives a new number.
+            del keywords["out"]
+        name = INEXACT.get(ufunc.__name__) if method == "__call__" else None
+        if name is None or any(np.asarray(it).dtype.kind not in "biuf" for it in inputs):
+            return wrapped(getattr(ufunc, method)(*inputs, **keywords))
+        # NumPy still decides the result's type, unit and place, which may be that of an input.
+        values, result = portable.apply(name, *inputs), ufunc(*inputs, **keywords)
+        if result.dtype.kind != "f":
+            return wrapped(result)
+        if isinstance(result, np.generic):
+            return wrapped(values.astype(result.dtype)[()])
+        np.copyto(np.asarray(result), values, where=keywords.get("where", True))
+        return wrapped(result)
+
+    def __array_function__(self, function: Any, types: Any, arguments: Any, keywords: Any) -> Any:
+        return wrapped(
+            np.empty(0).__array_function__(function, (), unwrapped(arguments), unwrapped(keywords))
+        )
+
+
+class _Array(_Portable, np.ndarray):
+    def __getitem__(self, key: Any) -> Any:
+        return wrapped(super().__getitem__(key))
+
+
+class _Number(_Portable, NDArrayOperatorsMixin):
+    """Stands for one of NumPy's numbers. Subclasses of those crash NumPy if they have other bases."""
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return getattr(unwrapped(self), name)
+
+
+class _Float(_Number, float):  # type: ignore[misc]
+    __hash__ = float.__hash__
+
+
+class _Integer(_Number, int):  # type: ignore[misc]
+    __hash__ = int.__hash__
