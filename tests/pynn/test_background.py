@@ -129,3 +129,50 @@ def test_changes_in_a_loop_give_what_whole_models_do_also_when_they_are_simulate
     whole, more_launches = script()
     assert np.array_equal(edited, whole)
     assert launches < more_launches
+
+
+@pytest.mark.parametrize("edited", ["cell", "background"])
+def test_one_whose_rate_has_changed_does_not_depend_on_its_neighbours(edited: str) -> None:
+    def script(*, edits: bool) -> Any:
+        sim.setup(threads=1)
+        cells = sim.Population(4, sim.IF_curr_exp())
+        other, own = (sim.Population(2, sim.SpikeSourcePoisson(rate=500)) for _ in range(2))
+        for ends in (other, cells[:2]), (own, cells[2:]):
+            sim.Projection(*ends, sim.OneToOneConnector(), sim.StaticSynapse(weight=0.5, delay=2.0))
+        cells[2:].record("v")
+        sim.run(10)
+        own.set(rate=600)
+        sim.run(10)
+        if edits:
+            cells[:1].set(i_offset=0.1) if edited == "cell" else other.set(rate=100)
+        sim.run(30)
+        return voltages(cells)
+
+    assert np.array_equal(script(edits=True), script(edits=False))
+
+
+def test_one_that_has_stopped_takes_a_new_weight_for_when_it_goes_on() -> None:
+    sim.setup(threads=1)
+    sources, meters = sim.Population(3, sim.SpikeSourcePoisson(rate=900, duration=5)), driven(0.0)[1]
+    projection = sim.Projection(sources, meters, sim.OneToOneConnector(), sim.StaticSynapse(weight=1))
+    sim.run(10)
+    projection.set(weight=1000)
+    sim.run(10)
+    sources.set(duration=100)
+    sim.run(10)
+    stopped, waited, last = voltages(meters)[[100, 200, 300]].round()
+    assert np.array_equal(stopped, waited)
+    assert np.all((last > waited) & ((last - waited) % 1000 == 0))
+
+
+def test_a_recorded_one_that_is_on_takes_an_earlier_start() -> None:
+    def script(start: float) -> Any:
+        sim.setup(threads=1)
+        sources, meters = driven(1.0)
+        sources.record("spikes")
+        for it in 10, start:
+            sources.set(start=it)
+            sim.run(20)
+        return voltages(meters)
+
+    assert np.array_equal(script(5), script(10))

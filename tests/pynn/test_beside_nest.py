@@ -254,3 +254,47 @@ def test_a_stepped_current_goes_on_until_the_first_of_its_new_times(nest: Module
         return recorded(cell)
 
     assert_same(script, nest)
+
+
+@pytest.mark.parametrize("name", ["IF_curr_exp", "IF_cond_exp"])
+def test_learnt_weights_show_each_spike_from_its_step_on(nest: ModuleType, name: str) -> None:
+    def script(sim: Any) -> dict[str, Any]:
+        source = sim.Population(1, sim.SpikeSourceArray(spike_times=[2.0, 26.0]))
+        cells = sim.Population(2, getattr(sim, name)(i_offset=2.0))
+        learning = sim.SpikePairRule(A_plus=0.05, A_minus=0.02), sim.AdditiveWeightDependence(0, 0.04)
+        projections = [
+            sim.Projection(source, cells, sim.AllToAllConnector(), sim.STDPMechanism(*learning, **it))
+            for it in ({"weight": 0.01, "delay": 5.0}, {"weight": 0.02, "delay": "2 + d"})
+        ]
+        cells.record("spikes")
+        weights = []
+        for time in 25.9, 26.0, 30.0:
+            sim.run_until(time)
+            weights.append([it.get("weight", "array") for it in projections])
+        assert np.all(np.not_equal(weights[0], weights[1]))
+        return recorded(cells) | {"weights": weights}
+
+    assert_same(script, nest)
+
+
+def test_a_current_that_flows_can_be_given_an_earlier_start(nest: ModuleType) -> None:
+    def script(sim: Any) -> dict[str, Any]:
+        cell, source = sim.Population(1, sim.IF_curr_exp()), sim.DCSource(amplitude=2, start=10, stop=40)
+        cell.record(["spikes", "v"])
+        source.inject_into(cell)
+        sim.run(20)
+        source.start = 5
+        sim.run(30)
+        return recorded(cell)
+
+    assert_same(script, nest)
+
+
+def test_a_refractory_period_counts_in_microseconds(nest: ModuleType) -> None:
+    def script(sim: Any) -> dict[str, Any]:
+        cells = sim.Population(3, sim.IF_curr_exp(i_offset=3.0, tau_refrac=[1.9996, 2.0004, 2.0006]))
+        cells.record("spikes")
+        sim.run(50)
+        return recorded(cells)
+
+    assert_same(script, nest)

@@ -179,3 +179,49 @@ def test_a_list_gets_the_same_values_from_set_as_from_its_synapse_type(family: A
     )
     later.set(weight=weight)
     assert aspects(later) == aspects(given)
+
+
+@pytest.mark.parametrize("rng", [sim.NativeRNG, lambda: sim.NativeRNG(3), lambda: sim.random.NativeRNG(3)])
+def test_the_simulators_own_generator_repeats_no_list_and_no_value_of_cells(rng: Callable[[], Any]) -> None:
+    def script() -> list[bytes]:
+        sim.setup()
+        drawn, found = sim.RandomDistribution("uniform", (0.1, 0.9), rng=rng()), []
+        structure = sim.space.RandomStructure(sim.space.Sphere(9.0), rng=rng())
+        for _ in range(2):
+            celltype = sim.IF_curr_exp(i_offset=drawn, cm=drawn)
+            cells = sim.Population(20, celltype, structure=structure, initial_values={"v": drawn})
+            cells.set(tau_refrac=drawn)
+            found += [*cells.get(["i_offset", "cm", "tau_refrac"]), cells.initial_values["v"].evaluate()]
+            found.append(cells.positions)
+            line, by_distance = meters(20), sim.DistanceDependentProbabilityConnector
+            for connector, weight in [
+                (by_distance("exp(-d / 5)", rng=rng()), 1),
+                (by_distance("exp(-d / 5)"), 1),
+                (sim.FixedNumberPreConnector(30), 1),
+                (by_distance("d < 5"), drawn),
+                (sim.FromListConnector([(0, 1), (2, 3)]), drawn),
+            ]:
+                synapse = sim.StaticSynapse(weight=weight)
+                projection = sim.Projection(line, line, connector, synapse, receptor_type="excitatory")
+                found.append(projection.get("weight", "array"))
+        return [it.tobytes() for it in found]
+
+    first = script()
+    assert len(set(first)) == len(first)
+    assert script() == first
+
+
+@pytest.mark.parametrize("connector", [sim.AllToAllConnector(), sim.ArrayConnector(np.ones((50, 50), bool))])
+def test_the_simulators_own_generator_draws_weights_and_delays_independently(connector: Any) -> None:
+    sim.setup()
+    cells, drawn = meters(50), sim.RandomDistribution("uniform", (1, 9), rng=sim.NativeRNG(1))
+    projection = sim.Projection(cells, cells, connector, sim.StaticSynapse(weight=drawn, delay=drawn))
+    values = projection.get(["weight", "delay"], "list", with_address=False)
+    assert abs(np.corrcoef(values, rowvar=False)[0, 1]) < 0.1
+
+
+def test_weights_that_are_set_as_they_are_leave_a_rule_a_rule() -> None:
+    projection = connect("probability", sim.NumpyRNG(1), weight=uniform(1), delay=uniform(2))
+    projection.set(**{it: projection.get(it, "array") for it in ("weight", "delay")})
+    projection[3].weight = projection[3].weight
+    assert rules_of_the_run() == [{"pairwise_bernoulli": 0.6}]

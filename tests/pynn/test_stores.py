@@ -1,5 +1,7 @@
 """Running a script again on the store that it was given."""
 
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -103,3 +105,32 @@ def test_a_script_that_reads_learnt_weights_between_runs_resumes(options: dict[s
 
     script("store", stages=5)
     assert script("store", stages=6) == script("fresh", stages=6)
+
+
+def test_end_finishes_the_run(tmp_path: Path) -> None:
+    sim.setup(store=tmp_path / "store", threads=1)
+    sim.Population(2, sim.IF_curr_exp())
+    sim.run(10)
+    sim.run(10)
+    sim.end()
+    assert sim.get_runs()[0].save(tmp_path / "kept").finished
+    sim.reset()
+    assert sim.run(5) == 5
+
+
+@pytest.mark.parametrize("last", ["sim.end()", "pass"])
+def test_a_forked_pool_runs_scripts_after_its_parent_has(last: str) -> None:
+    script = f"""if True:
+        import multiprocessing, ranvier.pynn as sim
+        def trial(_):
+            sim.setup(threads=1)
+            cells = sim.Population(2, sim.IF_curr_exp(i_offset=1.0))
+            cells.record("spikes")
+            sim.run(100)
+            {last}
+            return cells.mean_spike_count()
+        assert trial(0) == 3
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            assert pool.map(trial, [0]) == [3]
+        sim.run(10)"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=600)

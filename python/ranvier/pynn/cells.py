@@ -6,8 +6,9 @@ from typing import ClassVar, NamedTuple
 
 from pyNN.standardmodels import cells
 
-from ranvier._fronts.spelling import by_neuron
+from ranvier._fronts.spelling import by_neuron, refractory_period
 from ranvier._tree import Tree
+from ranvier.pynn import grid
 from ranvier.pynn.values import Parameters, Untranslated, as_matrix, native_factor
 
 __all__ = [
@@ -80,6 +81,8 @@ class Neuron(Untranslated):
     takes_g_L: ClassVar[bool] = True
     # Variables that follow from others, each with the parameter, if any, that it equals before any spike.
     derived_variables: ClassVar[dict[str, str]] = {}
+    # So many steps after it has arrived, the native model takes a spike in.
+    input_lag_steps: ClassVar[int] = 0
     conductance_based: bool
     units: dict[str, str]
 
@@ -90,6 +93,8 @@ class Neuron(Untranslated):
             native_name, factor = self.native_variable(name)
             if name == "tau_m" and self.takes_g_L:
                 params["g_L"] = by_neuron(parameters["cm"] * native_factor("nF") / values)
+            elif name == "tau_refrac":
+                params[native_name] = refractory_period(values, grid.dt)
             elif name == "v_thresh":
                 params[native_name] = by_neuron(values.clip(max=_UNREACHED_MV))
             elif values.dtype == object:
@@ -117,13 +122,13 @@ class Neuron(Untranslated):
 class IF_curr_exp(Neuron, cells.IF_curr_exp):
     """Leaky integrate-and-fire, with currents that decay exponentially."""
 
-    native_model, takes_g_L = "iaf_psc_exp", False
+    native_model, takes_g_L, input_lag_steps = "iaf_psc_exp", False, 1
 
 
 class IF_curr_alpha(Neuron, cells.IF_curr_alpha):
     """Leaky integrate-and-fire, with currents that follow an alpha function."""
 
-    native_model, takes_g_L = "iaf_psc_alpha", False
+    native_model, takes_g_L, input_lag_steps = "iaf_psc_alpha", False, 1
 
 
 class IF_curr_delta(Neuron, cells.IF_curr_delta):

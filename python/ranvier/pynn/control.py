@@ -87,15 +87,17 @@ def setup(
 
 
 def end(compatible_output: bool = True) -> None:
-    """Commit, and write the files that `record` was given. The results can be read until the next `setup`."""
-    get_runs()
+    """End the ranks, and write the files that `record` was given. The results last until the next `setup`."""
+    simulator.state.segment.close()
+    simulator.state.is_edited = True
     simulator.state.files.write()
 
 
 def get_runs() -> list[Run]:
     """Return the results since the last `reset` as Ranvier's own, for its reports, statistics and exports.
 
-    There is one `Run`, and a further one for each time that background sources came to be recorded.
+    There is one `Run`, and a further one for each time that background sources came to be recorded,
+    or that the script ran on after `end`.
     """
     return simulator.state.segment.runs
 

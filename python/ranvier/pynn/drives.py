@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from itertools import zip_longest
+
 import numpy as np
 from pyNN.connectors import OneToOneConnector
 from pyNN.standardmodels.synapses import StaticSynapse
@@ -27,6 +29,8 @@ class Drive:
         [(self.target, self._indices)] = projection.targets.parts()
         # What the sources fired before a change still arrives after it.
         self._history = RateHistory()
+        # The weight as it was last spelt, and since when it holds.
+        self._weight: tuple[object, float] = None, 0.0
 
     @staticmethod
     def can_replace(projection: Wiring) -> bool:
@@ -61,11 +65,15 @@ class Drive:
         weight = by_neuron(
             way.factor * (shared if isinstance(shared, float) else projection.table.columns["weight"])
         )
+        if weight != self._weight[0]:
+            self._weight = weight, now
         entries, parameters = [], self.source.parameters
         if has_ended:
             parameters = {**parameters, "rate": np.zeros(self.source.size)}
         for hz, start, stop in self._history.spans(parameters, now, delay):
-            rate = switched_rate(RateSpan(hz, start + delay, stop + delay))
+            # A model must not bring a new weight only to the past.
+            is_over = 0 < self._weight[1] > stop[hz > 0].max(initial=0) + delay - projection.dt
+            rate = switched_rate(RateSpan(hz * (not is_over), start + delay, stop + delay))
             entries.append(given(**rate, weight=weight, receptor=way.receptor, neurons=part(self._indices)))
         return entries
 
@@ -74,6 +82,14 @@ class Drive:
         population = {"name": self.source.name, "size": int(self.source.size), "model": "poisson_source"}
         wiring = {"rule": "one_to_one", "weight": 0, "delay": self.projection.delay_extremes()[0]}
         return {**population, "params": {"rate": 0}, "record": {"spikes": False}}, native.entry | wiring
+
+
+def interleaved(entries: list[list[Tree]]) -> list[Tree]:
+    """Join the entries of a population's drives, each at a place that the other drives cannot move."""
+    places = [it for row in zip_longest(*entries) for it in row]
+    while places[-1] is None:
+        places.pop()
+    return [it or {**entries[at % len(entries)][0], "rate": 0} for at, it in enumerate(places)]
 
 
 def _is_recorded(source: Population) -> bool:

@@ -14,6 +14,7 @@ from pyNN.parameters import ArrayParameter, ParameterSpace
 from pyNN.standardmodels import electrodes
 
 from ranvier._clock import Clock
+from ranvier._fronts import portable
 from ranvier._fronts.spelling import by_neuron, nearest_steps, part
 from ranvier._tree import Tree
 from ranvier.pynn import simulator
@@ -68,9 +69,14 @@ class CurrentSource(Untranslated):
     def rewind(self) -> None:
         """Go back to time 0."""
         self._trace, self._changed_at = np.empty(0), 0
+        # The start in the model, in steps. Once that has passed, an earlier one is new only in the past.
+        self._began = 0
 
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step. The current at a time flows in the step after it."""
+        if "start" in self._values:
+            is_passed = self._began <= simulator.state.step
+            self._began = max(self._steps()[0], self._began if is_passed else 0)
         if self._is_recorded:
             now = simulator.state.step
             past = np.pad(self._trace[:now], (0, max(now - len(self._trace), 0)), constant_values=np.nan)
@@ -115,7 +121,7 @@ class CurrentSource(Untranslated):
         return start, max(start, stop)
 
     def _span(self) -> Tree:
-        start, stop = self._steps()
+        start, stop = (max(it, self._began) for it in self._steps())
         return {"start": start * simulator.state.dt, "stop": stop * simulator.state.dt}
 
     def _is_on(self, steps: NDArray[np.int64]) -> NDArray[np.bool_]:
@@ -150,7 +156,9 @@ class ACSource(CurrentSource, electrodes.ACSource):
 
     def _current(self, steps: NDArray[np.int64]) -> NDArray[np.float64]:
         return np.where(
-            self._is_on(steps), self.offset + self.amplitude * np.sin(np.radians(self._degrees(steps))), 0.0
+            self._is_on(steps),
+            self.offset + self.amplitude * portable.sin(np.radians(self._degrees(steps))),
+            0.0,
         )
 
     def _degrees(self, steps: NDArray[np.int64]) -> NDArray[np.float64]:

@@ -25,6 +25,7 @@ def install() -> None:
     _wrap(parameters.ArrayParameter, value=_as_one_array)
     _wrap(connectors.FixedProbabilityConnector, p_connect=_probability)
     _wrap(connectors.IndexBasedProbabilityConnector, index_expression=_probability)
+    _wrap(connectors.DisplacementDependentProbabilityConnector, disp_function=_probability)
     _wrap(connectors.FromListConnector, conn_list=_plain_rows)
     for shape in space.Line, space.Grid2D, space.Grid3D, space.Cuboid, space.Sphere, space.RandomStructure:
         names = list(inspect.signature(shape).parameters)

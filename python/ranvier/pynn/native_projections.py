@@ -69,13 +69,19 @@ def learnt_weights(
     wiring: Wiring, running: Mapping[int, NativeProjection], segment: Segment
 ) -> NDArray[np.float64]:
     """Return the weight that each row of the table has come to, in the projections with these numbers."""
-    table, run = wiring.table, segment.runs[-1]
+    table = wiring.table
     ids, weights = wiring.sources.ids_in(segment.model), np.empty(len(table))
-    for number, native in running.items():
-        found = run.weights(projection=number)
+    # A spike shows in the weights only when it can first act on the targets, and with NEST at once.
+    parts = [
+        (wiring.least_delay_steps(native, target) + target.celltype.input_lag_steps, number, target)
+        for number, native in running.items()
+        for target, _ in native.targets.parts()
+    ]
+    for steps, number, target in sorted(parts, key=lambda it: it[0]):
+        native, found = running[number], segment.ahead(steps).weights(target=target.name, projection=number)
         sources = wiring.sources.indices(ids[found.source])
         targets = wiring.targets.indices(ids[found.target])
-        rows = np.arange(len(table))[native.rows]
+        rows = wiring.rows_onto(native, target)
         # Synapses of one pair with one delay are saved in the order of the sizes of their initial weights.
         keys = np.abs(table.columns["weight"]), table.columns["delay"], table.targets, table.sources
         rows = rows[np.lexsort([it[rows] for it in keys])]

@@ -108,7 +108,8 @@ class Cells:
     def initialize(self, **initial_values: Any) -> None:
         """Set variables now, and for the start of each later segment."""
         for variable, value in in_pynn_units(initial_values, units_of(self.celltype)).items():
-            self.whole.set_variable(variable, self.indices, LazyArray(value, (self.size,), float).evaluate())
+            lazy = simulator.state.streams.drawing(LazyArray(value, (self.size,), float))
+            self.whole.set_variable(variable, self.indices, lazy.evaluate())
 
     def record(
         self, variables: Any, to_file: Any = None, sampling_interval: Any = None, locations: Any = None
@@ -173,6 +174,7 @@ class Population(Cells, common.Population):
         except BaseException:
             state.recorders.discard(getattr(self, "recorder", None))
             raise
+        self._structure: Any = state.streams.drawing(self._structure)
         is_taken = any(it.name == self.label for it in state.populations)
         self.name = f"{self.label} ({len(state.populations)})" if is_taken else str(self.label)
         state.populations.append(self)
@@ -240,7 +242,8 @@ def _evaluated(space: ParameterSpace, size: int) -> dict[str, NDArray[Any]]:
         in_unit(name, lazy, None)
         is_number = lazy.dtype in (int, float)
         arrays[name] = np.empty(size, float if is_number else object)
-        arrays[name][:] = lazy.evaluate(simplify=True) if is_number else _sequences(name, lazy, size)
+        drawn = simulator.state.streams.drawing(lazy)
+        arrays[name][:] = drawn.evaluate(simplify=True) if is_number else _sequences(name, drawn, size)
     return arrays
 
 

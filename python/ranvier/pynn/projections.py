@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
+from copy import copy
 from typing import Any
 
 import numpy as np
@@ -13,6 +14,7 @@ from pyNN.space import Space
 from pyNN.standardmodels.base import check_weights
 
 from ranvier._clock import Clock
+from ranvier._fronts.portable_arrays import wrapped
 from ranvier._fronts.spelling import mixed, nearest_steps
 from ranvier.pynn import native_projections, simulator
 from ranvier.pynn.distributions import Distribution, Shared
@@ -33,6 +35,7 @@ class Projection(common.Projection):
 
     _simulator = simulator
     _static_synapse_class = StaticSynapse
+    synapse_type: Any
 
     def __init__(
         self,
@@ -48,7 +51,8 @@ class Projection(common.Projection):
         self.state = simulator.state
         self.state.change_structure("a new projection")
         ends = presynaptic_neurons, postsynaptic_neurons
-        super().__init__(*ends, connector, synapse_type, source, receptor_type, space or Space(), label)
+        space = _with_portable_distances(space or Space())
+        super().__init__(*ends, connector, synapse_type, source, receptor_type, space, label)
         if not isinstance(self.synapse_type, Synapse):
             refuse(f"the synapse type {type(self.synapse_type).__name__}", "Take one from ranvier.pynn.")
         if source is not None or connector.location_selector is not None:
@@ -68,7 +72,7 @@ class Projection(common.Projection):
             self.wiring.shared = {"weight": 0.0, "delay": self.state.dt}
         else:
             parameters = self._connect_by_list(connector, parameters)
-        self._set_attributes(parameters | self._from_targets())
+        self._set_attributes(parameters | self._from_targets(), is_new=True)
         if len(self.wiring.inputs()) > 1:
             self.set_column("weight", self.wiring.table.columns["weight"])
         self.state.projections.append(self.wiring)
@@ -119,14 +123,25 @@ class Projection(common.Projection):
         self.wiring.rule = None
         self.wiring.shared = {key: it for key, it in self.wiring.shared.items() if key not in table.columns}
 
+    def change_column(
+        self, name: str, values: NDArray[np.float64] | float, rows: int | slice = slice(None)
+    ) -> None:
+        """The same, unless they have these values. A list gives other last bits than a rule."""
+        known = self.wiring.table.columns.get(name)
+        has_learnt = name == "weight" and self.synapse_type.learns and self.state.step > 0
+        if known is None or has_learnt or np.any(known[rows] != self._checked(name, values)):
+            self.set_column(name, values, rows)
+
     def _connect_by_list(self, connector: Any, parameters: dict[str, LazyArray]) -> dict[str, LazyArray]:
         """Make the table, and return those of the `parameters` that are still to be set."""
+        if type(connector) is connectors.FromFileConnector:
+            connector = _read(connector)
         if type(connector) is connectors.FromListConnector and connector.conn_list.size:
             table = Table.from_list(connector, self.shape, list(parameters))
         else:
             self._pieces: list[tuple[NDArray[np.int64], int, dict[str, Any]]] = []
-            connector.connect(self)
-            # PyNN has passed over the rows of a file that have no such target.
+            self._let_connect(self.state.streams.drawing(connector))
+            # PyNN has passed over the rows that have no such target.
             if isinstance(connector, connectors.FromListConnector) and connector.conn_list.size:
                 check_indices(connector.conn_list[:, 0], connector.conn_list[:, 1], self.shape)
             table = Table.from_pieces(self._pieces, self.shape, list(parameters))
@@ -140,6 +155,18 @@ class Projection(common.Projection):
         for name, values in table.columns.items():
             self.set_column(name, values)
         return {name: it for name, it in parameters.items() if name not in table.columns}
+
+    def _let_connect(self, connector: Any) -> None:
+        """Have PyNN make the synapses. It takes their values from the synapse type."""
+        given, values = self.synapse_type, self.synapse_type.native_parameters
+        for name, lazy in list(values.items()):
+            values[name] = self.state.streams.drawing(lazy)
+        self.synapse_type = copy(given)
+        self.synapse_type.to_draw = values
+        try:
+            connector.connect(self)
+        finally:
+            self.synapse_type = given
 
     def _check_autapses(self, connector: Any, table: Table) -> None:
         """Some of PyNN's connectors ignore the ban, or heed it only between a population and itself."""
@@ -184,13 +211,13 @@ class Projection(common.Projection):
         has_list = any(isinstance(it, list) or np.ndim(it) == 1 for it in attributes.values())
         return super()._value_list_to_array(attributes) if has_list else attributes
 
-    def _set_attributes(self, parameters: Mapping[str, LazyArray]) -> None:
+    def _set_attributes(self, parameters: Mapping[str, LazyArray], *, is_new: bool = False) -> None:
         # PyNN gives a `ParameterSpace`, which cannot be searched.
         parameters, columns = dict(parameters.items()), {}
         for name, lazy in parameters.items():
-            self._begin_change(name)
             value = float(lazy.evaluate(simplify=True)) if lazy.is_homogeneous else Distribution.of(lazy)
             if value is not None and self._may_share(name, value):
+                self._begin_change(name)
                 self._share(name, value, getattr(lazy.base_value, "rng", None))
             else:
                 columns[name] = lazy
@@ -198,7 +225,8 @@ class Projection(common.Projection):
             self._keep_weights_within_w_max()
         # A column makes a list of what the rule draws, so the rule has to have all its other values first.
         for name, lazy in columns.items():
-            self.set_column(name, self.wiring.table.evaluate(lazy))
+            values = self.wiring.table.evaluate(self.state.streams.drawing(lazy))
+            (self.set_column if is_new else self.change_column)(name, values)
 
     def _may_share(self, name: str, value: Shared) -> bool:
         """Whether a parameter can do without a column."""
@@ -277,6 +305,23 @@ class Projection(common.Projection):
         refuse(f"setting {variable} of synapses", "Their variables begin at rest.")
 
 
+def _with_portable_distances(space: Space) -> Space:
+    """Return a copy, whose distances give the same bits everywhere in a script's expressions."""
+    portable = copy(space)
+    portable.distances = lambda *ends, **options: wrapped(space.distances(*ends, **options))
+    return portable
+
+
+def _read(connector: Any) -> Any:
+    """Return the list in a `FromFileConnector`. PyNN would sort it in an order that depends on the CPU."""
+    file = connector.file
+    if connector.distributed:
+        file.rename(f"{file.name}.0")
+    names = [it for it in file.get_metadata().get("columns", ("weight", "delay")) if it not in ("i", "j")]
+    rows = np.asarray(file.read())
+    return connectors.FromListConnector(np.atleast_2d(rows) if rows.size else [], names)
+
+
 class Connection(common.Connection):
     """One synapse. Its parameters are attributes, which can be set."""
 
@@ -295,7 +340,7 @@ class Connection(common.Connection):
     def __setattr__(self, name: str, value: float) -> None:
         if not self._projection.synapse_type.has_parameter(name):
             raise AttributeError(f"a synapse of this type has no parameter {name}")
-        self._projection.set_column(name, in_unit(name, value, None), self._row)
+        self._projection.change_column(name, in_unit(name, value, None), self._row)
 
     def as_tuple(self, *names: str) -> tuple[Any, ...]:
         """Return some of its attributes."""

@@ -37,7 +37,11 @@ class Segment:
 
     def __init__(self, store: str | None, options: dict[str, Any], earlier: Segment | None = None) -> None:
         self._store, self._options = store, options
-        self._built: Simulation | None = [earlier._built, *earlier._simulations][-1] if earlier else None
+        self._is_closed: bool = False
+        self._process = os.getpid()
+        self._built: Simulation | None = None
+        if earlier and not earlier._is_closed:
+            self._built = [earlier._built, *earlier._simulations][-1]
         self._simulations: list[Simulation] = []
         # What held from each time on. The simulation changes copies of these models.
         self._history: dict[float, Model | Edits] = {}
@@ -45,6 +49,10 @@ class Segment:
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
         self._with_room: Run | None = None
+        # The copy of the network that has last run `ahead`.
+        self._scout: Simulation | None = None
+        if earlier:
+            earlier._dismiss_scout()
 
     @classmethod
     def numbered(
@@ -78,8 +86,8 @@ class Segment:
         edits = None
         if model and self.time == 0:
             self._simulations = [segments.begin(model.copy(), self._store, self._options, self._built)]
-        elif model and self._with_room:
-            parent, self._with_room = self._with_room, None
+        elif model and (self._with_room or self._is_closed):
+            parent, self._with_room = self._with_room or self.runs[-1], None
             store = self._store and f"{self._store}-from-{self.time:.15g}ms"
             self._simulations[-1].close()
             self._simulations.append(
@@ -89,7 +97,7 @@ class Segment:
             edits = self._go_on_with(model)
         if model:
             self._history[self.time], self._latest = edits or model, model
-        simulation = self._simulations[-1]
+        simulation, self._is_closed = self._simulations[-1], False
         if simulation.time == time:
             # Ctrl-C came just as it got there.
             return
@@ -98,10 +106,31 @@ class Segment:
         else:
             simulation.run_until(time)
 
+    def ahead(self, steps: int) -> Simulation:
+        """Return a copy of the network on this machine, which has taken so many more steps."""
+        run, scout = self.runs[-1], self._scout
+        taken = round((scout.time - self.time) / run.dt) if scout and scout.start == self.time else None
+        if scout is None or taken is None or taken > steps:
+            options = {"threads": self._options.get("threads"), "progress": False, "start_from": run}
+            self._scout, taken = None, 0
+            scout = self._scout = segments.begin(run.model, None, options, scout)
+        if steps > taken:
+            scout.advance((steps - taken) * run.dt)
+        return scout
+
     def close(self) -> None:
-        """Commit, and end the processes. The results can still be read."""
-        for simulation in filter(None, (self._built, *self._simulations)):
-            simulation.close()
+        """Commit, and end the processes. The results can still be read, and a further run is a fork."""
+        # A forked process leaves them to its parent.
+        if self._process == os.getpid():
+            self._dismiss_scout()
+            for simulation in filter(None, (self._built, *self._simulations)):
+                simulation.close()
+        self._built, self._is_closed = None, True
+
+    def _dismiss_scout(self) -> None:
+        scout, self._scout = self._scout, None
+        if scout:
+            scout.close()
 
     def _go_on_with(self, model: Model) -> Edits | None:
         """Give the simulation only what has changed if it can, since a whole model costs a commit."""

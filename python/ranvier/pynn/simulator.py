@@ -62,7 +62,7 @@ class State(common.control.BaseState):
         self.current_sources: list[CurrentSource] = []
         # The shortest and the longest that any synapse has had.
         self._delay_extremes: list[float] = []
-        self.lists, self.files, self.streams = Lists(), Files(), Streams()
+        self.lists, self.files, self.streams = Lists(), Files(), Streams(self.seed)
         self.segment_counter, self._has_run = -1, False
         self.reset()
 

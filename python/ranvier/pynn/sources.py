@@ -50,12 +50,15 @@ class RateHistory:
         self._changes: list[tuple[float, Parameters]] = []
 
     def spans(self, current: Parameters, now: float, memory: float) -> list[RateSpan]:
-        """Return the rates of the last `memory` ms, and those that are `current` from `now` on."""
+        """Return the rates that are `current` from `now` on, and those of `memory` ms before they were set.
+
+        A span's place decides its random numbers, so only a change drops any.
+        """
         changes = self._changes = [it for it in self._changes if it[0] < now]
         if not changes or any((changes[-1][1][it] != current[it]).any() for it in current):
             changes.append((now, {name: values.copy() for name, values in current.items()}))
-        while len(changes) > 1 and changes[1][0] + memory <= now:
-            del changes[0]
+            while len(changes) > 1 and changes[1][0] + memory <= now:
+                del changes[0]
         ends = [time for time, _ in changes[1:]] + [np.inf]
         return [
             RateSpan(it["rate"], np.maximum(it["start"], since), np.minimum(_stop(it), end))
@@ -64,7 +67,7 @@ class RateHistory:
 
 
 class TimelyParameters:
-    """The parameters of some sources, without the past if they were changed after one of them had stopped."""
+    """The parameters of some sources, without the past if a change could be new only there."""
 
     def __init__(self) -> None:
         self._given: Parameters = {}
@@ -74,8 +77,10 @@ class TimelyParameters:
         """Return what a model is to have `now`. It must not bring something new only to the past."""
         stop = _stop(current)
         if not all(np.array_equal(self._given.get(it, ()), current[it]) for it in current):
+            began = np.maximum(self._given.get("start", 0.0), self._since)
+            begins_earlier = np.any(current["start"] < np.minimum(began, now))
             self._given = {name: values.copy() for name, values in current.items()}
-            self._since = now if stop.min() <= now else 0.0
+            self._since = now if stop.min() <= now or begins_earlier else 0.0
         if not self._since:
             return current
         start = np.maximum(current["start"], self._since)

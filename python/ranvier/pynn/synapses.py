@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
+from copy import deepcopy
 from typing import Any, ClassVar
 
 import numpy as np
@@ -35,6 +36,13 @@ class Synapse(Untranslated):
     # Besides the weight and the delay, the ranks can draw these parameters. Each has its native name.
     drawable: ClassVar[dict[str, str]] = {}
     learns: ClassVar[bool] = False
+    # While PyNN makes a list, the parameters with the generators of that projection.
+    to_draw: Any = None
+
+    @property
+    def native_parameters(self) -> Any:
+        """A copy of the parameters, from which a connector takes its values."""
+        return super().native_parameters if self.to_draw is None else deepcopy(self.to_draw)  # type: ignore[misc]
 
     def native_keys(self, values: Mapping[str, Any], factor: float) -> Tree:
         """Return a projection's `synapse_model` and `params`. `factor` turns a weight into a native one."""

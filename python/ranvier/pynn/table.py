@@ -83,7 +83,7 @@ class Table:
             # PyNN's connectors draw target by target too, so a generator gives the same values here.
             by_target = np.argsort(self.targets, kind="stable")
             targets, firsts = np.unique(self.targets[by_target], return_index=True)
-            for target, rows in zip(targets.tolist(), np.split(by_target, firsts)[1:], strict=True):
+            for target, rows in zip(targets, np.split(by_target, firsts)[1:], strict=True):
                 values[rows] = np.ravel(lazy_array[self.sources[rows], target])
         return values
 

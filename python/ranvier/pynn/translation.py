@@ -10,7 +10,7 @@ from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.model import Model
 from ranvier.pynn import native_projections
-from ranvier.pynn.drives import Drive
+from ranvier.pynn.drives import Drive, interleaved
 from ranvier.pynn.protocols import CurrentSource, Population
 from ranvier.pynn.sources import SpikeSourcePoisson, TimelyParameters
 from ranvier.pynn.unsupported import refuse
@@ -52,9 +52,11 @@ class Translation:
         definitions = {
             it["model"]: found for population, it in entries.items() if (found := _definition(population, it))
         }
+        by_target = defaultdict(list)
         for drive in self._drives:
-            events = drive.native_entries(now, has_ended=drive in self._ended)
-            entries[drive.target].setdefault("poisson", []).extend(events)
+            by_target[drive.target].append(drive.native_entries(now, has_ended=drive in self._ended))
+        for target, drives in by_target.items():
+            entries[target]["poisson"] = interleaved(drives)
         for source in current_sources:
             for population, current in source.native_currents():
                 entries[population].setdefault("currents", []).append(current)

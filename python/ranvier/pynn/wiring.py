@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier._tree import Tree
+from ranvier import _native
+from ranvier._tree import Tree, to_json
 from ranvier.model import Model, Synapses
 from ranvier.pynn.cells import Input
 from ranvier.pynn.distributions import Shared, native_value
@@ -115,17 +116,31 @@ class Wiring:
         delay = native_value(self.shared["delay"], least=self.dt / 2)
         return {**self.rule.keys, "stream": dict(self.streams), "weight": weight, "delay": delay}
 
-    def _drawn(self) -> Iterator[Synapses]:
-        """Yield the synapses that a run will draw for the rule, with PyNN's indices and weights.
+    def least_delay_steps(self, native: NativeProjection, target: Population) -> int:
+        """Return the shortest delay onto a population that a model allows for. A rule may never draw it."""
+        if self.rule:
+            return min(it for it, _ in _native.delay_steps(to_json(self._alone())))
+        delays = self.table.columns["delay"][self.rows_onto(native, target)]
+        return round(delays.min() / self.dt) if delays.size else 1
 
-        They depend on nothing else in the network, so they are listed from a model of only the two ends.
-        """
-        pre, post, factor = self.sources, self.targets, self.inputs()[0][0].factor
-        populations = [it for it, _ in pre.union(post).parts()]
+    def rows_onto(self, native: NativeProjection, target: Population) -> NDArray[np.int64]:
+        """Return those rows of the table that one of a model's projections has onto one population."""
+        rows = np.arange(len(self.table))[native.rows]
+        indices = self.targets.ids[self.table.targets[rows]] - int(target.first_id)
+        return np.extract((indices >= 0) & (indices < target.size), rows)
+
+    def _alone(self) -> Tree:
+        """Return a model of only the rule and its two ends. What it draws depends on nothing else."""
+        populations = [it for it, _ in self.sources.union(self.targets).parts()]
         stand_ins = [{"name": it.name, "size": int(it.size), "model": "iaf_psc_delta"} for it in populations]
         streams = {name: it for name, it in self.streams.items() if name in ("pairs", "weight", "delay")}
-        rule = self.rule_entry(factor) | {"stream": streams}
-        model = Model.from_dict({"dt": self.dt, "populations": stand_ins, "projections": [rule]})
+        rule = self.rule_entry(self.inputs()[0][0].factor) | {"stream": streams}
+        return {"dt": self.dt, "populations": stand_ins, "projections": [rule]}
+
+    def _drawn(self) -> Iterator[Synapses]:
+        """Yield the synapses that a run will draw for the rule, with PyNN's indices and weights."""
+        pre, post, factor = self.sources, self.targets, self.inputs()[0][0].factor
+        model = Model.from_dict(self._alone())
         ids = pre.ids_in(model)
         for population, indices in post.parts():
             for first in range(indices[0], indices[-1] + 1, _TARGETS_AT_ONCE):

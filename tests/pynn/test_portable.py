@@ -1,0 +1,97 @@
+"""What a script's functions compute depends neither on the CPU nor on NumPy's version."""
+
+import math
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import quantities as pq
+
+import ranvier.pynn
+from ranvier._fronts import portable, portable_arrays
+
+sim: Any = ranvier.pynn
+
+X = np.arange(400.0)
+
+
+def in_place(x: Any) -> Any:
+    x = x / 1
+    x /= -70
+    return np.exp(x, out=x) if np.ndim(x) else np.exp(x)
+
+
+# The engine's functions round otherwise than any of NumPy's for some of `X`.
+FUNCTIONS: dict[str, tuple[Callable[[Any], Any], Any]] = {
+    "exp": (lambda x: np.exp(-x / 70), portable.exp(-X / 70)),
+    "in place": (in_place, portable.exp(-X / 70)),
+    "power": (lambda x: (x + 1) ** -0.7, portable.power(X + 1, -0.7)),
+    "exponent": (lambda x: math.e ** (-x / 70), portable.power(math.e, -X / 70)),
+    "choice": (lambda x: np.tanh(np.where(x < 0, 0, x / 300)), portable.apply("tanh", X / 300)),
+    "one by one": (lambda x: np.array([np.exp(-it / 70) for it in np.ravel(x)]), portable.exp(-X / 70)),
+}
+
+
+@pytest.mark.parametrize("name", FUNCTIONS)
+def test_functions_of_the_index_and_of_the_distance(name: str) -> None:
+    function, expected = FUNCTIONS[name]
+    sim.setup()
+    one = sim.Population(1, sim.IF_curr_exp())
+    cells = sim.Population(len(X), sim.IF_curr_exp(i_offset=function), initial_values={"v": function})
+    cells.set(tau_refrac=function)
+    found = [*cells.get(["i_offset", "tau_refrac"]), cells.initial_values["v"].evaluate()]
+    for ends in (cells, one), (one, cells):
+        for connector in sim.AllToAllConnector(), sim.DistanceDependentProbabilityConnector("d >= 0"):
+            given = sim.Projection(*ends, connector, sim.StaticSynapse(weight=function))
+            (later := sim.Projection(*ends, connector)).set(weight=function)
+            found += [it.get("weight", "array").ravel() for it in (given, later)]
+    for values in found:
+        assert type(values) is np.ndarray
+        assert np.array_equal(values, expected)
+
+
+def test_an_expression_of_the_distance() -> None:
+    sim.setup()
+    cells = sim.Population(len(X), sim.IF_curr_exp())
+    synapse = sim.StaticSynapse(weight="np.exp(-d / 70)")
+    weights = sim.Projection(cells, cells[:1], sim.AllToAllConnector(), synapse).get("weight", "array")
+    assert np.array_equal(weights.ravel(), FUNCTIONS["exp"][1])
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda i: i**2 // 3,
+        lambda i: (i / 7) ** 2,
+        lambda i: np.arange(9)[i],
+        lambda i: [{3: 1, 4: 2}.get(it, 0) for it in np.atleast_1d(i)],
+        lambda i: np.exp(0 * i) * pq.mV,
+        lambda i: pq.mV * np.exp(0 * i),
+        lambda i: (i * pq.mV) ** 2,
+        lambda i: np.exp(1j * i),
+        lambda i: np.full_like(i, 3) + np.ones(np.shape(i)),
+        lambda i: np.vectorize(math.sqrt)(i),
+        lambda i: np.random.RandomState(1).normal(i),
+        lambda i: np.linalg.norm(np.stack([i, i]), axis=0),
+        lambda i: np.piecewise(i / 1, [i < 2], [1, lambda x: x]),
+        lambda i: (hasattr(i, "__len__"), np.isscalar(i), f"{np.max(i):d}"),
+    ],
+)
+@pytest.mark.parametrize("argument", [np.arange(5), np.int64(3)])
+def test_all_else_is_computed_as_by_numpy(function: Callable[[Any], Any], argument: Any) -> None:
+    assert repr(portable_arrays.call(function, argument)) == repr(function(argument))
+
+
+def test_a_file_gives_the_synapses_of_its_list(tmp_path: Path) -> None:
+    """PyNN would sort it by an unstable sort, which NumPy chooses by the CPU."""
+    sim.setup()
+    cells, rows = sim.Population(30, sim.IF_curr_exp()), np.random.RandomState(1).randint(1, 30, (500, 3))
+    np.savetxt(tmp_path / "list", rows, header='columns = ["i", "j", "delay"]')
+    synapse = sim.StaticSynapse(weight=sim.RandomDistribution("uniform", (0, 1), rng=sim.NumpyRNG(1)))
+    filed, listed = (
+        sim.Projection(cells, cells, it, synapse).get(["weight", "delay"], "list")
+        for it in (sim.FromFileConnector(str(tmp_path / "list")), sim.FromListConnector(rows, ["delay"]))
+    )
+    assert filed == listed
