@@ -6,10 +6,11 @@
 
 **Cause.** Both are decided after constants are folded. A replay asked only the run's first model.
 
-**Fix.** A change that needs a column which the state lacks is refused before it is logged. A replay asks each model of its span.
+**Fix.** A period that could change with other parameters is counted as one that does. The steps that an old state has left are converted as it is loaded.
+That would give other bits to a period that draws or begins within a step, so there a change that needs a column which the state lacks is refused before it is logged. A replay asks each model of its span.
 
-**Test.** `test_a_replay_goes_by_the_model_of_its_time`.
+**Test.** `tests/package/test_edits.py`, and `test_old_loops.py` for an old state.
 
-**Cost.** None.
+**Cost.** Six more operations a step for neurons with a changing period.
 
 **Not done.** Deciding what can be recorded before folding would refuse recordings that work today.

@@ -24,3 +24,5 @@ parent's by those. Python keeps neither edits nor a clock. New `times` are an ed
 - Logging the last step's inputs for a fork would have given them to forks of the stage's `Run` too, and the next trial's parameters to the last trial's store.
 - Making every variable at time 0 an assignment is simpler, but changes the draws of scripts that had no bug. So it stays an initial value, under `initial_of_run`, until the run's first other input.
 - Dropping a lesion as soon as its list has another weight would let a read decide what 30, 40 and 30 again within one step give. It is set aside until the next step.
+- Weights that a script sets after its last step never reach its store. Having the store pass them on failed on paper: an existing fork could not tell them from its own once the parent is gone.
+  So the script leaves a mark, and a fork of that store without a time is refused.

@@ -42,6 +42,8 @@ class LearningRun(OpenedRun):
         """
         if not all(bounds(select(self.populations, it)) for it in (source, target)):
             return Synapses(*np.empty((2, 0), np.uint32), *np.empty((2, 0)))
+        if self._end == 0:
+            return Synapses(*self._weights(source, target, projection, variable).at_start().synapses())
         if not self._is_passed():
             synapses = Synapses(*self._weights(source, target, projection, variable).synapses())
             # The store may have gone further meanwhile, and would then have given later weights.

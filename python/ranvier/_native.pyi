@@ -86,6 +86,7 @@ class Answer:
 
 @final
 class ChosenWeights:
+    def at_start(self) -> ChosenWeights: ...
     def synapses(self) -> tuple[_Whole, _Whole, _Real, _Real]: ...
     def traces(
         self, after: int, through: int

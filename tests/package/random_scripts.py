@@ -74,7 +74,7 @@ class Script:
                 f"{cells}.set(V_m={self._value(size, -70, -56)}, {key}={number(*bounds)})",
                 f"(B[:3] + A[[7, 2]]).set(V_m={self._value(5, -70, -56)})",
                 f"X.set(gain={draw.choice([0, number(0, 2)])})",
-                f"X.set(tiring={draw.choice([0, 0])})",
+                f"X.set(tiring={draw.choice([0, 1])})",
                 f"{self._part('X')[0]}.set(v={number(0, 4)})",
                 f"{source}.set(rate={draw.choice([80, [number(0, 200) for _ in range(sources)]])})",
                 f"s.fire({cue})",

@@ -226,3 +226,24 @@ def test_a_reset_keeps_no_synapses_that_were_built_for_another_network(other: st
         fresh.digest,
         fresh.weights().weight.tolist(),
     )
+
+
+def test_the_weights_of_time_0_can_be_read() -> None:
+    run = rv.run(clopath()[0], 100, **QUIET)
+    assert run.at(0).weights().weight.tolist() == [1, 1] != run.weights().weight.tolist()
+
+
+@pytest.mark.parametrize("values", [(0, 1), (1, 0)])
+def test_a_term_of_a_refractory_period_can_be_switched_on_and_off(values: tuple[float, float]) -> None:
+    def times(zero: float) -> list[float]:
+        texts: dict[str, Any] = {"threshold": "v > 1", "reset": "v = 0; x += 1", "refractory": "(5 + k*x)*ms"}
+        equations = "dv/dt = 1/ms : 1 (unless refractory); dx/dt = -x/(10*ms) : 1"
+        model = rv.Model()
+        cell = model.add_population("E", 1, rv.NeuronModel("tiring", equations, params={"k": 1}, **texts))
+        with living(model) as simulation:
+            for k in values:
+                cell.set(k=k or zero)
+                simulation.run(22)
+        return list(simulation.results.spikes().times)
+
+    assert times(0) == times(1e-30)

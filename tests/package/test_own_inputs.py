@@ -91,12 +91,16 @@ def test_a_fork_from_the_results_has_what_was_done_since_the_last_step() -> None
         assert rv.run(stage, 3, start_from=stage, **QUIET).voltages().values[-1].round(6) == 0
 
 
-def test_so_has_one_from_results_that_were_pickled_after_the_end() -> None:
+def test_so_has_one_after_the_end_and_one_by_path_is_refused() -> None:
     with living(one_listed_synapse(), "store") as simulation:
         simulation.advance(1)
         simulation.set_weights(0)
     fork = living(one_listed_synapse(), start_from=pickle.loads(pickle.dumps(simulation.results)))
     assert fork.weights().weight.tolist() == [0]
+    with pytest.raises(rv.DifferentRunError, match="after its last step"):
+        fork.reset(start_from="store")
+    fork.reset(start_from="store@1")
+    assert fork.weights().weight.tolist() == [30]
 
 
 def test_a_stage_stores_only_its_own_inputs() -> None:

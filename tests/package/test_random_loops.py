@@ -140,3 +140,19 @@ def trials(place: str, **options: Any) -> list[list[int]]:
 def test_trials_on_several_machines_leave_only_their_stores() -> None:
     assert trials("machines", **TWO_MACHINES) == trials("here")
     assert not list(Path().rglob(".ranvier-*"))
+
+
+def test_a_script_that_is_corrected_after_an_invalid_step_goes_on_with_several_machines() -> None:
+    def loop(k: float) -> float:
+        model = rv.Model()
+        cells = model.add_population(
+            "E", 8, rv.NeuronModel("root", "dv/dt = sqrt(k + v*v)/ms : 1", params={"k": 0})
+        )
+        with rv.Simulation(model, "store", threads=1, progress=False, **TWO_MACHINES) as simulation:
+            simulation.run(1)
+            cells[:4].set(k=k)
+            return simulation.advance(1).stop
+
+    with pytest.raises(rv.RunError, match="NaN"):
+        loop(-1)
+    assert loop(1) == 2

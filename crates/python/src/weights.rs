@@ -71,6 +71,15 @@ impl ChosenWeights {
 
 #[pymethods]
 impl ChosenWeights {
+    /// The same before the run's first commit.
+    fn at_start(&self) -> Self {
+        Self {
+            location: self.location.clone(),
+            log: LogSummary::new(self.log.header().clone()),
+            filter: self.filter.clone(),
+        }
+    }
+
     /// The columns of the synapses.
     fn synapses<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyTuple>> {
         let mut columns = SynapseColumns::default();

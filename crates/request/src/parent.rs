@@ -84,6 +84,11 @@ impl Parent {
                 "its script has not ended it; let that finish, or name a time, as in {location}@{}",
                 ms(log.committed())
             ),
+            [end] if self.store.has_unstored_inputs(log.run(), end).await? => format!(
+                "its script has given it weights or spikes after its last step, and the store gets those only with the \
+                 next; take one more, or fork from the simulation's results, or without them from {location}@{}",
+                ms(end)
+            ),
             [end] if end <= log.committed() => return Ok(end),
             [] if log.state().is_some() => return Ok(log.committed()),
             _ if log.state().is_none() => "it holds no committed window".into(),

@@ -12,11 +12,23 @@ use crate::{History, LogSummary, Result, RunId, Store};
 
 /// Begins the name of a mark, which ends with the step.
 const MARK: &str = "end-";
+/// Follows that in the name of another mark.
+const UNSTORED: &str = "-before-inputs";
 
 impl Store {
     /// Notes that a launch has asked for an end that the run had reached already.
     pub async fn note_asked_end(&self, run: RunId, end: Step) -> Result<()> {
         Ok(self.backend.put(&mark_key(run, end), vec!["\n".into()]).await?)
+    }
+
+    /// Notes that a script has given the run weights or spikes at this `end`, and taken no step that would store them.
+    pub async fn note_unstored_inputs(&self, run: RunId, end: Step) -> Result<()> {
+        Ok(self.backend.put(&(mark_key(run, end) + UNSTORED), vec!["\n".into()]).await?)
+    }
+
+    /// Whether that has been noted.
+    pub async fn has_unstored_inputs(&self, run: RunId, end: Step) -> Result<bool> {
+        Ok(self.backend.get_range(&(mark_key(run, end) + UNSTORED), 0..1).await?.is_some())
     }
 
     /// Whether a launch has asked for this end, which the run has reached.

@@ -1,7 +1,9 @@
 //! Between the state in memory and the named columns of a checkpoint.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
+use ranvier_equations::refractory_step_of;
 use ranvier_model::{Dynamics, ElementType, NeuronId, NeuronStates, Population, StateColumn, Step};
 
 use super::Neurons;
@@ -84,9 +86,15 @@ impl Neurons {
             values.ok_or_else(|| StateError::MissingColumn { neuron: neurons.start, column: name.to_owned() })
         };
         for (variable, name) in self.schema.variables.iter().enumerate() {
-            let values = values_of(name, ElementType::F64)?;
+            let values = match values_of(name, ElementType::F64) {
+                Err(_) if name == "refractory.step" => {
+                    let left = values_of("refractory.steps_left", ElementType::F64)?.as_chunks().0.iter();
+                    left.flat_map(|&it| refractory_step_of(f64::from_le_bytes(it)).to_le_bytes()).collect()
+                }
+                values => Cow::from(values?),
+            };
             if variable < self.model.variables() {
-                self.state.write_variable(variable, places.clone(), values);
+                self.state.write_variable(variable, places.clone(), &values);
             }
         }
         if self.schema.has_refractory_through {

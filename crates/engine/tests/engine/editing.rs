@@ -5,8 +5,8 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use ranvier_engine::{Config, CpuEngine, Engine, values_at_start};
 use ranvier_model::{
-    Answer, Continuation, Edit, Edited, Editor, GivenValue, ListColumns, Model, Network, Query, Seeds, Step,
-    SynapseChoice, arbitrary,
+    Answer, Continuation, Edit, Edited, Editor, GivenValue, ListColumns, Model, ModelError, Network, Query,
+    Seeds, Step, SynapseChoice, arbitrary,
 };
 use serde_json::{Value as Json, json};
 
@@ -17,6 +17,21 @@ use crate::{meters, network, with};
 
 fn sole(network: &Network) -> [Member; 1] {
     [Member::sole(network, Config::default())]
+}
+
+/// Unless the check of the edited model has found a place that is wrong, the dice can have erred only in these ways.
+fn expect_refusal(error: &ModelError) {
+    let reasons = [
+        "changes in time",
+        "give finite numbers",
+        "which is past",
+        "cannot continue the run",
+        "cannot have the",
+    ];
+    assert!(
+        !error.place.path.is_empty() || reasons.iter().any(|it| error.to_string().contains(it)),
+        "{error}"
+    );
 }
 
 proptest! {
@@ -71,7 +86,9 @@ proptest! {
                         members = splits[dice.below(2)].of(&network);
                         living = living.restarted(&Arc::new(editor.network().clone()), seeds, &members);
                     }
-                    Ok(Edited::Anew(_)) | Err(_) => {}
+                    // No engine takes that model, however it came about.
+                    Ok(Edited::Anew(_)) => {}
+                    Err(error) => expect_refusal(&error),
                 }
             }
             editor.forget_before(now);

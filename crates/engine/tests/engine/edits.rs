@@ -82,7 +82,16 @@ impl Dice {
                 "weight": scale, "delay": 1});
             tree["projections"].as_array_mut().unwrap().push(with(list, self.pick(&synapses).unwrap()));
         }
-        Model::from_tree(tree).unwrap()
+        // Such synapses are built with the parameters of their target.
+        tree["synapse_models"]["reading"] = json!({"equations": "w : 1", "weights": {"min": 0, "max": 1},
+            "on_pre": "w += sin(I_e_post/pA + V_th_post/mV + E_L_post/mV + C_m_post/pF)/9"});
+        let [source, target] = [self.below(network.populations.len()), self.pick(&targets).unwrap()]
+            .map(|at| &network.populations[at].name);
+        let mut reading = tree.clone();
+        reading["projections"].as_array_mut().unwrap().push(json!({"source": source, "target": target,
+            "rule": {"fixed_indegree": 2}, "weight": 0.5, "delay": 2, "synapse_model": "reading"}));
+        let mut models = [reading, tree].into_iter().map(|tree| Model::from_tree(tree).unwrap());
+        models.find(|model| model.check().is_ok()).unwrap()
     }
 
     /// The `model` with other weights or another rate of learning in one projection, if that is a valid one.
@@ -136,6 +145,19 @@ impl Dice {
         let neurons = self.neurons(size);
         match (self.below(4), dynamics) {
             (0, _) => self.weights(network, read),
+            (1, Dynamics::SpikeSource(_)) => {
+                let mut train = || {
+                    Vec::from_iter(
+                        (0..self.below(3)).map(|_| network.time_ms(now + 1 + self.below(300) as Step)),
+                    )
+                };
+                let times = Vec::from_iter((0..neurons.as_ref().map_or(size, Vec::len)).map(|_| train()));
+                Edit::Set {
+                    population,
+                    neurons,
+                    values: vec![("times".into(), GivenValue::Json(json!(times).to_string()))],
+                }
+            }
             (_, Dynamics::SpikeSource(_)) => {
                 let neurons = Vec::from_iter((0..self.below(20)).map(|_| self.below(size) as u32));
                 Edit::Spikes {

@@ -35,7 +35,7 @@ use self::membership::Membership;
 pub use self::upload_limit::PARTS_IN_FLIGHT;
 use crate::intervals::SHORTEST_POLL;
 use crate::rate_limit::RateLimit;
-use crate::{Epoch, Error, Event, Timing, address};
+use crate::{Epoch, Error, Event, OPEN_END, Timing, address};
 
 pub(crate) struct Protocol<'a> {
     pub known: Knowledge<'a>,
@@ -113,7 +113,8 @@ impl<'a> Protocol<'a> {
         };
         let epoch = interpreted.map_or_else(|| Epoch::of(latest), Ok)?;
         // A machine that starts late would wait for those that have left. One that runs alone can see for itself.
-        if latest.change == log.change_record() && !self.known.is_standalone() {
+        // A script may have led there by an input that was never committed, and give another now.
+        if latest.change == log.change_record() && latest.until != OPEN_END && !self.known.is_standalone() {
             self.heed_dead_end(&epoch)?;
         }
         self.enter(&epoch)

@@ -136,6 +136,7 @@ pub async fn close_open_run(store: &Store, step: Step) -> Result<(), StoreError>
             recovery: None,
             carried_costs: Vec::new(),
             longest_until: None,
+            dead_end: None,
             ..last.metadata
         };
         let end = Epoch {

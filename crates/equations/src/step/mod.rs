@@ -6,6 +6,7 @@ mod shared;
 use serde::{Deserialize, Serialize};
 
 use self::neuron::SymbolicNeuron;
+pub use self::neuron::refractory_step_of;
 use crate::Construct;
 use crate::codegen::SlotUpdates;
 use crate::definition::{Definition, Parameter, SolverMethod, Usage};

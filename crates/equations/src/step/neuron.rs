@@ -8,6 +8,15 @@ use crate::system::{Refractory, Statements, System};
 /// A refractory period of so many steps outlasts any run.
 const MOST_REFRACTORY_STEPS: f64 = 1e15;
 
+/// A `refractory.step` with this fraction says how many steps are left.
+const COUNTS_STEPS_LEFT: f64 = 0.25;
+
+/// The `refractory.step` that stands for a `refractory.steps_left`. Numerics 7 saved the latter where a parameter of 0 kept
+/// a period from changing.
+pub fn refractory_step_of(steps_left: f64) -> f64 {
+    if steps_left > 0.0 { steps_left + COUNTS_STEPS_LEFT } else { 0.0 }
+}
+
 /// A neuron part of the way through a program, with its state as expressions of that at the program's beginning.
 pub struct SymbolicNeuron<'a> {
     pub graph: &'a mut Graph,
@@ -144,9 +153,14 @@ impl<'a> SymbolicNeuron<'a> {
 
     /// Compares the steps since the last spike, if there was one, with the period as it is now.
     fn count_step(&mut self, period_ms: Id) {
-        let done = self.graph.abs(self.refractory_steps);
-        let done = self.graph.floor(done);
-        let (coming, period) = (self.graph.add(done, 1.0), self.steps_of(period_ms, false));
+        let (count, period) = (self.graph.abs(self.refractory_steps), self.steps_of(period_ms, false));
+        let whole = self.graph.floor(count);
+        let (fraction, not_left) = (self.graph.subtract(count, whole), self.graph.subtract(period, whole));
+        let (counts_left, not_left) =
+            (self.graph.equal(fraction, COUNTS_STEPS_LEFT), self.graph.add(not_left, 1.0));
+        let not_left = self.graph.max(not_left, 0.0);
+        let done = self.graph.if_else(counts_left, not_left, whole);
+        let coming = self.graph.add(done, 1.0);
         let (stays, over) = (self.graph.less_or_equal(coming, period), self.graph.negate(coming));
         let count = self.graph.if_else(stays, coming, over);
         self.refractory_steps = self.graph.select(self.refractory_steps, count, 0.0);

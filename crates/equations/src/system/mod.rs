@@ -107,12 +107,28 @@ impl<'a> System<'a> {
             named,
         };
         if let Some(Refractory::For(ms)) = system.refractory
-            && graph.reads(ms, |slot| system.changes_between_spikes(slot))
+            && (graph.reads(ms, |slot| system.changes_between_spikes(slot))
+                || system.period_could_change(definition, usage))
         {
             let origin = TextLocation::field("refractory", &definition.refractory);
             system.refractory = Some(Refractory::ForChanging(system.with_kept_draws(graph, origin, ms)));
         }
         Ok(system)
+    }
+
+    /// Whether its refractory period would change between spikes with other parameters. It is then counted in the same way,
+    /// so that a run can go from one to the other. That would give other bits to one that draws, or begins within a step.
+    fn period_could_change(&self, definition: &Definition, usage: Usage) -> bool {
+        let unknown = |it: &Parameter| Parameter { name: it.name.clone(), items: vec![None; it.items.len()] };
+        let parameters = Vec::from_iter(usage.parameters.iter().map(unknown));
+        !definition.reset_within_step
+            && usage.parameters.iter().all(|it| it.name != definition.refractory.trim())
+            && usage.parameters.iter().flat_map(|it| &it.items).any(Option::is_some)
+            && System::new(&mut Graph::default(), definition, Usage { parameters: &parameters, ..usage })
+                .is_ok_and(|any| {
+                    matches!(any.refractory, Some(Refractory::ForChanging(_)))
+                        && any.variables.len() == self.variables.len()
+                })
     }
 
     /// A `period` whose random numbers are those of the last spike. Each becomes a hidden variable, which the reset draws.

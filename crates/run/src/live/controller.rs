@@ -190,7 +190,8 @@ impl Controller {
             let RunRequest { out, caller, note, .. } = self.asked.options.request.clone();
             let run_id = self.machines.run.map(|run| run.to_string());
             let model = RunName { location: out.clone().into(), run_id, ..RunName::default() };
-            RunRequest { model, out, caller, note, duration_ms, ..RunRequest::default() }
+            let set = vec![format!("rate_limit={}", serde_json::json!(self.stage.network().rate_limit_hz))];
+            RunRequest { model, set, out, caller, note, duration_ms, ..RunRequest::default() }
         } else {
             RunRequest { duration_ms, replaces: unwanted, ..self.request() }
         };
@@ -224,6 +225,7 @@ impl Controller {
     pub async fn close(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
         self.leave_launch(script).await?;
         self.machines.settle(script, FAREWELL).await?;
+        self.note_unstored_inputs().await?;
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
             close_open_run(&self.asked.store.of_run(run), self.step()).await?;
             self.course.is_open = false;
@@ -254,7 +256,19 @@ impl Controller {
         let (replaces, model) = (Some(past.history.run()), self.stored_editor().await?.model());
         self.stage.begin_again();
         let request = RunRequest { duration_ms: Some(ms), may_be_empty: true, replaces, ..self.request() };
-        self.launch(request, &model, script).await
+        self.launch(request, &model, script).await?;
+        Ok(self.note_unstored_inputs().await?)
+    }
+
+    /// A fork from the end of the store would lack them.
+    async fn note_unstored_inputs(&self) -> Result<(), Error> {
+        if let Some(run) = self.run_id().filter(|_| !self.latest_inputs().is_empty())
+            && !self.asked.store.has_unstored_inputs(run, self.step()).await?
+            && self.asked.store.run_id().await? == Some(run)
+        {
+            self.asked.store.note_unstored_inputs(run, self.step()).await?;
+        }
+        Ok(())
     }
 
     /// Ends the launch after a call that has failed or was dropped. No step that an earlier call has taken is lost.
