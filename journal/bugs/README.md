@@ -228,6 +228,16 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers in PyNN and SONATA
 
+- [PyNN's learnt weights lacked the spikes of the last delay](pynn-learnt-weights-lacked-the-last-delay.md)
+- [PyNN's background input depended on edits of other cells](pynn-background-depended-on-its-neighbours.md)
+- [SONATA's default delay could be rounded down](sonata-default-delay-was-rounded-down.md)
+- [The input spikes of a misspelt SONATA population were left out](sonata-misspelt-population-was-left-out.md)
+- [PyNN's lists and cells repeated the numbers of the simulator's own generator](pynn-lists-repeated-the-simulators-numbers.md)
+- [PyNN refused changes that also reached the past](pynn-refused-changes-that-reached-the-past.md)
+- [PyNN's `end` left the run live](pynn-end-left-the-run-live.md)
+- [PyNN's expressions and SONATA's weight functions depended on the CPU](pynn-and-sonata-functions-depended-on-the-cpu.md)
+- [Setting a PyNN projection's weights to what they were changed the last bits](pynn-setting-the-same-weights-changed-bits.md)
+- [A refractory period of PyNN or SONATA could be a step too long](pynn-and-sonata-refractory-a-step-too-long.md)
 - [A FixedProbabilityConnector moved its generator on, which PyNN's does not](pynn-connector-moved-its-generator.md)
 - [PyNN's connectors made other synapses than were asked for](pynn-connectors-were-trusted.md)
 - [A current that PyNN injected into an iterator did not flow](pynn-current-into-an-iterator.md)
@@ -281,6 +291,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [An input that was never committed barred a run for good](an-uncommitted-input-barred-a-run.md)
 - [A panic of the planner ended the leader](the-planner-ended-its-leader.md)
 - [An idle simulation held its store and its last steps](an-idle-simulation-held-its-store.md)
 - [A parameter of 0 changed what a neuron holds and shows](a-parameter-of-zero-changed-a-neurons-form.md)
