@@ -72,6 +72,12 @@ mod native {
         Ok(ranvier_run::stop_with_parent(pid)?)
     }
 
+    /// Whether `srun` or `mpirun` has started this process as one of several.
+    #[pyfunction]
+    fn is_one_of_copies() -> bool {
+        ranvier_run::Launcher::detect().is_some()
+    }
+
     /// The place of a `name` in a folder, without links. It is an error if another user's link leads to a folder that
     /// they may not write.
     #[pyfunction]
