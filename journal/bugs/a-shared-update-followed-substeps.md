@@ -10,6 +10,8 @@
 
 **What else we considered.** A refusal would have made the models of existing stores unreadable. Moving all shared statements would have changed models that were right.
 
+**What went wrong.** At first any shared derivative put those statements off, even an unrelated one. An independent trial of the fix found that: `test_an_unrelated_shared_equation_delays_no_update`.
+
 **Test.** `test_a_shared_variable_is_the_same_whatever_substeps_each_neuron_takes`.
 
 **Cost.** None that we expect.

@@ -396,6 +396,7 @@ class Run(LearningRun, ReplayableRun):
             raise UsageError(f"{verb} takes one or more whole populations")
         if self._end is not None:
             stop = self._clock.ms(self._span(None, stop)[1])
+            options = {**options, "last_step": self._last_step()}
         flags = [*_command.flags({**options, "to": stop}), *(f"--population={it.name}" for it in chosen)]
         self._call(verb, [self.store, _command.location(path), *flags])
 

@@ -64,3 +64,15 @@ def test_half_a_step_of_a_synapse_s_delay_goes_up(delay: float, steps: int) -> N
     ends = model.add_spike_source("pre", [[11]]), model.add_population("cell", 1, clock)
     model.connect(*ends, rv.AllToAll(), weight=1, delay=1, synapse_model=reader)
     assert rv.run(model, duration=20, threads=1, progress=False).weights().weight == [100 - steps]
+
+
+def test_an_unrelated_shared_equation_delays_no_update() -> None:
+    neuron = rv.NeuronModel(
+        "own",
+        "dv/dt = -v*v/ms : 1; dz/dt = -z/ms : 1 (shared); steps : 1 (shared); seen : 1",
+        update="steps += 1; seen = steps",
+        threshold="v > 5",
+        reset_within_step=True,
+        input_within_step=True,
+    )
+    assert run(neuron, 1, 1, "seen").samples("seen").values.item() == 10

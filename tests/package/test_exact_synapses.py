@@ -149,3 +149,14 @@ def test_a_drawn_parameter_has_its_distribution_however_small_it_is(scale: float
     model = pair([[]] * 150, cells=150, synapse_model=own, params={"a": rv.Gamma(0.5, scale)})
     values = np.array(final_weights(model, 1, variable="x")) / scale
     assert (values.mean(), np.median(values)) == pytest.approx((0.5, 0.2275), rel=0.05)
+
+
+def test_a_long_list_may_begin_at_zero() -> None:
+    model = rv.Model()
+    ends = (
+        model.add_spike_source("pre", [[1]]),
+        model.add_population("cell", 100_000, "iaf_psc_delta", record_V_m=1),
+    )
+    model.connect(*ends, rv.FromArrays(np.zeros(100_000, int), np.arange(100_000)), weight=0, delay=1)
+    model.set("projections.0.assignments", [{"time": 0, "weight": -1000}])
+    assert rv.run(model, duration=2, **QUIET).voltages().values.ravel()[-1] == pytest.approx(-1070)

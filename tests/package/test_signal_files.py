@@ -187,3 +187,16 @@ def test_libsonata_counts_the_frames_of_a_long_signal() -> None:
     model.add_population("E", 1).record_signal("rate", mean="spikes", bin=0.4)
     rv.run(model, duration=200_000, threads=1, progress=False).export("rate.h5", signal="rate")
     assert len(libsonata.SomaReportReader("rate.h5")["E"].get().times) == 500_000
+
+
+def test_the_files_of_a_stage_have_its_own_bold_whatever_came_later(run: rv.Run) -> None:
+    stage = run.at(1000)
+    bold = stage.signal("rate.BOLD", AREAS[0], stop=800).values[0]
+    assert not np.allclose(bold, run.signal("rate.BOLD", AREAS[0], stop=800).values[0])
+    stage.export("bold.parquet", AREAS[0], stop=800, signal="rate.BOLD")
+    np.testing.assert_array_equal(pyarrow.parquet.read_table("bold.parquet")["value"], bold)
+    stage.export("all.nwb", stop=800)
+    with pynwb.NWBHDF5IO("all.nwb") as file:
+        np.testing.assert_array_equal(file.read().acquisition["rate.BOLD.V1_E"].data[:, 0], bold)
+    [figure] = (it for it in report_data(stage)["signals"] if it["name"] == "rate.BOLD")
+    np.testing.assert_allclose(np.transpose(figure["lines"][0]["points"])[1, : len(bold)], bold, rtol=1e-3)

@@ -6,6 +6,7 @@ use std::collections::HashSet;
 
 use ranvier_equations::{Construct, OF_TARGET};
 use ranvier_model::{Dynamics, Edit, Network, Projection, SynapseVariable, Value, View};
+use ranvier_wiring as wiring;
 
 use crate::ordered::unit_of_draws;
 
@@ -30,6 +31,22 @@ pub fn in_network(network: &Network) -> Option<&'static str> {
     (of_neurons.chain(of_synapses).flatten().next().map(in_equations))
         .or(has_several_feeds.then_some("the modulator of a union whose delays depend on distance"))
         .or_else(|| network.projections.iter().find_map(|projection| in_projection(network, projection)))
+        .or_else(|| {
+            outweighs_a_list(network)
+                .then_some("assignments that leave a list's other weights too few digits")
+        })
+}
+
+fn outweighs_a_list(network: &Network) -> bool {
+    wiring::incoming(network).iter().any(|incoming| {
+        let mut lists = incoming
+            .iter()
+            .map(|&index| &network.projections[index])
+            .filter(|it| it.heaviest_assigned().is_some());
+        lists.any(|list| {
+            wiring::fixed_point_scale(network, incoming).quantum() > wiring::coarsest_quantum(list)
+        })
+    })
 }
 
 /// A fix that may change what an `edit` does, which has just been made to the `network`.

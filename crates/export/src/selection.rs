@@ -21,6 +21,7 @@ pub struct Selection {
     change: Option<ModelChange>,
     populations: Vec<usize>,
     span: Range<Step>,
+    last_step: Step,
 }
 
 impl Selection {
@@ -59,7 +60,20 @@ impl Selection {
         let populations = indices.filter(|&index| is_asked(&header.populations[index])).collect();
         let start = query.steps.start().saturating_sub(1).clamp(header.start(), log.committed());
         let end = (*query.steps.end()).clamp(start, log.committed());
-        Self { store, log, commits: Vec::new(), change: None, populations, span: start..end }
+        Self {
+            store,
+            log,
+            commits: Vec::new(),
+            change: None,
+            populations,
+            span: start..end,
+            last_step: Step::MAX,
+        }
+    }
+
+    /// Has its signals derived as if the run ended with the `last_step`.
+    pub fn ending_with(self, last_step: Step) -> Self {
+        Self { last_step, ..self }
     }
 
     /// The store that it is read from.
@@ -134,7 +148,9 @@ impl Selection {
     /// Its recorded signals, without their values.
     pub async fn signals(&self) -> Result<Vec<SignalSeries>, StoreError> {
         let is_chosen = |index| self.populations.binary_search(&index).is_ok();
-        SignalSeries::list(&self.store, &self.log, self.span(), is_chosen).await
+        let mut all = SignalSeries::list(&self.store, &self.log, self.span(), is_chosen).await?;
+        all.iter_mut().for_each(|series| series.cut_to(&(0..self.last_step)));
+        Ok(all)
     }
 
     /// How many spikes it has, for each population of the model. Windows are read only if it cuts them, or if the log

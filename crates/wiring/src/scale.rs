@@ -65,7 +65,10 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
     let weight = &projection.weight;
     // Half a quantum is then one part in 10⁷ of a constant, or of a list's heaviest weight. Those that it begins
     // with must keep their digits too, however heavy its assignments make them.
-    let for_initial = (heaviest_at_start(projection) / 5e6).max(HARMLESS_QUANTUM);
+    let for_initial = match heaviest_at_start(projection) {
+        0.0 => f64::INFINITY,
+        weight => (weight / 5e6).max(HARMLESS_QUANTUM),
+    };
     let for_constant = for_initial.min(heaviest(projection) / 5e6);
     let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
     match weight {

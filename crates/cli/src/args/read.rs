@@ -24,6 +24,9 @@ pub struct SelectionArgs {
     /// The identity that the run has to have. Only a script gives this
     #[arg(long, hide = true)]
     pub run_id: Option<ExpectedRun>,
+    /// Signals are derived as if the run ended with this step. Only a script gives this
+    #[arg(long, hide = true, default_value_t = ranvier_model::Step::MAX)]
+    pub last_step: ranvier_model::Step,
 }
 
 #[derive(Debug, Args)]

@@ -74,8 +74,9 @@ pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Ex
     let store = Store::open(&args.store)?.expecting(args.run_id);
     let history = store.existing_history().await?;
     let log = args.as_recorded(&store, &history, Alike::Everything).await?;
-    let selection =
-        Selection::of_history(store, log, &history, &args.whole_query(history.header(), false)?).await?;
+    let selection = Selection::of_history(store, log, &history, &args.whole_query(history.header(), false)?)
+        .await?
+        .ending_with(args.last_step);
     unless_interrupted(async {
         let output = AtomicFile::of(&file)?;
         output.file().write_all(ranvier_report::page(&selection, &history).await?.as_bytes())?;
@@ -90,7 +91,7 @@ async fn selection(args: &SelectionArgs, needs_recording: bool, alike: Alike) ->
     let store = Store::open(&args.store)?.expecting(args.run_id);
     let log = args.as_recorded(&store, &store.existing_summary().await?, alike).await?;
     let query = args.whole_query(log.header(), needs_recording)?;
-    Ok(Selection::new(store, log, &query).await?)
+    Ok(Selection::new(store, log, &query).await?.ending_with(args.last_step))
 }
 
 /// Runs `work` until a signal arrives. The work is then dropped, which removes its temporary file. Dying of the signal

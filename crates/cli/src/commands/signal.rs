@@ -18,7 +18,10 @@ pub(super) async fn read(
     let index_of = |name: &String| header.populations.iter().position(|it| it.name == *name);
     let chosen = Vec::from_iter(selection.population.iter().filter_map(index_of).map(|index| vec![index]));
     let span = steps.start() - 1..*steps.end();
-    match (SignalQuery { store, log, span, last_step: log.committed(), chosen: &chosen }).table(name).await {
+    match (SignalQuery { store, log, span, last_step: selection.last_step, chosen: &chosen })
+        .table(name)
+        .await
+    {
         Err(StoreError::RecordingChanges(ms)) => {
             bail!("the signal {name:?} changes at {ms} ms; give --from {ms} or --to {ms}")
         }

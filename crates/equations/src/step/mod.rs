@@ -198,9 +198,14 @@ fn update_in_parts(graph: &mut Graph, system: &System, definition: &Definition) 
     }
     let (shared, own): (Statements, _) =
         system.update.iter().partition(|it| system.variables[it.0].is_shared);
-    let any_moves =
-        system.variables.iter().any(|variable| variable.is_shared && variable.derivative.is_some());
-    if shared.iter().any(|&(_, value)| any_moves || graph.reads(value, |slot| slot == Slot::Time)) {
+    let moves = |nth: usize| system.variables[nth].derivative.is_some();
+    let slopes = system.variables.iter().filter(|it| it.is_shared).filter_map(|it| it.derivative);
+    let matters = |&(variable, value): &(usize, Id)| {
+        moves(variable)
+            || graph.reads(value, |slot| slot == Slot::Time || matches!(slot, Slot::State(nth) if moves(nth)))
+            || slopes.clone().any(|slope| graph.reads(slope, |slot| slot == Slot::State(variable)))
+    };
+    if shared.iter().any(matters) {
         graph.constructs.insert(Construct::SharedUpdateWithinStep);
         return [own, shared];
     }
