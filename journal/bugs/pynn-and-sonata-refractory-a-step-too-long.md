@@ -1,6 +1,6 @@
 # A refractory period of PyNN or SONATA could be a step too long
 
-**How it showed.** A cell with a drawn `tau_refrac` fired a step later than NEST's. So does one whose `t_ref` is 2.2 in single precision.
+**How it showed.** A cell with a drawn `tau_refrac` fired a step later than NEST's. So did one with a `t_ref` of 2.2004 ms. Periods in single precision were suspected too, but were right.
 
 **Found by.** The random scripts of `tests/pynn/test_random_scripts.py`.
 

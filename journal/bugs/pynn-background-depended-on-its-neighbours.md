@@ -10,6 +10,6 @@ one list.
 
 **Fix.** Only a change of its own drops a drive's spans, and `interleaved` gives each drive places that no other can move.
 
-**Test.** `test_one_whose_rate_has_changed_does_not_depend_on_its_neighbours` in `tests/pynn/test_background.py`.
+**Test.** `test_one_does_not_depend_on_its_neighbours` in `tests/pynn/test_background.py`.
 
 **Cost.** Such scripts get other, equally valid events.

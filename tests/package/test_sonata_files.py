@@ -203,3 +203,9 @@ def test_a_weight_function_gives_the_same_bits_on_any_cpu(decay: Callable[[Any],
 def test_a_refractory_period_counts_in_microseconds(t_ref: float, interval: float) -> None:
     write_json("cell.json", {"t_ref": t_ref, "I_e": 1e6})
     assert simulated()[2][0] == pytest.approx(0.1 + interval)
+
+
+def test_spaces_around_a_value_do_not_keep_a_node_out_of_a_set() -> None:
+    Path("lgn.csv").write_text("node_type_id , pop_name , model_type\n1 , on , virtual\n")
+    configure(inputs={"lgn": INPUT | {"node_set": {"pop_name": "on"}}})
+    assert simulated() == AS_BUILT

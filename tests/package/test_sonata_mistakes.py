@@ -140,6 +140,7 @@ DOUBTFUL: list[tuple[Change, str]] = [
     (text("edges.csv", "edge_type_id delay NSyns\n1 2 3\n"), '"NSyns" has no effect'),
     (dataset("v1.h5", "nodes/v1/0/x", [0.5]), '/nodes/v1/0/x has 1 values.*"x" is left out'),
     (clamp(node_set={"node_id": []}, amp=1e4), 'input "clamp": node_set: this node set is empty'),
+    (clamp(node_set={"model_type": ["point_neuron", "Point"]}), "no node has the model_type 'Point'"),
     (config(reports={"v": REPORT | {"dt": 0.25}}), "0.25 ms is no whole number of steps"),
 ]
 

@@ -132,7 +132,7 @@ def test_changes_in_a_loop_give_what_whole_models_do_also_when_they_are_simulate
 
 
 @pytest.mark.parametrize("edited", ["cell", "background"])
-def test_one_whose_rate_has_changed_does_not_depend_on_its_neighbours(edited: str) -> None:
+def test_one_does_not_depend_on_its_neighbours(edited: str) -> None:
     def script(*, edits: bool) -> Any:
         sim.setup(threads=1)
         cells = sim.Population(4, sim.IF_curr_exp())
@@ -141,7 +141,7 @@ def test_one_whose_rate_has_changed_does_not_depend_on_its_neighbours(edited: st
             sim.Projection(*ends, sim.OneToOneConnector(), sim.StaticSynapse(weight=0.5, delay=2.0))
         cells[2:].record("v")
         sim.run(10)
-        own.set(rate=600)
+        own.set(rate=600 if edited == "cell" else 500)
         sim.run(10)
         if edits:
             cells[:1].set(i_offset=0.1) if edited == "cell" else other.set(rate=100)

@@ -75,4 +75,8 @@ class NodeSets:
                 it.number()
             if attribute == "population" and it.value not in self._populations:
                 it.refuse(f'there is no population "{it.value}"; choose from {", ".join(self._populations)}')
-        return self._nodes[attribute].isin([it.value for it in values]).to_numpy()
+        meets = self._nodes[attribute].isin([it.value for it in values]).to_numpy()
+        found = set(self._nodes[attribute][meets])
+        if idle := [it.value for it in values if it.value not in found]:
+            warn(f"{wanted}: no node has the {attribute} {idle[0]!r}, so that value has no effect")
+        return meets
