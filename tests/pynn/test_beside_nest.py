@@ -298,3 +298,20 @@ def test_a_refractory_period_counts_in_microseconds(nest: ModuleType) -> None:
         return recorded(cells)
 
     assert_same(script, nest)
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_noise_takes_a_new_mean_at_its_next_draw(nest: ModuleType, is_recorded: bool) -> None:
+    def script(sim: Any) -> dict[str, Any]:
+        cell = sim.Population(1, sim.IF_curr_exp(i_offset=1.5))
+        cell.record(["spikes", "v"])
+        source = sim.NoisyCurrentSource(mean=0.1, stdev=0.0, dt=10.0, start=1.0, stop=38.0)
+        source.inject_into(cell)
+        if is_recorded:
+            source.record()
+        for duration in 5, 2, 18, 9, 15:
+            sim.run(duration)
+            source.mean = duration / 10
+        return recorded(cell)
+
+    assert_same(script, nest)

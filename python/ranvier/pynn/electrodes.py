@@ -72,6 +72,10 @@ class CurrentSource(Untranslated):
         # The start in the model, in steps. Once that has passed, an earlier one is new only in the past.
         self._began = 0
 
+    def waits_until(self) -> int | None:
+        """Return the step at which a change will act that has not done so yet."""
+        return None
+
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step. The current at a time flows in the step after it."""
         if "start" in self._values:
@@ -238,13 +242,35 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
     """Gaussian noise that is drawn anew every `dt`, for each cell by itself.
 
     The ranks draw it, unless it is recorded. Then it is drawn here for each run, and its mean over the cells
-    is kept.
+    is kept. As in NEST, a new `mean` or `stdev` waits for the next draw.
     """
+
+    def rewind(self) -> None:
+        """Go back to time 0."""
+        super().rewind()
+        # The mean and the deviation of the last run, if it flowed into a cell.
+        self._law: tuple[float, float] | None = None
+
+    def waits_until(self) -> int | None:
+        """Return the step of the next draw, if that is to come and has a new mean or deviation."""
+        now, (start, stop) = simulator.state.step, self._steps()
+        start, interval = max(start, self._began), max(simulator.state.steps_of(self.dt), 1)
+        if self._law in (None, (self.mean, self.stdev)) or not start < now < stop:
+            return None
+        return now + left if (left := (start - now) % interval) else None
+
+    def prepare(self, until: int) -> None:
+        """Get ready for a run through this step."""
+        if self._injections and self._law != (self.mean, self.stdev) and not self.waits_until():
+            self._law, simulator.state.is_edited = (self.mean, self.stdev), True
+            self._changed_at = simulator.state.step
+        super().prepare(until)
 
     def _native(self, cells: slice) -> Tree:
         if not self._is_recorded:
-            noise = {"gaussian": {"std": self.stdev * PA_PER_NA, "interval": self.dt}}
-            return {"amplitude": self.mean * PA_PER_NA, "noise": noise, **self._span()}
+            mean, stdev = self._law or (self.mean, self.stdev)
+            noise = {"gaussian": {"std": stdev * PA_PER_NA, "interval": self.dt}}
+            return {"amplitude": mean * PA_PER_NA, "noise": noise, **self._span()}
         steps, currents = self._drawn
         values = [by_neuron(row[cells] * PA_PER_NA) for row in currents]
         return {"amplitude": {"times": (steps * simulator.state.dt).tolist(), "values": values}}
@@ -263,6 +289,6 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         for row, draw in zip(currents, draws[is_new].tolist(), strict=True):
             if draw >= 0:
                 key = [state.seed, state.options.get("trial", 0), state.segment_counter, self._number, draw]
-                row[:] = np.random.default_rng(key).normal(self.mean, self.stdev, len(row))
+                row[:] = np.random.default_rng(key).normal(*self._law or (self.mean, self.stdev), len(row))
         self._drawn, state.is_edited = (steps[is_new], currents), True
         return np.asarray(currents.mean(axis=1)[np.cumsum(is_new) - 1])

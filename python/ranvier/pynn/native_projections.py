@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from ranvier._fronts.spelling import mixed
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
+from ranvier.errors import RanvierError
 from ranvier.pynn.cells import Input
 from ranvier.pynn.distributions import Shared
 from ranvier.pynn.ends import CellSet
@@ -78,7 +79,15 @@ def learnt_weights(
         for target, _ in native.targets.parts()
     ]
     for steps, number, target in sorted(parts, key=lambda it: it[0]):
-        native, found = running[number], segment.ahead(steps).weights(target=target.name, projection=number)
+        native = running[number]
+        try:
+            found = segment.ahead(steps).weights(target=target.name, projection=number)
+        except RanvierError as error:
+            error.add_note(
+                "Reading learnt weights takes a copy of the network on this machine. Without one, "
+                "get_runs()[-1].weights() has them but for the spikes that are on their way."
+            )
+            raise
         sources = wiring.sources.indices(ids[found.source])
         targets = wiring.targets.indices(ids[found.target])
         rows = wiring.rows_onto(native, target)

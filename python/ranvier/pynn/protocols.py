@@ -34,6 +34,9 @@ class CurrentSource(Protocol):
     def rewind(self) -> None:
         """Go back to time 0."""
 
+    def waits_until(self) -> int | None:
+        """Return the step at which a change will act that has not done so yet."""
+
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step."""
 

@@ -104,8 +104,10 @@ class State(common.control.BaseState):
         """Go on to this time, with the network as it is now."""
         until = self.step_at(time)
         self.running = True
-        if until <= self.step:
-            return
+        while self.step < until:
+            self._run_through(min([until, *filter(None, (it.waits_until() for it in self.current_sources))]))
+
+    def _run_through(self, until: int) -> None:
         if self.step == 0:
             self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
         for source in self.current_sources:
