@@ -11,6 +11,7 @@ order of the rows of a `FromFileConnector`, and with it what was drawn for them,
 
 **What else was tried.** Rounding the results to fewer bits only makes a difference rarer. Subclasses of `np.int64` with further bases crashed NumPy 2.4, so single
 numbers derive from Python's own. What a script computes without these arguments cannot be reached.
+At first they took their operators from `NDArrayOperatorsMixin`, with which `[1.0] * i` multiplied the list's item and did not repeat it. They now pass them on to NumPy's numbers.
 
 **Test.** `tests/pynn/test_portable.py`, and `test_a_weight_function_gives_the_same_bits_on_any_cpu` in `tests/package/test_sonata_files.py`.
 

@@ -65,6 +65,8 @@ def test_an_expression_of_the_distance() -> None:
     [
         lambda i: i**2 // 3,
         lambda i: (i / 7) ** 2,
+        lambda i: [([1.0] * it, (it + 1) * (2.0,), ~(it > 2), it == "all") for it in np.atleast_1d(i)],
+        lambda i: (7 - i) / (9 % (i + 10)) + abs(-i),
         lambda i: np.arange(9)[i],
         lambda i: [{3: 1, 4: 2}.get(it, 0) for it in np.atleast_1d(i)],
         lambda i: np.exp(0 * i) * pq.mV,

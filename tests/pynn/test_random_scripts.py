@@ -31,8 +31,7 @@ def set_all_as_it_is(script: Script) -> None:
     for it in script.backgrounds:
         it.pre.set(**{name: it.pre.get(name) for name in ("rate", "start", "duration")})
     for it in script.projections + script.backgrounds:
-        if script.step == 0:
-            it.set(delay=it.get("delay", "array"))
+        it.set(delay=it.get("delay", "array"))
         weights = it.get("weight", "array")
         if script.step == 0 or not it.synapse_type.learns:
             it.set(weight=weights)

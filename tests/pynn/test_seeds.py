@@ -225,3 +225,11 @@ def test_weights_that_are_set_as_they_are_leave_a_rule_a_rule() -> None:
     projection.set(**{it: projection.get(it, "array") for it in ("weight", "delay")})
     projection[3].weight = projection[3].weight
     assert rules_of_the_run() == [{"pairwise_bernoulli": 0.6}]
+
+
+def test_only_the_delay_that_a_rule_has_can_be_set_after_a_run() -> None:
+    projection = connect("probability", sim.NumpyRNG(1), delay=0.3)
+    sim.run(1)
+    projection.set(delay=0.3)
+    with pytest.raises(NotImplementedError, match="a change of delays"):
+        projection.set(delay=0.4)

@@ -5,11 +5,11 @@ They take `np.exp`, `**` and the like to the engine's functions, and so does all
 
 from __future__ import annotations
 
+import operator
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from ranvier._fronts import portable
 
@@ -58,9 +58,6 @@ class _Portable:
         ):
             # Such as a series of pandas, which calls again with its array.
             return NotImplemented
-        if any(np.isscalar(it) for it in keywords.get("out", ())):
-            # `x += 1` gives a new number.
-            del keywords["out"]
         name = INEXACT.get(ufunc.__name__) if method == "__call__" else None
         if name is None or any(np.asarray(it).dtype.kind not in "biuf" for it in inputs):
             return wrapped(getattr(ufunc, method)(*inputs, **keywords))
@@ -84,13 +81,33 @@ class _Array(_Portable, np.ndarray):
         return wrapped(super().__getitem__(key))
 
 
-class _Number(_Portable, NDArrayOperatorsMixin):
+class _Number(_Portable):
     """Stands for one of NumPy's numbers. Subclasses of those crash NumPy if they have other bases."""
 
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):
             raise AttributeError(name)
         return getattr(unwrapped(self), name)
+
+    def __pow__(self, other: Any) -> Any:
+        return np.power(self, other)
+
+    def __rpow__(self, other: Any) -> Any:
+        return np.power(other, self)
+
+
+def _pass_on(name: str, *, has_reflection: bool) -> None:
+    """Give `_Number` an operator of NumPy's numbers. Their `*` also repeats a list, unlike `np.multiply`."""
+    function = getattr(operator, f"__{name}__")
+    setattr(_Number, f"__{name}__", lambda *operands: wrapped(function(*unwrapped(operands))))
+    if has_reflection:
+        setattr(_Number, f"__r{name}__", lambda *operands: wrapped(function(*unwrapped(operands[::-1]))))
+
+
+for _name in "add", "sub", "mul", "truediv", "floordiv", "mod":
+    _pass_on(_name, has_reflection=True)
+for _name in "neg", "pos", "abs", "eq", "ne", "lt", "le", "gt", "ge":
+    _pass_on(_name, has_reflection=False)
 
 
 class _Float(_Number, float):  # type: ignore[misc]

@@ -286,9 +286,10 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         draws = np.where(self._is_on(steps), steps - (steps - self._steps()[0]) % interval, -1)
         is_new = np.diff(draws, prepend=-2) != 0
         currents = np.zeros((is_new.sum(), max(sum(len(it) for _, it in self._injections), 1)))
+        mean, stdev = self._law or (self.mean, self.stdev)
         for row, draw in zip(currents, draws[is_new].tolist(), strict=True):
             if draw >= 0:
                 key = [state.seed, state.options.get("trial", 0), state.segment_counter, self._number, draw]
-                row[:] = np.random.default_rng(key).normal(*self._law or (self.mean, self.stdev), len(row))
+                row[:] = np.random.default_rng(key).normal(mean, stdev, len(row))
         self._drawn, state.is_edited = (steps[is_new], currents), True
         return np.asarray(currents.mean(axis=1)[np.cumsum(is_new) - 1])

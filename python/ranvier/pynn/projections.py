@@ -216,6 +216,8 @@ class Projection(common.Projection):
         parameters, columns = dict(parameters.items()), {}
         for name, lazy in parameters.items():
             value = float(lazy.evaluate(simplify=True)) if lazy.is_homogeneous else Distribution.of(lazy)
+            if not is_new and name == "delay" and self._has_delay(value):
+                continue
             if value is not None and self._may_share(name, value):
                 self._begin_change(name)
                 self._share(name, value, getattr(lazy.base_value, "rng", None))
@@ -227,6 +229,11 @@ class Projection(common.Projection):
         for name, lazy in columns.items():
             values = self.wiring.table.evaluate(self.state.streams.drawing(lazy))
             (self.set_column if is_new else self.change_column)(name, values)
+
+    def _has_delay(self, value: Shared | None) -> bool:
+        """Whether a rule has just this delay. Setting it is then no change, and allowed after a run."""
+        known = self.wiring.shared.get("delay")
+        return isinstance(value, float) and known == float(self._checked("delay", value))
 
     def _may_share(self, name: str, value: Shared) -> bool:
         """Whether a parameter can do without a column."""

@@ -138,10 +138,10 @@ class Table:
             )
         options = {"sep": separator, "na_values": _NO_VALUE, "skipinitialspace": separator != " "}
         rows: DataFrame = _optional("pandas").read_csv(io.BytesIO(text.encode()), low_memory=False, **options)
-        for name, column in rows.select_dtypes(exclude=["number", "bool"]).items():
+        for label, column in rows.select_dtypes(exclude=["number", "bool"]).items():
             padded = [it for it in column.unique() if isinstance(it, str) and it != it.strip()]
             if padded:
-                rows[name] = column.replace({it: it.strip() for it in padded})
+                rows[label] = column.replace({it: it.strip() for it in padded})
         return rows.rename(columns=str.strip)
 
 
