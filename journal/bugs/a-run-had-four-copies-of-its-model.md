@@ -26,3 +26,6 @@ parent's by those. Python keeps neither edits nor a clock. New `times` are an ed
 - Dropping a lesion as soon as its list has another weight would let a read decide what 30, 40 and 30 again within one step give. It is set aside until the next step.
 - Weights that a script sets after its last step never reach its store. Having the store pass them on failed on paper: an existing fork could not tell them from its own once the parent is gone.
   So the script leaves a mark, and a fork of that store without a time is refused.
+
+**Found later.** An old store cannot tell fired spikes from `times` that were set. The first fix guessed by the fork's model, and a tester showed that a fork then fired times which it had replaced.
+Such a store now passes its spikes on as it always did, with its model. A stage still stores all weights that a list was ever given, since its weights follow from all of them.

@@ -15,3 +15,4 @@ A script that ends without an error holds the store to its end, as a launch does
 **Cost.** A loop whose script was killed can be forked only with a time.
 
 **Found later.** A second search of the clients showed that a script's own reads of its store did not wait for an outage to end, and that under a launcher its files stayed in the first trial's store. They wait now, and the files move with each `reset`.
+A tester of the fix showed that `sys.exit` with an error, and a simulation that had left its store to a longer launch, also retired the longer run. Now only an explicit end does, and any other warns.

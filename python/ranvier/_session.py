@@ -114,7 +114,7 @@ class Session:
         return seed, trial
 
     def latest_inputs(self) -> str | None:
-        """Return the weights and the spikes that the run has been given since its last step."""
+        """Return the weights and the spikes that the store cannot pass on to a fork."""
         return self._running().controller.latest_inputs()
 
     def catch_up(self, model: Model) -> None:
@@ -187,7 +187,7 @@ class Session:
     def finish(self) -> None:
         """End the run, as the script's last word on it unless an exception is on its way."""
         if self._controller and self._machines:
-            self._machines.finish_run(is_cut_short=sys.exception() is not None)
+            self._machines.finish_run(is_complete=sys.exception() is None)
 
     def close(self) -> None:
         """Commit, and end the processes."""
@@ -262,9 +262,9 @@ class _Machines:
                 code = self._process.returncode
             raise self.output.failure(code) from None
 
-    def finish_run(self, *, is_cut_short: bool) -> None:
+    def finish_run(self, *, is_complete: bool) -> None:
         """Commit the run, and say in its store that it has ended. A script that failed has meant to go on."""
-        self.call(self.controller.close if is_cut_short else self.controller.finish)
+        self.call(self.controller.finish, is_complete)
 
     def end(self) -> None:
         """Finish the run, and end the processes."""
@@ -274,7 +274,8 @@ class _Machines:
             if not hasattr(self, "controller"):
                 return
             try:
-                self.finish_run(is_cut_short=sys.exception() is not None or hasattr(sys, "last_value"))
+                # Nothing tells here whether the script has failed.
+                self.finish_run(is_complete=False)
             except RanvierError:
                 if not self._temporary:
                     raise

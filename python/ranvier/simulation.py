@@ -90,10 +90,11 @@ class Simulation:
         if not self._results:
             self._check_is_alive()
             self._results = self._session.commit()
-        if self._session.is_current and not self._session.changes:
+        inputs = self._session.latest_inputs()
+        if self._session.is_current and not self._session.changes and not inputs:
             return self._results
         present = copy.copy(self._results)
-        present._unsaved = Unsaved(self._model.copy(), self._session.latest_inputs())
+        present._unsaved = Unsaved(self._model.copy(), inputs)
         return present
 
     def run(self, duration: float) -> Run:

@@ -35,6 +35,9 @@ def script(store: str, turns: int) -> list[object]:
                 noise.set(rate=100 * turn)
             (simulation.run if turn < 2 else simulation.advance)(10)
             seen += [cells.get("V_m").tolist(), simulation.weights().weight.tolist()]
+            if turn == 1 and turns > 4:
+                fork = rv.run(model, 50, start_from=simulation.results, threads=1, progress=False)
+                seen.append(fork.spikes(cue).times.tolist())
         if turns > 4:
             seen.append(simulation.results.digest)
     model.save(f"{store}.json")

@@ -31,7 +31,7 @@ def test_it_is_repaired_forked_and_extended(old: rv.Run) -> None:
     old.verify(repair=True)
     fork = rv.run(old.model, 90, start_from="old@40", **QUIET)
     assert fork.spikes().steps.tolist() == expected.spikes(start=40).steps.tolist()
-    # That release has stored these times as spikes to fire, and the script's model has them too.
-    of_script = rv.run("new.json", 90, start_from="old@40", **QUIET)
-    assert of_script.spikes(of_script.populations["cue"][1]).times.tolist() == [44]
+    # That release has stored the times that were set as spikes to fire.
+    replaced = rv.Model.load("new.json").set("populations.cue.params.times", [[], [45]])
+    assert rv.run(replaced, 90, start_from="old@40", **QUIET).spikes("cue").times.tolist() == [45]
     assert rv.run("old", "old", 90, **QUIET).digest == expected.digest

@@ -135,6 +135,11 @@ def test_a_shorter_loop_replaces_a_longer_one_unless_it_has_failed(
     with pytest.raises(rv.UsageError):
         loop(50, then=0)
     assert rv.open("store").committed == 100
+    living(one_listed_synapse(), "store", overwrite=True).advance(50)
+    with living(one_listed_synapse(), "store", overwrite=True) as simulation:
+        simulation.advance(50)
+        rv.run("store", "store", 120, **QUIET)
+    assert rv.open("store").committed == 120
     assert loop(50) == 50
     assert rv.open("store").finished
 
@@ -199,3 +204,23 @@ def test_the_store_of_an_earlier_trial_can_be_deleted_under_a_launcher() -> None
         simulation.run(1)
         shutil.rmtree("first")
         assert simulation.run(1).committed == 2
+
+
+def test_a_script_that_reads_before_its_model_is_whole_can_be_run_again() -> None:
+    for _ in range(2):
+        with living(model := one_listed_synapse(), "store") as simulation:
+            assert simulation.weights().weight.tolist() == [30]
+            model.connect("S", model.add_population("later", 2), rv.AllToAll(), weight=1, delay=1)
+            assert simulation.run(1).committed == 1
+
+
+def test_steps_that_another_launch_has_gone_on_from_give_way_no_longer() -> None:
+    model = rv.Model(rate_limit=100)
+    cell = model.add_population("E", 1, params={"I_e": 5000})
+    with living(model, "store", window=100) as simulation:
+        with pytest.raises(rv.RunawayError):
+            simulation.run(10_000)
+        rv.run(model.copy().set("rate_limit", None), "store", 10_000, **QUIET)
+        cell.set(I_e=0)
+        with pytest.raises(rv.DifferentRunError):
+            simulation.run(1)

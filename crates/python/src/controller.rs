@@ -93,7 +93,7 @@ impl Controller {
         self.edits.load(Ordering::Relaxed)
     }
 
-    /// The weights and the spikes that the run has been given since its last step, if there are any.
+    /// The weights and the spikes that the store cannot pass on to a fork, if there are any.
     fn latest_inputs(&self, py: Python) -> Result<Option<String>> {
         let inputs = self.with(py, |controller, _| Ok(controller.latest_inputs()))?;
         Ok((!inputs.is_empty()).then(|| serde_json::to_string(&inputs).expect("they are plain data")))
@@ -143,8 +143,8 @@ impl Controller {
         self.call(py, script, async |controller, script| controller.close(script).await)
     }
 
-    fn finish(&self, py: Python, script: Py<PyAny>) -> Result<()> {
-        self.call(py, script, async |controller, script| controller.finish(script).await)
+    fn finish(&self, py: Python, script: Py<PyAny>, is_complete: bool) -> Result<()> {
+        self.call(py, script, async |controller, script| controller.finish(is_complete, script).await)
     }
 
     /// Hangs up, so that the machines leave.

@@ -172,8 +172,10 @@ impl Experiment {
 
     /// Whether the run of `log` began with the seeds, the parent and the circuit that ours would.
     pub async fn has_first_state_of(&self, store: &Store, log: &LogSummary) -> Result<bool, Error> {
-        let has_circuit = stored_model(log.header(), None)
-            .is_ok_and(|theirs| self.model.may_continue(&theirs, Continuation::Fork).is_ok());
+        // At time 0 the state is that of whichever network is asked.
+        let has_circuit = log.header().start() == 0
+            || stored_model(log.header(), None)
+                .is_ok_and(|theirs| self.model.may_continue(&theirs, Continuation::Fork).is_ok());
         match self.recognise_past(store, log).await {
             Err(Error::Store(error)) if error.is_transient() => Err(error.into()),
             past => Ok(past.is_ok() && has_circuit && self.other_numerics(store, log).await?.is_none()),

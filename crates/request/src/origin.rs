@@ -36,15 +36,11 @@ impl Origin {
         Ok(Self { fingerprint: store.fingerprint(&log, step).await?, log, step, model })
     }
 
-    /// Those of its own inputs that a `model` needs to go on from there.
-    pub fn inputs_for(&self, model: &Model) -> Result<RunInputs, Error> {
+    /// Those of its own inputs that still act. In an old run the spikes may be `times` that a model has set, so they go
+    /// with that run's model.
+    pub fn inputs(&self) -> Result<RunInputs, Error> {
         let inputs = self.model.clone().take_inputs_before(self.step)?;
-        if inputs.is_empty() || self.log.header().tells_own_inputs() {
-            return Ok(inputs);
-        }
-        let mut bare = model.clone();
-        bare.take_inputs_before(self.step)?;
-        Ok(inputs.without_spikes_of(&bare.check_populations()?, &self.model.check_populations()?))
+        Ok(if self.log.header().tells_own_inputs() { inputs } else { inputs.without_spikes() })
     }
 }
 
@@ -85,14 +81,13 @@ impl RunRequest {
 
     /// Adds to a model what a script has given to the run that it goes on from, as far as that still acts.
     pub async fn inheriting(&self, model: Model) -> Result<Model, Error> {
-        let (inputs, _) = self.inherited_inputs(&model, self.parent()?.as_ref()).await?;
+        let (inputs, _) = self.inherited_inputs(self.parent()?.as_ref()).await?;
         Ok(model.with_inputs(&inputs))
     }
 
     /// Where the store has not come to `change_at`, there are none, and the choice of a run says so.
     pub(crate) async fn inherited_inputs(
         &self,
-        model: &Model,
         parent: Option<&Parent>,
     ) -> Result<(RunInputs, Inherited), Error> {
         let origin = match self.change_at_ms {
@@ -109,6 +104,6 @@ impl RunRequest {
             None => self.fork_origin(parent).await?,
         };
         let Some(origin) = origin else { return Ok((RunInputs::default(), Inherited::Nothing)) };
-        Ok((origin.inputs_for(model)?, Inherited::From(origin.step, origin.fingerprint)))
+        Ok((origin.inputs()?, Inherited::From(origin.step, origin.fingerprint)))
     }
 }

@@ -95,7 +95,7 @@ impl RunRequest {
         {
             parent.store = origin.clone();
         }
-        let (inputs, inherited) = self.inherited_inputs(&source.model, parent.as_ref()).await?;
+        let (inputs, inherited) = self.inherited_inputs(parent.as_ref()).await?;
         source.model = source.model.with_inputs(&inputs);
         let (network, downloads) = source.network().await?;
         let seeds = self.seeds(&source, parent.as_ref()).await?;

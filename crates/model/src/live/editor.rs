@@ -70,9 +70,10 @@ impl Editor {
         &self.network
     }
 
-    /// The weights and the spikes that the run has been given since it came to the step `now`.
-    pub fn weights_and_spikes_at(&self, now: Step) -> RunInputs {
-        self.inputs.weights_and_spikes_at(self.network.time_ms(now))
+    /// The weights and the spikes that the run has been given since it came to the step `now`, and perhaps also the
+    /// `earlier_spikes` that are still to be fired.
+    pub fn weights_and_spikes_at(&self, now: Step, earlier_spikes: bool) -> RunInputs {
+        self.inputs.weights_and_spikes_at(self.network.time_ms(now), earlier_spikes)
     }
 
     /// Whether an edit is valid, and can be made in place.

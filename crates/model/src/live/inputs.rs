@@ -85,10 +85,12 @@ impl RunInputs {
         self.0.push(RunInput { time_ms, is_inherited: false, given });
     }
 
-    /// The weights and the spikes that were given at this time.
-    pub(super) fn weights_and_spikes_at(&self, time_ms: f64) -> Self {
-        let is_wanted = |it: &&RunInput| {
-            it.time_ms == time_ms && matches!(it.given, Given::Weights { .. } | Given::Spikes { .. })
+    /// The weights and the spikes that were given at this time, and perhaps also the `earlier_spikes`.
+    pub(super) fn weights_and_spikes_at(&self, time_ms: f64, earlier_spikes: bool) -> Self {
+        let is_wanted = |it: &&RunInput| match it.given {
+            Given::Weights { .. } => it.time_ms == time_ms,
+            Given::Spikes { .. } => it.time_ms == time_ms || earlier_spikes,
+            Given::InitialValues { .. } | Given::Variable { .. } => false,
         };
         Self(self.0.iter().filter(is_wanted).cloned().collect())
     }
@@ -154,19 +156,9 @@ impl RunInputs {
         });
     }
 
-    /// Leaves out those spikes of `theirs`, whose inputs these are, that `ours` has among its own times.
-    pub fn without_spikes_of(mut self, ours: &Network, theirs: &Network) -> Self {
-        for input in &mut self.0 {
-            if let Given::Spikes { population, spikes } = &mut input.given
-                && let Some(place) = theirs.populations.iter().position(|it| it.name == *population)
-            {
-                spikes.retain(|&(neuron, ms)| {
-                    let count =
-                        |it: &Network| it.given_spikes(place, neuron as usize, theirs.ceil_to_steps(ms));
-                    count(ours) < count(theirs)
-                });
-            }
-        }
+    /// Only the variables and the weights.
+    pub fn without_spikes(mut self) -> Self {
+        self.0.retain(|it| !matches!(it.given, Given::Spikes { .. }));
         self
     }
 }
@@ -244,6 +236,19 @@ impl Model {
     pub fn as_of(mut self, step: Step) -> Result<Self> {
         let inputs = self.take_inputs_before(step)?;
         Ok(self.with_inputs(&inputs))
+    }
+
+    /// Makes the spikes that a run was given a part of the `times` in the `tree` of its model.
+    pub fn keep_fired_spikes(tree: &mut Json) {
+        for table in tree.get_mut("populations").and_then(Json::as_array_mut).into_iter().flatten() {
+            for (_, entry) in take_own(table, "fired", |_| true) {
+                for (neuron, ms) in check::fired_spikes(Node::root(&entry), u32::MAX).unwrap_or_default() {
+                    if let Some(Json::Array(train)) = table.pointer_mut(&format!("/params/times/{neuron}")) {
+                        train.push(ms.into());
+                    }
+                }
+            }
+        }
     }
 
     /// Removes all of a run's own inputs from the `tree` of its model.

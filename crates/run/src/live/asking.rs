@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ranvier_model::{Editor, Model, Network, RunInputs, Step, TimeGrid};
-use ranvier_request::{Error as Refusal, Experiment, ModelSource, RunName, RunRequest};
+use ranvier_request::{Error as Refusal, Experiment, ModelSource, Origin, RunName, RunRequest};
 use ranvier_store::{Downloads, Store};
 use tempfile::TempPath;
 
@@ -60,7 +60,7 @@ impl AskedRun {
             (Store::open(&options.request.out)?.with_patience(|_| ()), options.request.parent()?);
         let origin = patiently(async || options.request.fork_origin(parent.as_ref()).await).await?;
         let ModelSource { model, lists_in, .. } = read_model(&options.request, file).await?;
-        let inherited = origin.as_ref().map(|origin| origin.inputs_for(&model)).transpose()?;
+        let inherited = origin.as_ref().map(Origin::inputs).transpose()?;
         let editor =
             Editor::with_inputs(model, inherited.unwrap_or_default().followed_by(options.inputs.clone()))?;
         let (start, dt_ms) =

@@ -62,6 +62,9 @@ struct Course {
     has_followed: bool,
     /// Whether the log's last epoch may be an open-ended one of ours.
     is_open: bool,
+    examined: Option<RunId>,
+    /// Whether that run is one that does not [tell its own inputs](ranvier_store::RunHeader::tells_own_inputs).
+    is_old: bool,
 }
 
 impl Controller {
@@ -91,9 +94,9 @@ impl Controller {
         self.asked.dt_ms
     }
 
-    /// The weights and the spikes that the run has been given since its last step.
+    /// The weights and the spikes of the run that its store cannot pass on to a fork.
     pub fn latest_inputs(&self) -> RunInputs {
-        self.stage.editor.weights_and_spikes_at(self.step())
+        self.stage.editor.weights_and_spikes_at(self.step(), self.course.is_old)
     }
 
     /// The model in this file holds from the next step on. The run keeps its own inputs.
@@ -217,6 +220,11 @@ impl Controller {
                 self.catch_up().await?;
             }
         }
+        if let Some(run) = self.run_id().filter(|&run| self.course.examined != Some(run)) {
+            let header = self.asked.store.of_run(run).header().await?;
+            (self.course.examined, self.course.is_old) =
+                (Some(run), header.is_some_and(|it| !it.tells_own_inputs()));
+        }
         Ok(self.run_id())
     }
 
@@ -225,6 +233,8 @@ impl Controller {
     pub async fn close(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
         self.leave_launch(script).await?;
         self.machines.settle(script, FAREWELL).await?;
+        // From here on, later steps in the store may be the work of others.
+        (self.course.has_followed, self.course.abandoned) = (false, None);
         self.note_unstored_inputs().await?;
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
             close_open_run(&self.asked.store.of_run(run), self.step()).await?;
@@ -234,17 +244,17 @@ impl Controller {
     }
 
     /// The same for a script that has come to its end. As for a launch, a run that has gone further is another one, unless
-    /// it has been asked for this end before.
-    pub async fn finish(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
+    /// it has been asked for this end before. It stays unless the script `is_complete`, and has not just failed.
+    pub async fn finish(&mut self, is_complete: bool, script: &mut dyn Script) -> Result<(), ControlError> {
+        let is_shorter = self.course.has_followed && self.course.abandoned.is_none();
         self.close(script).await?;
         let (step, ms) = (self.step(), self.asked.ms(self.step()));
-        let is_shorter = mem::take(&mut self.course.has_followed) && self.course.abandoned.is_none();
         let Some(past) =
             self.course.past.as_ref().filter(|past| is_shorter && past.history.committed() > step)
         else {
             return Ok(());
         };
-        if !self.asked.options.request.overwrite
+        if !(is_complete && self.asked.options.request.overwrite)
             || self.asked.store.asked_ends(&past.history).await?.contains(&step)
         {
             let committed_ms = self.asked.ms(past.history.committed());
@@ -262,7 +272,8 @@ impl Controller {
 
     /// A fork from the end of the store would lack them.
     async fn note_unstored_inputs(&self) -> Result<(), Error> {
-        if let Some(run) = self.run_id().filter(|_| !self.latest_inputs().is_empty())
+        if let Some(run) =
+            self.run_id().filter(|_| !self.stage.editor.weights_and_spikes_at(self.step(), false).is_empty())
             && !self.asked.store.has_unstored_inputs(run, self.step()).await?
             && self.asked.store.run_id().await? == Some(run)
         {

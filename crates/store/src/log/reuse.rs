@@ -44,6 +44,9 @@ impl History {
                 own.retain(|_| meanings.next().is_none_or(|it| !between_stages.contains(&it)));
             }
         }
+        if !self.header().tells_own_inputs() {
+            Model::keep_fired_spikes(&mut model);
+        }
         Model::remove_inputs(&mut model);
         model
     }
