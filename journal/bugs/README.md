@@ -355,6 +355,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [The changelog's recipe for old runs was refused for some rules](the-recipe-for-old-runs-kept-a-ban.md)
 - [Neo and libsonata refused some exports](exports-that-their-readers-refused.md)
 - [One fault of two machines cost two epochs](one-fault-cost-two-epochs.md)
 - [A `prune` that was killed hid the rest of a run](a-killed-prune-hid-the-rest-of-a-run.md)

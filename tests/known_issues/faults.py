@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from .lab import Machine
+from .lab import Machine, output
 
 
 def flip_a_bit(file: Path) -> None:
@@ -23,6 +23,13 @@ def on_host(name: str) -> list[str]:
     if subprocess.run([*prefix, "true"]).returncode:
         pytest.skip("there are no user namespaces here")
     return prefix
+
+
+def with_library(source: str) -> list[str]:
+    """What to put before a command, so that these functions in C replace the system's."""
+    Path("library.c").write_text(source)
+    output("cc", "-shared", "-fPIC", "library.c", "-o", "library.so", "-ldl")
+    return ["env", f"LD_PRELOAD={Path('library.so').resolve()}"]
 
 
 def with_clock(offset: str) -> list[str]:

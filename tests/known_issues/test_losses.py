@@ -3,8 +3,20 @@
 import signal
 
 from .expecting import fails_with, require
-from .lab import FOR_EVER_MS, Lab
-from .models import learning
+from .lab import FOR_EVER_MS, Lab, Machine
+from .models import learning, pair
+
+
+def follower_and_leader(lab: Lab, machines: list[Machine]) -> list[Machine]:
+    """Once both have taken steps."""
+    lab.wait_for(lambda: all(it.reached_ms() for it in machines))
+    return sorted(machines, key=lambda it: it.pid == lab.records("epoch")[-1]["plan"]["leader"]["pid"])
+
+
+def require_a_stop_to_commit(lab: Lab, machine: Machine, taken_ms: float) -> None:
+    machine.send(signal.SIGTERM)
+    assert machine.wait() == 75
+    require(lab.committed() >= round(10 * taken_ms), f"{lab.committed()} steps of {taken_ms} ms")
 
 
 @fails_with("is_by_memory", True, control=False)
@@ -14,13 +26,18 @@ def test_a_stop_commits_when_too_few_machines_are_left(lab: Lab, is_by_memory: b
     whole_mib = lab.plan(model, "--threads", 1, "--memory", "1MiB", *options)["memory_per_rank_mib"]
     options += ["--memory", f"{0.85 * whole_mib:.0f}MiB"] if is_by_memory else ["--min-machines", 2]
     machines = [lab.launch(model, "--machines", 2, "--timeout", 20, *options) for _ in range(2)]
-    lab.wait_for(lambda: all(it.reached_ms() for it in machines))
-    follower, leader = sorted(
-        machines, key=lambda it: it.pid == lab.records("epoch")[-1]["plan"]["leader"]["pid"]
-    )
+    follower, leader = follower_and_leader(lab, machines)
     taken_ms = leader.reached_ms()
     follower.kill()
     lab.wait_for(lambda: leader.says("missing: "))
-    leader.send(signal.SIGTERM)
-    assert leader.wait() == 75
-    require(lab.committed() >= round(10 * taken_ms), f"{lab.committed()} steps of {taken_ms} ms")
+    require_a_stop_to_commit(lab, leader, taken_ms)
+
+
+@fails_with("fault", signal.SIGSTOP, control=signal.SIGKILL)
+def test_a_stop_waits_until_a_silent_machine_is_given_up(lab: Lab, fault: int) -> None:
+    """It allows 25 s without progress, and the wait for a timeout is none."""
+    options = ["--machines", 2, "--placement", "area", "--window", FOR_EVER_MS, "--timeout", 200]
+    follower, leader = follower_and_leader(lab, [lab.launch(pair(2000), *options) for _ in range(2)])
+    taken_ms = follower.reached_ms()
+    leader.send(fault)
+    require_a_stop_to_commit(lab, follower, taken_ms)

@@ -7,8 +7,9 @@ import pytest
 
 from .bucket import Answer, Bucket, error
 from .expecting import fails_with, require, require_success
+from .faults import with_library
 from .lab import FOR_EVER_MS, RANVIER, Lab, call, execute, python, ranvier
-from .models import Tree, learning, pair
+from .models import Tree, learning, listed, pair
 
 URL = "s3://bucket/run"
 
@@ -111,3 +112,41 @@ def test_a_store_works_on_an_overlay_of_a_file_system_without_direct_transfers(l
     model = learning(3000, 1000, weight={"uniform": {"min": 0.01, "max": 0.1}})
     done = execute(*mounted, RANVIER, *lab.words(model, duration_ms=50))
     require_success(done, "Invalid argument")
+
+
+@fails_with("arrives", True, control=False)
+def test_a_late_deletion_leaves_a_newer_note(lab: Lab, bucket: Bucket, arrives: bool) -> None:
+    """All notes of a run have one key, and an empty one deletes it. A deletion may arrive a second time."""
+    ranvier(*on_s3(lab, pair(20), 5), "--note", "draft")
+    deleted: list[str] = []
+    bucket.intercept = lambda method, key: deleted.append(key) if method == "DELETE" else None
+    ranvier("note", URL, "")
+    ranvier("note", URL, "figure 2")
+    for key in deleted if arrives else []:
+        bucket.objects.pop(key, None)
+    require("figure 2" in ranvier("status", URL), "the note is gone")
+
+
+# The first few times that a launch opens the copy of a list, that fails as it can on NFS.
+STALE_AT_FIRST = """
+    #include <errno.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+
+    int open64(const char *name, int flags, int mode) {
+        static int opened;
+        if (getpid() == getsid(0) && strstr(name, "/connection-lists/") && opened++ < FAILURES)
+            return errno = ESTALE, -1;
+        return syscall(SYS_openat, -100, name, flags, mode);
+    }
+"""
+
+
+@fails_with("failures", 2, control=1)
+def test_a_launch_outlasts_failed_reads_of_its_list(lab: Lab, failures: int) -> None:
+    """`BackendError::unreadable` takes any error for one that lasts."""
+    stale = with_library(f"#define FAILURES {failures}{STALE_AT_FIRST}")
+    machine = lab.launch(listed(), duration_ms=1, prefix=stale)
+    require(machine.wait() == 0 or not machine.says("Stale file handle"), machine.last_words())
+    assert machine.wait() == 0, machine.last_words()

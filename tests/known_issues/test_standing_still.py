@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from .expecting import fails_with, require
-from .lab import PATIENCE_S, RANVIER, Lab, call, output, python
+from .faults import with_library
+from .lab import PATIENCE_S, RANVIER, Lab, call, execute, python, within
 from .models import fast, firing, network, pair
 
 
@@ -90,11 +91,29 @@ NO_THREAD_AT_FIRST = """
 @fails_with("is_short", True, control=False)
 def test_a_machine_outlasts_a_passing_shortage_of_threads(lab: Lab, is_short: bool) -> None:
     """A process that the system refuses is asked for again, but not a thread."""
-    Path("threads.c").write_text(NO_THREAD_AT_FIRST)
-    output("cc", "-shared", "-fPIC", "threads.c", "-o", "threads.so", "-ldl")
     if is_short:
         Path("no-thread").touch()
-    machine = lab.launch(pair(20), duration_ms=1, prefix=["env", f"LD_PRELOAD={lab.folder}/threads.so"])
+    machine = lab.launch(pair(20), duration_ms=1, prefix=with_library(NO_THREAD_AT_FIRST))
     code = machine.wait()
     assert not Path("no-thread").exists()
     require(code == 0, machine.last_words())
+
+
+@fails_with("parent", "store@50", control="store@100")
+def test_a_fork_says_that_it_waits_for_a_full_disk(lab: Lab, parent: str) -> None:
+    """`recompute` drops the reasons for which the store makes it wait."""
+    Path("disk").mkdir()
+    filling = 'mount -t tmpfs -o size=64k none disk && { cat /dev/zero >disk/fill 2>&-; exec "$@"; }'
+    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", filling, "sh"]
+    if execute(*mounted, "true").returncode:
+        pytest.skip("this takes user namespaces")
+    lab.run(pair(20), duration_ms=100)
+    lab.store, calls = Path("disk/fork"), Path("calls")
+    calls.touch()
+    fork = lab.launch(pair(20), "--from", parent, prefix=[*mounted, "strace", "-fZ", "-o", "calls"])
+    lab.wait_for(lambda: fork.says("the store is full") or calls.read_text().count("ENOSPC") > 3)
+    # A fork that computes its state never says so, and so need not take all our patience.
+    require(
+        within(5 if fork.says("was not kept") else PATIENCE_S, lambda: fork.says("is full")),
+        fork.last_words(),
+    )

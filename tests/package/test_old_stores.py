@@ -52,3 +52,12 @@ def test_a_new_run_begins_with_learnt_weights_as_the_changelog_shows(store_forma
     began = rv.open("new").model.synapses("E")
     learnt = old.weights(projection=1)
     assert sorted(zip(*began, strict=True)) == sorted(zip(*learnt, strict=True))
+
+
+@pytest.mark.parametrize("ban", ["allow_autapses", "allow_multapses"])
+def test_the_changelog_s_recipe_takes_a_rule_with_a_ban(ban: str) -> None:
+    model = rv.Model.from_dict(old_run(3).model.to_dict()).set(f"projections.1.{ban}", False)
+    learnt = rv.run(model, "old", 5, overwrite=True, threads=1, progress=False).weights(projection=1)
+    [recipe] = re.findall(r"```python\n(.*?)```", (ROOT / "CHANGELOG.md").read_text(), re.DOTALL)
+    exec(recipe, {"rv": rv})
+    assert sorted(rv.open("new").model.synapses("E").weight) == sorted(learnt.weight)
