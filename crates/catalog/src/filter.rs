@@ -39,11 +39,6 @@ impl Filter {
             && self.chooses_time(entry.written_unix_ms)
     }
 
-    /// Whether it has a pattern for notes, which this one matches.
-    pub fn asks_for_note(&self, note: &str) -> bool {
-        self.note.as_ref().is_some_and(|pattern| WildMatch::new(pattern).matches(note))
-    }
-
     /// Whether it chooses by time.
     pub fn asks_for_age(&self) -> bool {
         self.written_before_unix_ms.or(self.written_after_unix_ms).is_some()
@@ -55,11 +50,18 @@ impl Filter {
         if !self.asks_for_age() {
             return Ok(true);
         }
-        let store = Store::open(&entry.store)?;
+        let store = Store::open(&entry.store)?.of_run(entry.run);
         let log = store.existing_summary().await?;
         let now = ranvier_run::unix_ms();
         let age = store.time_since_last_record(&log).await?;
         Ok(self.chooses_time(Some(now.saturating_sub(age.as_millis() as u64))))
+    }
+
+    /// Whether a store is as old as is asked for, if a restore counts as a use. No run's own log shows one.
+    pub async fn allows_last_use(&self, store: &Store) -> Result<bool, StoreError> {
+        let Some(limit) = self.written_before_unix_ms else { return Ok(true) };
+        let age = store.time_since_last_use().await?;
+        Ok(age.is_none_or(|age| ranvier_run::unix_ms().saturating_sub(age.as_millis() as u64) < limit))
     }
 
     fn chooses_time(&self, written: Option<u64>) -> bool {

@@ -30,6 +30,7 @@ pub fn retire(py: Python, store: &str) -> Result<()> {
     let store = Store::open(store)?;
     wait(py, async || {
         if let Some(run) = store.run_id().await? {
+            ranvier_run::check_may_retire(&store).await?;
             store.retire(run).await?;
             ranvier_run::tidy(&store).await?;
         }

@@ -33,6 +33,13 @@ impl Store {
         Ok(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(written)))
     }
 
+    /// The time since a run was last restored here, or began to be computed again. `None` if none ever was.
+    pub async fn time_since_last_use(&self) -> Result<Option<Duration>> {
+        let Some(key) = self.record_of_last_use().await? else { return Ok(None) };
+        let recorded = self.time_of(&key).await?;
+        Ok(Some(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(recorded))))
+    }
+
     /// A file system tells its time only by dating a file. An empty one takes no block of a full disk. Where no inode
     /// is left for it, the log's folder has to do.
     async fn now_unix_ms(&self) -> Result<u64> {

@@ -63,8 +63,15 @@ pub enum StoreError {
         "{0} holds the rest of a run whose removal was cut short, or is still at work; `ranvier remove {0}` deletes it"
     )]
     HalfRemoved(String),
+    /// A run has come back while it was being deleted.
+    #[error(
+        "the removal has stopped, since a copy of the run was put into {0} meanwhile; check it with `ranvier verify {0}`"
+    )]
+    PutBack(String),
     /// A record of the log cannot be trusted, and so nothing after it can.
-    #[error("the log record {key} {why}; restore it from a backup, or run again into a new store")]
+    #[error(
+        "the log record {key} {why}; restore it from a backup or run again into a new store, unless `ranvier verify --repair` mends it"
+    )]
     DamagedLog {
         /// Its name in the store.
         key: String,

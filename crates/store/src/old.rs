@@ -9,11 +9,20 @@ use serde::{Deserialize, Deserializer};
 
 use crate::layout::{FIRST_RECORD, record_key};
 use crate::part::SectionKind;
-use crate::seal::unseal;
+use crate::seal::{corrected, unseal};
 use crate::{Part, Parts, Result, RunHeader, RunId, Store};
 
 /// How the names of the marks begin that format 3 has left among the probes.
 pub const MARKS: [&str; 4] = ["being-removed", "being-forked", "discarded-by-", "run-removed"];
+
+/// The first format that has a run log.
+const FIRST_NEW_FORMAT: f64 = 4.0;
+
+/// Format 3 wrote its number as `3.0` in the header.
+#[derive(Deserialize)]
+struct AnyFormat {
+    format: f64,
+}
 
 /// As much of a first record as can be read in every format.
 #[derive(Deserialize)]
@@ -38,13 +47,30 @@ impl Store {
         let (nameless, second) = (RunId::default(), record_key(RunId::default(), 1));
         let (first, second) =
             futures::future::try_join(self.get_sealed(FIRST_RECORD), self.get_sealed(&second)).await?;
-        Ok(match first.and_then(|bytes| unseal(&bytes).ok()) {
+        Ok(match first.and_then(|bytes| unseal(&corrected(&bytes)?).ok()) {
             Some(AnyFirstRecord { writer, record }) => {
                 Some(record.genesis.id.unwrap_or_else(|| RunId::of_old_run(&writer)))
             }
             None => second.filter(|bytes| unseal::<IgnoredAny>(bytes).is_ok()).map(|_| nameless),
         })
     }
+
+    /// Whether the run has one of these formats. Its machines know no run log, so they would go on if it were retired.
+    pub async fn has_old_format(&self, run: RunId) -> Result<bool> {
+        for number in [0, 1] {
+            if let Some(bytes) =
+                self.get_sealed(&record_key(run, number)).await?.and_then(|it| corrected(&it))
+            {
+                return Ok(is_old_record(&bytes));
+            }
+        }
+        Ok(run.is_old() || self.old_run().await? == Some(run))
+    }
+}
+
+/// Whether this is a sound record of one of these formats.
+pub fn is_old_record(bytes: &[u8]) -> bool {
+    unseal(bytes).is_ok_and(|AnyFormat { format }| format < FIRST_NEW_FORMAT)
 }
 
 impl RunHeader {

@@ -1,7 +1,10 @@
 //! JSON that carries its own checksum, and is still JSON: `{"crc32":"89abcdef","body":BODY}`.
 
+use std::iter;
+
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::{BackendError, Store};
 
@@ -10,13 +13,20 @@ pub const HEAD: std::ops::Range<u64> = 0..18;
 
 const TAIL: &[u8] = b"}\n";
 
+/// The polynomial of CRC-32, with its lowest power first.
+const POLYNOMIAL: u32 = 0xedb8_8320;
+
 fn head(crc32: u32) -> String {
     format!(r#"{{"crc32":"{crc32:08x}","body":"#)
 }
 
 pub fn seal(body: &impl Serialize) -> Bytes {
     let body = serde_json::to_vec(body).expect("records and heartbeats have only strings as keys");
-    [head(crc32fast::hash(&body)).as_bytes(), &body, TAIL].concat().into()
+    frame(&body).into()
+}
+
+fn frame(body: &[u8]) -> Vec<u8> {
+    [head(crc32fast::hash(body)).as_bytes(), body, TAIL].concat()
 }
 
 impl Store {
@@ -44,4 +54,47 @@ pub fn checksum_of(sealed: &[u8]) -> Option<u32> {
 fn body_of(sealed: &[u8]) -> Option<&[u8]> {
     let (found, body) = sealed.strip_suffix(TAIL)?.split_at_checked(head(0).len())?;
     (found == head(crc32fast::hash(body)).as_bytes()).then_some(body)
+}
+
+/// Whether an object passes its checksum.
+pub fn is_sound(sealed: &[u8]) -> bool {
+    body_of(sealed).is_some()
+}
+
+/// The sound object that differs from this one in one bit at most. There is never more than one.
+pub fn corrected(sealed: &[u8]) -> Option<Bytes> {
+    let mut body = sealed.get(head(0).len()..sealed.len().checked_sub(TAIL.len())?)?.to_vec();
+    let if_near = |body: &[u8]| {
+        let sound = frame(body);
+        let distance: u32 = sound.iter().zip(sealed).map(|(a, b)| (a ^ b).count_ones()).sum();
+        (distance <= 1 && serde_json::from_slice::<IgnoredAny>(body).is_ok()).then(|| sound.into())
+    };
+    if let Some(sound) = if_near(&body) {
+        return Some(sound);
+    }
+    // What a flipped bit does to the checksum depends only on how far it is from the end.
+    let syndrome = checksum_of(sealed)? ^ crc32fast::hash(&body);
+    let syndromes = iter::successors(Some(POLYNOMIAL), |it| Some((it >> 1) ^ ((it & 1) * POLYNOMIAL)));
+    let (bit, _) = (0..8 * body.len()).rev().zip(syndromes).find(|&(_, it)| it == syndrome)?;
+    body[bit / 8] ^= 1 << (bit % 8);
+    if_near(&body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_one_bit_is_corrected_and_no_two_are() {
+        let sound = seal(&["a run", "7"]);
+        let flipped = |bits: &[usize]| {
+            let mut bytes = sound.to_vec();
+            bits.iter().for_each(|bit| bytes[bit / 8] ^= 1 << (bit % 8));
+            bytes
+        };
+        for first in 0..8 * sound.len() {
+            assert_eq!(corrected(&flipped(&[first])).as_ref(), Some(&sound), "bit {first}");
+            assert!((0..first).all(|second| corrected(&flipped(&[first, second])).is_none()));
+        }
+    }
 }

@@ -56,6 +56,8 @@ pub enum PartContent {
     List,
     /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
     LogCheckpoint,
+    /// A record of either log, or its copy.
+    Record,
 }
 
 impl PartContent {
@@ -96,6 +98,7 @@ impl Store {
             damage.extend(self.verify_state(header, first, PartContent::FirstState).await?);
         }
         damage.extend(wrong_checkpoints);
+        damage.extend(self.hidden_damage(header.id).await?);
         damage.extend(self.verify_lists(&history).await?);
         let recordings = self.recordings(&history).await?;
         let recorded =
@@ -128,6 +131,7 @@ impl Store {
             PartContent::FirstState
             | PartContent::Inputs
             | PartContent::List
+            | PartContent::Record
             | PartContent::LogCheckpoint => true,
         });
         damage.sort_by_key(|damage| damage.end);

@@ -11,7 +11,7 @@ use ranvier_request::read_plain_file;
 use ranvier_run::{Error, Results};
 use ranvier_statistics::{Binning, NeuronGroup, Statistics};
 use ranvier_store::{LogSummary, Store, StoreError};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::{Map, Value, json};
 
 use crate::{RunState, Sweep, SweepRun};
@@ -82,25 +82,26 @@ impl ResultTable {
     /// It may be all that is left of those runs.
     pub async fn save_sparing_others(&self, path: &Path) -> Result<Option<PathBuf>, ExportError> {
         let draft = self.draft(path)?;
-        let is_dear = read_plain_file(path).is_ok_and(|older| !self.supersedes(&older));
+        let is_dear = path.is_file() && !read_plain_file(path).is_ok_and(|older| self.supersedes(&older));
         let kept = is_dear.then(|| set_aside(path)).transpose()?;
         draft.publish().await?;
         Ok(kept)
     }
 
-    /// Whether this has the results of each run in the table `older`, or those of another duration. The folder may have been moved since.
+    /// Whether this has all that the table `older` says of its finished runs. The folder may have been moved since.
     fn supersedes(&self, older: &str) -> bool {
         let name = |store: &str| store.rsplit('/').next().map(str::to_owned);
-        let finished = self.runs.iter().filter(|row| Self::cell(row, "state") == FINISHED);
-        let finished: HashMap<_, _> = finished.map(|row| (name(&Self::cell(row, "store")), row)).collect();
-        let is_renewed = |old: SavedRow| {
-            old.state != FINISHED
-                || finished.get(&name(&old.store)).is_some_and(|row| {
-                    Self::cell(row, "spike_digest") == old.spike_digest
-                        || Self::cell(row, "committed_ms") != old.committed_ms
-                })
+        let rows: HashMap<_, _> =
+            self.runs.iter().map(|row| (name(&Self::cell(row, "store")), row)).collect();
+        let is_repeated = |mut old: HashMap<String, String>| {
+            let (Some(store), Some(state)) = (old.remove("store"), old.get("state")) else { return false };
+            let is_in =
+                |row| old.iter().all(|(column, cell)| cell.is_empty() || *cell == Self::cell(row, column));
+            state != FINISHED || rows.get(&name(&store)).is_some_and(|&row| is_in(row))
         };
-        csv::Reader::from_reader(older.as_bytes()).deserialize().all(|row| row.is_ok_and(is_renewed))
+        let mut reader = csv::Reader::from_reader(older.as_bytes());
+        let mut old_rows = reader.deserialize().peekable();
+        (older.is_empty() || old_rows.peek().is_some()) && old_rows.all(|row| row.is_ok_and(is_repeated))
     }
 
     fn draft(&self, path: &Path) -> Result<AtomicFile, ExportError> {
@@ -127,23 +128,18 @@ impl ResultTable {
     }
 }
 
-/// What tells the runs of a table that has been saved.
-#[derive(Deserialize)]
-struct SavedRow {
-    store: String,
-    state: String,
-    #[serde(default)]
-    committed_ms: String,
-    #[serde(default)]
-    spike_digest: String,
-}
-
 /// Gives `results.csv` the first free name of `results.1.csv`, `results.2.csv` and so on.
 fn set_aside(path: &Path) -> io::Result<PathBuf> {
-    let mut names = (1..u32::MAX).map(|number| path.with_extension(format!("{number}.csv")));
-    let free = names.find(|name| name.symlink_metadata().is_err()).ok_or(io::ErrorKind::AlreadyExists)?;
-    fs::rename(path, &free)?;
-    Ok(free)
+    for name in (1..u32::MAX).map(|number| path.with_extension(format!("{number}.csv"))) {
+        // Two sweeps must not take the same name.
+        match fs::File::create_new(&name) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => continue,
+            taken => taken?,
+        };
+        fs::rename(path, &name).inspect_err(|_| _ = fs::remove_file(&name))?;
+        return Ok(name);
+    }
+    Err(io::ErrorKind::AlreadyExists.into())
 }
 
 fn row(SweepRun { parameters, seeds, state, request, .. }: &SweepRun, results: TableRow) -> TableRow {

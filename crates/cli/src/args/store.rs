@@ -26,7 +26,7 @@ pub struct RemoveArgs {
     /// A directory or an s3:// URL
     pub store: String,
     /// Delete only the retired runs, and keep the current one
-    #[arg(long, conflicts_with = "force")]
+    #[arg(long)]
     pub retired: bool,
     /// Delete even if the run's machines fell silent and may only be paused
     // Frees a store whose machines died on other hosts; there is no gain to measure. It is off because a

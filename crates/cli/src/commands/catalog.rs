@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use ranvier_catalog::{Catalog, CatalogEntry, Filter};
-use ranvier_run::{SilentMachines, refuse_if_in_use, remove_runs, retired_runs};
-use ranvier_store::Store;
+use ranvier_run::{SilentMachines, check_removal, remove_runs};
+use ranvier_store::{Removal, Scope, Store};
 use serde_json::json;
 
 use crate::args::{FilterArgs, ListArgs, NoteArgs, PruneArgs};
@@ -36,13 +36,14 @@ pub async fn prune(PruneArgs { folder, delete, trust_clocks, conditions }: Prune
     let (place, chosen) = find(&folder, &filter).await?;
     let mut to_delete = Vec::new();
     for entry in chosen {
-        let reason = match reason_to_keep(&entry, &filter, trust_clocks).await {
-            None => check_all_have_ended(&entry).await.err().map(|doubt| doubt.to_string()),
-            reason => reason,
+        // A run that the removal would keep must not be shown as one to delete.
+        let check = async {
+            let (store, removal) = plan(&entry, &filter, trust_clocks).await?;
+            anyhow::Ok(check_removal(&store, &removal, SilentMachines::MayReturn).await?)
         };
-        match reason {
-            Some(why) => note(format_args!("keeping {}: {why}", entry.store)),
-            None => to_delete.push(entry),
+        match check.await {
+            Err(why) => note(format_args!("keeping {}: {why}", entry.store)),
+            Ok(()) => to_delete.push(entry),
         }
     }
     if to_delete.is_empty() {
@@ -87,6 +88,31 @@ pub async fn set_note(NoteArgs { store, text, run_id }: NoteArgs) -> Result<Exit
     Ok(Exit::Done)
 }
 
+/// The removal of a store whose current run the filter has chosen. The retired runs go with it, so each has to meet all the
+/// conditions too. The error is the reason to keep the store.
+async fn plan(current: &CatalogEntry, filter: &Filter, trust_clocks: bool) -> Result<(Store, Removal)> {
+    let store = Store::open(&current.store)?;
+    let removal = store.plan_removal(Scope::All).await?;
+    ensure!(removal.current() == Some(current.run), "another run has replaced it");
+    if let Some(why) = reason_to_keep(current, filter, trust_clocks).await {
+        bail!(why);
+    }
+    ensure!(filter.allows_last_use(&store).await?, "it has been restored or used since");
+    for &run in removal.runs.iter().filter(|&&run| run != current.run) {
+        let why = match CatalogEntry::at(&store.of_run(run)).await {
+            Ok(retired) if filter.chooses(&retired) => reason_to_keep(&retired, filter, trust_clocks).await,
+            Ok(_) => Some("it does not meet the conditions".into()),
+            Err(error) => Some(format!("it cannot be read: {error}")),
+        };
+        if let Some(why) = why {
+            bail!(
+                "its retired run {run} would go too, and {why}; `ranvier remove {store} --retired` deletes it"
+            );
+        }
+    }
+    Ok((store, removal))
+}
+
 /// Protects the runs that a slip could too easily delete. The filter has to ask for another user's run, or one with a
 /// note, explicitly.
 async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter, trust_clocks: bool) -> Option<String> {
@@ -97,35 +123,11 @@ async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter, trust_clocks: boo
     } else if filter.note.is_none() && entry.note.is_some() {
         Some("it has a note; to include it, give --note with a pattern".to_owned())
     } else {
-        match protection_of_retired_runs(entry, filter).await {
-            Ok(None) => {}
-            Ok(reason) => return reason,
-            Err(error) => return Some(format!("its retired runs cannot be read: {error}")),
-        }
         match doubt_about_age(entry, filter, trust_clocks).await {
             Ok(doubt) => doubt.map(str::to_owned),
             Err(error) => Some(format!("its age cannot be checked: {error}")),
         }
     }
-}
-
-/// The retired runs in a store go with its current one, so they have the same protection.
-async fn protection_of_retired_runs(entry: &CatalogEntry, filter: &Filter) -> Result<Option<String>> {
-    let retired = retired_runs(&Store::open(&entry.store)?).await?;
-    let protected = retired.iter().find_map(|run| match (&run.user, &run.note) {
-        (Some(user), _) if *user != entry.user && *user != ranvier_run::user() => {
-            Some((run, format!("was made by {user}")))
-        }
-        (_, Some(note)) if !filter.asks_for_note(note) => Some((run, "has a note".to_owned())),
-        _ => None,
-    });
-    let free = format!("`ranvier remove {} --retired` deletes it", entry.store);
-    Ok(protected.map(|(run, why)| format!("its retired run {} {why}; {free}", run.run)))
-}
-
-/// The removal checks this too, but a run that it would keep must not be shown as one to delete.
-async fn check_all_have_ended(entry: &CatalogEntry) -> Result<()> {
-    Ok(refuse_if_in_use(&Store::open(&entry.store)?, entry.run, SilentMachines::MayReturn).await?)
 }
 
 async fn doubt_about_age(
@@ -147,11 +149,10 @@ async fn doubt_about_age(
 /// Deleting many runs takes a while, in which someone may have extended or replaced this one, or given it a note.
 async fn delete_if_still_chosen(location: &str, filter: &Filter, trust_clocks: bool) -> Result<()> {
     let entry = CatalogEntry::at(&Store::open(location)?).await?;
-    ensure!(
-        filter.chooses(&entry) && reason_to_keep(&entry, filter, trust_clocks).await.is_none(),
-        "it has changed meanwhile"
-    );
-    remove_runs(&Store::open(location)?, Some(entry.run), SilentMachines::MayReturn).await?;
+    ensure!(filter.chooses(&entry), "it has changed meanwhile");
+    let (store, removal) =
+        plan(&entry, filter, trust_clocks).await.map_err(|why| anyhow!("it has changed meanwhile: {why}"))?;
+    remove_runs(&store, &removal, SilentMachines::MayReturn).await?;
     Ok(())
 }
 

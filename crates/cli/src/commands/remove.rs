@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use ranvier_run::{SilentMachines, remove_runs};
-use ranvier_store::Store;
+use ranvier_store::{Scope, Store};
 
 use crate::args::RemoveArgs;
 use crate::exit::Exit;
@@ -10,23 +10,16 @@ use crate::output::note;
 
 pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs) -> Result<Exit> {
     let store = Store::open(&store)?;
-    if retired {
-        match store.remove_retired_runs().await? {
-            0 => note(format_args!("there is no retired run in {store}")),
-            1 => note(format_args!("removed the retired run in {store}")),
-            count => note(format_args!("removed the {count} retired runs in {store}")),
-        }
-        return Ok(Exit::Done);
-    }
-    let others = match store.runs().await.map_or(0, |runs| runs.retired.len()) {
-        0 => String::new(),
-        count => format!(", and {count} retired"),
-    };
+    let removal = store.plan_removal(if retired { Scope::Retired } else { Scope::All }).await?;
     let silent = if force { SilentMachines::HaveEnded } else { SilentMachines::MayReturn };
-    if remove_runs(&store, None, silent).await? {
-        note(format_args!("removed the run in {store}{others}"));
-    } else {
-        note(format_args!("there is no run in {store}, so nothing was removed"));
+    let had_any = remove_runs(&store, &removal, silent).await?;
+    match (retired, removal.runs.iter().filter(|&&run| Some(run) != removal.current()).count()) {
+        (true, 0) => note(format_args!("there is no retired run in {store}")),
+        (true, 1) => note(format_args!("removed the retired run in {store}")),
+        (true, count) => note(format_args!("removed the {count} retired runs in {store}")),
+        _ if !had_any => note(format_args!("there is no run in {store}, so nothing was removed")),
+        (false, 0) => note(format_args!("removed the run in {store}")),
+        (false, count) => note(format_args!("removed the run in {store}, and {count} retired")),
     }
     Ok(Exit::Done)
 }

@@ -53,6 +53,7 @@ pub async fn sweep(request: RunRequest, args: DesignArgs, command: Vec<OsString>
         }
         false => sweep.run_here(&mut interrupts, |event| progress.show(event)).await?,
     };
+    progress.sum_up_warnings();
     if let Some(interrupt) = interrupt {
         let what = if slurm {
             "Slurm goes on; the same command watches it again"

@@ -34,16 +34,21 @@ struct ReplayedSample {
 
 pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let store = Store::open(&args.store)?.expecting(args.run_id).past_bad_sectors();
-    let mut verification = store.verify().await?;
+    let patient = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
     let mut repaired = Vec::new();
     if args.repair {
+        // A store that is away from the start is an error, as for any command.
+        store.runs().await?;
+        repaired = patient.mend_records().await?;
+    }
+    let mut verification = store.verify().await?;
+    if args.repair {
         // A repair may simulate for hours, and cannot go on from where another has ended.
-        let store = store.of_run(verification.history.run());
-        let store = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
+        let store = patient.of_run(verification.history.run());
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();
         if !verification.damage.is_empty() {
-            repaired = std::mem::replace(&mut verification, store.verify().await?).damage;
+            repaired.extend(std::mem::replace(&mut verification, store.verify().await?).damage);
         }
         store.collect(&verification.history).await?;
     }

@@ -1,6 +1,6 @@
 //! Shows a sweep's progress, in the same styles as a run's.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use indicatif::HumanDuration;
@@ -14,6 +14,9 @@ use crate::output::{note, printable};
 /// Each run reports its progress many times a second, so the sweep's JSON events are limited to this interval.
 const JSON_EVERY: Duration = Duration::from_millis(200);
 
+/// So many of its first words stand for a warning that has been shown.
+const WORDS_QUOTED: usize = 4;
+
 pub struct SweepProgress {
     /// It is dropped first, so that all is written before a bar is cleared.
     printer: Printer,
@@ -21,9 +24,8 @@ pub struct SweepProgress {
     /// When the first progress event came, and the share of the sweep that earlier launches had already done.
     first: Option<(Instant, f64)>,
     last_json: Option<Instant>,
-    /// The warnings that have been shown. The run's name is left out, since a warning about the model comes from every
-    /// run.
-    warnings: HashSet<String>,
+    /// The runs from which each warning has come. It is shown only for the first, since one about the model comes from all.
+    warnings: BTreeMap<String, Vec<String>>,
 }
 
 impl SweepProgress {
@@ -33,14 +35,36 @@ impl SweepProgress {
             display: Display::new(style),
             first: None,
             last_json: None,
-            warnings: HashSet::new(),
+            warnings: BTreeMap::new(),
         }
     }
 
     pub fn show(&mut self, event: SweepEvent) {
+        if let SweepEvent::Warning { run, message } = &event {
+            let runs = self.warnings.entry(message.clone()).or_default();
+            let is_shown = !runs.is_empty();
+            runs.extend(Some(run.clone()).filter(|run| !runs.contains(run)));
+            if is_shown {
+                return;
+            }
+        }
+        self.print(event);
+    }
+
+    /// Names the other runs for which each warning holds.
+    pub fn sum_up_warnings(&mut self) {
+        for (message, runs) in
+            std::mem::take(&mut self.warnings).into_iter().filter(|(_, runs)| runs.len() > 1)
+        {
+            let start = Vec::from_iter(message.split(' ').take(WORDS_QUOTED)).join(" ");
+            let message = format!("\"{start} ...\" holds for these {} runs", runs.len());
+            self.print(SweepEvent::Warning { run: runs.join(", "), message });
+        }
+    }
+
+    fn print(&mut self, event: SweepEvent) {
         let text = match &event {
             SweepEvent::Progress(tally) => return self.show_tally(tally, &event),
-            SweepEvent::Warning { message, .. } if !self.warnings.insert(message.clone()) => return,
             SweepEvent::Warning { run, message } => format!("warning: {run}: {message}"),
             SweepEvent::Failed { run, message } => format!("{run} failed: {message}"),
             SweepEvent::Submitted { job, runs } => format!("submitted {runs} runs to Slurm as job {job}"),

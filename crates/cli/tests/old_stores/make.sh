@@ -25,3 +25,10 @@ for store in parent fork; do
         "$ranvier" $words
     done
 done >expected.txt
+
+# A log that is long enough for a checkpoint.
+if [ "$format" = 3 ]; then
+    cd .. && rm -rf long-log
+    "$ranvier" run static.toml --out long-log/store --duration 15 --window 1 --threads 1 >/dev/null
+    rm long-log/store/*secret
+fi

@@ -12,12 +12,12 @@ use crate::lab::{ELSEWHERE, Job, Lab, eventually};
 
 /// A machine whose wall clock is off by `offset`. Its monotonic clock is sound, and files keep their own dates.
 /// The command `faketime` is avoided, since it fails on what an earlier one of the same pid left behind when it was killed.
-fn with_clock(offset: &str) -> String {
+pub fn with_clock(offset: &str) -> String {
     let library = "/usr/$LIB/faketime/libfaketimeMT.so.1";
     format!("env LD_PRELOAD={library} FAKETIME={offset} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1")
 }
 
-fn date_files(path: &Path, time: SystemTime) {
+pub fn date_files(path: &Path, time: SystemTime) {
     match path.read_dir() {
         Ok(entries) => entries.for_each(|entry| date_files(&entry.unwrap().path(), time)),
         Err(_) => File::open(path).unwrap().set_modified(time).unwrap(),

@@ -135,7 +135,9 @@ fn a_run_is_removed_from_a_store_that_takes_no_new_file_and_the_next_begins_once
     lab.run("store", 40.0, "--window 20");
     for _ in 0..2 {
         remove_from_full_store(&lab);
-        let names = Vec::from_iter(contents(&lab).into_iter().map(|(path, _)| path));
+        let names = Vec::from_iter(
+            contents(&lab).into_iter().map(|(path, _)| path).filter(|it| it.extension().unwrap() != "copy"),
+        );
         assert_eq!(names, ["store/report.html", "store/run-log/0000000001.json"].map(|it| lab.path(it)));
         assert!(lab.refusal("status store").contains("there is no run"));
     }

@@ -14,11 +14,13 @@ mod faults;
 mod following;
 mod generated;
 mod hangs;
+mod keeping;
 mod lab;
 mod launchers;
 mod lists;
 mod lost_log;
 mod memory;
+mod mending;
 mod moving;
 #[cfg(feature = "mpi")]
 mod mpi;

@@ -7,11 +7,11 @@ use serde_json::{Value, json};
 use crate::lab::{Lab, results};
 use crate::removing::files;
 
-fn retired(lab: &Lab, field: &str) -> Vec<Value> {
+pub fn retired(lab: &Lab, field: &str) -> Vec<Value> {
     lab.status("store")["retired"].as_array().unwrap().iter().map(|run| run[field].clone()).collect()
 }
 
-fn overwrite_with(lab: &Lab, seeds: impl IntoIterator<Item = u32>) {
+pub fn overwrite_with(lab: &Lab, seeds: impl IntoIterator<Item = u32>) {
     for seed in seeds {
         lab.run("store", 20.0, &format!("--overwrite --seed {seed}"));
     }
@@ -108,7 +108,9 @@ fn a_damaged_run_log_is_named_and_loses_no_run() {
     let lab = Lab::new();
     let first = lab.run("store", 10.0, "");
     overwrite_with(&lab, [2]);
-    fs::write(lab.of_run("store/run-log", "0000000002.json"), "{").unwrap();
+    for name in ["0000000002.json", "0000000002.copy"] {
+        fs::write(lab.of_run("store/run-log", name), "{").unwrap();
+    }
     for line in ["status store", "run model --out store --duration 10 --overwrite --seed 3"] {
         assert!(lab.refusal(line).contains("delete the folder `run-log`"), "{line}");
     }

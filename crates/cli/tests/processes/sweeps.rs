@@ -35,7 +35,7 @@ fn with_failures(lab: &Lab, options: &str) -> (Value, String) {
 fn a_table_with_results_that_the_next_one_lacks_is_kept() {
     let lab = Lab::with_model(MODEL);
     let table = |name: &str| fs::read_to_string(lab.path("runs").join(name)).ok();
-    lab.stdout(&sweep("--duration 10 --seeds 1"));
+    lab.stdout(&sweep("--duration 20 --seeds 1"));
     lab.stdout(&sweep("--duration 20 --seeds 1,2"));
     let first = table("results.csv");
     assert_eq!(table("results.1.csv"), None);
@@ -53,6 +53,35 @@ fn a_table_with_results_that_the_next_one_lacks_is_kept() {
     lab.stdout("remove runs/seed=3");
     lab.stdout(&sweep(&format!("--duration 20 --seeds 3 --set {CURRENT}=500")));
     assert_eq!(table("results.3.csv"), pruned);
+}
+
+#[test]
+fn so_is_one_of_another_duration_or_with_more_columns_or_that_cannot_be_read() {
+    let lab = Lab::with_model(MODEL);
+    let table = |name: &str| fs::read(lab.path("runs").join(name)).unwrap();
+    fs::create_dir(lab.path("runs")).unwrap();
+    fs::write(lab.path("runs/results.csv"), b"saved in Latin-1: \xb5").unwrap();
+    for (options, number) in
+        ["--duration 10", "--duration 20 --statistics-from 0", "--duration 20"].iter().zip(1..)
+    {
+        let before = table("results.csv");
+        lab.stdout(&sweep(&format!("{options} --seeds 1")));
+        assert_eq!(table(&format!("results.{number}.csv")), before);
+    }
+}
+
+#[test]
+fn a_warning_names_all_the_runs_that_it_holds_for() {
+    let lab = Lab::with_model(MODEL);
+    lab.stdout(&sweep("--duration 10 --seeds 1-3"));
+    (1..=3).for_each(|seed| _ = lab.stdout(&format!("note runs/seed={seed} mine")));
+    let said = lab.command(&sweep("--duration 10 --seeds 1-4 --note other")).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    let warnings = String::from_iter(said.lines().filter(|line| line.starts_with("warning")));
+    assert_eq!(
+        [1, 2, 3, 4].map(|seed| warnings.contains(&format!("seed={seed}"))),
+        [true, true, true, false]
+    );
 }
 
 #[test]

@@ -212,7 +212,7 @@ fn a_launch_does_not_make_a_removed_run_again_under_its_identity() {
             machine.set_paused(true);
             world.auditor.is_dismissed.set(true);
             let removed = store.run_id().await.unwrap();
-            store.remove_runs(removed).await.unwrap();
+            crate::replacement::remove_runs(&store, removed).await.unwrap();
             // So the launch meets a passing error before it can see that its run is gone.
             world.medium.disk().weather.is_away = true;
             machine.set_paused(false);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use ranvier_epoch::{Error, Event, Settings};
-use ranvier_store::{Store, StoreError};
+use ranvier_store::{RunId, Scope, Store, StoreError};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -57,7 +57,7 @@ impl EarlierRun {
         medium.disk().removed_run = removed;
         sleepers.push(world.spawn(async move {
             sleep(pause).await;
-            _ = remover.remove_runs(removed).await;
+            _ = remove_runs(&remover, removed).await;
         }));
 
         world.trace("FAULT the earlier run is removed".into());
@@ -99,5 +99,15 @@ fn has_opened(machine: &Machine) -> bool {
 }
 
 pub async fn remove(store: &Store) -> Result<(), StoreError> {
-    store.remove_runs(store.run_id().await?).await.map(drop)
+    remove_runs(store, store.run_id().await?).await.map(drop)
+}
+
+/// Deletes all runs, provided that the `current` one is still that.
+pub async fn remove_runs(store: &Store, current: Option<RunId>) -> Result<bool, StoreError> {
+    let removal = store.plan_removal(Scope::All).await?;
+    if removal.current() == current {
+        store.remove(&removal).await
+    } else {
+        Err(StoreError::RunGone(store.to_string()))
+    }
 }

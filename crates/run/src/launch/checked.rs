@@ -22,11 +22,11 @@ use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
 use super::recompute::take_part;
 use super::{Launch, Resident, secret};
-use crate::Error;
 use crate::control::{Setup, ToController, TraceFile};
 use crate::host::{self, address};
 use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
+use crate::{Error, check_may_retire};
 
 /// What [`Launch::check`] gives. Nothing has been written yet.
 pub struct CheckedLaunch {
@@ -116,6 +116,9 @@ impl CheckedLaunch {
             ..
         } = self;
         warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
+        if experiment.overwrite {
+            check_may_retire(&store).await?;
+        }
         secret::renew_if_unfit(&store).await?;
 
         let mut externals = node.map(|node| node.externals);

@@ -144,11 +144,11 @@ impl NewRun {
         let Self { store, run, old, history, step, .. } = &self;
         let (mut replay, mut header) =
             (self.replay().await?, RunHeader { id: *run, ..history.header().clone() });
+        store.announce_draft(*run).await?;
         let mut first_state = StateCopy::new(*run, old, &LogSummary::new(history.header().clone()));
         store.copy_remaining_parts(&mut first_state).await?;
         store.name_parent(&mut header, &first_state).await?;
         self.keep_lists(None).await?;
-        // Parts without records are garbage, so a launch that is killed on the way leaves no half of a run.
         let (mut log, mut records) = (LogSummary::new(header.clone()), Vec::new());
         let mut add = |log: &mut LogSummary, record: Record| {
             records.push(record.clone());

@@ -9,7 +9,7 @@ mod summary;
 mod wiring;
 
 pub use ranvier_request::{ModelSource, other_numerics, other_wiring};
-pub use removal::{SilentMachines, refuse_if_in_use, remove_runs};
+pub use removal::{SilentMachines, check_may_retire, check_removal, remove_runs};
 pub use repair::repair;
 pub use replay::{PartialReplay, Replay, ReplayRequest, ReplaySubject, Replayed};
 pub use retired::{RetiredReport, restore, retired_runs, run_to_restore, tidy};

@@ -1,7 +1,7 @@
-//! Removing the runs from a store, unless a machine may still write there.
+//! The gate through which all runs are deleted: none goes while a machine may still take it further.
 
 use ranvier_epoch::{Presence, live_machine, machines_present};
-use ranvier_store::{RunId, Store, StoreError};
+use ranvier_store::{Removal, RunId, Scope, Store};
 
 use crate::{Error, host};
 
@@ -14,28 +14,44 @@ pub enum SilentMachines {
     HaveEnded,
 }
 
-/// Removes all runs in a store, and tells whether there were any. All else in that place stays. If a `chosen` run is given,
-/// this fails unless that is still the current one.
-pub async fn remove_runs(
-    store: &Store,
-    chosen: Option<RunId>,
-    silent: SilentMachines,
-) -> Result<bool, Error> {
-    let current = match store.run_id().await {
-        Err(StoreError::DamagedRunLog { .. }) if chosen.is_none() => {
-            store.remove_run_log().await?;
-            store.run_id().await?
-        }
-        current => chosen.or(current?),
-    };
-    if let Some(run) = current {
-        refuse_if_in_use(store, run, silent).await?;
-    }
-    Ok(store.remove_runs(current).await?)
+/// Carries out a `removal` if it [may be](check_removal), and tells whether there was anything to delete. All else in that place stays.
+pub async fn remove_runs(store: &Store, removal: &Removal, silent: SilentMachines) -> Result<bool, Error> {
+    check_removal(store, removal, silent).await?;
+    Ok(store.remove(removal).await?)
 }
 
-/// Fails unless all machines of the run are known to have ended.
-pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
+/// Fails unless all machines that could take one of its runs further are known to have ended.
+pub async fn check_removal(store: &Store, removal: &Removal, silent: SilentMachines) -> Result<(), Error> {
+    let scope = if removal.scope == Scope::Retired { " --retired" } else { "" };
+    for &run in &removal.continuable {
+        refuse_if_in_use(&store.of_run(run), run, silent, &format!("ranvier remove {store}{scope} --force"))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Fails if the current run lives, and would go on after it was retired.
+pub async fn check_may_retire(store: &Store) -> Result<(), Error> {
+    // Whoever retires a run reports what is wrong with its store.
+    if let Ok(Some(run)) = store.run_id().await
+        && store.has_old_format(run).await == Ok(true)
+        && let Some(process) = live_machine(store, run, host::state_in(store)).await?
+    {
+        return Err(Error::Refused(format!(
+            "the run in {store} is live on {process}, with an earlier release that would not notice that it is retired; \
+             stop it first, or use another store"
+        )));
+    }
+    Ok(())
+}
+
+/// Fails unless all machines of the run are known to have ended. The command `forced` overrides a doubt about that.
+async fn refuse_if_in_use(
+    store: &Store,
+    run: RunId,
+    silent: SilentMachines,
+    forced: &str,
+) -> Result<(), Error> {
     let look = async || machines_present(store, run, host::unix_ms(), host::state_in(store)).await;
     let is_live = |process| {
         Error::Refused(format!(
@@ -71,5 +87,5 @@ pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines)
             "{process} has not signed off from the run in {store}, and may only be paused; if that process has"
         ),
     };
-    Err(Error::Refused(format!("{doubt} ended, give the command `ranvier remove {store} --force`")))
+    Err(Error::Refused(format!("{doubt} ended, give the command `{forced}`")))
 }

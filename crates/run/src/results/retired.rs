@@ -8,6 +8,7 @@ use ranvier_store::{
 };
 use serde::Serialize;
 
+use super::removal::check_may_retire;
 use super::repair::{repair, rewrite};
 use crate::Error;
 use crate::resources::DOES_NOT_FIT;
@@ -114,6 +115,9 @@ pub async fn restore(
         make_whole(&store.of_run(run), run, on_window).await?;
     }
     let replaced = store.runs().await?.current;
+    if replaced != Some(run) {
+        check_may_retire(store).await?;
+    }
     if store.restore(run, replaced).await? != Some(run) {
         return Err(Error::Refused(format!("another run has begun in {store} meanwhile; restore again")));
     }
@@ -123,6 +127,7 @@ pub async fn restore(
 /// Gives a retired run all of its parts.
 async fn make_whole(store: &Store, run: RunId, mut on_window: impl FnMut(Step, Step)) -> Result<(), Error> {
     let was_trimmed = store.reopen(run).await?;
+    store.mend_records().await?;
     let verification = store.verify().await?;
     let (is_sound, last) = (verification.damage.is_empty(), verification.history.committed());
     let on_window = |end| on_window(end, last);

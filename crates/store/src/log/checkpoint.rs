@@ -17,6 +17,7 @@ use super::links::{link, with_vouchers};
 use super::summary::{Numbered, RepairEntry};
 use super::{FORMAT_VERSION, LogSummary, Record, RunHeader};
 use crate::layout::{LOG_CHECKPOINTS, checkpoint_key, parse_record_name, record_key, target_of};
+use crate::old::is_old_record;
 use crate::seal::{checksum_of, seal, unseal};
 use crate::{Result, RunId, Store, StoreError};
 
@@ -86,13 +87,16 @@ impl Store {
         self.summary().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))
     }
 
-    /// Writes a checkpoint of `log`, and deletes old ones.
+    /// Writes a checkpoint of `log`, and deletes old ones. A log of an earlier format gets none, since it is always read whole.
     pub async fn checkpoint_log(&self, log: &LogSummary) -> Result<()> {
         let (run, records) = (log.run(), log.records);
         let last_key = record_key(run, records - 1);
         let last_record = self.backend.get_text(&last_key).await?.unwrap_or_default();
         if records > 1 && checksum_of(&last_record) != Some(log.bookmark().1) {
             return Err(self.unless_gone(run, self.vanished(&last_key)).await);
+        }
+        if is_old_record(&last_record) {
+            return Ok(());
         }
         let checkpoint = LogCheckpoint {
             format: FORMAT_VERSION,
@@ -123,11 +127,14 @@ impl Store {
     /// Replaces all checkpoints by one of `log`, or by none if it is short.
     pub async fn replace_log_checkpoints(&self, log: &LogSummary) -> Result<()> {
         let run = log.run();
-        let names = self.names_of(run, LOG_CHECKPOINTS).await?;
-        self.delete_all(
-            newest_first(&names).into_iter().map(|records| checkpoint_key(run, records)).collect(),
-        )
-        .await?;
+        let mut outdated = Vec::new();
+        for records in newest_first(&self.names_of(run, LOG_CHECKPOINTS).await?) {
+            // The release that wrote such a one still has a use for it.
+            if !matches!(self.read_checkpoint(log.header(), records).await?, Restored::Old) {
+                outdated.push(checkpoint_key(run, records));
+            }
+        }
+        self.delete_all(outdated).await?;
         if log.records >= LOG_CHECKPOINT_INTERVAL {
             self.checkpoint_log(log).await?;
         }
@@ -197,6 +204,9 @@ impl Store {
             let Some(bytes) = bytes.filter(|bytes| is_ours(bytes)) else {
                 return unusable("was made of records that this log does not have");
             };
+            if is_old_record(&bytes) {
+                return unusable("is of a later format than its log");
+            }
             found.insert(number, decode(run, number, &bytes)?);
         }
         let Some(mut log) = checkpoint.assemble(header.clone(), &found).filter(is_consistent) else {

@@ -12,7 +12,7 @@ use super::LogSummary;
 use super::access::Entry;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{LOG, SPIKES, STATE, owner_of, parse_part_name, parse_record_name, record_name};
-use crate::{Author, BackendError, Kept, Parts, Result, RunId, Runs, Store, StoreError};
+use crate::{Author, BackendError, Parts, Result, RunId, Runs, Store, StoreError};
 
 /// With more epochs than this, the folders in `spikes` are not listed, but only those of the next few are tried.
 const MOST_EPOCHS_LISTED: u64 = 64;
@@ -94,13 +94,7 @@ impl Store {
 
     /// For a store without a current run. Fails if it holds runs that were never retired, or records that have lost their header.
     pub(crate) async fn check_holds_no_run(&self, runs: &Runs) -> Result<()> {
-        if runs.retired.iter().any(|run| run.kept == Kept::Unchecked) {
-            let all = Vec::from_iter(runs.all().map(|run| run.to_string())).join(" and ");
-            return Err(self.unfit(format!(
-                "it holds the runs {all}, and nothing tells which is current, as when one store is copied over \
-                 another; choose one with `ranvier restore {self} RUN`"
-            )));
-        }
+        self.check_is_certain(runs)?;
         if let Some(run) = runs.headless.filter(|&run| Some(run) != self.replaced)
             && let Some(keys) = self.objects_by_run().await?.get(&run)
             && let Some(key) = keys.iter().find(|key| key.starts_with(SPIKES))

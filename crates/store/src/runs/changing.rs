@@ -5,9 +5,17 @@ use crate::layout::header_key;
 use crate::{History, Result, RunHeader, RunId, Store, StoreError};
 
 impl Runs {
+    /// The other drafts were to replace the run that is retired now, so they are given up.
     fn make_current(&mut self, run: RunId) {
         self.retired.retain(|it| it.id != run);
-        if let Some(id) = self.current.replace(run) {
+        self.drafts.remove(&run);
+        self.deleted.extend(&self.drafts);
+        self.retire_current();
+        (self.current, self.is_in_doubt) = (Some(run), false);
+    }
+
+    pub(super) fn retire_current(&mut self) {
+        if let Some(id) = self.current.take() {
             self.retired.insert(0, RetiredRun { id, kept: Kept::Whole });
         }
     }
@@ -39,25 +47,33 @@ impl Store {
         self.history().await?.ok_or_else(|| self.gone())
     }
 
-    /// Writes the header of a run that is to have some records before it is [made current](Store::restore), and gives a handle
-    /// on which they can be appended. From the first of them on it counts as retired.
-    pub async fn draft_run(&self, header: RunHeader) -> Result<(Store, History)> {
-        // Without a record, the current run is only the one that has come furthest.
-        let record = |runs: &mut Runs| {
-            runs.has_unrecorded = false;
+    /// Records that objects are about to be written for a run that does not exist yet. They become garbage if another run
+    /// is made current first.
+    pub async fn announce_draft(&self, run: RunId) -> Result<()> {
+        let announce = |runs: &mut Runs| {
+            if !runs.knows(run) {
+                runs.drafts.insert(run);
+            }
             Ok(())
         };
-        self.change_runs(record).await?;
+        if self.change_runs(announce).await?.awaits(run) { Ok(()) } else { Err(self.gone()) }
+    }
+
+    /// Writes the header of a run that is to have some records before it is [made current](Store::restore), and gives a handle
+    /// on which they can be appended.
+    pub async fn draft_run(&self, header: RunHeader) -> Result<(Store, History)> {
+        self.announce_draft(header.id).await?;
         self.backend.put(&header_key(header.id), vec![self.encode_header(header.clone())]).await?;
         Ok((Self { is_of_a_launch: false, ..self.of_run(header.id) }, History::new(header)))
     }
 
-    /// Makes a retired run the current one, if that is still `replacing`, which is retired in its turn. Gives the run that
+    /// Makes a retired run or a draft the current one, if that is still `replacing`, which is retired in its turn. Gives the run that
     /// is current afterwards. A run that is not whole must have been [reopened](Store::reopen) and repaired.
     pub async fn restore(&self, run: RunId, replacing: Option<RunId>) -> Result<Option<RunId>> {
         let restore = |runs: &mut Runs| {
             match runs.kept_of(run) {
                 _ if runs.current != replacing || runs.current == Some(run) => {}
+                None if runs.awaits(run) => runs.make_current(run),
                 None => return Err(self.gone()),
                 Some(Kept::Trimmed) => {
                     return Err(StoreError::RunTrimmed { location: self.to_string(), run });
@@ -72,8 +88,8 @@ impl Store {
     /// Retires a run if it is still the current one, and leaves the store without any.
     pub async fn retire(&self, run: RunId) -> Result<()> {
         let retire = |runs: &mut Runs| {
-            if let Some(id) = runs.current.take_if(|current| *current == run) {
-                runs.retired.insert(0, RetiredRun { id, kept: Kept::Whole });
+            if runs.current == Some(run) {
+                runs.retire_current();
             }
             Ok(())
         };
@@ -93,6 +109,25 @@ impl Store {
         Ok(fates.find(|&kept| kept != Some(Kept::Unchecked)) == Some(Some(Kept::Trimmed)))
     }
 
+    /// The key of the latest record that shows a use of the store which no run's own log does: a restore, or a draft that is
+    /// still awaited.
+    pub(crate) async fn record_of_last_use(&self) -> Result<Option<String>> {
+        let runs = self.runs().await?;
+        let is_use = |before: &Runs, after: &Runs| {
+            let is_reopened =
+                |it: &RetiredRun| it.kept == Kept::Trimmed && after.kept_of(it.id) == Some(Kept::Unchecked);
+            after.current != before.current
+                || before.retired.iter().any(is_reopened)
+                || after.drafts.difference(&before.drafts).any(|&draft| runs.awaits(draft))
+        };
+        let mut earlier = self.earlier_runs(runs.tip).await?;
+        // A first record with retired runs has chosen among some that were there before.
+        if earlier.first().is_some_and(|first| !first.retired.is_empty()) {
+            earlier.insert(0, Runs::default());
+        }
+        Ok(earlier.windows(2).rfind(|it| is_use(&it[0], &it[1])).map(|it| it[1].tip.last_key()))
+    }
+
     /// Appends records until `change` finds nothing left to change. So it does not matter who has won a number, or
     /// whether the answer to an earlier try was lost.
     pub(super) async fn change_runs(&self, change: impl Fn(&mut Runs) -> Result<()>) -> Result<Runs> {
@@ -103,6 +138,7 @@ impl Store {
             if runs == before {
                 return Ok(runs);
             }
+            self.check_is_certain(&runs)?;
             let current = runs.current;
             if self.record_runs(runs).await? {
                 self.seen().begun = current;

@@ -1,18 +1,21 @@
 //! The records of the run log.
 //!
 //! A removal deletes the run log last, so that the place is empty, and its numbers are used again. A late call must not
-//! reach into the next run log then. So the names of all later records begin with the checksum of the first, and without
-//! that first record none of them counts.
+//! reach into the next run log then. So the names of all later records begin with the checksum of the first, their
+//! *origin*. Without that first record they count only if they name a run that is still there.
+//!
+//! A lost last record would leave no gap, and the one before it names another run. So each record has a copy.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::Runs;
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{RUN_LOG, parse_record_name, record_name};
-use crate::seal::{checksum_of, seal, unseal};
+use crate::layout::{RUN_LOG, header_key, record_key, record_name, target_of};
+use crate::mending::Twins;
+use crate::seal::{checksum_of, corrected, seal, unseal};
 use crate::{Creation, FORMAT_VERSION, Result, Store, StoreError};
 
 /// The end of a run log. The default is that of an empty one.
@@ -34,16 +37,30 @@ impl Tip {
         }
     }
 
+    fn twins(&self, number: u64) -> Twins {
+        let copy = format!("{RUN_LOG}/{:08x}-{number:010}.copy", self.origin);
+        // An earlier release wrote no copies, and a late removal can take the first record of the next run log.
+        Twins { needed: usize::from(number > 1), keys: vec![self.key(number), copy] }
+    }
+
+    /// The key of the last record.
+    pub(super) fn last_key(&self) -> String {
+        self.key(self.number)
+    }
+
     /// The key of the next record.
     pub(super) fn next_key(&self) -> String {
         self.key(self.number + 1)
     }
+}
 
-    /// The numbers of this log's later records, among the `names` in its folder.
-    fn numbers_in(&self, names: &[String]) -> BTreeSet<u64> {
-        let prefix = format!("{:08x}-", self.origin);
-        names.iter().filter_map(|name| parse_record_name(name.strip_prefix(&prefix)?)).collect()
+/// The origin and the number in the name of a later record, or of a copy.
+fn parse_name(name: &str) -> Option<(u32, u64)> {
+    let (origin, number) = name.strip_suffix(".json").or(name.strip_suffix(".copy"))?.split_once('-')?;
+    if (origin.len(), number.len()) != (8, 10) {
+        return None;
     }
+    Some((u32::from_str_radix(origin, 16).ok()?, number.parse().ok().filter(|&it| it > 0)?))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,10 +79,20 @@ impl Store {
     pub(super) async fn recorded_runs(&self) -> Result<Runs> {
         let mut missed = None;
         loop {
-            let listing = async { Ok(self.backend.list(RUN_LOG).await?) };
-            let (first, names) = try_join(self.run_log_entry(Tip::default(), 1), listing).await?;
-            let Some(first) = first else { return Ok(Runs::default()) };
-            let (tip, number) = (first.runs.tip, first.runs.tip.numbers_in(&names).pop_last().unwrap_or(1));
+            let (first_key, mut ends) = (Tip::default().next_key(), BTreeMap::new());
+            let (first, names) = try_join(self.get_sealed(&first_key), self.backend.list(RUN_LOG)).await?;
+            for (origin, number) in names.iter().filter_map(|name| parse_name(name)) {
+                ends.insert(origin, ends.get(&origin).map_or(number, |&end| number.max(end)));
+            }
+            let Some(first) = first else {
+                return Ok(self.runs_without_first_record(&ends, false).await?.unwrap_or_default());
+            };
+            let Some(first) = corrected(&first) else {
+                let runs = self.runs_without_first_record(&ends, ends.len() == 1).await?;
+                return runs.ok_or_else(|| self.damaged_run_log(first_key, "fails its checksum"));
+            };
+            let first = self.decode_run_log_entry(Tip::default(), 1, &first)?;
+            let (tip, number) = (first.runs.tip, ends.get(&first.runs.tip.origin).copied().unwrap_or(1));
             let last = if number == 1 { Some(first) } else { self.run_log_entry(tip, number).await? };
             match last {
                 Some(Entry { runs, .. }) => return Ok(runs),
@@ -76,10 +103,37 @@ impl Store {
         }
     }
 
+    /// What the run log says that names a run which has begun here. `ends` has the last number for each origin.
+    /// It need name none if it `is_certain` that it has not been deleted.
+    async fn runs_without_first_record(
+        &self,
+        ends: &BTreeMap<u32, u64>,
+        is_certain: bool,
+    ) -> Result<Option<Runs>> {
+        let mut found = None;
+        for (&origin, &number) in ends {
+            let tip = Tip { origin, ..Tip::default() };
+            let Some(Entry { runs, .. }) = self.run_log_entry(tip, number).await? else { continue };
+            if (is_certain || self.has_any_begun(&runs).await?) && found.replace(runs).is_some() {
+                return Err(self.damaged_run_log(tip.key(1), "is lost, and the rest is of several stores"));
+            }
+        }
+        Ok(found)
+    }
+
+    async fn has_any_begun(&self, runs: &Runs) -> Result<bool> {
+        for run in Vec::from_iter(runs.all()) {
+            if self.exists(&header_key(run)).await? && self.exists(&record_key(run, 1)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Makes sure that the record of these `runs` outlives a power cut, and remembers them.
     pub(crate) async fn believe(&self, runs: &Runs) -> Result<()> {
         if runs.tip.number > 0 && runs.tip != self.seen().runs.tip {
-            self.backend.make_durable(&runs.tip.key(runs.tip.number)).await?;
+            self.backend.make_durable(&runs.tip.last_key()).await?;
         }
         self.seen().runs.clone_from(runs);
         Ok(())
@@ -87,13 +141,17 @@ impl Store {
 
     /// Tries to append these `runs` at their tip, and tells whether this call has done it.
     pub(super) async fn record_runs(&self, runs: Runs) -> Result<bool> {
-        let (key, Tip { number, crc32, .. }) = (runs.tip.next_key(), runs.tip);
+        let (key, Tip { origin, number, crc32 }) = (runs.tip.next_key(), runs.tip);
         let writer = format!("{:016x}", self.writer);
-        let entry = Entry { format: FORMAT_VERSION, number: number + 1, writer, follows: crc32, runs };
-        match self.backend.create(&key, seal(&entry)).await? {
-            Creation::Created => Ok(true),
-            Creation::Exists => self.read_back(&key).await.map(|_| false),
+        let bytes = seal(&Entry { format: FORMAT_VERSION, number: number + 1, writer, follows: crc32, runs });
+        let is_created = self.backend.create(&key, bytes.clone()).await? == Creation::Created;
+        if is_created || self.read_back(&key).await? == bytes {
+            let origin = if number == 0 { checksum_of(&bytes).unwrap_or_default() } else { origin };
+            let copy = &Tip { origin, ..Tip::default() }.twins(number + 1).keys[1];
+            // The record has taken effect, whatever becomes of its copy. A repair makes one that is lacking.
+            _ = self.backend.put(copy, vec![bytes]).await;
         }
+        Ok(is_created)
     }
 
     /// Fails if the run log has gone two ways from a backup, and a mirror has the one's end after the other's.
@@ -111,37 +169,48 @@ impl Store {
         Ok(self.run_log_entries(tip).await?.into_iter().map(|entry| entry.runs).collect())
     }
 
-    /// Those that are lost are left out.
+    /// Those that are lost or damaged are left out.
     async fn run_log_entries(&self, tip: Tip) -> Result<Vec<Entry>> {
+        let read = |&number| async move {
+            match self.run_log_entry(tip, number).await {
+                Err(StoreError::DamagedRunLog { .. }) => Ok(None),
+                outcome => outcome,
+            }
+        };
         let mut entries = Vec::new();
         for numbers in Vec::from_iter(1..=tip.number).chunks(CALLS_IN_FLIGHT) {
-            let found = try_join_all(numbers.iter().map(|&number| self.run_log_entry(tip, number))).await?;
-            entries.extend(found.into_iter().flatten());
+            entries.extend(try_join_all(numbers.iter().map(read)).await?.into_iter().flatten());
         }
         Ok(entries)
     }
 
+    /// Each record of the run log with its copy.
+    pub(crate) async fn run_log_twins(&self) -> Result<Vec<Twins>> {
+        let tip = self.recorded_runs().await?.tip;
+        Ok((1..=tip.number).map(|number| tip.twins(number)).collect())
+    }
+
     /// The keys of the records of this run log and of earlier ones.
     pub(super) async fn run_log_keys(&self) -> Result<Vec<String>> {
-        let is_record = |name: &str| {
-            let name = crate::layout::target_of(name);
-            parse_record_name(name.split_once('-').map_or(name, |(_, rest)| rest)).is_some()
-        };
+        let is_record =
+            |name: &str| target_of(name) == record_name(1) || parse_name(target_of(name)).is_some();
         self.keys_where(RUN_LOG, is_record).await
     }
 
     async fn run_log_entry(&self, log: Tip, number: u64) -> Result<Option<Entry>> {
-        let key = log.key(number);
-        let Some(bytes) = self.get_sealed(&key).await? else { return Ok(None) };
-        let mut entry: Entry = unseal(&bytes).map_err(|why| self.damaged_run_log(key.clone(), &why))?;
+        let bytes = self.best_of(&log.twins(number)).await?;
+        bytes.map(|bytes| self.decode_run_log_entry(log, number, &bytes)).transpose()
+    }
+
+    fn decode_run_log_entry(&self, log: Tip, number: u64, bytes: &[u8]) -> Result<Entry> {
+        let damaged = |why: String| self.damaged_run_log(log.key(number), &why);
+        let mut entry: Entry = unseal(bytes).map_err(damaged)?;
         if (entry.format, entry.number) != (FORMAT_VERSION, number) {
-            return Err(
-                self.damaged_run_log(key, &format!("is record {} of format {}", entry.number, entry.format))
-            );
+            return Err(damaged(format!("is record {} of format {}", entry.number, entry.format)));
         }
-        let crc32 = checksum_of(&bytes).unwrap_or_default();
+        let crc32 = checksum_of(bytes).unwrap_or_default();
         entry.runs.tip = Tip { origin: if number == 1 { crc32 } else { log.origin }, number, crc32 };
-        Ok(Some(entry))
+        Ok(entry)
     }
 
     fn damaged_run_log(&self, key: String, why: &str) -> StoreError {

@@ -8,16 +8,21 @@ mod changing;
 mod log;
 mod objects;
 mod removal;
+mod unrecorded;
 
 use std::collections::BTreeSet;
 use std::sync::{MutexGuard, PoisonError};
 
-use futures::future::{try_join, try_join_all, try_join3};
+use futures::future::{try_join, try_join3};
 use serde::{Deserialize, Serialize};
 
 use self::log::Tip;
+pub use self::removal::{Removal, Scope};
 use crate::layout::{HEADERS, header_key, is_header, owner_of, record_key};
 use crate::{Result, RunId, Store, StoreError};
+
+/// How often the runs are read, if each time one begins between two of the calls.
+const MOST_READINGS: usize = 8;
 
 /// The runs in a store.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,17 +31,23 @@ pub struct Runs {
     pub current: Option<RunId>,
     /// The runs that have been replaced, the latest first.
     pub retired: Vec<RetiredRun>,
-    /// Their objects are garbage, and they never become current. Some are launches that never began their run.
+    /// A removal may delete their objects, unless they have been put back since. Some are launches that never began their run.
     deleted: BTreeSet<RunId>,
+    /// Those of the deleted whose headers may still be there. If another has a header, it has been put back.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    deleting: BTreeSet<RunId>,
+    /// A launch has written objects for these, and has not begun them. Those that are also deleted have been given up.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    drafts: BTreeSet<RunId>,
     /// The record that says so.
     #[serde(skip)]
     tip: Tip,
     /// The run that is current by that record, if neither its header nor its log is there.
     #[serde(skip)]
     pub(crate) headless: Option<RunId>,
-    /// Whether some of the runs were found in the store, and are not in that record.
+    /// Whether nothing tells which run is current. All are then listed as retired.
     #[serde(skip)]
-    has_unrecorded: bool,
+    is_in_doubt: bool,
 }
 
 /// A run that another has replaced.
@@ -83,9 +94,14 @@ impl Runs {
         self.retired.iter().find(|it| it.id == run).map(|it| it.kept)
     }
 
-    /// Whether the run is current, retired or deleted.
+    /// Whether the run is current, retired, deleted or a draft.
     pub(crate) fn knows(&self, run: RunId) -> bool {
-        self.has(run) || self.deleted.contains(&run)
+        self.has(run) || self.deleted.contains(&run) || self.drafts.contains(&run)
+    }
+
+    /// Whether it is a draft that may still become current.
+    fn awaits(&self, run: RunId) -> bool {
+        self.drafts.contains(&run) && !self.deleted.contains(&run)
     }
 }
 
@@ -107,26 +123,39 @@ impl Store {
 
     /// The same for a caller that will [believe](Store::believe) them beside its next read.
     pub(crate) async fn glance_at_runs(&self) -> Result<Runs> {
+        for _ in 0..MOST_READINGS {
+            if let Some(runs) = self.read_runs().await? {
+                return Ok(runs);
+            }
+        }
+        Err(self.vanished("the last record of the run log"))
+    }
+
+    /// `None` if the run log has grown meanwhile, and may explain what else was found.
+    async fn read_runs(&self) -> Result<Option<Runs>> {
         let listing = async { Ok(self.backend.list(HEADERS).await?) };
         let (mut runs, names, old) = try_join3(self.recorded_runs(), listing, self.old_run()).await?;
         let headers = names.iter().filter(|name| is_header(name)).filter_map(|name| owner_of(name));
         let found: BTreeSet<_> = headers.chain(old).collect();
         // A store that was too full for a record has deleted retired runs without one.
         for RetiredRun { id, .. } in runs.retired.clone() {
-            if !found.contains(&id) && !self.exists(&header_key(id)).await? {
+            if !found.contains(&id) && self.lacks_its_start(id).await? {
                 runs.retired.retain(|run| run.id != id);
+                runs.deleted.insert(id);
             }
         }
         // A launch that has lost its place deletes its header, and its record can still come late to an empty run log.
         if let Some(run) = runs.current.filter(|run| !found.contains(run))
-            && try_join(self.exists(&header_key(run)), self.exists(&record_key(run, 1))).await?
-                == (false, false)
+            && self.lacks_its_start(run).await?
         {
             runs.headless = runs.current.take();
+            runs.is_in_doubt = !runs.retired.is_empty();
         }
-        let unknown: Vec<_> = found.into_iter().filter(|&run| !runs.knows(run)).collect();
-        self.take_in(&mut runs, &unknown, old).await?;
-        Ok(runs)
+        self.with_unrecorded(runs, found, old).await
+    }
+
+    async fn lacks_its_start(&self, run: RunId) -> Result<bool> {
+        Ok(try_join(self.exists(&header_key(run)), self.exists(&record_key(run, 1))).await? == (false, false))
     }
 
     /// The identity of the current run, unless there is none or this handle is [replacing](Store::replacing) it.
@@ -142,8 +171,10 @@ impl Store {
         }
         let runs = self.runs().await?;
         match runs.kept_of(run) {
-            Some(_) if self.is_of_a_launch => Err(StoreError::RunRetired(self.to_string())),
-            _ if runs.has(run) => Ok(()),
+            Some(_) if self.is_of_a_launch => {
+                self.check_is_certain(&runs).and(Err(StoreError::RunRetired(self.to_string())))
+            }
+            _ if runs.has(run) || runs.awaits(run) => Ok(()),
             _ => Err(self.gone()),
         }
     }
@@ -184,31 +215,5 @@ impl Store {
 
     fn seen(&self) -> MutexGuard<'_, Seen> {
         self.seen.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Adds those of the `unknown` runs that have begun, though no record names them. They are of an older format, or
-    /// have been copied here. If there is no current run, the one that has come furthest is that.
-    async fn take_in(&self, runs: &mut Runs, unknown: &[RunId], old: Option<RunId>) -> Result<()> {
-        // Before format 4, a launch that had lost its place could write a record 1, but never a record 2.
-        let progress = async |&run: &RunId| {
-            let (first, second) = (record_key(run, 1), record_key(run, 2));
-            let (first, second) = try_join(self.exists(&first), self.exists(&second)).await?;
-            Result::<_>::Ok((if second { 2 } else { u8::from(first) }, run))
-        };
-        let mut found = try_join_all(unknown.iter().map(progress)).await?;
-        // A late deletion by an earlier removal may have taken the record by which this handle knows its run.
-        let ours = self.seen().runs.current;
-        found.retain(|&(records, run)| records > 0 || [old, ours].contains(&Some(run)));
-        if found.is_empty() {
-            return Ok(());
-        }
-        self.check_run_log_is_one(runs.tip).await?;
-        runs.has_unrecorded = true;
-        found.sort_unstable();
-        if runs.current.is_none() && !matches!(found[..], [.., (a, _), (b, _)] if a == b) {
-            runs.current = found.pop().map(|(_, run)| run);
-        }
-        runs.retired.extend(found.into_iter().map(|(_, id)| RetiredRun { id, kept: Kept::Unchecked }));
-        Ok(())
     }
 }

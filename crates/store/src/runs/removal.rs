@@ -1,6 +1,10 @@
 //! Deleting runs.
 //!
-//! A record of the run log first says that they are garbage, so a deletion that ends halfway leaves nothing else.
+//! A record of the run log first says that they are garbage, so a deletion that ends halfway leaves nothing else. Then their
+//! headers go, and a second record says so. A header that is there after that has been put back, and its run is no garbage.
+//! Only [`Store::remove`] deletes anything of a run that has begun.
+
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -8,29 +12,99 @@ use super::Runs;
 use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{HEADERS, LISTS, PROBES, RUN_LOG, header_key, owner_of};
+use crate::layout::{
+    FIRST_RECORD, HEADERS, LISTS, LOG, PROBES, PROVENANCE, RUN_LOG, header_key, is_header, owner_of,
+};
 use crate::{Author, Result, RunId, Store, StoreError, old};
 
+/// Which runs of a store are to be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// All that any run has made there, whether the logs explain it or not.
+    All,
+    /// The retired runs, and what earlier removals have left.
+    Retired,
+}
+
+/// The runs that a removal means. It is carried out only while the store has no others, and the same current one.
+#[derive(Clone, Debug)]
+pub struct Removal {
+    /// The runs that it deletes.
+    pub runs: Vec<RunId>,
+    /// Those of them that a machine could still take further. The machines of the others end when they next look at the store.
+    pub continuable: Vec<RunId>,
+    /// What was asked for.
+    pub scope: Scope,
+    /// `None` if the run log cannot be read.
+    seen: Option<Runs>,
+}
+
+impl Removal {
+    /// The store's current run, if one is known to be that.
+    pub fn current(&self) -> Option<RunId> {
+        self.seen.as_ref()?.current
+    }
+}
+
 impl Store {
-    /// Deletes the retired runs, and all that no run needs. Gives how many runs those were.
-    pub async fn remove_retired_runs(&self) -> Result<usize> {
-        let runs = self.runs().await?;
-        self.remove(&runs, runs.current).await?;
-        self.remove_empty_folders().await?;
-        Ok(runs.retired.len())
+    /// Finds out which runs a removal would delete, and changes nothing. It fails unless that is certain.
+    pub async fn plan_removal(&self, scope: Scope) -> Result<Removal> {
+        let seen = match self.runs().await {
+            Err(StoreError::DamagedRunLog { .. }) if scope == Scope::All => {
+                let runs = Vec::from_iter(self.objects_by_run().await?.into_keys());
+                return Ok(Removal { continuable: runs.clone(), runs, scope, seen: None });
+            }
+            seen => seen?,
+        };
+        if scope == Scope::Retired && seen.current.is_none() {
+            self.check_holds_no_run(&seen).await?;
+        }
+        let runs = Vec::from_iter(seen.all().filter(|&run| scope == Scope::All || Some(run) != seen.current));
+        let mut continuable = Vec::new();
+        for &run in &runs {
+            if Some(run) == seen.current || seen.is_in_doubt || self.has_old_format(run).await? {
+                continuable.push(run);
+            }
+        }
+        Ok(Removal { runs, continuable, scope, seen: Some(seen) })
     }
 
-    /// Deletes all runs, provided that the `current` one is still that. Whoever still writes or reads one gets
-    /// [`StoreError::RunGone`]. Tells whether there was anything to delete.
-    pub async fn remove_runs(&self, current: Option<RunId>) -> Result<bool> {
-        let runs = self.runs().await?;
-        if runs.current != current {
+    /// Carries out a removal. Whoever still writes or reads one of its runs gets [`StoreError::RunGone`]. Tells whether there was
+    /// anything to delete.
+    pub async fn remove(&self, removal: &Removal) -> Result<bool> {
+        let seen = match &removal.seen {
+            Some(seen) => seen.clone(),
+            None => self.runs_after_damaged_run_log(removal).await?,
+        };
+        let had_any = self.delete_runs(&seen, removal.scope).await?;
+        let mut left_over = Vec::new();
+        if removal.scope == Scope::All {
+            self.delete_unused_run_log(had_any).await?;
+            let is_left_over = |name: &str| owner_of(name).is_none() && is_probe(final_name(name));
+            left_over = self.keys_where(PROBES, is_left_over).await?;
+        }
+        if self.delete_all(left_over).await? > 0 || had_any {
+            self.remove_empty_folders().await?;
+        }
+        Ok(had_any)
+    }
+
+    /// No deletion can be recorded in a damaged run log, so that goes first.
+    async fn runs_after_damaged_run_log(&self, removal: &Removal) -> Result<Runs> {
+        let now = self.plan_removal(Scope::All).await?;
+        if now.seen.is_some() || now.runs != removal.runs {
             return Err(self.gone());
         }
-        let had_any = self.remove(&runs, None).await?;
-        // No run begins among foreign files unless a run log shows that the place has been a store.
+        self.check_may_delete(&self.objects_by_run().await?).await?;
+        self.remove_run_log().await?;
+        let runs = self.runs().await?;
+        if runs.all().all(|run| removal.runs.contains(&run)) { Ok(runs) } else { Err(self.gone()) }
+    }
+
+    /// No run begins among foreign files unless a run log shows that the place has been a store, so there it stays.
+    async fn delete_unused_run_log(&self, had_runs: bool) -> Result<()> {
         let (records, runs) = (self.run_log_keys().await?, self.runs().await?);
-        if (had_any || !records.is_empty())
+        if (had_runs || !records.is_empty())
             && runs.all().next().is_none()
             && self.first_foreign_name().await?.is_none()
         {
@@ -41,11 +115,7 @@ impl Store {
             stream::iter(syncs).buffered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
             self.delete_run_log(records).await?;
         }
-        let is_left_over = |name: &str| owner_of(name).is_none() && is_probe(final_name(name));
-        if self.delete_all(self.keys_where(PROBES, is_left_over).await?).await? > 0 || had_any {
-            self.remove_empty_folders().await?;
-        }
-        Ok(had_any)
+        Ok(())
     }
 
     /// Deletes the record of which run is current, and no run.
@@ -63,19 +133,26 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes what deleted runs have left, and what launches have copied for runs that never began. A launch
-    /// that was only slow finds its identity spent, and takes another. Gives the number of objects.
+    /// Deletes what launches have written for runs that never began. A launch that was only slow finds its identity spent, and
+    /// takes another. Gives the number of objects.
     pub async fn collect_runs(&self) -> Result<usize> {
-        let objects = self.objects_by_run().await?;
-        let unbegun = objects.iter().filter(|(_, keys)| keys.iter().all(|key| comes_before_its_run(key)));
+        let mut objects = self.objects_by_run().await?;
+        objects.retain(|_, keys| !keys.iter().any(|key| key.starts_with(PROVENANCE)));
         let give_up = |runs: &mut Runs| {
-            let unknown: Vec<_> =
-                unbegun.clone().map(|(&run, _)| run).filter(|&run| !runs.has(run)).collect();
-            runs.deleted.extend(unknown);
+            for (&run, keys) in &objects {
+                if !runs.knows(run)
+                    && runs.headless != Some(run)
+                    && keys.iter().all(|key| comes_before_its_run(key))
+                {
+                    runs.drafts.insert(run);
+                    runs.deleted.insert(run);
+                }
+            }
             Ok(())
         };
         let runs = self.change_runs(give_up).await?;
-        self.sweep(objects, &runs).await
+        objects.retain(|run, _| runs.drafts.contains(run) && runs.deleted.contains(run));
+        self.delete_all(objects.into_values().flatten().collect()).await
     }
 
     /// Fails if the place holds objects of a run that has been deleted.
@@ -87,54 +164,96 @@ impl Store {
         }
     }
 
-    /// Deletes all but the `spared` run, provided that the current one is still as it was `seen`.
-    async fn remove(&self, seen: &Runs, spared: Option<RunId>) -> Result<bool> {
+    /// Deletes the runs of this `scope`, provided that they are still as they were `seen`.
+    async fn delete_runs(&self, seen: &Runs, scope: Scope) -> Result<bool> {
+        let is_meant =
+            |run: &RunId| scope == Scope::All || seen.kept_of(*run).is_some() || seen.deleted.contains(run);
         let mut objects = self.objects_by_run().await?;
-        objects.retain(|&run, _| Some(run) != spared);
-        let doomed =
-            Vec::from_iter(objects.keys().copied().chain(seen.all().filter(|&it| Some(it) != spared)));
-        let Some(&any) = doomed.first() else { return Ok(false) };
-        // A run that cannot be deleted must not be declared so. S3 tells only by trying, also a name that is not there.
-        self.backend
-            .file_system()
-            .check_removal(&Vec::from_iter(objects.values().flatten().cloned()))
-            .await?;
-        self.backend.delete(&format!("{}.none", header_key(any))).await?;
+        objects.retain(|run, _| is_meant(run));
+        let doomed = BTreeSet::from_iter(objects.keys().copied().chain(seen.all().filter(is_meant)));
+        if doomed.is_empty() {
+            return Ok(false);
+        }
+        self.check_may_delete(&objects).await?;
         let delete = |runs: &mut Runs| {
-            if runs.current.is_some() && runs.current != seen.current {
-                return match doomed.iter().all(|run| runs.deleted.contains(run)) {
-                    true => Ok(()),
-                    false => Err(self.gone()),
+            if runs.current.is_some() && runs.current != seen.current || runs.all().any(|run| !seen.has(run))
+            {
+                return if doomed.iter().all(|run| runs.deleted.contains(run)) {
+                    Ok(())
+                } else {
+                    Err(self.gone())
                 };
             }
+            runs.deleting.extend(doomed.difference(&runs.deleted));
+            runs.deleted.extend(&doomed);
             runs.current = runs.current.filter(|run| !doomed.contains(run));
             runs.retired.retain(|run| !doomed.contains(&run.id));
-            runs.deleted.extend(&doomed);
+            runs.is_in_doubt &= scope != Scope::All;
             Ok(())
         };
         match self.change_runs(delete).await {
             // Only the deletion itself can make room for its record.
             Err(full) if full.is_full() => {
-                self.sweep(objects, &Runs { deleted: doomed.iter().copied().collect(), ..Runs::default() })
-                    .await?;
-                self.change_runs(delete).await.err().filter(|error| !error.is_full()).map_or(Ok(()), Err)?;
+                self.sweep(objects).await?;
+                unless_full(self.change_runs(delete).await)?;
             }
             outcome => {
                 outcome?;
                 // A machine that was taken for dead may have added records and parts since they were listed.
-                let objects = self.objects_by_run().await?;
-                self.sweep(objects, &self.runs().await?).await?;
+                let (mut objects, runs) = (self.objects_by_run().await?, self.runs().await?);
+                objects.retain(|run, _| doomed.contains(run) && runs.deleted.contains(run));
+                self.sweep(objects).await?;
             }
         }
+        self.record_headers_are_gone(doomed).await?;
         Ok(true)
     }
 
-    /// Deletes those of the `objects` that are garbage by these `runs`.
-    async fn sweep(&self, objects: Objects, runs: &Runs) -> Result<usize> {
-        let garbage =
-            objects.into_iter().filter(|(run, _)| runs.deleted.contains(run)).flat_map(|(_, keys)| keys);
-        let (last, first): (Vec<_>, _) = garbage.partition(|key| old::shows_its_run(key));
-        Ok(self.delete_all(first).await? + self.delete_all(last).await?)
+    /// A run that cannot be deleted must not be declared so. S3 tells only by trying, also a name that is not there.
+    async fn check_may_delete(&self, objects: &Objects) -> Result<()> {
+        self.backend
+            .file_system()
+            .check_removal(&Vec::from_iter(objects.values().flatten().cloned()))
+            .await?;
+        let Some(&any) = objects.keys().next() else { return Ok(()) };
+        Ok(self.backend.delete(&format!("{}.none", header_key(any))).await?)
+    }
+
+    /// Deletes these `objects`, and stops if one of their runs is put back meanwhile.
+    async fn sweep(&self, objects: Objects) -> Result<()> {
+        // In the formats 1 and 2 only the header shows whose the other objects are, so there it goes last.
+        let named = BTreeSet::from_iter(objects.keys().copied().filter(|run| !run.is_old()));
+        let (mut headers, mut rest) = (Vec::new(), Vec::new());
+        for (run, mut keys) in objects {
+            let is_its_header =
+                |key: &mut String| !run.is_old() && (*key == header_key(run) || key == FIRST_RECORD);
+            headers.extend(keys.extract_if(.., is_its_header));
+            rest.append(&mut keys);
+        }
+        self.delete_all(headers).await?;
+        self.record_headers_are_gone(named.clone()).await?;
+        rest.sort_unstable();
+        let (last, first): (Vec<_>, Vec<_>) = rest.into_iter().partition(|key| old::shows_its_run(key));
+        for keys in first.chunks(CALLS_IN_FLIGHT).chain(last.chunks(CALLS_IN_FLIGHT)) {
+            let is_back =
+                |name: &String| is_header(name) && owner_of(name).is_some_and(|run| named.contains(&run));
+            if self.backend.list(HEADERS).await?.iter().any(is_back) {
+                return Err(StoreError::PutBack(self.to_string()));
+            }
+            self.delete_all(keys.to_vec()).await?;
+        }
+        Ok(())
+    }
+
+    async fn record_headers_are_gone(&self, gone: BTreeSet<RunId>) -> Result<()> {
+        for folder in [HEADERS, LOG] {
+            self.backend.file_system().make_deletions_durable(folder).await?;
+        }
+        let record = |runs: &mut Runs| {
+            runs.deleting.retain(|run| !gone.contains(run));
+            Ok(())
+        };
+        unless_full(self.change_runs(record).await)
     }
 
     async fn remove_empty_folders(&self) -> Result<()> {
@@ -146,6 +265,10 @@ impl Store {
         }
         Ok(())
     }
+}
+
+fn unless_full(outcome: Result<Runs>) -> Result<()> {
+    outcome.err().filter(|error| !error.is_full()).map_or(Ok(()), Err)
 }
 
 fn author_of(key: &str) -> Option<Author> {

@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 
 use crate::fixture::*;
+use crate::replacing::remove_runs;
 use crate::tap::{Dials, Tap};
 
 /// A network with one list, which three projections use, and an empty store.
@@ -184,10 +185,10 @@ async fn a_removal_that_ends_late_leaves_the_next_run_its_copy() {
         let (store, next) = (&setup.store, RunId::new(2));
         setup.create_run().await;
         let late = store.run_id().await.unwrap();
-        store.remove_runs(late).await.unwrap();
+        remove_runs(store, late).await.unwrap();
         store.keep_lists(next, &setup.network).await.unwrap();
         store.create_run(RunHeader::new(next, Value::Null, &setup.network, 1, 1)).await.unwrap();
-        _ = store.remove_runs(late).await;
+        _ = remove_runs(store, late).await;
         assert_eq!((setup.damage().await, setup.copies().len()), (vec![], 1));
     }
 }

@@ -137,8 +137,18 @@ pub async fn objects(medium: &dyn Backend) -> BTreeMap<String, Bytes> {
     found
 }
 
-async fn remove(store: &Store) {
-    store.remove_runs(store.run_id().await.unwrap()).await.unwrap();
+/// Deletes all runs, provided that the `current` one is still that.
+pub async fn remove_runs(store: &Store, current: Option<RunId>) -> Result<bool> {
+    let removal = store.plan_removal(Scope::All).await?;
+    if removal.current() == current {
+        store.remove(&removal).await
+    } else {
+        Err(StoreError::RunGone(store.to_string()))
+    }
+}
+
+pub async fn remove(store: &Store) {
+    remove_runs(store, store.run_id().await.unwrap()).await.unwrap();
 }
 
 pub async fn put_back(place: &Place, backup: BTreeMap<String, Bytes>) {
@@ -198,7 +208,7 @@ async fn act(
             store.repair(&mut history, 2 * WINDOW, script.ranks(2 * WINDOW, 1)).await?;
             store.collect(&history).await.map(drop)
         }
-        Process::Removal => store.remove_runs(Some(run)).await.map(drop),
+        Process::Removal => remove_runs(store, Some(run)).await.map(drop),
         Process::Reader => {
             let log = store.existing_summary().await?;
             ours(log.run())?;

@@ -31,6 +31,11 @@ async fn order(store: &Store) -> Vec<RunId> {
     store.runs().await.unwrap().all().collect()
 }
 
+async fn remove_retired_runs(store: &Store) -> Result<usize> {
+    let removal = store.plan_removal(Scope::Retired).await?;
+    store.remove(&removal).await.map(|_| removal.runs.len())
+}
+
 fn ids<const N: usize>(numbers: [u64; N]) -> [RunId; N] {
     numbers.map(RunId::new)
 }
@@ -89,7 +94,7 @@ async fn a_paused_deletion_of_the_retired_runs_spares_one_that_is_restored_or_el
         let (place, old) = (directory(), script(1));
         let (store, gate) = (with_runs(&place, 2).await, Gate::new(place(), calls));
         let gated = Store::new(gate.clone(), 2);
-        let mut removing = Box::pin(gated.remove_retired_runs());
+        let mut removing = Box::pin(remove_retired_runs(&gated));
         tokio::select! {
             outcome = &mut removing => return assert_eq!(outcome, Ok(1)),
             () = gate.paused.notified() => {}
@@ -110,12 +115,15 @@ async fn a_removal_of_the_retired_runs_that_is_cut_short_leaves_them_whole_or_on
         let (store, gate) = (with_runs(&place, 3).await, Gate::new(place(), calls));
         let gated = Store::new(gate.clone(), 2);
         tokio::select! {
-            outcome = gated.remove_retired_runs() => return assert_eq!(outcome, Ok(2)),
+            outcome = remove_retired_runs(&gated) => return assert_eq!(outcome, Ok(2)),
             () = gate.paused.notified() => {}
         }
         store.collect_runs().await.unwrap();
         let left = order(&store).await;
         assert!(left == ids([3, 2, 1]) || left == ids([3]), "after {calls} calls");
+        if left.len() == 1 {
+            remove_retired_runs(&store).await.unwrap();
+        }
         assert!(store.bytes_by_run().await.unwrap().into_keys().rev().eq(left.clone()));
         for run in left {
             assert_eq!(store.of_run(run).verify().await.unwrap().damage, []);
@@ -144,9 +152,23 @@ async fn a_draft_is_not_current_before_it_is_restored_even_in_a_copy_without_a_r
     let (its_own, mut history) = store.draft_run(draft.header()).await.unwrap();
     begin(&its_own, &mut history, 1).await;
     draft.commit(&its_own, &mut history, 3, 1).await;
-    assert_eq!(order(&store).await, ids([1, 2]));
+    assert_eq!(order(&store).await, ids([1]));
+    remove_retired_runs(&store).await.unwrap();
+    store.collect_runs().await.unwrap();
     assert_eq!(store.restore(draft.id, Some(RunId::new(1))).await, Ok(Some(draft.id)));
     assert_eq!(spikes(&store).await, Ok(draft.recorded(3 * WINDOW)));
+}
+
+#[tokio::test]
+async fn the_parts_of_a_draft_stay_until_another_run_has_begun() {
+    let (place, draft) = (directory(), script(2));
+    let store = with_runs(&place, 1).await;
+    let (its_own, mut history) = store.draft_run(draft.header()).await.unwrap();
+    begin(&its_own, &mut history, 1).await;
+    draft.commit(&its_own, &mut history, 1, 1).await;
+    overwrite(&store, &script(3)).await;
+    store.collect_runs().await.unwrap();
+    assert!(store.bytes_by_run().await.unwrap().into_keys().eq(ids([1, 3])));
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::sync::RwLock;
 
 use crate::fixture::*;
-use crate::replacing::{Fate, Place, Process, pause_at_each_call};
+use crate::replacing::{Fate, Place, Process, pause_at_each_call, remove_runs};
 
 /// A test that harms the cluster has it to itself.
 static CLUSTER: RwLock<()> = RwLock::const_new(());
@@ -78,7 +78,7 @@ async fn a_run_stays_whole_if_a_policy_protects_it() {
         let policy = json!({ "Version": "2012-10-17", "Statement": [denial] }).to_string();
         ask(&format!("{name}?policy="), &["--request", "PUT", "--data", &policy]);
 
-        let removed = store.remove_runs(Some(RUN)).await;
+        let removed = remove_runs(&store, Some(RUN)).await;
         assert_eq!(removed.is_err(), is_protected, "{pattern}: {removed:?}");
         assert_eq!(spikes(&store).await.ok(), is_protected.then(|| script.recorded(2 * WINDOW)), "{pattern}");
     }

@@ -247,8 +247,8 @@ fn a_run_writes_no_record_and_deletes_no_state_before_all_earlier_files_are_dura
         }
     }
     // The start of the run log, an epoch and two commits, each of which names two parts from each of three machines. The
-    // header is written as a part is.
-    assert_eq!((records, parts, deletions), (4, 13, 3));
+    // header and the copy of the run log's record are written as parts are.
+    assert_eq!((records, parts, deletions), (4, 14, 3));
 }
 
 #[test]

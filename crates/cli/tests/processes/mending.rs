@@ -1,0 +1,105 @@
+//! A record of either log is damaged or lost, and is mended.
+
+use std::fs;
+use std::path::Path;
+
+use crate::lab::{Lab, results};
+use crate::old_stores::{assert_reads_as_its_release_did, lab_with};
+use crate::removing::files;
+use crate::retiring::overwrite_with;
+
+pub fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Leaves a store as the first release of format 4 wrote it.
+pub fn lose_copies(lab: &Lab, store: &str) {
+    for file in files(&lab.path(store)).iter().filter(|file| file.ends_with(".copy")) {
+        fs::remove_file(lab.path(store).join(file)).unwrap();
+    }
+}
+
+/// Flips a bit in each record in turn.
+fn assert_each_record_is_mended(lab: &Lab, store: &str, but_of: &str) {
+    let is_record = |file: &String| ["log/", "headers/", "run-log/"].iter().any(|it| file.starts_with(it));
+    lose_copies(lab, store);
+    for file in files(&lab.path(store)).into_iter().filter(is_record).filter(|it| !it.contains(but_of)) {
+        let path = lab.path(store).join(&file);
+        let sound = fs::read(&path).unwrap();
+        flip_a_bit(&path);
+        assert!(lab.refusal(&format!("verify {store}")).contains(&file), "{file}");
+        assert_eq!(lab.json(&format!("verify {store} --repair"))["repaired"][0]["key"], file);
+        assert!(fs::read(&path).unwrap() == sound, "{file}");
+        lose_copies(lab, store);
+    }
+}
+
+#[test]
+fn one_flipped_bit_in_any_record_is_mended_without_a_copy() {
+    let lab = Lab::new();
+    let retired = lab.run("store", 10.0, "");
+    overwrite_with(&lab, [2]);
+    assert_each_record_is_mended(&lab, "store", retired["run_id"].as_str().unwrap());
+}
+
+#[test]
+fn so_it_is_in_an_old_store() {
+    for format in 1..=3 {
+        let lab = lab_with(format);
+        assert_each_record_is_mended(&lab, "parent", "none");
+        assert_reads_as_its_release_did(&lab, format);
+    }
+}
+
+#[test]
+fn a_lost_header_of_format_3_is_made_anew_from_the_other() {
+    let lab = lab_with(3);
+    for path in [lab.of_run("parent/headers", "0000000000.json"), lab.path("parent/log/0000000000.json")] {
+        let sound = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        assert!(lab.refusal("verify parent").contains("0000000000.json"));
+        lab.stdout("verify parent --repair");
+        assert!(fs::read(&path).unwrap() == sound);
+    }
+}
+
+#[test]
+fn a_repair_leaves_a_sound_old_store_with_a_long_log_as_it_is() {
+    let lab = crate::old_stores::lab_with_copy_of("long-log");
+    let before = files(&lab.path("store"));
+    lab.stdout("verify store --repair");
+    lab.stdout("verify store");
+    assert_eq!(files(&lab.path("store")), before);
+}
+
+#[test]
+fn a_lost_record_of_the_run_log_does_not_change_which_run_is_meant() {
+    let lab = Lab::new();
+    overwrite_with(&lab, [1, 2]);
+    lab.stdout("restore store");
+    let current = lab.status("store");
+    for name in files(&lab.path("store/run-log")) {
+        let path = lab.path("store/run-log").join(&name);
+        fs::remove_file(&path).unwrap();
+        assert_eq!(results(&lab.status("store")), results(&current), "{name}");
+        if name.ends_with("3.json") {
+            assert!(lab.refusal("verify store").contains(&name));
+        }
+        lab.stdout("verify store --repair");
+        assert!(path.exists(), "{name}");
+    }
+}
+
+#[test]
+fn without_its_copy_a_lost_end_of_the_run_log_is_an_error() {
+    let lab = Lab::new();
+    overwrite_with(&lab, [1, 2]);
+    lose_copies(&lab, "store");
+    fs::remove_file(lab.of_run("store/run-log", "0000000002.json")).unwrap();
+    for line in ["status store", "verify store --repair", "run model --out store --duration 30"] {
+        assert!(lab.refusal(line).contains("nothing tells which is current"), "{line}");
+    }
+}
