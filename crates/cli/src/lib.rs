@@ -88,7 +88,7 @@ fn dispatch(
         CliCommand::Plan(args) => block_on(commands::plan(args, command)),
         CliCommand::Verify(args) => block_on(commands::verify(args)),
         CliCommand::Restore(args) => block_on(commands::restore(args)),
-        CliCommand::Remove(args) => block_on(commands::remove(args)),
+        CliCommand::Remove(args) => block_on(commands::remove(args, launched)),
         CliCommand::Export(args) => block_on(commands::export(args)),
         CliCommand::Report(args) => block_on(commands::report(args)),
         CliCommand::Schema => commands::schema(),

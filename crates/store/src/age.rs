@@ -6,11 +6,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{LOG, PROBES, STATE, record_key};
-use crate::{BackendError, LogSummary, Result, Store};
+use crate::layout::{LOG, PROBES, STATE, header_key, record_key};
+use crate::{BackendError, LogSummary, Result, RunId, Store};
 
 /// The start of 2024, which is before any run. A clock that has lost its time begins again at some such date.
 const BEFORE_ANY_RUN_UNIX_MS: u64 = 1_704_067_200_000;
+
+/// By so much the difference of two dates may be wrong, where they have fractions of a second and where they have none.
+const FINE_ERROR_MS: u64 = 50;
+const COARSE_ERROR_MS: u64 = 2000;
 
 impl Store {
     /// Whether one clock dates all its objects. If not, nothing in it tells an old run from one whose clocks were behind.
@@ -35,9 +39,28 @@ impl Store {
 
     /// The time since a run was last restored here, or began to be computed again. `None` if none ever was.
     pub async fn time_since_last_use(&self) -> Result<Option<Duration>> {
-        let Some(key) = self.record_of_last_use().await? else { return Ok(None) };
+        let Some(key) = self.record_of_last_use(true).await? else { return Ok(None) };
         let recorded = self.time_of(&key).await?;
         Ok(Some(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(recorded))))
+    }
+
+    /// Whether the current `run` has become that within the last `time`, beyond doubt. A command that is so old was given for
+    /// another run, and has been paused since.
+    pub async fn is_newer_than(&self, run: RunId, time: Duration) -> bool {
+        let age_ms = async {
+            let time_ms = time.as_millis() as u64;
+            if time_ms <= FINE_ERROR_MS || !self.has_own_clock().await.ok()? {
+                return None;
+            }
+            let mut begun = self.backend.modified_unix_ms(&header_key(run)).await.ok()??;
+            if let Some(key) = self.record_of_last_use(false).await.ok()? {
+                begun = begun.max(self.time_of(&key).await.ok()?);
+            }
+            let error_ms =
+                if self.is_directory() && begun % 1000 > 0 { FINE_ERROR_MS } else { COARSE_ERROR_MS };
+            Some(self.now_unix_ms().await.ok()?.checked_sub(begun)? + error_ms)
+        };
+        age_ms.await.is_some_and(|age_ms| Duration::from_millis(age_ms) < time)
     }
 
     /// A file system tells its time only by dating a file. An empty one takes no block of a full disk. Where no inode

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ranvier_model::Step;
 
-use crate::layout::{STATE, owner_of, parse_part_name, part_key, part_name};
+use crate::layout::{FORK_MARK, PROBES, STATE, owner_of, parse_part_name, part_key, part_name};
 use crate::part::{SectionFilter, SectionKind, malformed};
 use crate::{
     Author, Commit, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, RunId, Store,
@@ -90,6 +90,9 @@ impl Store {
 
     /// One part at a time, since all of them need not fit in this machine's memory.
     pub async fn copy_next_part(&self, copy: &mut StateCopy) -> Result<()> {
+        if copy.copied.is_empty() {
+            self.backend.overwrite(&copy.run.key(PROBES, FORK_MARK), Default::default()).await?;
+        }
         if let Some(part) = self.copy_part(copy, copy.copied.len()).await? {
             copy.copied.push(part);
         }
@@ -100,7 +103,11 @@ impl Store {
     pub async fn abandon_copy(&self, copy: &StateCopy) -> Result<()> {
         let (author, copied) = (Author::Fork(self.writer), copy.copied.iter().filter(|_| !copy.is_whole()));
         let keys = copied.filter_map(|part| Some(part_key(STATE, author, part.name.as_ref()?)));
-        self.delete_all(keys.collect()).await.map(drop)
+        self.delete_all(keys.collect()).await?;
+        if self.names_of(copy.run, &format!("{STATE}/{author}")).await?.is_empty() {
+            self.backend.delete(&copy.run.key(PROBES, FORK_MARK)).await?;
+        }
+        Ok(())
     }
 
     /// `None` if the state has no part with this `number`.
@@ -144,6 +151,7 @@ impl Store {
         let history = self.create_run(header).await?;
         if history.run() == copy.run {
             self.copy_missing_parts(copy).await?;
+            self.backend.delete(&copy.run.key(PROBES, FORK_MARK)).await?;
         }
         Ok(history)
     }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::layout::{HEARTBEATS, PROBES, TEMP_MARK, bare, farewell_key};
+use crate::layout::{HEARTBEATS, PROBES, TEMP_MARK, WORK_MARK, bare, farewell_key, name_in, owner_of};
 use crate::seal::{seal, unseal};
 use crate::{Result, RunId, Store};
 
@@ -60,6 +60,26 @@ impl Store {
         let written = self.backend.overwrite(&key, vec![0; HEARTBEAT_BYTES].into()).await;
         self.backend.delete(&key).await?;
         if self.is_directory() { Ok(()) } else { Ok(written?) }
+    }
+
+    /// Leaves word that this process computes `run` again, or takes that back if there is no `worker`. It is no machine of the run,
+    /// and so has no heartbeat.
+    pub async fn mark_work(&self, run: RunId, worker: Option<&impl Serialize>) -> Result<()> {
+        let key = run.key(PROBES, &format!("{WORK_MARK}{:016x}", self.writer));
+        match worker {
+            Some(worker) => Ok(self.backend.overwrite(&key, seal(worker)).await?),
+            None => Ok(self.backend.delete(&key).await?),
+        }
+    }
+
+    /// The workers that have left such word, each with its run.
+    pub async fn workers<T: DeserializeOwned>(&self) -> Result<Vec<(RunId, T)>> {
+        let mut workers = Vec::new();
+        for key in self.keys_where(PROBES, |name| bare(name).starts_with(WORK_MARK)).await? {
+            let worker = self.get_sealed(&key).await?.and_then(|bytes| unseal(&bytes).ok());
+            workers.extend(owner_of(name_in(&key)).zip(worker));
+        }
+        Ok(workers)
     }
 
     /// Deletes a machine's heartbeat.

@@ -34,6 +34,10 @@ pub const LAUNCH_NOTE: &str = "launch-note";
 pub const OUTDATED_NOTE: &str = "outdated-note";
 /// Begins the name of the word that a machine has left, in that folder too.
 pub const FAREWELL: &str = "left-";
+/// The name of the probe that a launch keeps while it copies a parent's state.
+pub const FORK_MARK: &str = "being-forked";
+/// Begins the name of the probe that a process keeps while it computes a run again.
+pub const WORK_MARK: &str = "computed-by-";
 pub const SECRET: &str = "secret";
 
 /// Ends the name of a heartbeat that was set aside, because its machine had long been silent.
@@ -167,6 +171,11 @@ pub fn part_name(run: RunId, step: Step, share: usize, number: usize) -> String 
 /// `folder` is [`SPIKES`], [`STATE`] or [`INPUTS`].
 pub fn part_key(folder: &str, author: Author, name: &str) -> String {
     format!("{folder}/{author}/{name}")
+}
+
+/// Who wrote the part with this key.
+pub fn author_of(key: &str) -> Option<Author> {
+    key.rsplit('/').nth(1)?.parse().ok()
 }
 
 /// A pattern for the parts at a window's end, for messages.

@@ -175,7 +175,10 @@ impl Store {
         if is_only_file || !list.id.is_in(&list.path) {
             return Err(self.lost(run, list));
         }
-        self.backend.delete(&list_key(run, &list.id)).await?;
+        // On S3 an upload replaces what is there, and a deletion could arrive after it.
+        if self.is_directory() {
+            self.backend.delete(&list_key(run, &list.id)).await?;
+        }
         self.upload_list(run, list).await
     }
 

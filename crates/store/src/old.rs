@@ -13,7 +13,7 @@ use crate::seal::{corrected, unseal};
 use crate::{Part, Parts, Result, RunHeader, RunId, Store};
 
 /// How the names of the marks begin that format 3 has left among the probes.
-pub const MARKS: [&str; 4] = ["being-removed", "being-forked", "discarded-by-", "run-removed"];
+pub const MARKS: [&str; 3] = ["being-removed", "discarded-by-", "run-removed"];
 
 /// The first format that has a run log.
 const FIRST_NEW_FORMAT: f64 = 4.0;

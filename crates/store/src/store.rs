@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use crate::backend::{Directory, Patient, S3};
 use crate::layout::{FOLDERS, PROBES, RUN_LOG, SECRET, is_secret, target_of};
 use crate::runs::Seen;
-use crate::{Backend, BackendError, Creation, ExpectedRun, Result, RunId, StoreError};
+use crate::{Backend, BackendError, Creation, ExpectedRun, LogSummary, Result, RunId, StoreError};
 
 const RACES_ON_SUSPICION: usize = 16;
 
@@ -72,6 +72,40 @@ impl Store {
     pub fn without_retries(&self) -> Self {
         let backend = self.backend.without_retries().unwrap_or_else(|| self.backend.clone());
         Self { backend, is_of_a_launch: true, ..self.clone() }
+    }
+
+    /// The same store, for a caller that will change the run of this `log`. Nothing of that run is changed through it in a copy
+    /// that is put in its place, and is older or has gone another way.
+    pub async fn tied_to(&self, log: &LogSummary) -> Result<Self> {
+        let tied = self.with_landmark();
+        tied.advance_landmark(log);
+        self.confirm_bookmark(log.run(), log.bookmark()).await.map(|()| tied)
+    }
+
+    /// The same store, through which nothing is changed unless the record with this `key` and checksum is there.
+    pub(crate) fn guarded_by(&self, key: &str, crc32: u32) -> Self {
+        let guarded = self.with_landmark();
+        guarded.backend.landmark().inspect(|landmark| landmark.fix_at(key, crc32));
+        guarded
+    }
+
+    fn with_landmark(&self) -> Self {
+        Self { backend: self.backend.with_landmark().unwrap_or_else(|| self.backend.clone()), ..self.clone() }
+    }
+
+    pub(crate) fn advance_landmark(&self, log: &LogSummary) {
+        self.backend.landmark().inspect(|landmark| landmark.advance(log.run(), log.bookmark()));
+    }
+
+    /// For a launch that ends, and has dropped its calls. If a copy has replaced its run, this deletes what they wrote there.
+    pub async fn take_back_late_writes(&self) {
+        self.backend.take_back_late_writes().await
+    }
+
+    /// The directory that is in this place now, whichever takes its name later.
+    pub async fn pinned(&self) -> Result<Self> {
+        let pinned = self.backend.file_system().pinned().await?;
+        Ok(Self { backend: pinned.unwrap_or_else(|| self.backend.clone()), ..self.clone() })
     }
 
     /// The same store, for a caller that looks for damage or mends it. To that, an object with a bad sector is damaged. Others

@@ -91,7 +91,7 @@ pub async fn set_note(NoteArgs { store, text, run_id }: NoteArgs) -> Result<Exit
 /// The removal of a store whose current run the filter has chosen. The retired runs go with it, so each has to meet all the
 /// conditions too. The error is the reason to keep the store.
 async fn plan(current: &CatalogEntry, filter: &Filter, trust_clocks: bool) -> Result<(Store, Removal)> {
-    let store = Store::open(&current.store)?;
+    let store = Store::open(&current.store)?.pinned().await?;
     let removal = store.plan_removal(Scope::All).await?;
     ensure!(removal.current() == Some(current.run), "another run has replaced it");
     if let Some(why) = reason_to_keep(current, filter, trust_clocks).await {

@@ -1,6 +1,8 @@
 //! `ranvier remove`
 
-use anyhow::Result;
+use std::time::Instant;
+
+use anyhow::{Result, bail};
 use ranvier_run::{SilentMachines, remove_runs};
 use ranvier_store::{Scope, Store};
 
@@ -8,9 +10,16 @@ use crate::args::RemoveArgs;
 use crate::exit::Exit;
 use crate::output::note;
 
-pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs) -> Result<Exit> {
-    let store = Store::open(&store)?;
+pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs, given: Instant) -> Result<Exit> {
+    let store = Store::open(&store)?.pinned().await?;
     let removal = store.plan_removal(if retired { Scope::Retired } else { Scope::All }).await?;
+    if let Some(run) = removal.current()
+        && store.is_newer_than(run, given.elapsed()).await
+    {
+        bail!(
+            "the run in {store} has come there since this command was given; if you mean it, give the command again"
+        );
+    }
     let silent = if force { SilentMachines::HaveEnded } else { SilentMachines::MayReturn };
     let had_any = remove_runs(&store, &removal, silent).await?;
     match (retired, removal.runs.iter().filter(|&&run| Some(run) != removal.current()).count()) {

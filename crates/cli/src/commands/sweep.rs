@@ -45,6 +45,7 @@ pub async fn sweep(request: RunRequest, args: DesignArgs, command: Vec<OsString>
         Ok(sweep) => sweep,
         Err(interrupt) => return Ok(stop(progress, None, interrupt, interrupts).await),
     };
+    progress.sum_up_warnings();
     let interrupt = match slurm {
         true => {
             sweep

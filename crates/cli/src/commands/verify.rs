@@ -44,7 +44,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let mut verification = store.verify().await?;
     if args.repair {
         // A repair may simulate for hours, and cannot go on from where another has ended.
-        let store = patient.of_run(verification.history.run());
+        let store = patient.of_run(verification.history.run()).tied_to(&verification.history).await?;
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();
         if !verification.damage.is_empty() {

@@ -14,9 +14,6 @@ use crate::output::{note, printable};
 /// Each run reports its progress many times a second, so the sweep's JSON events are limited to this interval.
 const JSON_EVERY: Duration = Duration::from_millis(200);
 
-/// So many of its first words stand for a warning that has been shown.
-const WORDS_QUOTED: usize = 4;
-
 pub struct SweepProgress {
     /// It is dropped first, so that all is written before a bar is cleared.
     printer: Printer,
@@ -24,8 +21,10 @@ pub struct SweepProgress {
     /// When the first progress event came, and the share of the sweep that earlier launches had already done.
     first: Option<(Instant, f64)>,
     last_json: Option<Instant>,
-    /// The runs from which each warning has come. It is shown only for the first, since one about the model comes from all.
-    warnings: BTreeMap<String, Vec<String>>,
+    /// For each warning, its runs and how many of them have been named. One about the model comes from all runs.
+    warnings: BTreeMap<String, (Vec<String>, usize)>,
+    /// Until then even a new warning is held back, since the same is about to come from other runs.
+    is_prepared: bool,
 }
 
 impl SweepProgress {
@@ -36,30 +35,31 @@ impl SweepProgress {
             first: None,
             last_json: None,
             warnings: BTreeMap::new(),
+            is_prepared: false,
         }
     }
 
     pub fn show(&mut self, event: SweepEvent) {
-        if let SweepEvent::Warning { run, message } = &event {
-            let runs = self.warnings.entry(message.clone()).or_default();
-            let is_shown = !runs.is_empty();
-            runs.extend(Some(run.clone()).filter(|run| !runs.contains(run)));
-            if is_shown {
-                return;
-            }
+        let SweepEvent::Warning { run, message } = &event else { return self.print(event) };
+        let (runs, named) = self.warnings.entry(message.clone()).or_default();
+        runs.extend(Some(run.clone()).filter(|run| !runs.contains(run)));
+        if self.is_prepared && *named == 0 {
+            *named = 1;
+            self.print(event);
         }
-        self.print(event);
     }
 
-    /// Names the other runs for which each warning holds.
+    /// Shows each warning with those of its runs that have not been named. Call it once the sweep is prepared, and at its end.
     pub fn sum_up_warnings(&mut self) {
-        for (message, runs) in
-            std::mem::take(&mut self.warnings).into_iter().filter(|(_, runs)| runs.len() > 1)
+        let mut due = Vec::new();
+        for (message, (runs, named)) in
+            self.warnings.iter_mut().filter(|(_, (runs, named))| *named < runs.len())
         {
-            let start = Vec::from_iter(message.split(' ').take(WORDS_QUOTED)).join(" ");
-            let message = format!("\"{start} ...\" holds for these {} runs", runs.len());
-            self.print(SweepEvent::Warning { run: runs.join(", "), message });
+            due.push(SweepEvent::Warning { run: runs[*named..].join(", "), message: message.clone() });
+            *named = runs.len();
         }
+        due.into_iter().for_each(|event| self.print(event));
+        self.is_prepared = true;
     }
 
     fn print(&mut self, event: SweepEvent) {

@@ -75,14 +75,28 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
 }
 
 #[test]
-fn nor_is_one_whose_run_log_names_a_run_of_which_only_the_parts_are_left() {
+fn nor_is_one_that_has_only_the_parts_of_a_run() {
     let lab = Lab::new();
     lab.run("store", 40.0, "--window 20");
-    ["store/headers", "store/log"].iter().for_each(|folder| fs::remove_dir_all(lab.path(folder)).unwrap());
-    for line in ["run model --out store --duration 40", "status store"] {
-        assert!(refusal_without_a_write(&lab, line).contains("has lost the header"), "{line}");
+    for folders in [["headers", "log"], ["run-log", "provenance"]] {
+        folders.iter().for_each(|folder| fs::remove_dir_all(lab.path("store").join(folder)).unwrap());
+        for line in ["run model --out store --duration 40", "status store"] {
+            assert!(refusal_without_a_write(&lab, line).contains("has lost the header"), "{line}");
+        }
     }
     lab.run("store", 10.0, "--overwrite");
+}
+
+#[test]
+fn a_fork_s_first_state_is_no_garbage_even_if_nothing_else_is_left() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    lab.run("store", 20.0, "--from warm");
+    let (first_state, moved): (Vec<_>, Vec<_>) =
+        contents(&lab).into_iter().partition(|(path, _)| path.to_str().unwrap().contains("/fork-"));
+    moved.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    lab.run("store", 5.0, "");
+    assert!(contents(&lab).contains(&first_state[0]));
 }
 
 /// `mv` goes by name, and spends its time on the spikes. What it has left cannot be read, and must not be deleted.

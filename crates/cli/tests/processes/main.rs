@@ -29,6 +29,7 @@ mod old_stores;
 mod overwriting;
 mod pace;
 mod parents;
+mod pausing;
 mod plasticity;
 mod rate_limit;
 mod reading;

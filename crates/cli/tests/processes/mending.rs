@@ -103,3 +103,18 @@ fn without_its_copy_a_lost_end_of_the_run_log_is_an_error() {
         assert!(lab.refusal(line).contains("nothing tells which is current"), "{line}");
     }
 }
+
+#[test]
+fn a_fork_whose_first_state_is_damaged_is_repaired_from_a_kept_one() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    lab.run("store", 30.0, "--from warm --keep-state-at 20");
+    for state in files(&lab.path("store/state")).iter().filter(|it| !it.contains("-0000000200-")) {
+        flip_a_bit(&lab.path("store/state").join(state));
+    }
+    assert!(lab.refusal("verify store --repair").contains("was started from is damaged"));
+    assert_eq!(
+        results(&lab.run("store", 40.0, "--from warm")),
+        results(&lab.run("other", 40.0, "--from warm"))
+    );
+}

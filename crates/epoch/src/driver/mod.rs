@@ -34,6 +34,9 @@ use crate::{
 const FAREWELL: Duration = Duration::from_secs(3);
 /// The same after an abort, or once a stop has used up its grace.
 const HASTY_FAREWELL: Duration = Duration::from_millis(300);
+/// The same for one that has failed, perhaps because a backup has replaced its run. A part that stayed there would get
+/// that backup refused.
+const LAST_CLEARANCE: Duration = Duration::from_secs(20);
 
 /// Takes part in the run in `store` until `settings.until` is committed.
 ///
@@ -121,6 +124,8 @@ pub async fn take_part(
     let at_most = |time| latest.into_iter().fold(Instant::now() + time, Ord::min);
     let time = if matches!(ending, Ok(Ending::Aborted)) { HASTY_FAREWELL } else { FAREWELL };
     _ = timeout_at(at_most(time), driver.leave(&ending)).await;
+    let time = if ending.is_err() { LAST_CLEARANCE } else { time };
+    _ = timeout_at(at_most(time), store.take_back_late_writes()).await;
     // A rank that misses its list, say, does not know why.
     if ending.is_err()
         && let Ok(Err(gone @ (StoreError::RunGone(_) | StoreError::RunRetired(_)))) =

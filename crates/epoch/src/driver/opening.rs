@@ -246,6 +246,12 @@ impl<'a, S> Opening<'a, S> {
             }
             choice => choice?,
         };
+        if let Some(log) = current.as_ref().filter(|_| !matches!(choice, Choice::Resume(_) | Choice::Change))
+            && store.is_newer_than(log.run(), self.host.launched.elapsed()).await
+            && self.may_replace.replace(false)
+        {
+            return Ok(None);
+        }
         let is_ours = match (choice, &mut *current) {
             (Choice::Resume(resumption), Some(log)) => {
                 return self.join_run(log.clone(), resumption).await.map(Some);

@@ -17,6 +17,7 @@ use ranvier_store::{
 use tokio::runtime::Handle;
 
 use super::keep::missed_states;
+use crate::results::at_work;
 use crate::{Error, Replay, tidy};
 
 /// As [`ranvier_epoch::take_part`], with the work that the protocol leaves to its caller: computing a state again, and
@@ -95,10 +96,14 @@ pub async fn recompute(
     let run = RunId::new(getrandom::u64().map_err(io::Error::from)?);
     let new = NewRun { store: patient.clone(), run, replaces, old, history, start, step };
     let experiment = experiment.clone();
-    let begun = aside(async move || match continuation {
+    let work = async move || match continuation {
         Continuation::Fork => new.fork(&experiment).await,
         Continuation::Change => new.branch(&experiment).await,
-    });
+    };
+    let begun = async {
+        patient.announce_draft(run).await?;
+        at_work(&patient, run, async { aside(work).await }).await
+    };
     let begun = begun.await;
     let current = patient.run_id().await?;
     if current == Some(run) && replaces.is_some() {
@@ -144,7 +149,6 @@ impl NewRun {
         let Self { store, run, old, history, step, .. } = &self;
         let (mut replay, mut header) =
             (self.replay().await?, RunHeader { id: *run, ..history.header().clone() });
-        store.announce_draft(*run).await?;
         let mut first_state = StateCopy::new(*run, old, &LogSummary::new(history.header().clone()));
         store.copy_remaining_parts(&mut first_state).await?;
         store.name_parent(&mut header, &first_state).await?;

@@ -9,6 +9,7 @@ mod summary;
 mod wiring;
 
 pub use ranvier_request::{ModelSource, other_numerics, other_wiring};
+pub(crate) use removal::at_work;
 pub use removal::{SilentMachines, check_may_retire, check_removal, remove_runs};
 pub use repair::repair;
 pub use replay::{PartialReplay, Replay, ReplayRequest, ReplaySubject, Replayed};

@@ -1,6 +1,6 @@
 //! The gate through which all runs are deleted: none goes while a machine may still take it further.
 
-use ranvier_epoch::{Presence, live_machine, machines_present};
+use ranvier_epoch::{Presence, Process, ProcessState, live_machine, machines_present};
 use ranvier_store::{Removal, RunId, Scope, Store};
 
 use crate::{Error, host};
@@ -23,11 +23,34 @@ pub async fn remove_runs(store: &Store, removal: &Removal, silent: SilentMachine
 /// Fails unless all machines that could take one of its runs further are known to have ended.
 pub async fn check_removal(store: &Store, removal: &Removal, silent: SilentMachines) -> Result<(), Error> {
     let scope = if removal.scope == Scope::Retired { " --retired" } else { "" };
+    let forced = format!("ranvier remove {store}{scope} --force");
     for &run in &removal.continuable {
-        refuse_if_in_use(&store.of_run(run), run, silent, &format!("ranvier remove {store}{scope} --force"))
-            .await?;
+        refuse_if_in_use(&store.of_run(run), run, silent, &forced).await?;
+    }
+    let workers = store.workers::<Process>().await?.into_iter();
+    for (_, process) in workers.filter(|(run, _)| removal.scope == Scope::All || removal.runs.contains(run)) {
+        let advice = match host::state_in(store)(&process) {
+            ProcessState::Running => "stop it first".into(),
+            ProcessState::Unknown if silent == SilentMachines::MayReturn => {
+                format!("if that process has ended, give the command `{forced}`")
+            }
+            _ => continue,
+        };
+        return Err(Error::Refused(format!("{process} is computing a run in {store} again; {advice}")));
     }
     Ok(())
+}
+
+/// Does `work` that computes `run` again, and keeps removals away meanwhile.
+pub(crate) async fn at_work<T>(
+    store: &Store,
+    run: RunId,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    store.mark_work(run, Some(&host::this_process(0, store))).await?;
+    let outcome = work.await;
+    _ = store.mark_work(run, None::<&Process>).await;
+    outcome
 }
 
 /// Fails if the current run lives, and would go on after it was retired.

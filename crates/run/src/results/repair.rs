@@ -6,6 +6,7 @@ use std::iter;
 use ranvier_model::Step;
 use ranvier_store::{Commit, History, LOG_CHECKPOINT_INTERVAL, PartContent, Store, Verification};
 
+use super::at_work;
 use super::replay::Replay;
 use crate::Error;
 use ranvier_request::ModelSource;
@@ -39,15 +40,31 @@ pub async fn repair(
     if damage.is_empty() {
         return Ok(());
     }
-    if has(PartContent::FirstState) {
-        let fix = "run again into a new store, with --from";
-        return Err(Error::Refused(format!("the state that this run was started from is damaged; {fix}")));
+    let windows = damage.iter().filter(|damage| damage.content != PartContent::FirstState);
+    let mut ends = BTreeSet::from_iter(windows.map(|damage| damage.end));
+    if !has(PartContent::FirstState) {
+        return rewrite(store, history, &ends, on_window).await;
     }
-    rewrite(store, history, &damage.iter().map(|damage| damage.end).collect(), on_window).await
+    // What comes after a sound kept state does not need the first.
+    let is_damaged = |step| damage.iter().any(|it| it.end == step && it.content != PartContent::Spikes);
+    if let Some(sound) = history.kept_states().steps().find(|&step| !is_damaged(step)) {
+        rewrite(store, history, &ends.split_off(&(sound + 1)), on_window).await?;
+    }
+    let fix = "restore it from a backup, or run again into a new store, with --from";
+    Err(Error::Refused(format!("the state that this run was started from is damaged; {fix}")))
 }
 
 /// Computes the windows with these `ends` again, and gives them new parts.
 pub(super) async fn rewrite(
+    store: &Store,
+    history: &History,
+    ends: &BTreeSet<Step>,
+    on_window: impl FnMut(Step),
+) -> Result<(), Error> {
+    at_work(store, history.run(), compute_windows(store, history, ends, on_window)).await
+}
+
+async fn compute_windows(
     store: &Store,
     history: &History,
     ends: &BTreeSet<Step>,

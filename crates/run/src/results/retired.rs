@@ -129,6 +129,7 @@ async fn make_whole(store: &Store, run: RunId, mut on_window: impl FnMut(Step, S
     let was_trimmed = store.reopen(run).await?;
     store.mend_records().await?;
     let verification = store.verify().await?;
+    let store = &store.tied_to(&verification.history).await?;
     let (is_sound, last) = (verification.damage.is_empty(), verification.history.committed());
     let on_window = |end| on_window(end, last);
     let outcome = match (other_numerics(store, &verification.history).await?, was_trimmed) {

@@ -61,6 +61,11 @@ pub trait FileSystem: Send + Sync {
         None
     }
 
+    /// A handle on the folder that is in this place now, whatever takes its name later. `None` if there is none.
+    async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
+        Ok(None)
+    }
+
     /// Fails if a run in this place may be another one than the user means to remove, or if the medium can tell that not
     /// all of its `keys` may be deleted.
     async fn check_removal(&self, _keys: &[String]) -> Result<(), BackendError> {

@@ -2,6 +2,7 @@
 
 mod directory;
 mod file_system;
+mod landmark;
 mod patient;
 mod s3;
 
@@ -13,6 +14,7 @@ use bytes::Bytes;
 
 pub use directory::{Directory, check_links_to, follow_links_to};
 pub use file_system::{Access, FileSystem};
+pub use landmark::Landmark;
 pub(crate) use patient::Patient;
 pub use s3::S3;
 
@@ -48,6 +50,19 @@ pub trait Backend: fmt::Display + Send + Sync {
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
         None
     }
+
+    /// A handle on the same medium with a [`Landmark`] of its own. `None` if the medium heeds none.
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
+        None
+    }
+
+    /// That of such a handle, or of one [without retries](Self::without_retries).
+    fn landmark(&self) -> Option<&Landmark> {
+        None
+    }
+
+    /// Deletes what the dropped calls of such a handle have written, if a copy has replaced their run.
+    async fn take_back_late_writes(&self) {}
 
     /// The time on the medium's own clock, if it tells. It is known once a call has been answered.
     fn unix_ms(&self) -> Option<u64> {

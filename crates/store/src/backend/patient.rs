@@ -8,7 +8,7 @@ use std::{fmt, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{Backend, BackendError, Creation, FileCheck, FileSystem};
+use super::{Backend, BackendError, Creation, FileCheck, FileSystem, Landmark};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -17,14 +17,14 @@ type Outcome<T> = Result<T, BackendError>;
 
 pub struct Patient {
     medium: Arc<dyn Backend>,
-    on_wait: Box<dyn Fn(&str) + Send + Sync>,
+    on_wait: Arc<dyn Fn(&str) + Send + Sync>,
     /// An outage is told only once.
     is_waiting: AtomicBool,
 }
 
 impl Patient {
     pub fn new(medium: Arc<dyn Backend>, on_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
-        Self { medium, on_wait: Box::new(on_wait), is_waiting: false.into() }
+        Self { medium, on_wait: Arc::new(on_wait), is_waiting: false.into() }
     }
 
     async fn insist<T, F: Future<Output = Outcome<T>>>(&self, call: impl Fn() -> F) -> Outcome<T> {
@@ -111,6 +111,15 @@ impl Backend for Patient {
 
     async fn delete(&self, key: &str) -> Outcome<()> {
         self.insist(|| self.medium.delete(key)).await
+    }
+
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
+        let (medium, on_wait) = (self.medium.with_landmark()?, self.on_wait.clone());
+        Some(Arc::new(Self { medium, on_wait, is_waiting: false.into() }))
+    }
+
+    fn landmark(&self) -> Option<&Landmark> {
+        self.medium.landmark()
     }
 
     fn unix_ms(&self) -> Option<u64> {

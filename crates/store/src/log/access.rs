@@ -64,7 +64,11 @@ impl Store {
         // The machines of a launch poll often, and their leader looks for its last record whenever it appends.
         let (run, bookmark) =
             (log.summary().run(), if self.is_of_a_launch { (0, 0) } else { log.summary().bookmark() });
-        Ok(try_join(self.confirm_bookmark(run, bookmark), self.read_new_records(log)).await?.1)
+        self.advance_landmark(log.summary());
+        let ((), has_grown) =
+            try_join(self.confirm_bookmark(run, bookmark), self.read_new_records(log)).await?;
+        self.advance_landmark(log.summary());
+        Ok(has_grown)
     }
 
     pub(super) async fn read_new_records(&self, log: &mut impl LogFold) -> Result<bool> {
@@ -103,12 +107,14 @@ impl Store {
     /// record.
     pub async fn append(&self, log: &mut impl LogFold, record: Record) -> Result<Appended> {
         log.check(&record)?;
+        self.advance_landmark(log.summary());
         let (run, number) = (log.summary().run(), log.summary().records());
         let (key, before) = (record_key(run, number), log.summary().bookmark());
         let ours = self.encode(number, log.summary().links.clone(), &record);
         let other = match self.create_or_read(&key, ours.clone()).await {
             Ok(other) => other.filter(|other| *other != ours),
-            Err(error) => return Err(self.unless_gone(run, error).await),
+            Err(error) if error.is_transient() => return Err(self.unless_gone(run, error).await),
+            Err(error) => return self.unless_replaced(log.summary(), Err(error)).await,
         };
         if let Err(error) = self.confirm_bookmark(run, before).await {
             // Our record would be left over in an empty place, or make an older copy of the run unreadable.
@@ -120,7 +126,9 @@ impl Store {
             return Err(error);
         }
         let appended = if other.is_none() { Appended::Won } else { Appended::Lost };
-        apply_to(log, decode(run, number, &other.unwrap_or(ours))?).map(|()| appended)
+        apply_to(log, decode(run, number, &other.unwrap_or(ours))?)?;
+        self.advance_landmark(log.summary());
+        Ok(appended)
     }
 
     /// Gives what was there, if the key was taken.

@@ -5,13 +5,16 @@
 //! remaining records for the whole log would overwrite committed spikes, or collect them as garbage.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 
 use super::LogSummary;
 use super::access::Entry;
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{LOG, SPIKES, STATE, owner_of, parse_part_name, parse_record_name, record_name};
+use crate::layout::{
+    LOG, SPIKES, STATE, TEMP_MARK, author_of, owner_of, parse_part_name, parse_record_name, record_name,
+};
 use crate::{Author, BackendError, Parts, Result, RunId, Runs, Store, StoreError};
 
 /// With more epochs than this, the folders in `spikes` are not listed, but only those of the next few are tried.
@@ -23,6 +26,8 @@ const MOST_RECORDS_READ: u64 = 4 * CALLS_IN_FLIGHT as u64;
 
 /// Somewhat fewer than the 1,000 names that S3 lists in one call.
 const RECORDS_A_LISTING: usize = 900;
+
+const TIME_TO_TAKE_BACK: Duration = Duration::from_secs(3);
 
 impl Store {
     /// Checks the old records that a log checkpoint lets a launch skip, since readers need them all. Call it before
@@ -114,7 +119,31 @@ impl Store {
         {
             return Err(self.lost_header(run, &format!("{LOG}/{name}")));
         }
-        Ok(())
+        // Parts prove nothing on a medium where no landmark keeps the machines of a removed run from writing on.
+        if self.replaced.is_some() || self.backend.with_landmark().is_none() {
+            return Ok(());
+        }
+        // A part that has come late to S3 is taken back in a moment.
+        let Some(found) = self.unexplained_part().await? else { return Ok(()) };
+        tokio::time::sleep(if self.is_directory() { Duration::ZERO } else { TIME_TO_TAKE_BACK }).await;
+        match self.unexplained_part().await? {
+            Some((run, key)) if run == found.0 => Err(self.lost_header(run, &key)),
+            _ => Ok(()),
+        }
+    }
+
+    /// A computed part of a run that the run log does not know.
+    async fn unexplained_part(&self) -> Result<Option<(RunId, String)>> {
+        let (spikes, state) = try_join(self.backend.list(SPIKES), self.backend.list(STATE)).await?;
+        if spikes.is_empty() && state.is_empty() {
+            return Ok(None);
+        }
+        let (objects, runs) = (self.objects_by_run().await?, self.runs().await?);
+        let is_computed = |key: &String| {
+            !key.contains(TEMP_MARK) && matches!(author_of(key), Some(Author::Epoch(_) | Author::Repair(_)))
+        };
+        let mut unknown = objects.into_iter().filter(|(run, _)| !runs.knows(*run));
+        Ok(unknown.find_map(|(run, keys)| Some((run, keys.into_iter().filter(is_computed).min()?))))
     }
 
     fn lost_header(&self, run: RunId, evidence: &str) -> StoreError {

@@ -110,15 +110,15 @@ impl Store {
     }
 
     /// The key of the latest record that shows a use of the store which no run's own log does: a restore, or a draft that is
-    /// still awaited.
-    pub(crate) async fn record_of_last_use(&self) -> Result<Option<String>> {
+    /// still awaited if `drafts_count`.
+    pub(crate) async fn record_of_last_use(&self, drafts_count: bool) -> Result<Option<String>> {
         let runs = self.runs().await?;
         let is_use = |before: &Runs, after: &Runs| {
             let is_reopened =
                 |it: &RetiredRun| it.kept == Kept::Trimmed && after.kept_of(it.id) == Some(Kept::Unchecked);
             after.current != before.current
                 || before.retired.iter().any(is_reopened)
-                || after.drafts.difference(&before.drafts).any(|&draft| runs.awaits(draft))
+                || drafts_count && after.drafts.difference(&before.drafts).any(|&draft| runs.awaits(draft))
         };
         let mut earlier = self.earlier_runs(runs.tip).await?;
         // A first record with retired runs has chosen among some that were there before.

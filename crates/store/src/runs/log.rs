@@ -146,12 +146,24 @@ impl Store {
         let bytes = seal(&Entry { format: FORMAT_VERSION, number: number + 1, writer, follows: crc32, runs });
         let is_created = self.backend.create(&key, bytes.clone()).await? == Creation::Created;
         if is_created || self.read_back(&key).await? == bytes {
-            let origin = if number == 0 { checksum_of(&bytes).unwrap_or_default() } else { origin };
+            let crc32 = checksum_of(&bytes).unwrap_or_default();
+            let origin = if number == 0 { crc32 } else { origin };
             let copy = &Tip { origin, ..Tip::default() }.twins(number + 1).keys[1];
             // The record has taken effect, whatever becomes of its copy. A repair makes one that is lacking.
-            _ = self.backend.put(copy, vec![bytes]).await;
+            _ = self.guarded_by(&key, crc32).backend.put(copy, vec![bytes]).await;
         }
         Ok(is_created)
+    }
+
+    /// The same store, through which nothing is changed once the record at this `tip` has gone.
+    pub(super) fn guarded_by_tip(&self, tip: Tip) -> Self {
+        self.guarded_by(&tip.last_key(), tip.crc32)
+    }
+
+    /// The same, unless that record is lost already. The caller has to read the runs again afterwards.
+    pub(super) async fn tied_to_tip(&self, tip: Tip) -> Result<Self> {
+        let is_there = tip.number > 0 && self.exists(&tip.last_key()).await?;
+        Ok(if is_there { self.guarded_by_tip(tip) } else { self.clone() })
     }
 
     /// Fails if the run log has gone two ways from a backup, and a mirror has the one's end after the other's.

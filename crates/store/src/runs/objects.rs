@@ -9,9 +9,9 @@ use ranvier_model::Digest;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, INPUTS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS, NOTE,
-    OUTDATED_NOTE, PROBES, PROVENANCE, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, name_in,
-    owner_of, parse_part_name, parse_record_name, record_name,
+    FAREWELL, FIRST_RECORD, FORK_MARK, HEADERS, HEARTBEATS, INPUTS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS,
+    NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, WORK_MARK, bare,
+    name_in, owner_of, parse_part_name, parse_record_name, record_name,
 };
 use crate::old::MARKS;
 use crate::{Author, Result, RunId, Store};
@@ -128,7 +128,7 @@ fn is_heartbeat(name: &str) -> bool {
 }
 
 pub(super) fn is_probe(name: &str) -> bool {
-    is_random_id(name) || MARKS.iter().any(|mark| name.starts_with(mark))
+    is_random_id(name) || MARKS.iter().chain(&[FORK_MARK, WORK_MARK]).any(|mark| name.starts_with(mark))
 }
 
 fn is_random_id(name: &str) -> bool {

@@ -13,7 +13,8 @@ use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    FIRST_RECORD, HEADERS, LISTS, LOG, PROBES, PROVENANCE, RUN_LOG, header_key, is_header, owner_of,
+    FIRST_RECORD, FORK_MARK, HEADERS, LISTS, LOG, PROBES, PROVENANCE, RUN_LOG, author_of, header_key,
+    is_header, owner_of,
 };
 use crate::{Author, Result, RunId, Store, StoreError, old};
 
@@ -103,7 +104,9 @@ impl Store {
 
     /// No run begins among foreign files unless a run log shows that the place has been a store, so there it stays.
     async fn delete_unused_run_log(&self, had_runs: bool) -> Result<()> {
-        let (records, runs) = (self.run_log_keys().await?, self.runs().await?);
+        let tip = self.recorded_runs().await?.tip;
+        let tied = self.tied_to_tip(tip).await?;
+        let (mut records, runs) = (self.run_log_keys().await?, self.runs().await?);
         if (had_runs || !records.is_empty())
             && runs.all().next().is_none()
             && self.first_foreign_name().await?.is_none()
@@ -113,7 +116,12 @@ impl Store {
             let syncs: Vec<_> =
                 folders.iter().map(|(it, _)| self.backend.file_system().make_deletions_durable(it)).collect();
             stream::iter(syncs).buffered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
-            self.delete_run_log(records).await?;
+            let last = Vec::from_iter(records.extract_if(.., |key| *key == tip.last_key()));
+            let deletion = async {
+                tied.delete_run_log(records).await?;
+                tied.delete_run_log(last).await
+            };
+            self.is_overtaken(deletion.await, tip).await?;
         }
         Ok(())
     }
@@ -140,10 +148,7 @@ impl Store {
         objects.retain(|_, keys| !keys.iter().any(|key| key.starts_with(PROVENANCE)));
         let give_up = |runs: &mut Runs| {
             for (&run, keys) in &objects {
-                if !runs.knows(run)
-                    && runs.headless != Some(run)
-                    && keys.iter().all(|key| comes_before_its_run(key))
-                {
+                if !runs.knows(run) && runs.headless != Some(run) && are_of_an_unbegun_run(keys) {
                     runs.drafts.insert(run);
                     runs.deleted.insert(run);
                 }
@@ -152,7 +157,7 @@ impl Store {
         };
         let runs = self.change_runs(give_up).await?;
         objects.retain(|run, _| runs.drafts.contains(run) && runs.deleted.contains(run));
-        self.delete_all(objects.into_values().flatten().collect()).await
+        self.guarded_by_tip(runs.tip).delete_all(objects.into_values().flatten().collect()).await
     }
 
     /// Fails if the place holds objects of a run that has been deleted.
@@ -198,15 +203,35 @@ impl Store {
                 unless_full(self.change_runs(delete).await)?;
             }
             outcome => {
-                outcome?;
+                let tip = outcome?.tip;
+                let tied = self.tied_to_tip(tip).await?;
                 // A machine that was taken for dead may have added records and parts since they were listed.
                 let (mut objects, runs) = (self.objects_by_run().await?, self.runs().await?);
                 objects.retain(|run, _| doomed.contains(run) && runs.deleted.contains(run));
-                self.sweep(objects).await?;
+                let swept = tied.sweep(objects).await;
+                if runs.all().any(|run| doomed.contains(&run)) || self.is_overtaken(swept, tip).await? {
+                    // Another removal may have finished the work.
+                    let is_any_left = self.objects_by_run().await?.keys().any(|run| doomed.contains(run));
+                    return if is_any_left { Err(StoreError::PutBack(self.to_string())) } else { Ok(true) };
+                }
             }
         }
         self.record_headers_are_gone(doomed).await?;
         Ok(true)
+    }
+
+    /// Whether the `outcome` of some deletions is a failure because the record at the `tip` has gone. Any other is passed on.
+    async fn is_overtaken(&self, outcome: Result<()>, tip: Tip) -> Result<bool> {
+        match outcome {
+            Err(error)
+                if !error.is_transient()
+                    && tip != Tip::default()
+                    && !self.exists(&tip.last_key()).await? =>
+            {
+                Ok(true)
+            }
+            outcome => outcome.map(|()| false),
+        }
     }
 
     /// A run that cannot be deleted must not be declared so. S3 tells only by trying, also a name that is not there.
@@ -271,12 +296,12 @@ fn unless_full(outcome: Result<Runs>) -> Result<()> {
     outcome.err().filter(|error| !error.is_full()).map_or(Ok(()), Err)
 }
 
-fn author_of(key: &str) -> Option<Author> {
-    key.rsplit('/').nth(1)?.parse().ok()
-}
-
-/// Whether a launch writes such an object before it begins its run.
-fn comes_before_its_run(key: &str) -> bool {
-    [LISTS, HEADERS, PROBES].iter().any(|folder| key.starts_with(folder))
-        || matches!(author_of(key), Some(Author::Fork(_)))
+/// Whether these are what a launch writes before it begins its run. A parent's state may also be all that a broken move has
+/// left of a fork, unless it has the mark of its launch or a header.
+fn are_of_an_unbegun_run(keys: &[String]) -> bool {
+    let is_marked = keys.iter().any(|key| key.starts_with(HEADERS) || key.ends_with(FORK_MARK));
+    keys.iter().all(|key| {
+        [LISTS, HEADERS, PROBES].iter().any(|folder| key.starts_with(folder))
+            || is_marked && matches!(author_of(key), Some(Author::Fork(_)))
+    })
 }

@@ -1,12 +1,14 @@
 //! The store through its public interface, on real directories and, with `tools/ceph/with-ceph.sh`, on Ceph.
 
 mod absence;
+mod backups;
 mod changes;
 mod checkpoints;
 mod collection;
 mod coverage;
 mod damage;
 mod fixture;
+mod late_requests;
 mod links;
 mod lists;
 mod log;

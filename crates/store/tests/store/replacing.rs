@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ranvier_model::Spike;
-use ranvier_store::backend::Directory;
+use ranvier_store::backend::{Directory, Landmark};
 use ranvier_store::*;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard, Notify};
@@ -38,17 +38,30 @@ pub enum Fate {
 }
 
 /// Lets one call through at a time, and holds them all up after so many.
+#[derive(Clone)]
 pub struct Gate {
     medium: Arc<dyn Backend>,
-    calls_left: Mutex<Option<usize>>,
-    pub paused: Notify,
-    pub woken: Notify,
+    /// Without them it stands for a service at which a request arrives long after its check.
+    has_landmarks: bool,
+    calls_left: Arc<Mutex<Option<usize>>>,
+    pub paused: Arc<Notify>,
+    pub woken: Arc<Notify>,
 }
 
 impl Gate {
     pub fn new(medium: Arc<dyn Backend>, calls: usize) -> Arc<Self> {
         let (paused, woken) = Default::default();
-        Arc::new(Self { medium, calls_left: Mutex::new(Some(calls)), paused, woken })
+        Arc::new(Self {
+            medium,
+            has_landmarks: false,
+            calls_left: Mutex::new(Some(calls)).into(),
+            paused,
+            woken,
+        })
+    }
+
+    pub fn with_landmarks(medium: Arc<dyn Backend>, calls: usize) -> Arc<Self> {
+        Arc::new(Self { has_landmarks: true, ..(*Self::new(medium, calls)).clone() })
     }
 
     async fn pass(&self) -> MutexGuard<'_, Option<usize>> {
@@ -72,6 +85,15 @@ impl Backend for Gate {
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
         let _turn = self.pass().await;
         self.medium.create(key, bytes).await
+    }
+
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
+        let medium = self.medium.with_landmark().filter(|_| self.has_landmarks)?;
+        Some(Arc::new(Self { medium, ..self.clone() }))
+    }
+
+    fn landmark(&self) -> Option<&Landmark> {
+        self.medium.landmark()
     }
 
     fn file_system(&self) -> &dyn FileSystem {

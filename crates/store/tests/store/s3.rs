@@ -11,7 +11,9 @@ use ranvier_store::*;
 use serde_json::json;
 use tokio::sync::RwLock;
 
+use crate::backups::wake_in_a_copy_that_has_gone_another_way;
 use crate::fixture::*;
+use crate::late_requests::{Request, arrive_in_a_backup};
 use crate::replacing::{Fate, Place, Process, pause_at_each_call, remove_runs};
 
 /// A test that harms the cluster has it to itself.
@@ -101,6 +103,25 @@ async fn a_process_that_is_paused_at_any_call_leaves_the_next_run_alone() {
 #[ignore = "needs Ceph"]
 async fn a_process_that_is_paused_at_any_call_leaves_the_run_that_retired_its_own_alone() {
     pause_each_process(Fate::Retired).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn a_paused_launch_leaves_alone_a_backup_that_was_put_back() {
+    let _shared = CLUSTER.read().await;
+    let bucket = Arc::new(bucket_at(&fresh_location()).with_retries());
+    wake_in_a_copy_that_has_gone_another_way(Box::new(move || bucket.clone())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn so_does_a_request_that_was_on_its_way() {
+    let _shared = CLUSTER.read().await;
+    let endpoints = variable("AWS_ENDPOINT_URL");
+    for request in [Request::Deletion, Request::Part, Request::Record, Request::AbandonedPart] {
+        let gateway = endpoints.split(',').next().unwrap();
+        arrive_in_a_backup(request, &fresh_location()["s3://".len()..], gateway).await;
+    }
 }
 
 async fn pause_each_process(fate: Fate) {

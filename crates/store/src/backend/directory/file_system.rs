@@ -112,6 +112,11 @@ impl FileSystem for Directory {
             .then(|| Arc::new(Self { reads_past_bad_sectors: true, ..self.clone() }) as _)
     }
 
+    async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
+        let root = self.at("read", "", |this, _| if_found(this.open_root())).await?;
+        Ok(root.map(|root| Arc::new(Self { pinned: Some(root.into()), ..self.clone() }) as _))
+    }
+
     async fn check_removal(&self, keys: &[String]) -> Result<(), BackendError> {
         let check = |this: &Self, _: &[&str]| match if_found(this.open_root())? {
             Some(root) => this.way.check(&root, &this.root, Intent::Replacing),

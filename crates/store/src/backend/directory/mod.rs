@@ -37,9 +37,10 @@ use self::sharing::{Readers, share};
 use self::temp_file::TempFile;
 use self::way::{Intent, Way};
 pub use self::way::{check_links_to, follow_links_to};
-use super::{Backend, BackendError, Creation, FileCheck, FileSystem};
+use super::{Backend, BackendError, Creation, FileCheck, FileSystem, Landmark};
 use crate::PART_BYTES;
 use crate::layout::{STATE, is_secret};
+use crate::seal::HEAD;
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
@@ -60,6 +61,9 @@ pub struct Directory {
     way: Arc<Way>,
     /// For how long a root that is missing counts as away.
     patience: Duration,
+    landmark: Option<Arc<Landmark>>,
+    /// The root, if it is not to be looked up again.
+    pinned: Option<Arc<Folder>>,
     reads_past_bad_sectors: bool,
 }
 
@@ -73,6 +77,8 @@ impl Directory {
             seen: Arc::default(),
             way: Arc::default(),
             patience: Duration::ZERO,
+            landmark: None,
+            pinned: None,
             reads_past_bad_sectors: false,
         }
     }
@@ -109,7 +115,10 @@ impl Directory {
     }
 
     fn open_root(&self) -> io::Result<Folder> {
-        self.seen.open(&self.root, self.patience)
+        match &self.pinned {
+            Some(root) => root.open_folder("."),
+            None => self.seen.open(&self.root, self.patience),
+        }
     }
 
     /// The root, in which an object is about to be written or deleted.
@@ -117,6 +126,18 @@ impl Directory {
         let root = self.open_root()?;
         self.way.check(&root, &self.root, Intent::Adding)?;
         Ok(root)
+    }
+
+    /// Fails unless the object with this `name` may be changed below `root`.
+    fn check_landmark(&self, root: &Folder, name: &str) -> io::Result<()> {
+        let Some(record) = self.landmark.as_ref().and_then(|it| it.guarding(name)) else { return Ok(()) };
+        let (folder, name) = record.key.split_once('/').ok_or(ErrorKind::InvalidInput)?;
+        let open = || root.open_folder(folder)?.open_file(name);
+        if record.begins_with(if_found(open().and_then(|file| read(file, HEAD, false)))?.as_deref()) {
+            return Ok(());
+        }
+        let found = if_found(open().and_then(read_text))?;
+        record.check(found.as_deref()).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))
     }
 
     /// Opening each folder on the way also makes an NFS client forget what it remembers of the names in them.
@@ -201,6 +222,7 @@ impl Directory {
         // The root is made only once. What was written to a second one would be missing if the first came back.
         let root = if_found(self.open_root_to_change())?;
         let root = root.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, VANISHED))?;
+        self.check_landmark(&root, target)?;
         let (mut path, mut folder) = (self.root.to_path_buf(), None);
         for name in folders {
             path.push(name);
@@ -212,6 +234,8 @@ impl Directory {
         };
         let temp_file = TempFile::new(folder.map_or_else(|| root.try_clone(), Ok)?, target, mode)?;
         _ = share(temp_file.as_file(), root.as_file(), readers);
+        // If we have been paused, the place may have been emptied meanwhile. Whoever does that from now on finds this file.
+        self.check_landmark(&root, target)?;
         Ok(temp_file)
     }
 }
@@ -244,7 +268,15 @@ impl Backend for Directory {
 
     /// That caller is a launch. It waits for a directory that is moved away and back.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { patience: PATIENCE, ..self.clone() }))
+        Some(Arc::new(Self { patience: PATIENCE, landmark: Some(Arc::default()), ..self.clone() }))
+    }
+
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
+    }
+
+    fn landmark(&self) -> Option<&Landmark> {
+        self.landmark.as_deref()
     }
 
     async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {
@@ -317,8 +349,13 @@ impl Backend for Directory {
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         self.at("delete", key, |this, names| {
             let (name, folders) = names.split_last().ok_or(ErrorKind::IsADirectory)?;
-            let folder = this.open_root_to_change().and_then(|root| root.open_below(folders));
-            if_found(folder.and_then(|folder| folder.remove_file(name))).map(drop)
+            let deleted = this.open_root_to_change().and_then(|root| {
+                // In this order the folder is not one of a copy that is put here later.
+                let folder = root.try_clone()?.open_below(folders)?;
+                this.check_landmark(&root, name)?;
+                folder.remove_file(name)
+            });
+            if_found(deleted).map(drop)
         })
         .await
     }

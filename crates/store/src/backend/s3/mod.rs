@@ -1,6 +1,7 @@
 //! A store in an S3 bucket, behind one or more gateways.
 
 mod clock;
+mod copies;
 mod gateways;
 mod multipart;
 mod signing;
@@ -17,14 +18,14 @@ use object_store::client::ReqwestConnector;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
-    RetryConfig,
+    Attributes, ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode,
+    PutOptions, PutPayload, RetryConfig,
 };
 use tokio::time::{Instant, sleep};
 
 use self::gateways::{Failure, Gateways, root_cause};
 use self::signing::Signer;
-use super::{Backend, BackendError, Creation, FileCheck};
+use super::{Backend, BackendError, Creation, FileCheck, Landmark};
 use crate::backend::CALLS_IN_FLIGHT;
 
 /// A busy service refuses a request now and then, and expects another try. A command makes those for so long.
@@ -41,6 +42,7 @@ pub struct S3 {
     has_key: bool,
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
+    landmark: Option<Arc<Landmark>>,
 }
 
 impl S3 {
@@ -98,6 +100,7 @@ impl S3 {
             signer,
             has_key,
             patience: Duration::ZERO,
+            landmark: None,
         })
     }
 
@@ -190,6 +193,38 @@ impl S3 {
 }
 
 impl S3 {
+    async fn put_if_absent(
+        &self,
+        key: &str,
+        payload: &PutPayload,
+        attributes: Attributes,
+    ) -> Result<Creation, BackendError> {
+        let (path, options) = (&self.path(key), &PutOptions { attributes, ..PutMode::Create.into() });
+        let created = self.call(payload.content_length() as u64, |s3| async move {
+            match s3.put_opts(path, payload.clone(), options.clone()).await {
+                // Another creation of the key is under way, and may yet fail. Whoever can wait does.
+                Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
+                    Err(error)
+                }
+                Err(Error::AlreadyExists { .. }) => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        });
+        match created.await? {
+            None => Ok(Creation::Exists),
+            Some(created) if created.version.as_deref().is_none_or(|it| it == "null") => {
+                Ok(Creation::Created)
+            }
+            // Ceph also ignores `If-None-Match` there. A launch finds this out with its probe, but an operator can turn
+            // versioning on at any time.
+            Some(_) => Err(BackendError::Permanent(format!(
+                "the bucket `{}` keeps versions, so it would keep every old state and heartbeat, and removing a run \
+                 would free nothing; use a bucket without versioning",
+                self.bucket
+            ))),
+        }
+    }
+
     /// The folder's names that sort after `after`, up to the `last` one if that is given.
     async fn list_between(
         &self,
@@ -224,36 +259,20 @@ impl Backend for S3 {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
         let (path, payload) = (self.path(key), PutPayload::from_iter(chunks));
         if payload.content_length() > multipart::PIECE_BYTES {
+            self.check_landmark(key).await?;
             return self.put_multipart(key, payload).await;
+        }
+        // However late it arrives, the write must not replace a part that a copy has committed since.
+        if self.record_guarding(key).is_some()
+            && self.create_by_landmark(key, &payload).await? == Creation::Created
+        {
+            return Ok(());
         }
         self.call(payload.content_length() as u64, |s3| s3.put(&path, payload.clone())).await.map(drop)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        let (path, payload) = (&self.path(key), &PutPayload::from(bytes));
-        let created = self.call(payload.content_length() as u64, |s3| async move {
-            match s3.put_opts(path, payload.clone(), PutMode::Create.into()).await {
-                // Another creation of the key is under way, and may yet fail. Whoever can wait does.
-                Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
-                    Err(error)
-                }
-                Err(Error::AlreadyExists { .. }) => Ok(None),
-                outcome => outcome.map(Some),
-            }
-        });
-        match created.await? {
-            None => Ok(Creation::Exists),
-            Some(created) if created.version.as_deref().is_none_or(|it| it == "null") => {
-                Ok(Creation::Created)
-            }
-            // Ceph also ignores `If-None-Match` there. A launch finds this out with its probe, but an operator can turn
-            // versioning on at any time.
-            Some(_) => Err(BackendError::Permanent(format!(
-                "the bucket `{}` keeps versions, so it would keep every old state and heartbeat, and removing a run \
-                 would free nothing; use a bucket without versioning",
-                self.bucket
-            ))),
-        }
+        self.create_by_landmark(key, &bytes.into()).await
     }
 
     async fn upload(
@@ -270,7 +289,22 @@ impl Backend for S3 {
     }
 
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { patience: Duration::ZERO, ..self.clone() }))
+        Some(Arc::new(Self { patience: Duration::ZERO, landmark: Some(Arc::default()), ..self.clone() }))
+    }
+
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
+    }
+
+    fn landmark(&self) -> Option<&Landmark> {
+        self.landmark.as_deref()
+    }
+
+    async fn take_back_late_writes(&self) {
+        let unconfirmed = self.landmark.as_ref().and_then(|it| it.unconfirmed().first().cloned());
+        if let Some(key) = unconfirmed {
+            _ = self.check_landmark(&key).await;
+        }
     }
 
     fn unix_ms(&self) -> Option<u64> {
@@ -332,8 +366,7 @@ impl Backend for S3 {
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
-        self.abort_if_marker(key).await?;
-        self.delete_object(key).await
+        self.delete_by_landmark(key).await
     }
 }
 

@@ -4,6 +4,7 @@
 //! is told not to sign, and all its requests pass through here.
 
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
@@ -27,6 +28,14 @@ use super::clock::ServiceClock;
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
+/// Ceph refuses a deletion if its object was written in a later second than this header says.
+const UNMODIFIED_SINCE: &str = "x-amz-delete-if-unmodified-since";
+
+tokio::task_local! {
+    /// The value of that header for a request, since the S3 client cannot be given one.
+    pub static UNMODIFIED_SINCE_UNIX_S: u64;
+}
+
 /// The service has said that the bucket lies elsewhere.
 #[derive(Debug, thiserror::Error)]
 #[error("the bucket is in another region")]
@@ -35,6 +44,7 @@ pub struct WrongRegion(pub Option<String>);
 /// What the gateways of one service share.
 pub struct Signer {
     pub clock: ServiceClock,
+    is_of_ceph: AtomicBool,
     region: String,
     /// They say where credentials come from.
     settings: AmazonS3Builder,
@@ -52,6 +62,7 @@ impl Signer {
     pub fn new(settings: AmazonS3Builder) -> object_store::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             clock: ServiceClock::default(),
+            is_of_ceph: false.into(),
             region: settings.get_config_value(&Key::Region).unwrap_or("us-east-1".into()),
             credentials: settings.clone().build()?.credentials().clone().into(),
             settings,
@@ -66,6 +77,11 @@ impl Signer {
             is_anonymous,
             http,
         })
+    }
+
+    /// Whether the service is Ceph. That shows once an object has been read.
+    pub fn is_of_ceph(&self) -> bool {
+        self.is_of_ceph.load(Relaxed)
     }
 
     fn provider(&self) -> AwsCredentialProvider {
@@ -140,12 +156,16 @@ impl Signed<HttpClient> {
         mut request: HttpRequest,
         provider: &AwsCredentialProvider,
     ) -> Result<HttpResponse, HttpError> {
+        if let Ok(Ok(date)) = UNMODIFIED_SINCE_UNIX_S.try_with(|unix_s| format!("{unix_s}.0").try_into()) {
+            request.headers_mut().insert(UNMODIFIED_SINCE, date);
+        }
         if !self.is_anonymous {
             self.signer.sign(&mut request, provider).await.map_err(unsent)?;
         }
         let sent = SystemTime::now();
         let response = self.http.execute(request).await?;
         let header = |name| response.headers().get(name)?.to_str().ok();
+        self.signer.is_of_ceph.fetch_or(header("x-rgw-object-type").is_some(), Relaxed);
         if let Some(date) = header("date").and_then(|date| httpdate::parse_http_date(date).ok()) {
             self.signer.clock.observe(date, sent, SystemTime::now());
         }
@@ -177,7 +197,7 @@ fn unsent(error: AnyError) -> HttpError {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU32;
 
     use super::super::{Gateways, S3, for_failover};
     use super::*;
@@ -226,7 +246,7 @@ mod tests {
         let client = signer.attach(settings, services).build().unwrap();
         let gateways = Gateways::new(vec![("gateway".into(), client)], "ping".into()).into();
         let (bucket, prefix, patience) = ("bucket".into(), "run".into(), Default::default());
-        let s3 = S3 { bucket, prefix, gateways, signer, has_key: false, patience };
+        let s3 = S3 { bucket, prefix, gateways, signer, has_key: false, patience, landmark: None };
         s3.create("key", "text".into()).await.map(drop)
     }
 

@@ -51,6 +51,7 @@ pub fn client_of(gateways: usize, service: impl HttpConnector + Clone) -> S3 {
             .unwrap(),
         has_key: true,
         patience: Duration::ZERO,
+        landmark: None,
     }
 }
 
