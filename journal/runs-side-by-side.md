@@ -3,6 +3,8 @@
 **Decision.** Replacing a run retires it, and deletes nothing. Which run is current, which are retired and which are garbage is the last record of a *run log*,
 made by create-if-absent like the run's own. The latest two retired runs stay whole, and older ones keep what it takes to compute them again.
 
+**Since then** [nothing is trimmed](bugs/trimming-lost-runs.md), and what the last section gives up [is back](bugs/a-paused-process-damaged-a-backup-again.md).
+
 **The problem.** In format 3 a replacement was a removal followed by a creation, with nothing durable in between. So the code had to guess which of several headers counted,
 whether a model had to be kept for the gap, whether a deletion would be allowed to the end, and whether a copy of lists belonged to a launch that had died. Each fix found a rarer case,
 and four ways to lose a run were left. Of the 31 methods of `Backend`, five served only those guesses.

@@ -51,7 +51,7 @@ def run(folder: Path, model: Json, duration_ms: float, *options: object) -> Path
 
 def cut_short(store: Path, copy: Path, records: int) -> Path:
     """The store as it was when its log had only so many records."""
-    shutil.copytree(store, copy)
+    shutil.copytree(store, copy, ignore=shutil.ignore_patterns("log-copies"))
     for record in sorted((copy / "log").iterdir())[records - 1 :]:
         record.unlink()
     for parts in ("spikes", "state") if records == 1 else ():

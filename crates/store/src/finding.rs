@@ -25,8 +25,14 @@ impl Store {
             found.locations.extend(stores.map(|folder| folder.location(&root)));
             for folder in level.iter().filter(|folder| folder.may_have_held_a_run && !folder.is_store) {
                 let checked = Self::open(&folder.location(&root))?.check_no_run_is_left_over().await;
-                let is_a_rest =
-                    |it: &StoreError| matches!(it, StoreError::LostLog { .. } | StoreError::HalfRemoved(_));
+                let is_a_rest = |it: &StoreError| {
+                    matches!(
+                        it,
+                        StoreError::LostLog { .. }
+                            | StoreError::DamagedLog { .. }
+                            | StoreError::HalfRemoved(_)
+                    )
+                };
                 found.errors.extend(checked.err().filter(is_a_rest));
             }
             let below: Vec<_> = level.drain(..).flat_map(|folder| folder.below).collect();

@@ -11,6 +11,7 @@ use crate::RunId;
 
 pub const RUN_LOG: &str = "run-log";
 pub const LOG: &str = "log";
+pub const LOG_COPIES: &str = "log-copies";
 pub const HEADERS: &str = "headers";
 pub const LOG_CHECKPOINTS: &str = "log-checkpoints";
 pub const SPIKES: &str = "spikes";
@@ -21,8 +22,20 @@ pub const HEARTBEATS: &str = "notices";
 pub const PROBES: &str = "probes";
 pub const PROVENANCE: &str = "provenance";
 /// The folders that a run makes at the top of its store.
-pub const FOLDERS: [&str; 11] =
-    [RUN_LOG, LOG, HEADERS, LOG_CHECKPOINTS, SPIKES, STATE, INPUTS, LISTS, HEARTBEATS, PROBES, PROVENANCE];
+pub const FOLDERS: [&str; 12] = [
+    RUN_LOG,
+    LOG,
+    LOG_COPIES,
+    HEADERS,
+    LOG_CHECKPOINTS,
+    SPIKES,
+    STATE,
+    INPUTS,
+    LISTS,
+    HEARTBEATS,
+    PROBES,
+    PROVENANCE,
+];
 
 /// The run header of the formats 1 to 3.
 pub const FIRST_RECORD: &str = "log/0000000000.json";
@@ -134,6 +147,11 @@ pub fn name_in(key: &str) -> &str {
 
 pub fn record_key(run: RunId, number: u64) -> String {
     if number == 0 { header_key(run) } else { run.key(LOG, &record_name(number)) }
+}
+
+/// The key of the copy of a record, or of the header if the `number` is 0.
+pub fn record_copy_key(run: RunId, number: u64) -> String {
+    run.key(LOG_COPIES, &record_name(number))
 }
 
 /// The headers have a folder of their own, so that a short listing shows all runs.

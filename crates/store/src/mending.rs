@@ -5,9 +5,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{FIRST_RECORD, header_key, record_key};
-use crate::seal::{corrected, is_sound};
-use crate::{Damage, PartContent, Result, RunId, Store};
+use crate::layout::{FIRST_RECORD, header_key, name_in, owner_of, record_copy_key, record_key};
+use crate::seal::{checksum_of, corrected, is_sound};
+use crate::{BackendError, Damage, LogSummary, PartContent, Result, RunId, Store, StoreError};
 
 /// No record is longer. A file of holes can have any length.
 const MOST_RECORD_BYTES: u64 = 1 << 29;
@@ -25,8 +25,8 @@ struct Flaw {
     key: String,
     /// `None` if that is no damage.
     why: Option<&'static str>,
-    /// What it should hold, if that can be told.
-    record: Option<Bytes>,
+    /// What it should hold and the key of the twin which shows that, if that can be told.
+    record: Option<(String, Bytes)>,
 }
 
 impl Flaw {
@@ -36,64 +36,137 @@ impl Flaw {
 }
 
 impl Store {
+    /// Copies the record that has been written to `key`. A launch must not wait for that, and [does it on the side](Store::write_copies).
+    pub(crate) async fn keep_copy(&self, key: String, copy_key: String, record: Bytes) {
+        self.seen().uncopied.insert(copy_key, (key, record));
+        if !self.is_of_a_launch {
+            self.write_copies().await;
+        }
+    }
+
+    /// Tries to write the copies that this handle and its clones owe. A record counts whatever becomes of its copy, so that is not synced.
+    pub async fn write_copies(&self) {
+        let uncopied = self.seen().uncopied.clone();
+        let copy = |(copy_key, (key, record)): (String, (String, Bytes))| async move {
+            let guarded = self.guarded_by(&key, checksum_of(&record).unwrap_or_default());
+            if let Ok(()) | Err(BackendError::Permanent(_)) =
+                guarded.backend.overwrite(&copy_key, record).await
+            {
+                self.seen().uncopied.remove(&copy_key);
+            }
+        };
+        stream::iter(uncopied).for_each_concurrent(CALLS_IN_FLIGHT, copy).await
+    }
+
     /// Mends the run log, and the log of the run that this handle means, as far as that can be done. Gives what it has mended.
     pub async fn mend_records(&self) -> Result<Vec<Damage>> {
+        self.mend_flaws(|flaw| flaw.why.is_some()).await
+    }
+
+    /// Makes the copies of those records anew that are lacking or damaged.
+    pub async fn renew_copies(&self) -> Result<()> {
+        self.mend_flaws(|_| true).await.map(drop)
+    }
+
+    async fn mend_flaws(&self, is_chosen: fn(&Flaw) -> bool) -> Result<Vec<Damage>> {
         let mut mended = Vec::new();
-        for flaw in self.flaws(self.run_log_twins().await?).await? {
-            match &flaw.record {
-                Some(record) => self.backend.put(&flaw.key, vec![record.clone()]).await?,
-                // The last record has been read, and it holds the whole answer.
-                None => self.backend.delete(&flaw.key).await?,
+        for flaw in self.flaws(self.run_log_twins().await?).await?.into_iter().filter(is_chosen) {
+            // The last record has been read, and it holds the whole answer.
+            if !self.mend(&flaw).await? {
+                self.backend.delete(&flaw.key).await?;
             }
             mended.extend(flaw.damage());
         }
-        let Some(run) = self.expected.map(|it| it.id).or(self.run_id().await?) else { return Ok(mended) };
-        let numbers = 1..self.listed_records(run, 1).await?;
-        let records = numbers.map(|number| Twins { keys: vec![record_key(run, number)], needed: 1 });
-        let twins = [self.header_twins(run).await?].into_iter().chain(records).collect();
-        for flaw in self.flaws(twins).await? {
-            if let Some(record) = &flaw.record {
-                self.confirm(run).await?;
-                self.backend.put(&flaw.key, vec![record.clone()]).await?;
-                mended.extend(flaw.damage());
+        let Some(run) = self.run_to_mend().await? else { return Ok(mended) };
+        let (has_copies, mut records) =
+            (!self.has_old_format(run).await?, self.listed_records(run, 1).await?);
+        let twins_of = |number| {
+            let copy = has_copies.then(|| record_copy_key(run, number));
+            Twins { keys: [record_key(run, number)].into_iter().chain(copy).collect(), needed: 1 }
+        };
+        let mut twins =
+            Vec::from_iter([self.header_twins(run).await?].into_iter().chain((1..records).map(twins_of)));
+        while !twins.is_empty() {
+            for flaw in self.flaws(std::mem::take(&mut twins)).await?.into_iter().filter(is_chosen) {
+                if self.mend(&flaw).await? {
+                    mended.extend(flaw.damage());
+                }
+            }
+            let last = self.get_sealed(&record_key(run, records - 1)).await?;
+            if let Some(crc32) = last.and_then(|bytes| checksum_of(&bytes))
+                && self.copy_can_follow(run, (records - 1, crc32)).await?
+            {
+                twins.push(twins_of(records));
+                records += 1;
             }
         }
         Ok(mended)
     }
 
-    /// The damage that readers of `run` get past, since a copy stands in.
-    pub(crate) async fn hidden_damage(&self, run: RunId) -> Result<Vec<Damage>> {
+    /// Without a run log, only its other records show a run that has lost its header.
+    async fn run_to_mend(&self) -> Result<Option<RunId>> {
+        let runs = self.runs().await?;
+        if let Some(run) = self.expected.map(|it| it.id).or(runs.current) {
+            return Ok(runs.has(run).then_some(run));
+        }
+        match self.check_holds_no_run(&runs).await {
+            Err(StoreError::LostLog { run, .. }) => Ok(Some(run)),
+            outcome => outcome.map(|()| None),
+        }
+    }
+
+    /// Tells whether the record is known.
+    async fn mend(&self, flaw: &Flaw) -> Result<bool> {
+        let Some((source, record)) = &flaw.record else { return Ok(false) };
+        // A removal deletes the header first, and must not find it there again.
+        if let Some(run) = owner_of(name_in(&flaw.key)).filter(|_| flaw.why.is_some())
+            && let runs = self.runs().await?
+            && runs.knows(run) != runs.has(run)
+        {
+            return Err(self.gone());
+        }
+        let guarded = self.guarded_by(source, checksum_of(record).unwrap_or_default());
+        match guarded.backend.put(&flaw.key, vec![record.clone()]).await {
+            Err(error) if flaw.why.is_some() => Err(error.into()),
+            _ => Ok(true),
+        }
+    }
+
+    /// The damage that readers of this `log` may get past.
+    pub(crate) async fn hidden_damage(&self, log: &LogSummary) -> Result<Vec<Damage>> {
         let mut twins = self.run_log_twins().await?;
-        twins.push(self.header_twins(run).await?);
-        Ok(self.flaws(twins).await?.into_iter().filter_map(Flaw::damage).collect())
+        twins.push(self.header_twins(log.run()).await?);
+        let lost =
+            self.lost_last_record(log).await?.map(|key| Flaw { key, why: Some("is missing"), record: None });
+        Ok(self.flaws(twins).await?.into_iter().chain(lost).filter_map(Flaw::damage).collect())
     }
 
     /// Format 3 has its header twice. In a mirror the first record may be that of another run.
     async fn header_twins(&self, run: RunId) -> Result<Twins> {
-        let mut keys = vec![header_key(run)];
-        if !run.is_old()
-            && self.has_old_format(run).await?
-            && self.old_run().await?.is_none_or(|it| it == run)
-        {
-            keys.push(FIRST_RECORD.into());
-        }
-        Ok(Twins { needed: keys.len(), keys })
+        Ok(if !self.has_old_format(run).await? {
+            Twins { keys: vec![header_key(run), record_copy_key(run, 0)], needed: 1 }
+        } else if !run.is_old() && self.old_run().await?.is_none_or(|it| it == run) {
+            Twins { keys: vec![header_key(run), FIRST_RECORD.into()], needed: 2 }
+        } else {
+            Twins { keys: vec![header_key(run)], needed: 1 }
+        })
     }
 
-    /// The record that these hold, which is sound if it can be had at all. `None` if none of them is there.
-    pub(crate) async fn best_of(&self, twins: &Twins) -> Result<Option<Bytes>> {
-        let mut damaged = Vec::new();
+    /// The record that these hold, which is sound if it can be had at all, after the key that it is from. `None` if none is there.
+    pub(crate) async fn best_of(&self, twins: &Twins) -> Result<Option<(String, Bytes)>> {
+        let mut damaged = None;
         for key in &twins.keys {
-            match self.get_sealed(key).await? {
-                Some(bytes) if is_sound(&bytes) => return Ok(Some(bytes)),
-                // A flipped bit can make a zero of a space, and that ends the reading of a text.
-                Some(bytes) if bytes.iter().filter(|&&byte| byte == 0).count() == 1 => {
-                    damaged.extend(self.backend.get_range(key, 0..MOST_RECORD_BYTES).await?)
-                }
-                bytes => damaged.extend(bytes),
+            let Some(mut bytes) = self.get_sealed(key).await? else { continue };
+            // A flipped bit can make a zero of a space, and that ends the reading of a text.
+            if bytes.iter().filter(|&&byte| byte == 0).count() == 1 {
+                bytes = self.backend.get_range(key, 0..MOST_RECORD_BYTES).await?.unwrap_or(bytes);
             }
+            if let Some(sound) = corrected(&bytes) {
+                return Ok(Some((key.clone(), sound)));
+            }
+            damaged.get_or_insert((key.clone(), bytes));
         }
-        Ok(damaged.iter().find_map(|bytes| corrected(bytes)).or(damaged.into_iter().next()))
+        Ok(damaged)
     }
 
     async fn flaws(&self, all: Vec<Twins>) -> Result<Vec<Flaw>> {
@@ -102,11 +175,16 @@ impl Store {
     }
 
     async fn flaws_of(&self, twins: &Twins) -> Result<Vec<Flaw>> {
-        let (record, mut flaws) = (self.best_of(twins).await?.filter(|bytes| is_sound(bytes)), Vec::new());
+        let (record, mut flaws) =
+            (self.best_of(twins).await?.filter(|(_, bytes)| is_sound(bytes)), Vec::new());
         for (place, key) in twins.keys.iter().enumerate() {
             let why = match self.get_sealed(key).await? {
-                found if found == record => continue,
-                Some(found) if !is_sound(&found) => Some("fails its checksum"),
+                found if found.as_ref() == record.as_ref().map(|(_, bytes)| bytes) => continue,
+                Some(found) if !is_sound(&found) => {
+                    (place < twins.needed.max(1)).then_some("fails its checksum")
+                }
+                // It has been written since we first looked.
+                Some(_) if record.is_none() => continue,
                 Some(_) => (place < twins.needed).then_some("differs from its copy"),
                 None => (place < twins.needed).then_some("is missing"),
             };

@@ -89,7 +89,8 @@ impl Store {
         guarded
     }
 
-    fn with_landmark(&self) -> Self {
+    /// The same store with a new landmark, which guards nothing yet.
+    pub(crate) fn with_landmark(&self) -> Self {
         Self { backend: self.backend.with_landmark().unwrap_or_else(|| self.backend.clone()), ..self.clone() }
     }
 

@@ -98,7 +98,7 @@ impl Store {
             damage.extend(self.verify_state(header, first, PartContent::FirstState).await?);
         }
         damage.extend(wrong_checkpoints);
-        damage.extend(self.hidden_damage(header.id).await?);
+        damage.extend(self.hidden_damage(&history).await?);
         damage.extend(self.verify_lists(&history).await?);
         let recordings = self.recordings(&history).await?;
         let recorded =

@@ -37,9 +37,10 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let patient = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
     let mut repaired = Vec::new();
     if args.repair {
-        // A store that is away from the start is an error, as for any command.
-        store.runs().await?;
-        repaired = patient.mend_records().await?;
+        repaired = match store.mend_records().await {
+            Err(error) if error.is_full() => patient.mend_records().await?,
+            outcome => outcome?,
+        };
     }
     let mut verification = store.verify().await?;
     if args.repair {
@@ -51,6 +52,9 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
             repaired.extend(std::mem::replace(&mut verification, store.verify().await?).damage);
         }
         store.collect(&verification.history).await?;
+    }
+    if args.repair {
+        store.of_run(verification.history.run()).renew_copies().await?;
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));

@@ -71,7 +71,7 @@ fn a_live_run_is_not_removed_whatever_has_become_of_the_run_log() {
     let _job = lab.start_run("store", "--overwrite");
     eventually("its commit", || lab.status("store")["seed"] == 1 && lab.committed_ms("store") > 0.0);
     let last = lab.of_run("store/run-log", "0000000002.json");
-    fs::remove_file(last.with_extension("copy")).unwrap();
+    eventually("its copy", || fs::remove_file(last.with_extension("copy")).is_ok());
     flip_a_bit(&last);
     assert!(lab.refusal("remove store").contains("is live"));
     fs::write(&last, "{").unwrap();

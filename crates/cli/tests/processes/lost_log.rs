@@ -1,9 +1,10 @@
-//! A store whose log is lost, wholly or in part, keeps its spikes until the log is restored.
+//! A store whose log is lost, wholly or in part and with its copies, keeps its spikes until the log is restored.
 
 use std::fs;
 use std::path::PathBuf;
 
 use crate::lab::Lab;
+use crate::mending::lose_copies;
 
 /// Every file of the store with its contents.
 fn contents(lab: &Lab) -> Vec<(PathBuf, Vec<u8>)> {
@@ -13,6 +14,7 @@ fn contents(lab: &Lab) -> Vec<(PathBuf, Vec<u8>)> {
 
 /// Deletes the records from number `first` on.
 fn lose_records(lab: &Lab, first: usize) {
+    lose_copies(lab, "store");
     let log = lab.path("store/log");
     let records = contents(lab).into_iter().filter(|(path, _)| path.starts_with(&log));
     records.skip(first - 1).for_each(|(path, _)| fs::remove_file(path).unwrap());
@@ -30,6 +32,7 @@ fn a_store_without_its_log_is_not_taken_for_empty() {
     let lab = Lab::new();
     lab.run("warm", 10.0, "");
     lab.run("store", 40.0, "--window 20");
+    lose_copies(&lab, "store");
     fs::rename(lab.path("store/log"), lab.path("backup")).unwrap();
     for line in [
         "run model --out store --duration 40 --window 20 --seed 2",
@@ -52,6 +55,7 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
     for (lost_records, loses_run_log) in [(0, true), (2, false), (2, true), (usize::MAX, true)] {
         let lab = Lab::new();
         lab.run("store", 100.0, "--window 20");
+        lose_copies(&lab, "store");
         let before = contents(&lab);
         let within = |folder| before.iter().filter(move |(path, _)| path.parent().unwrap().ends_with(folder));
         let lost_records = lost_records.min(within("log").count() - 2);

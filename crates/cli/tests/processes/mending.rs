@@ -17,7 +17,10 @@ pub fn flip_a_bit(path: &Path) {
 
 /// Leaves a store as the first release of format 4 wrote it.
 pub fn lose_copies(lab: &Lab, store: &str) {
-    for file in files(&lab.path(store)).iter().filter(|file| file.ends_with(".copy")) {
+    for file in files(&lab.path(store))
+        .iter()
+        .filter(|file| file.ends_with(".copy") || file.starts_with("log-copies/"))
+    {
         fs::remove_file(lab.path(store).join(file)).unwrap();
     }
 }
@@ -117,4 +120,35 @@ fn a_fork_whose_first_state_is_damaged_is_repaired_from_a_kept_one() {
         results(&lab.run("store", 40.0, "--from warm")),
         results(&lab.run("other", 40.0, "--from warm"))
     );
+}
+
+#[test]
+fn any_record_that_is_lost_or_torn_is_an_error_until_it_is_made_anew_from_its_copy() {
+    let lab = Lab::new();
+    let expected = lab.run("store", 20.0, "--window 10 --keep-state-every 10");
+    // So it is in a run that has been saved.
+    fs::remove_dir_all(lab.path("store/run-log")).unwrap();
+    for file in
+        files(&lab.path("store")).iter().filter(|it| it.starts_with("log/") || it.starts_with("headers/"))
+    {
+        for is_lost in [true, false] {
+            let path = lab.path("store").join(file);
+            if is_lost { fs::remove_file(path) } else { fs::write(path, "{") }.unwrap();
+            lab.refusal("spikes store");
+            assert_eq!(results(&lab.json("verify store --repair")), results(&expected), "{file}");
+        }
+    }
+}
+
+#[test]
+fn a_backup_of_a_live_run_is_read_though_it_has_copies_of_later_records() {
+    let lab = Lab::new();
+    let job = lab.start_run("store", "--window 10");
+    lab.await_commit("store");
+    lab.await_commit("store");
+    job.pause();
+    crate::old_stores::copy_into(&lab.path("store"), &lab.path("backup"));
+    let log = lab.path("backup/log");
+    files(&log)[2..].iter().for_each(|name| fs::remove_file(log.join(name)).unwrap());
+    assert_eq!(lab.committed_ms("backup"), 10.0);
 }

@@ -16,7 +16,7 @@ use ranvier_model::Network;
 use ranvier_plan::Carrier;
 use ranvier_store::{Downloads, Store};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
@@ -27,6 +27,9 @@ use crate::host::{self, address};
 use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
 use crate::{Error, check_may_retire};
+
+/// How soon a record that this machine has written gets its copy.
+const COPY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What [`Launch::check`] gives. Nothing has been written yet.
 pub struct CheckedLaunch {
@@ -76,7 +79,16 @@ impl CheckedLaunch {
         let mut own = (RankProcesses::default(), None);
         let (ranks, tested_store) =
             resident.map_or((&mut own.0, &mut own.1), |it| (it.ranks, it.tested_store));
-        let outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids).await;
+        let copying = async {
+            loop {
+                sleep(COPY_INTERVAL).await;
+                store.write_copies().await;
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids) => outcome,
+            never = copying => never,
+        };
         if outcome.as_ref().is_ok_and(|outcome| outcome.cost.steps > 0) {
             *tested_store = Some(store.to_string());
         }
@@ -88,6 +100,9 @@ impl CheckedLaunch {
             ranks.dismiss();
         }
         let deadline = stop_deadline.into_iter().fold(Instant::now() + Duration::from_secs(3), Ord::min);
+        if !outcome.as_ref().is_ok_and(|outcome| outcome.ending == Ending::Aborted) {
+            _ = timeout_at(deadline, store.write_copies()).await;
+        }
         for id in former_ids {
             let signing_off = async { sign_off(&store, store.run_id().await.ok()??, id).await.ok() };
             _ = timeout_at(deadline, signing_off).await;

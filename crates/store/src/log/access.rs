@@ -9,7 +9,7 @@ use super::links::{Links, OF_ANOTHER_BRANCH, link};
 use super::{FORMAT_VERSION, History, LogFold, LogSummary, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::error::unless_damaged;
-use crate::layout::{FIRST_RECORD, LOG, parse_record_name, record_key, record_name};
+use crate::layout::{FIRST_RECORD, LOG, parse_record_name, record_copy_key, record_key, record_name};
 use crate::seal::{checksum_of, seal, unseal};
 use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
 
@@ -120,10 +120,13 @@ impl Store {
             // Our record would be left over in an empty place, or make an older copy of the run unreadable.
             let is_after_gap = async || self.exists(&record_key(run, before.0)).await == Ok(false);
             if other.is_none() && !error.is_transient() && (error == self.gone() || is_after_gap().await) {
-                _ = self.backend.delete(&key).await;
+                _ = self.with_landmark().backend.delete(&key).await;
                 return Err(self.gone());
             }
             return Err(error);
+        }
+        if other.is_none() {
+            self.keep_copy(key, record_copy_key(run, number), ours.clone()).await;
         }
         let appended = if other.is_none() { Appended::Won } else { Appended::Lost };
         apply_to(log, decode(run, number, &other.unwrap_or(ours))?)?;
@@ -178,7 +181,15 @@ impl Store {
         if log.records() == 1 {
             self.check_no_epoch_is_lost(log).await?;
         }
-        self.confirm_bookmark(log.run(), self.expected.map_or((0, 0), |expected| expected.bookmark)).await
+        let bookmark = self.expected.map_or((0, 0), |expected| expected.bookmark);
+        // A launch compares the log with the parts, and computes lost commits again.
+        let lost = async { if self.is_of_a_launch { Ok(None) } else { self.lost_last_record(log).await } };
+        let ((), lost) = try_join(self.confirm_bookmark(log.run(), bookmark), lost).await?;
+        // A backup of a live run has its heartbeats, and may have copies of records that came after its log was copied.
+        if lost.is_some() && self.heartbeat_names(log.run()).await?.is_empty() {
+            return Err(self.unless_gone(log.run(), damaged(log.run(), log.records(), "is missing")).await);
+        }
+        Ok(())
     }
 
     pub(crate) async fn sync_record(&self, run: RunId, key: &str) -> Result<()> {

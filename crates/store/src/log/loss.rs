@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 
-use super::LogSummary;
-use super::access::Entry;
+use super::access::{Entry, decode};
+use super::{Bookmark, LogSummary, Record};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    LOG, SPIKES, STATE, TEMP_MARK, author_of, owner_of, parse_part_name, parse_record_name, record_name,
+    INPUTS, LOG, SPIKES, STATE, TEMP_MARK, author_of, list_key, owner_of, parse_part_name, parse_record_name,
+    record_copy_key, record_key, record_name,
 };
 use crate::{Author, BackendError, Parts, Result, RunId, Runs, Store, StoreError};
 
@@ -88,6 +89,30 @@ impl Store {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The key of the record after the last of `log`, if only its copy is there.
+    pub(crate) async fn lost_last_record(&self, log: &LogSummary) -> Result<Option<String>> {
+        let key = record_key(log.run(), log.records());
+        Ok((self.copy_can_follow(log.run(), log.bookmark()).await? && !self.exists(&key).await?)
+            .then_some(key))
+    }
+
+    /// Whether there is a copy of a record that follows the one at this bookmark, and all that it names and that cannot be computed.
+    pub(crate) async fn copy_can_follow(&self, run: RunId, (number, crc32): Bookmark) -> Result<bool> {
+        let copy = self.backend.get_text(&record_copy_key(run, number + 1)).await?;
+        let Some(entry) = copy.and_then(|bytes| decode(run, number + 1, &bytes).ok()) else {
+            return Ok(false);
+        };
+        let sources = match &entry.record {
+            Record::Commit(commit) => {
+                commit.inputs.iter().flat_map(|it| it.files(INPUTS)).map(|it| it.0).collect()
+            }
+            Record::Change(change) => change.lists.iter().map(|list| list_key(run, list)).collect(),
+            _ => Vec::new(),
+        };
+        let are_there = try_join_all(sources.iter().map(|key| self.exists(key))).await?;
+        Ok(entry.follows.get(&number).is_none_or(|&it| it == crc32) && !are_there.contains(&false))
     }
 
     /// A live run also has new epochs and deletes old state, but then its log has grown since we read it.

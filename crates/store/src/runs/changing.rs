@@ -1,7 +1,7 @@
 //! Appending to the run log: beginning, retiring and restoring runs.
 
 use super::{Kept, RetiredRun, Runs};
-use crate::layout::header_key;
+use crate::layout::{header_key, record_copy_key};
 use crate::{History, Result, RunHeader, RunId, Store, StoreError};
 
 impl Runs {
@@ -29,7 +29,7 @@ impl Store {
     pub async fn create_run(&self, header: RunHeader) -> Result<History> {
         let (run, key, bytes) = (header.id, header_key(header.id), self.encode_header(header));
         if self.run_id().await?.is_none() {
-            self.backend.put(&key, vec![bytes]).await?;
+            self.backend.put(&key, vec![bytes.clone()]).await?;
             let begin = |runs: &mut Runs| {
                 if runs.current.is_none_or(|it| Some(it) == self.replaced) && !runs.has(run) {
                     // After a whole removal, only this handle still knows that the run has been here.
@@ -40,7 +40,9 @@ impl Store {
                 }
                 Ok(())
             };
-            if !self.change_runs(begin).await?.has(run) {
+            if self.change_runs(begin).await?.has(run) {
+                self.keep_copy(key, record_copy_key(run, 0), bytes).await;
+            } else {
                 _ = self.backend.delete(&key).await;
             }
         }
@@ -63,7 +65,9 @@ impl Store {
     /// on which they can be appended.
     pub async fn draft_run(&self, header: RunHeader) -> Result<(Store, History)> {
         self.announce_draft(header.id).await?;
-        self.backend.put(&header_key(header.id), vec![self.encode_header(header.clone())]).await?;
+        let bytes = self.encode_header(header.clone());
+        self.backend.put(&header_key(header.id), vec![bytes.clone()]).await?;
+        self.keep_copy(header_key(header.id), record_copy_key(header.id, 0), bytes).await;
         Ok((Self { is_of_a_launch: false, ..self.of_run(header.id) }, History::new(header)))
     }
 

@@ -37,10 +37,13 @@ impl Tip {
         }
     }
 
+    fn copy_key(&self, number: u64) -> String {
+        format!("{RUN_LOG}/{:08x}-{number:010}.copy", self.origin)
+    }
+
     fn twins(&self, number: u64) -> Twins {
-        let copy = format!("{RUN_LOG}/{:08x}-{number:010}.copy", self.origin);
         // An earlier release wrote no copies, and a late removal can take the first record of the next run log.
-        Twins { needed: usize::from(number > 1), keys: vec![self.key(number), copy] }
+        Twins { needed: usize::from(number > 1), keys: vec![self.key(number), self.copy_key(number)] }
     }
 
     /// The key of the last record.
@@ -132,8 +135,13 @@ impl Store {
 
     /// Makes sure that the record of these `runs` outlives a power cut, and remembers them.
     pub(crate) async fn believe(&self, runs: &Runs) -> Result<()> {
-        if runs.tip.number > 0 && runs.tip != self.seen().runs.tip {
-            self.backend.make_durable(&runs.tip.last_key()).await?;
+        let is_new = runs.tip.number > 0 && runs.tip != self.seen().runs.tip;
+        // A removal may have deleted the run log since it was read. A launch tries again by itself.
+        if is_new
+            && let Err(error) = self.backend.make_durable(&runs.tip.last_key()).await
+            && (self.is_of_a_launch || self.exists(&runs.tip.last_key()).await?)
+        {
+            return Err(error.into());
         }
         self.seen().runs.clone_from(runs);
         Ok(())
@@ -146,11 +154,8 @@ impl Store {
         let bytes = seal(&Entry { format: FORMAT_VERSION, number: number + 1, writer, follows: crc32, runs });
         let is_created = self.backend.create(&key, bytes.clone()).await? == Creation::Created;
         if is_created || self.read_back(&key).await? == bytes {
-            let crc32 = checksum_of(&bytes).unwrap_or_default();
-            let origin = if number == 0 { crc32 } else { origin };
-            let copy = &Tip { origin, ..Tip::default() }.twins(number + 1).keys[1];
-            // The record has taken effect, whatever becomes of its copy. A repair makes one that is lacking.
-            _ = self.guarded_by(&key, crc32).backend.put(copy, vec![bytes]).await;
+            let origin = if number == 0 { checksum_of(&bytes).unwrap_or_default() } else { origin };
+            self.keep_copy(key, Tip { origin, ..Tip::default() }.copy_key(number + 1), bytes).await;
         }
         Ok(is_created)
     }
@@ -211,7 +216,7 @@ impl Store {
 
     async fn run_log_entry(&self, log: Tip, number: u64) -> Result<Option<Entry>> {
         let bytes = self.best_of(&log.twins(number)).await?;
-        bytes.map(|bytes| self.decode_run_log_entry(log, number, &bytes)).transpose()
+        bytes.map(|(_, bytes)| self.decode_run_log_entry(log, number, &bytes)).transpose()
     }
 
     fn decode_run_log_entry(&self, log: Tip, number: u64, bytes: &[u8]) -> Result<Entry> {

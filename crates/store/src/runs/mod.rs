@@ -10,9 +10,10 @@ mod objects;
 mod removal;
 mod unrecorded;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{MutexGuard, PoisonError};
 
+use bytes::Bytes;
 use futures::future::{try_join, try_join3};
 use serde::{Deserialize, Serialize};
 
@@ -105,13 +106,15 @@ impl Runs {
     }
 }
 
-/// What a handle and its clones remember of the run log.
+/// What a handle and its clones remember.
 #[derive(Debug, Default)]
 pub(crate) struct Seen {
     /// What they have last read.
     runs: Runs,
     /// The current run by the last record that they have written.
     begun: Option<RunId>,
+    /// The records that they have written and not yet copied, with their keys, by the key of the copy.
+    pub uncopied: BTreeMap<String, (String, Bytes)>,
 }
 
 impl Store {
@@ -213,7 +216,7 @@ impl Store {
         StoreError::RunGone(self.to_string())
     }
 
-    fn seen(&self) -> MutexGuard<'_, Seen> {
+    pub(crate) fn seen(&self) -> MutexGuard<'_, Seen> {
         self.seen.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

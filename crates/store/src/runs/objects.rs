@@ -10,8 +10,8 @@ use ranvier_model::Digest;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
     FAREWELL, FIRST_RECORD, FORK_MARK, HEADERS, HEARTBEATS, INPUTS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS,
-    NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, WORK_MARK, bare,
-    name_in, owner_of, parse_part_name, parse_record_name, record_name,
+    LOG_COPIES, NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK,
+    WORK_MARK, bare, name_in, owner_of, parse_part_name, parse_record_name, record_name,
 };
 use crate::old::MARKS;
 use crate::{Author, Result, RunId, Store};
@@ -28,13 +28,24 @@ pub(crate) type Objects = BTreeMap<RunId, Vec<String>>;
 impl Store {
     /// Lists the whole store.
     pub(crate) async fn objects_by_run(&self) -> Result<Objects> {
+        self.objects_in(self.folders_of_runs().await?).await
+    }
+
+    /// The same without the copies of records, which say nothing of their own about a run.
+    pub(super) async fn originals_by_run(&self) -> Result<Objects> {
+        let mut folders = self.folders_of_runs().await?;
+        folders.retain(|(folder, _)| folder != LOG_COPIES);
+        self.objects_in(folders).await
+    }
+
+    async fn objects_in(&self, folders: Vec<(String, IsOurs)>) -> Result<Objects> {
         let list = async |(folder, is_ours): (String, IsOurs)| {
             let names = self.backend.list(&folder).await?.into_iter();
             Result::<_>::Ok(Vec::from_iter(
                 names.filter(|it| is_ours(final_name(it))).map(|it| key(&folder, &it)),
             ))
         };
-        let listings: Vec<_> = self.folders_of_runs().await?.into_iter().map(list).collect();
+        let listings: Vec<_> = folders.into_iter().map(list).collect();
         let listings = stream::iter(listings).buffered(CALLS_IN_FLIGHT).try_concat();
         let (keys, old) = try_join(listings, self.old_run()).await?;
         let mut objects = Objects::new();
@@ -72,6 +83,7 @@ impl Store {
         }
         folders.extend([
             (LOG_CHECKPOINTS.into(), is_record as _),
+            (LOG_COPIES.into(), is_record as _),
             (LOG.into(), is_record as _),
             (HEADERS.into(), is_record as _),
             (PROVENANCE.into(), is_provenance as _),

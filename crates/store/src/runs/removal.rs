@@ -13,8 +13,8 @@ use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    FIRST_RECORD, FORK_MARK, HEADERS, LISTS, LOG, PROBES, PROVENANCE, RUN_LOG, author_of, header_key,
-    is_header, owner_of,
+    FIRST_RECORD, FORK_MARK, HEADERS, LISTS, LOG, LOG_COPIES, PROBES, PROVENANCE, RUN_LOG, author_of,
+    header_key, is_header, owner_of,
 };
 use crate::{Author, Result, RunId, Store, StoreError, old};
 
@@ -144,7 +144,7 @@ impl Store {
     /// Deletes what launches have written for runs that never began. A launch that was only slow finds its identity spent, and
     /// takes another. Gives the number of objects.
     pub async fn collect_runs(&self) -> Result<usize> {
-        let mut objects = self.objects_by_run().await?;
+        let mut objects = self.originals_by_run().await?;
         objects.retain(|_, keys| !keys.iter().any(|key| key.starts_with(PROVENANCE)));
         let give_up = |runs: &mut Runs| {
             for (&run, keys) in &objects {
@@ -157,6 +157,9 @@ impl Store {
         };
         let runs = self.change_runs(give_up).await?;
         objects.retain(|run, _| runs.drafts.contains(run) && runs.deleted.contains(run));
+        for (&run, keys) in objects.iter_mut().filter(|(_, keys)| !are_of_an_unbegun_run(keys)) {
+            keys.extend(self.keys_where(LOG_COPIES, |name| run.owns(name)).await?);
+        }
         self.guarded_by_tip(runs.tip).delete_all(objects.into_values().flatten().collect()).await
     }
 

@@ -214,6 +214,7 @@ async fn the_lost_end_of_a_log_with_many_epochs_is_noticed() {
         for kind in "e".repeat(1 + barren_epochs).chars().chain(['c']) {
             append(kind, &script, &store, &mut history).await;
         }
+        fs::remove_dir_all(folder.path().join("log-copies")).unwrap();
         files(&folder.path().join("log"))[kept - 1..].iter().for_each(|path| fs::remove_file(path).unwrap());
         fs::remove_dir_all(folder.path().join(lost_folder)).unwrap();
         let outcome = store.check_log_is_complete(&store.existing_summary().await.unwrap()).await;

@@ -273,6 +273,7 @@ pub async fn lose_the_log(backend: Arc<dyn Backend>) {
 
     for number in (1..history.records()).rev() {
         backend.delete(&record_key(number)).await.unwrap();
+        backend.delete(&record_key(number).replace("log/", "log-copies/")).await.unwrap();
         let outcome = async { store.check_log_is_complete(&store.existing_summary().await?).await };
         match outcome.await.unwrap_err() {
             StoreError::DamagedPart { .. } => assert_eq!(number, history.records() - 1),

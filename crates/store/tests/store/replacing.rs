@@ -170,7 +170,7 @@ pub async fn remove_runs(store: &Store, current: Option<RunId>) -> Result<bool> 
 }
 
 pub async fn remove(store: &Store) {
-    remove_runs(store, store.run_id().await.unwrap()).await.unwrap();
+    store.remove(&store.plan_removal(Scope::All).await.unwrap()).await.unwrap();
 }
 
 pub async fn put_back(place: &Place, backup: BTreeMap<String, Bytes>) {

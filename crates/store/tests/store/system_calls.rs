@@ -222,7 +222,8 @@ fn a_run_writes_no_record_and_deletes_no_state_before_all_earlier_files_are_dura
     // The files with unsynced contents, and the names whose folder has not been synced since they appeared.
     let (mut contents, mut names) = (Vec::new(), Vec::new());
     let (mut records, mut parts, mut deletions) = (0, 0, 0);
-    for line in &trace {
+    // Nothing rests on the copy of a record.
+    for line in trace.iter().filter(|line| !line.contains("log-copies/") && !line.contains(".copy")) {
         match line.split(' ').collect::<Vec<_>>()[..] {
             ["write", file] => contents.push(file),
             ["mkdir", folder] => names.push(folder),
@@ -247,8 +248,8 @@ fn a_run_writes_no_record_and_deletes_no_state_before_all_earlier_files_are_dura
         }
     }
     // The start of the run log, an epoch and two commits, each of which names two parts from each of three machines. The
-    // header and the copy of the run log's record are written as parts are.
-    assert_eq!((records, parts, deletions), (4, 14, 3));
+    // header is written as a part is.
+    assert_eq!((records, parts, deletions), (4, 13, 3));
 }
 
 #[test]
