@@ -127,11 +127,22 @@ impl Store {
     /// The same for a caller that will [believe](Store::believe) them beside its next read.
     pub(crate) async fn glance_at_runs(&self) -> Result<Runs> {
         for _ in 0..MOST_READINGS {
-            if let Some(runs) = self.read_runs().await? {
-                return Ok(runs);
+            match self.read_runs().await? {
+                Some(runs) if self.has_lost_its_record(&runs).await? => _ = self.record_runs(runs).await?,
+                Some(runs) => return Ok(runs),
+                None => {}
             }
         }
         Err(self.vanished("the last record of the run log"))
+    }
+
+    /// Whether a late deletion has taken the record of this launch's run, while nothing else shows others that it has begun. They
+    /// would begin another run.
+    async fn has_lost_its_record(&self, runs: &Runs) -> Result<bool> {
+        let Runs { current, tip, .. } = self.seen().runs;
+        let is_lost = self.is_of_a_launch && tip != Tip::default() && runs.tip == Tip::default();
+        let Some(run) = current.filter(|_| is_lost && runs.current == current) else { return Ok(false) };
+        Ok(try_join(self.exists(&header_key(run)), self.exists(&record_key(run, 1))).await? == (true, false))
     }
 
     /// `None` if the run log has grown meanwhile, and may explain what else was found.
