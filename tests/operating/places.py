@@ -37,7 +37,8 @@ class Prefix:
     def _ask(self, method: str, path: str, data: bytes | None = None) -> bytes:
         user = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
         words = ["curl", "-fsS", "--retry", "5", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", user]
-        words += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "Content-Type: application/octet-stream", "-X", method]
+        words += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-X", method]
+        words += ["-H", "Content-Type: application/octet-stream"]
         words += [] if data is None else ["--data-binary", "@-"]
         return subprocess.check_output([*words, self._url + path], input=data)
 

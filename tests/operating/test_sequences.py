@@ -1,6 +1,6 @@
 """Random commands on one store are killed or paused, and single files are lost or damaged.
 
-After each step, every run that nobody has asked to delete reads as before, or is refused until it is repaired.
+After each step, every run that nobody has asked to delete reads as before, or is refused until a repair.
 `SEEDS=1000-1300 pytest tests/operating -n 8` tries other sequences. A failure prints its commands.
 """
 
@@ -100,7 +100,7 @@ class Operator:
         return self.draw.choice(commands)
 
     def check(self, commands: list[Command], doomed: set[str]) -> None:
-        """Hold the store to what it was before these `commands`, which may have done any part of their work."""
+        """Hold the store to what it was before these `commands`, which may have done part of their work."""
         status = json.loads(self.output("status", self.store, "--json") or '{"retired": []}')
         current, listed = (
             rv.open(self.store)._identity()[:16] if "seed" in status else None,
