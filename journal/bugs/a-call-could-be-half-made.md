@@ -15,3 +15,5 @@ touches anything. A failed call leaves the step where it was, and its committed 
 **Cost.** A change after such a call computes the time before it again, on one machine, and leaves a retired run.
 
 **Not done.** Moving the time to the last commit needs no such work. But then the same `run(1000)` after a stop would end at a time that the clock has chosen.
+
+**Found later.** A tester of the fix let another launch finish the run after Ctrl-C, and a change then retired that work without `overwrite`. Steps give way no longer once the simulation has left its store.

@@ -10,7 +10,7 @@ A shortened loop left the old turns in its store, even with `overwrite`. A forke
 **Fix.** A simulation commits and leaves when its thread turns to that store in another way. Other processes are refused a fork without a time, and say that they wait.
 A script that ends without an error holds the store to its end, as a launch does.
 
-**Test.** The last five tests of `tests/package/test_whole_calls.py`.
+**Test.** `tests/package/test_whole_calls.py`.
 
 **Cost.** A loop whose script was killed can be forked only with a time.
 

@@ -14,3 +14,5 @@ A launch that takes edits now logs its model whenever that is spelt in another w
 **Cost.** `run.models()` can have an entry that means the same as the one before.
 
 **Not done.** Restarting a reader's engine for such an edit would have given the right weights for a run whose synapses had kept an old parameter, and so not the committed ones.
+
+**A wrong test.** The first old store that was checked in was not damaged at all, since other edits of that step had caused its model to be logged. Running the test with the old release showed that.

@@ -31,9 +31,12 @@ def script(store: str, turns: int) -> list[object]:
             simulation.fire(cue[0], simulation.time + 37)
             simulation.scale_weights(0.9)
             cue[1].set(times=[[simulation.time + (14 if turn == 3 else 4)]])
-            if turn >= 2:
+            if turn > 2:
                 noise.set(rate=100 * turn)
-            (simulation.run if turn < 2 else simulation.advance)(10)
+            if turn == 2:
+                simulation.advance(5)
+                noise.set(rate=200)
+            (simulation.run if turn < 2 else simulation.advance)(5 if turn == 2 else 10)
             seen += [cells.get("V_m").tolist(), simulation.weights().weight.tolist()]
             if turn == 1 and turns > 4:
                 fork = rv.run(model, 50, start_from=simulation.results, threads=1, progress=False)

@@ -19,7 +19,9 @@ def old() -> rv.Run:
 
 
 def test_its_script_gets_the_same_answers_and_goes_on(old: rv.Run) -> None:
-    assert script("old", 8) == script("new", 8)
+    seen = script("old", 8)
+    assert seen == script("new", 8)
+    assert [37, 47] in seen
     assert old.committed == 80
 
 

@@ -194,7 +194,7 @@ def test_a_simulation_that_is_collected_during_a_call_on_another_commits(
 
     monkeypatch.setattr(_session._Machines, "show", drop_and_show)
     living(one_listed_synapse()).run(1)
-    assert rv.open("dropped").committed == 1
+    assert (rv.open("dropped").committed, rv.open("dropped").finished) == (1, True)
 
 
 def test_the_store_of_an_earlier_trial_can_be_deleted_under_a_launcher() -> None:
