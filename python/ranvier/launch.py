@@ -226,6 +226,11 @@ def _as_model(model: Model | Run | Place) -> Model:
 
 def _sorted_out(options: Options, out: Place | None) -> tuple[dict[str, Any], dict[str, Any], list[str]]:
     """Check the options, and return those of the request, those of the command, and the launcher."""
+    if _native.is_one_of_copies():
+        raise UsageError(
+            "srun or mpirun has started several copies of this script; start it once, and give it ranks, or "
+            'machines with launcher=["srun", "--ntasks-per-node=1"]'
+        )
     _check_names(options, Options.__annotations__)
     how: dict[str, Any] = dict(options)
     what = {name: how.pop(name, None) for name in _OF_THE_REQUEST}

@@ -160,12 +160,6 @@ def test_the_environment_says_where_files_go(nest: Any, monkeypatch: pytest.Monk
     assert Path("out/job-spike_recorder-1-0.dat").exists()
 
 
-def test_copies_that_srun_has_started_are_refused(nest: Any, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("SLURM_STEP_NUM_TASKS", "2")
-    with pytest.raises(nest.Unsupported, match="several copies"):
-        nest.Simulate(1.0)
-
-
 def test_a_rule_that_connects_nothing_leaves_min_delay_alone(both: Both) -> None:
     def script(nest: Any) -> Any:
         nest.SetDefaults("static_synapse", {"delay": 1.26})

@@ -72,9 +72,6 @@ _OF_NESTS_PERFORMANCE: dict[str, Any] = {
     "wfr_tol": 0.0001,
 }
 
-# Open MPI, MPICH and srun tell in these variables how many copies of a program they have started.
-_COUNTS_OF_COPIES = "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"
-
 _FEATURES = dict.fromkeys(
     ["have_boost", "have_mpi", "have_music", "have_libneurosim", "have_sionlib", "have_hdf5"], False
 )
@@ -261,11 +258,6 @@ class Kernel:
             # The script has forked, and the processes are its parent's.
             self._idle, self._owner = None, os.getpid()
         options = {"progress": self.settings["print_time"], "seed": network.run_seed, "trial": network.trial}
-        if any(int(os.environ.get(it, 1)) > 1 for it in _COUNTS_OF_COPIES):
-            refuse(
-                "several copies of a script under MPI or srun",
-                "start it once, and give nest.setup ranks or machines",
-            )
         if "ranks" not in self.options:
             options["threads"] = self._threads and min(self._threads, len(os.sched_getaffinity(0)))
         store, self.segments = segments.place_of(self.folder, self.segments), self.segments + 1
