@@ -13,7 +13,7 @@
 **Cost.** The log takes twice its room and files. One more read whenever a run is opened.
 
 **What failed.** Writing the copy of a commit within its append. Where the store is slower than the windows, the simulation lost 2 to 3%.
-Any further call of the protocol also shifts all of its seeded schedules, and each of three such shifts failed two to four tests for reasons that have nothing to do with copies: stops of over 30 s,
+Any further call of the protocol also shifts all of its seeded schedules, and each of four such shifts failed two to four tests for reasons that have nothing to do with copies: stops of over 30 s, one that left 9 steps uncommitted,
 a live machine that was left out after a loss while hints came late, and limits that only some seeds meet. Those are not mended here. A launch now writes its copies beside the protocol, as it does its provenance, so the simulation has none.
 Copies in `log` itself would break scripts that read every file there.
 

@@ -102,6 +102,11 @@ class Contents:
         if feed := self._live_feed():
             feed.is_current = False
 
+    def _is_as_in_its_run(self) -> bool:
+        """Return whether this is the model of a run, or a copy of one, under whatever name."""
+        nameless = {"name": None}
+        return self._tree_of_run is not None and self._tree | nameless == self._tree_of_run | nameless
+
     def _copy(self) -> Self:
         other = copy.copy(self)
         other._waiting, other._draws = list(self._waiting), dict(self._draws)

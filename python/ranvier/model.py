@@ -357,7 +357,7 @@ class Model(Contents):
         targets = bounds(select(self._populations, target))
         with TemporaryDirectory(prefix="ranvier-") as folder:
             text = self._to_json(Path(folder))
-            numerics = self._numerics if self._tree is self._tree_of_run else None
+            numerics = self._numerics if self._is_as_in_its_run() else None
             seed = self._seed if seed is None else seed
             return Synapses(*_native.synapses(text, seed, targets, source, numerics))
 

@@ -39,6 +39,12 @@ def test_an_old_run_is_read_also_once_it_is_retired_and_is_restored(store_format
         new.spikes()
 
 
+def test_a_copy_of_an_old_run_s_model_has_its_synapses_under_any_name() -> None:
+    old = old_run(3)
+    for model in old.model.copy(), old.model.set("name", "figure 2"):
+        np.testing.assert_array_equal(model.synapses("E"), old.model.synapses("E"))
+
+
 def test_wide_lognormal_weights_end_where_they_did_in_their_run() -> None:
     assert old_run(2).model.synapses("silent", seed=7).weight.max() == 171831.671875
 
