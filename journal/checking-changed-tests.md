@@ -25,8 +25,23 @@ The Rust ones were read, and not run with planted faults.
 
 | tests | verdict |
 |---|---|
-| backups that are put back under a paused launch, repair or removal (59f79dc4) | **Weaker.** The guard went with them, and the bug came back |
-| a follower and a shorter launch (5add2241); single precision with a unit, a swept initial value, and a swept list (dccf71e1) | **Weaker.** These expected failures went, and their bugs stayed. So did three passing tests of single precision |
+| backups that are put back under a paused launch, repair or removal (59f79dc4) | **Weaker.** The guard went with them, and the bug came back. Both [have been restored](bugs/a-paused-process-damaged-a-backup-again.md) |
+| a follower and a shorter launch (5add2241); single precision with a unit, a swept initial value, and a swept list (dccf71e1) | **Weaker.** These expected failures went, and their bugs stayed. Three are expected failures again, and the swept initial value passes. Three passing tests of single precision went with the guess that they tested, and are not back |
 | a parent that is removed while its fork overwrites a run (ae47f33b) | **Was uncovered.** `tests/package/test_overwriting.py` has it again |
 | a sweep over stores that were copied over each other | **Was uncovered.** The same file has it again |
 | following a store whose run is replaced | **Covered,** by `a_launch_and_a_follower_end_when_their_run_is_retired_and_a_reader_does_not` and `a_follower_ends_when_its_run_is_removed` |
+
+## Tests that the fixes of numerics 8 replaced
+
+The same reader checked these, by reading.
+
+| tests | verdict |
+|---|---|
+| Clopath's depression with the default delay | **Stricter.** It is held to NEST's weight with room for its history, to 10⁻⁶ where it was 0.005 |
+| BOLD and the LFP of a range (`test_signal_files.py`) | **Sound.** They expected the bug's values, and now the rows of the whole signal, with the same tolerances |
+| SONATA's misspelt populations | **Stricter.** The same cases must now be refused |
+| lost or torn records (`lost_log.rs`, `retiring.rs`, `checkpoints.rs`, `fixture.rs`) | **Sound.** They lose the copies too, and assert the same |
+| a removal of retired runs that is cut short (`runs.rs`) | **Sound.** Its leftovers go with a second removal, since a collection no longer deletes a run. Runs must still be whole or gone |
+| repeated scripts, and the table of a sweep | **Stricter.** The exception for trimmed runs is gone, and an extension must keep the earlier table |
+
+The tests that replaced those of trimming (`trimmed.rs`, and the campaign's) were not checked.

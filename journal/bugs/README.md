@@ -22,6 +22,16 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Lost runs and results
 
+- [Removals went ahead when they could not tell what they deleted](removals-went-ahead-in-doubt.md)
+- [`prune` deleted retired runs that did not meet its conditions](prune-ignored-retired-runs.md)
+- [`prune` deleted a store in which a run was being computed again](prune-deleted-a-store-under-a-computation.md)
+- [A backup that was put back after a removal was invisible, and the next launch deleted it](a-launch-deleted-a-backup.md)
+- [A sweep lost an earlier table, and named only one of its old rows](a-sweep-lost-an-earlier-table.md)
+- [One flipped bit in a header or a record needed a backup](a-flipped-bit-in-a-record-needed-a-backup.md)
+- [A lost record needed a backup, and a lost last one passed for a shorter run](a-lost-record-needed-a-backup.md)
+- [A store that had lost all its logs began again in silence](a-store-without-its-logs-began-again.md)
+- [A paused process damaged a backup again](a-paused-process-damaged-a-backup-again.md)
+- [A command that was paused before it looked took a later run](a-paused-command-took-a-later-run.md)
 - [`--overwrite` trimmed runs that could not be brought back](trimming-lost-runs.md)
 - [A stop lost its work with the leader](a-stop-lost-its-work-with-the-leader.md)
 - [Valid edits left a store that called itself damaged](valid-edits-made-a-store-look-damaged.md)
@@ -79,6 +89,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## One run's results for another's, and false reports
 
+- [A late deletion let a second run begin beside a new one](a-late-deletion-let-a-second-run-begin.md)
+- [A lost record of the run log made the replaced run current](a-lost-record-changed-the-current-run.md)
+- [A repair spoilt a sound store of format 3, and passed a damaged one](a-repair-spoilt-an-old-store.md)
 - [A state that was computed again was not checked in mid-window](a-recomputed-state-was-not-checked.md)
 - [Readers took what was not recorded for silence](unrecorded-time-passed-for-silence.md)
 - [A commit took whatever output it was given](a-commit-took-any-output.md)
@@ -228,6 +241,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers in PyNN and SONATA
 
+- [PyNN's noise changed between two of its draws](pynn-noise-changed-between-its-draws.md)
+- [Spaces after a value kept SONATA nodes out of a node set](sonata-spaces-kept-nodes-out-of-a-set.md)
 - [PyNN's learnt weights lacked the spikes of the last delay](pynn-learnt-weights-lacked-the-last-delay.md)
 - [PyNN's background input depended on edits of other cells](pynn-background-depended-on-its-neighbours.md)
 - [SONATA's default delay could be rounded down](sonata-default-delay-was-rounded-down.md)
@@ -291,6 +306,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [Copies of a Python or PyNN script waited for ever](copies-of-a-script-waited-for-ever.md)
 - [An input that was never committed barred a run for good](an-uncommitted-input-barred-a-run.md)
 - [A panic of the planner ended the leader](the-planner-ended-its-leader.md)
 - [An idle simulation held its store and its last steps](an-idle-simulation-held-its-store.md)
@@ -355,6 +371,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [A repair gave up at a damaged first state, and a late deletion took a repaired list](a-repair-gave-up-too-soon.md)
 - [The changelog's recipe for old runs was refused for some rules](the-recipe-for-old-runs-kept-a-ban.md)
 - [Neo and libsonata refused some exports](exports-that-their-readers-refused.md)
 - [One fault of two machines cost two epochs](one-fault-cost-two-epochs.md)

@@ -11,12 +11,6 @@ import pytest
 from .lab import Machine, output
 
 
-def flip_a_bit(file: Path) -> None:
-    data = bytearray(file.read_bytes())
-    data[len(data) // 2] ^= 1
-    file.write_bytes(data)
-
-
 def on_host(name: str) -> list[str]:
     """What to put before a command, so that it seems to run on another machine."""
     prefix = ["unshare", "--map-root-user", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', name]

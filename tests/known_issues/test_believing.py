@@ -1,10 +1,12 @@
 """Commands that believe what they find, where it may not be what the user means."""
 
+import json
 import os
+import signal
 
 from .expecting import fails_with, require
-from .lab import RANVIER, Lab, call, execute
-from .models import cells, network
+from .lab import RANVIER, Lab, call, execute, ranvier
+from .models import cells, network, pair
 
 
 @fails_with("is_protected", True, control=False)
@@ -16,3 +18,31 @@ def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(lab: Lab, is_pr
     tracing = ["strace", "-f", "-o", os.devnull, "-e", "trace=unlinkat", *fail]
     assert execute(*tracing, RANVIER, "remove", lab.store).returncode == int(is_protected)
     require(not part.exists() or call("verify", lab.store).returncode == 0, "the run was deleted in part")
+
+
+def status(lab: Lab, field: str) -> object:
+    """`None` if the store is refused."""
+    return json.loads(call("status", lab.store, "--json").stdout or "{}").get(field)
+
+
+@fails_with("ending", signal.SIGKILL, control=signal.SIGTERM)
+def test_a_run_that_has_lost_its_last_record_does_not_pass_for_a_shorter_one(lab: Lab, ending: int) -> None:
+    """Only `verify` looks for a copy beyond the log's end."""
+    machine = lab.launch(pair(20), "--window", 1000, "--timeout", 600)
+    lab.wait_for(lambda: len(lab.records("commit")) > 1)
+    machine.send(ending)
+    machine.wait()
+    before = status(lab, "committed_ms")
+    max(lab.store.glob("log/*.json")).unlink()
+    require(status(lab, "committed_ms") in (None, before), "it reads as a shorter run")
+
+
+@fails_with("lost", "*", control="json")
+def test_a_restore_whose_record_is_lost_without_a_copy_is_not_undone(lab: Lab, lost: str) -> None:
+    """The last release made no copies."""
+    for seed in 1, 2:
+        lab.run(pair(20), "--seed", seed, "--overwrite", duration_ms=10)
+    ranvier("restore", lab.store)
+    for file in lab.store.glob(f"run-log/*-0000000003.{lost}"):
+        file.unlink()
+    require(status(lab, "seed") in (None, 1), "the replaced run is current again")

@@ -88,3 +88,10 @@ def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) 
         (peak_kib,) = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{rank}/status").read_text())
     # The slack keeps the control, which takes nine tenths of the plan, clear of chance.
     require(int(peak_kib) <= 1.2 * 1024 * planned_mib, f"its rank took {peak_kib} KiB of {planned_mib} MiB")
+
+
+@fails_with("spikes", 1000, control=10)
+def test_the_launch_of_a_model_with_many_spike_times_stays_within_the_memory(lab: Lab, spikes: int) -> None:
+    """The plan does not count the text of the model, nor what is parsed from it."""
+    sources = cells("S", 1000, model="spike_source", params={"times": [list(range(1, spikes + 1))] * 1000})
+    require_within(lab, network([sources], []), mib=80, duration_ms=2)

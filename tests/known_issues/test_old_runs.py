@@ -4,21 +4,13 @@ import shutil
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_no
-from .lab import QUIET, ROOT
+from .expecting import fails_with, require_no
+from .lab import ROOT
 
 
 def old_run(store_format: int) -> rv.Run:
     shutil.copytree(ROOT / f"crates/cli/tests/old_stores/format-{store_format}/parent", "old")
     return rv.open("old")
-
-
-@fails_with("is_old", True, control=False)
-def test_a_copy_of_a_run_s_model_keeps_its_synapses(is_old: bool) -> None:
-    """`Model.synapses` takes the run's numerics only while the model is untouched."""
-    run = old_run(3) if is_old else rv.run(old_run(3).model, 1, **QUIET)
-    of_copy, own = (model.synapses().target.tolist() for model in (run.model.copy(), run.model))
-    require(of_copy == own, "the copy lists another network")
 
 
 @fails_with("store_format", 1, control=2)

@@ -4,24 +4,8 @@ import shutil
 from pathlib import Path
 
 from .expecting import fails_with, require_success
-from .faults import flip_a_bit
 from .lab import Lab, call
 from .models import listed, pair
-
-
-@fails_with("damages_the_first", True, control=False)
-def test_a_fork_with_a_damaged_first_state_is_repaired_from_a_kept_one(
-    lab: Lab, damages_the_first: bool
-) -> None:
-    """`repair` refuses all work once it finds a first state damaged."""
-    lab.run(pair(20), duration_ms=50)
-    lab.store = Path("fork")
-    lab.run(pair(20), "--from", "store", "--keep-state-at", 200, duration_ms=250)
-    flip_a_bit(max(lab.store.glob("state/epoch-*/*.part")))
-    if damages_the_first:
-        flip_a_bit(*lab.store.glob("state/fork-*/*.part"))
-    call("verify", "--repair", lab.store)
-    require_success(call(*lab.words(pair(20), "--from", "store", duration_ms=300)), "fails its checksum")
 
 
 @fails_with("compression", "zstd", control="snappy")

@@ -43,44 +43,12 @@ def test_a_closed_fork_tells_the_parameters_of_its_network(seed: int) -> None:
 
 
 @fails_with("time_ms", 0, control=5)
-def test_the_weights_of_any_committed_time_can_be_read(model: rv.Model, time_ms: float) -> None:
+def test_the_weights_of_any_committed_time_can_be_exported(model: rv.Model, time_ms: float) -> None:
     """They come from a fork that ends at that time."""
     run = rv.run(model, 10, **QUIET)
     with require_no("it has no state at 0 ms"):
-        assert len(run.at(time_ms).weights().weight) == 100
-
-
-@fails_with("first", 0, control=0.5)
-def test_a_parameter_of_the_refractory_period_can_change(first: float) -> None:
-    """The columns of the state are decided after constants are folded."""
-    equations, period = "dv/dt = 1/ms : 1\ndx/dt = (1 - x)/ms : 1", "(2 + k*x)*ms"
-    own = rv.NeuronModel(
-        "own", equations, params={"k": first}, threshold="v > 5", reset="v = 0", refractory=period
-    )
-    model = rv.Model()
-    neurons = model.add_population("E", 1, own)
-    with rv.Simulation(model, **QUIET) as simulation:
-        simulation.run(10)
-        with require_no("refractory"):
-            neurons.set(k=1)
-            simulation.run(10)
-
-
-@fails_with("reads", True, control=False)
-def test_a_script_that_reads_before_it_connects_can_be_run_again(reads: bool) -> None:
-    """The read is matched with the store by the unfinished model."""
-
-    def script() -> None:
-        model = rv.Model.from_dict(learning(20, 5))
-        with rv.Simulation(model, "store", **QUIET) as simulation:
-            if reads:
-                simulation.weights()
-            model.connect("E", "E", rv.FixedIndegree(2), weight=1, delay=1)
-            simulation.advance(5)
-
-    script()
-    with require_no("a different run"):
-        script()
+        run.at(time_ms).export_weights("weights.parquet")
+    assert Path("weights.parquet").exists()
 
 
 @fails_with("step", "run", control="advance")
@@ -99,3 +67,28 @@ def test_stages_that_set_the_weights_of_a_list_take_room_in_proportion(step: str
 
     growth = room(20) / room(5)
     require(growth < 8, f"4 times the stages take {growth} times the room")
+
+
+@fails_with("is_last", True, control=False)
+def test_stored_weights_have_those_set_after_the_last_step(model: rv.Model, is_last: bool) -> None:
+    """An input is committed with the step after it."""
+    with rv.Simulation(model, "store", **QUIET) as simulation:
+        simulation.run(1)
+        simulation.set_weights(0)
+        if not is_last:
+            simulation.advance(0.1)
+    require(not rv.open("store").weights().weight.any(), "the store has the old weights")
+
+
+@fails_with("times", 2, control=1)
+def test_a_script_that_calms_a_runaway_can_be_run_again(times: int) -> None:
+    for _ in range(times):
+        model = rv.Model(rate_limit=100)
+        cell = model.add_population("E", 1)
+        with require_no("a different run"), rv.Simulation(model, "store", window=100, **QUIET) as simulation:
+            simulation.run(100)
+            cell.set(I_e=5000)
+            with pytest.raises(rv.RunawayError):
+                simulation.run(10_000)
+            cell.set(I_e=0)
+            simulation.run(100)

@@ -150,3 +150,14 @@ def test_a_launch_outlasts_failed_reads_of_its_list(lab: Lab, failures: int) -> 
     machine = lab.launch(listed(), duration_ms=1, prefix=stale)
     require(machine.wait() == 0 or not machine.says("Stale file handle"), machine.last_words())
     assert machine.wait() == 0, machine.last_words()
+
+
+@fails_with("arrives", True, control=False)
+def test_a_deletion_that_is_on_its_way_spares_a_backup(lab: Lab, bucket: Bucket, arrives: bool) -> None:
+    """A backup has the same names, and this service takes no condition on a deletion."""
+    ranvier(*on_s3(lab, pair(20), 5))
+    backup, deleted = dict(bucket.objects), list[str]()
+    bucket.intercept = lambda method, key: deleted.append(key) if method == "DELETE" else None
+    ranvier(*on_s3(lab, pair(20), 10))
+    bucket.objects = {key: it for key, it in backup.items() if not (arrives and key in deleted)}
+    require_success(call("verify", URL), "damaged: state/")

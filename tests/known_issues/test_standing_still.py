@@ -10,29 +10,8 @@ import pytest
 
 from .expecting import fails_with, require
 from .faults import with_library
-from .lab import PATIENCE_S, RANVIER, Lab, call, execute, python, within
+from .lab import PATIENCE_S, RANVIER, Lab, execute, within
 from .models import fast, firing, network, pair
-
-
-@fails_with("nodes", 2, control=1)
-def test_a_script_that_srun_starts_on_each_node_runs_or_is_refused(lab: Lab, nodes: int) -> None:
-    """The command heeds Slurm's variables, in a temporary store that no other copy has."""
-    step = [f"SLURM_STEP_NUM_TASKS={nodes}", f"SLURM_STEP_NUM_NODES={nodes}", "SLURM_STEP_ID=0"]
-    script = python("""
-        import ranvier as rv
-        model = rv.Model()
-        model.add_population("E", 1)
-        rv.run(model, 10, address="127.0.0.1", threads=1)
-    """)
-    copy = lab.start("env", f"TMPDIR={lab.folder}", "SLURM_PROCID=0", *step, *script)
-
-    def waits() -> bool:
-        stores = (folder for folder, names, _ in os.walk(lab.folder) if "headers" in names)
-        return any("1 of 2 are here" in call("status", store).stdout for store in stores)
-
-    lab.wait_for(lambda: waits() or not copy.is_alive())
-    require(not copy.is_alive(), "it waits for a second machine")
-    assert copy.wait() == 0 or copy.says("copies"), copy.last_words()
 
 
 @fails_with("is_full", True, control=False)

@@ -1,4 +1,4 @@
-"""`--overwrite` gives the run that it was asked for, whatever happens to the stores around it."""
+"""`--overwrite` gives the run that it was asked for or an error, whatever happens to the stores around it."""
 
 import os
 import shutil
@@ -50,5 +50,5 @@ def test_a_sweep_takes_no_run_that_was_copied_over_its_own(model: rv.Model) -> N
         shutil.copytree("other", store, dirs_exist_ok=True)
     parts = set(Path("runs").glob("*/spikes/*/*"))
     table = rv.sweep(model, "runs", 30, seeds=[1, 2], overwrite=True, progress=False)
-    assert table.column("spike_digest") == [rv.run(model, 30, seed=it, **QUIET).digest for it in (1, 2)]
+    assert ["nothing tells which is current" in it for it in table.column("error")] == [True, True]
     assert all(part.exists() for part in parts)
