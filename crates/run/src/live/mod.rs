@@ -16,5 +16,4 @@ pub use self::controller::Controller;
 pub use self::error::ControlError;
 pub use self::kept::KeptMachine;
 pub use self::machines::Script;
-pub(crate) use self::past::SpikeCursor;
 pub use self::server::{LinePrinter, Served, Server};

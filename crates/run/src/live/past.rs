@@ -1,13 +1,11 @@
 //! What a store already has of a script that is run again.
 
-use std::collections::VecDeque;
-use std::ops::Range;
-
-use ranvier_model::{Answer, Digest, Editor, Model, Network, NeuronId, Query, Spike, Step};
+use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
 use ranvier_request::{Experiment, differences_after};
-use ranvier_store::{EditSummary, ExpectedRun, History, Input, LogSummary, Reader, Store};
+use ranvier_store::{EditSummary, ExpectedRun, History, Input, Store};
 
 use super::stage::Stage;
+use crate::results::SpikeCursor;
 use crate::{Error, Replay};
 
 /// The committed steps of a run, for a script that goes through them in order.
@@ -23,49 +21,6 @@ pub struct Past {
     replay: Option<Replay>,
     /// A replay has given the committed windows through this step.
     checked_through: Step,
-}
-
-/// Reads spikes stretch by stretch, and each part only once.
-pub struct SpikeCursor {
-    reader: Reader<Spike>,
-    /// The spikes through this step have been given.
-    step: Step,
-    /// Those after it that have been read, which are all through `read_through`.
-    ahead: VecDeque<Spike>,
-    read_through: Step,
-}
-
-impl SpikeCursor {
-    /// For the spikes after `step`.
-    pub fn new(store: &Store, log: &LogSummary, step: Step) -> Self {
-        Self::of_neurons(store, log, step, None)
-    }
-
-    /// The same for some `neurons`, or else for all.
-    pub fn of_neurons(
-        store: &Store,
-        log: &LogSummary,
-        step: Step,
-        neurons: Option<Vec<Range<NeuronId>>>,
-    ) -> Self {
-        let reader = store.read(
-            log.clone(),
-            &ranvier_store::Query { steps: step + 1..=log.committed(), neurons, follow: false },
-        );
-        Self { reader, step, ahead: VecDeque::new(), read_through: step }
-    }
-
-    /// The next spikes, through the committed step `until`. Dropping the future loses nothing.
-    pub async fn through(&mut self, until: Step) -> Result<Vec<Spike>, Error> {
-        while self.read_through < until
-            && let Some(batch) = self.reader.next_batch().await?
-        {
-            self.ahead.extend(batch.events);
-            self.read_through = batch.through;
-        }
-        self.step = until;
-        Ok(self.ahead.drain(..self.ahead.partition_point(|spike| spike.step <= until)).collect())
-    }
 }
 
 /// For a `model` that a store has.

@@ -10,8 +10,8 @@ use ranvier_store::Store;
 use super::ControlError;
 use super::asking::CommandLine;
 use super::machines::{Machines, News, Script};
-use super::past::SpikeCursor;
 use crate::control::{decode, encode};
+use crate::results::SpikeCursor;
 
 /// What the edits have made of the launch's network.
 #[derive(Clone)]

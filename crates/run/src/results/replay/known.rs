@@ -8,7 +8,7 @@ use ranvier_store::{History, StateReader, Store};
 
 use super::focus::{Focus, holds};
 use crate::Error;
-use crate::live::SpikeCursor;
+use crate::results::SpikeCursor;
 
 /// How much of the sources' saved state is held at a time.
 const STATE_BYTES: u64 = 64 << 20;
