@@ -89,6 +89,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## One run's results for another's, and false reports
 
+- [A copy of an old run's model listed another network](a-copy-of-an-old-model-listed-other-synapses.md)
 - [A late deletion let a second run begin beside a new one](a-late-deletion-let-a-second-run-begin.md)
 - [A lost record of the run log made the replaced run current](a-lost-record-changed-the-current-run.md)
 - [A repair spoilt a sound store of format 3, and passed a damaged one](a-repair-spoilt-an-old-store.md)

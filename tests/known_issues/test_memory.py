@@ -12,6 +12,11 @@ from .lab import QUIET, RANVIER, Lab, children_of, execute
 from .models import Tree, assemblies, cells, fast, learning, network, stdp
 
 
+def peak_mib(pid: int) -> float:
+    (kib,) = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(kib) / 1024
+
+
 def require_within(lab: Lab, model: Tree, *, mib: int, duration_ms: float) -> None:
     """With one window, so that the machine's speed does not decide how much is saved at a time."""
     summary = lab.run(model, "--memory", f"{mib}MiB", "--window", duration_ms, duration_ms=duration_ms)
@@ -85,9 +90,9 @@ def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) 
             simulation.scale_weights(0.5)
         simulation.advance(1)
         (rank,) = children_of(simulation.results.status()["machines"][0]["pid"])
-        (peak_kib,) = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{rank}/status").read_text())
+        taken_mib = peak_mib(rank)
     # The slack keeps the control, which takes nine tenths of the plan, clear of chance.
-    require(int(peak_kib) <= 1.2 * 1024 * planned_mib, f"its rank took {peak_kib} KiB of {planned_mib} MiB")
+    require(taken_mib <= 1.2 * planned_mib, f"its rank took {taken_mib} MiB of {planned_mib}")
 
 
 @fails_with("spikes", 1000, control=10)
@@ -95,3 +100,14 @@ def test_the_launch_of_a_model_with_many_spike_times_stays_within_the_memory(lab
     """The plan does not count the text of the model, nor what is parsed from it."""
     sources = cells("S", 1000, model="spike_source", params={"times": [list(range(1, spikes + 1))] * 1000})
     require_within(lab, network([sources], []), mib=80, duration_ms=2)
+
+
+@fails_with("kept", [], control=["--keep-state-at", 1])
+def test_no_state_is_computed_again_in_more_memory_than_is_allowed(lab: Lab, kept: list[object]) -> None:
+    """`Stage::at` goes by the machine's memory. The first of the fork's machines waits for the others."""
+    model = learning(20_000, 1000)
+    lab.run(model, *kept, duration_ms=2)
+    parent, lab.store = lab.store, lab.folder / "fork"
+    fork = lab.launch(model, "--from", f"{parent}@1", "--memory=150MiB", "--machines=4", "--min-machines=4")
+    lab.wait_for(lambda: lab.records("epoch"))
+    require(peak_mib(fork.pid) <= 150, f"it took {peak_mib(fork.pid)} MiB")

@@ -69,11 +69,11 @@ def test_drawn_values_do_not_depend_on_the_cpu(law: str) -> None:
         without_fma = ["env", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2"]
         return output(*python(script)) == output(*without_fma, *python(script))
 
-    if is_portable("import numpy; print(numpy.random.RandomState(1).normal(0, 1, 20_000).tolist())"):
+    if is_portable("import numpy; print(numpy.random.RandomState(1).normal(0, 1, 100_000).tolist())"):
         pytest.skip("this machine cannot stand in for two kinds of CPU")
     script = f"""
         import ranvier.pynn as sim
         drawn = sim.RandomDistribution("{law}", (0, 1), rng=sim.NumpyRNG(1))
-        print(sim.Population(20_000, sim.IF_curr_exp(i_offset=drawn)).get("i_offset").tolist())
+        print(sim.Population(100_000, sim.IF_curr_exp(i_offset=drawn)).get("i_offset").tolist())
     """
     require(is_portable(script), "the values differ in their last bits")

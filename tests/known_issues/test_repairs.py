@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from .expecting import fails_with, require_success
-from .lab import Lab, call
+from .lab import Lab, call, ranvier
 from .models import listed, pair
 
 
@@ -37,3 +37,12 @@ def test_a_backup_of_a_live_run_in_the_documented_order_resumes(lab: Lab, is_liv
     shutil.copytree(lab.store, "backup", ignore=lambda *_: first, dirs_exist_ok=True)
     lab.store = Path("backup")
     require_success(call(*lab.words(pair(20), duration_ms=copied / 10 + 10)), "is missing")
+
+
+@fails_with("emptied", "*-secret", control="state/*/*.part")
+def test_a_store_that_has_been_repaired_resumes(lab: Lab, emptied: str) -> None:
+    """`verify` does not look at the secret."""
+    lab.run(pair(20), duration_ms=5)
+    next(lab.store.glob(emptied)).write_bytes(b"")
+    ranvier("verify", "--repair", lab.store)
+    require_success(call(*lab.words(pair(20), duration_ms=10)), "secret")

@@ -1,6 +1,7 @@
 """Stores that keep to what is assumed of them, and on which a command fails all the same."""
 
 import itertools
+import json
 from pathlib import Path
 
 import pytest
@@ -161,3 +162,13 @@ def test_a_deletion_that_is_on_its_way_spares_a_backup(lab: Lab, bucket: Bucket,
     ranvier(*on_s3(lab, pair(20), 10))
     bucket.objects = {key: it for key, it in backup.items() if not (arrives and key in deleted)}
     require_success(call("verify", URL), "damaged: state/")
+
+
+@fails_with("place", "s3://bucket", control=".")
+def test_a_store_whose_name_ends_like_a_time_is_forked(lab: Lab, bucket: Bucket, place: str) -> None:
+    """`RunName::parse` looks for a store of the whole name only in a directory."""
+    launch = ["run", lab.file_of(pair(20)), "--threads=1", "--json", "--out"]
+    for seed, name in (1, "warm"), (2, "warm@5"):
+        ranvier(*launch, f"{place}/{name}", "--duration=5", "--seed", seed)
+    fork = json.loads(ranvier(*launch, "fork", "--duration=10", "--from", f"{place}/warm@5"))
+    require(fork["seed"] == 2, "it is a fork of the other store")
