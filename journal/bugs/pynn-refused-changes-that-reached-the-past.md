@@ -9,7 +9,7 @@ NEST takes them.
 
 **Fix.** A span that is over when the weight changes is spelt as silent, and a start that has passed does not move back.
 
-**Test.** `test_one_that_has_stopped_takes_a_new_weight_for_when_it_goes_on` and `test_a_recorded_one_that_is_on_takes_an_earlier_start` in
+**Test.** `test_one_that_has_stopped_takes_a_new_weight_for_when_it_goes_on` and `test_a_recorded_one_that_is_on_takes_another_start_in_the_past` in
 `tests/pynn/test_background.py`, and `test_a_current_that_flows_can_be_given_an_earlier_start` in `test_beside_nest.py`.
 
 **Cost.** None.

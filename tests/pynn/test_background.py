@@ -165,14 +165,15 @@ def test_one_that_has_stopped_takes_a_new_weight_for_when_it_goes_on() -> None:
     assert np.all((last > waited) & ((last - waited) % 1000 == 0))
 
 
-def test_a_recorded_one_that_is_on_takes_an_earlier_start() -> None:
+def test_a_recorded_one_that_is_on_takes_another_start_in_the_past() -> None:
     def script(start: float) -> Any:
         sim.setup(threads=1)
         sources, meters = driven(1.0)
         sources.record("spikes")
-        for it in 10, start:
-            sources.set(start=it)
+        for cells, it in (sources, 10), (sources[1:], start):
+            cells.set(start=it)
             sim.run(20)
         return voltages(meters)
 
-    assert np.array_equal(script(5), script(10))
+    for start in 5, 15:
+        assert np.array_equal(script(start), script(10))

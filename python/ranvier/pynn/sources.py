@@ -78,9 +78,9 @@ class TimelyParameters:
         stop = _stop(current)
         if not all(np.array_equal(self._given.get(it, ()), current[it]) for it in current):
             began = np.maximum(self._given.get("start", 0.0), self._since)
-            begins_earlier = np.any(current["start"] < np.minimum(began, now))
+            has_new_past = np.any((current["start"] != began) & (current["start"] <= now))
             self._given = {name: values.copy() for name, values in current.items()}
-            self._since = now if stop.min() <= now or begins_earlier else 0.0
+            self._since = now if stop.min() <= now or has_new_past else 0.0
         if not self._since:
             return current
         start = np.maximum(current["start"], self._since)
