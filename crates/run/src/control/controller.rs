@@ -4,6 +4,7 @@
 //! replies take the second connection, so they never wait for the thread that serves the store.
 
 use std::future::pending;
+use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use ranvier_model::Step;
 use ranvier_store::{ExpectedRun, RunId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
@@ -29,6 +30,7 @@ use super::stream::{MessageReader, MessageWriter, StreamMessage};
 const LONGEST_CALL: Duration = Duration::from_secs(20);
 /// Each further address is tried so much later, so that the likeliest is used if it works.
 const HEAD_START: Duration = Duration::from_millis(250);
+const PAUSE_BETWEEN_CALLS: Duration = Duration::from_secs(1);
 
 /// A connection ends when the other host has not answered three probes, which are so many seconds apart.
 const KEEPALIVE_S: u32 = 10;
@@ -50,6 +52,8 @@ pub enum FromController {
     Interrupt(u64, Interrupt),
     /// For the ranks.
     Command(Command),
+    /// The answer to [`ToController::Back`].
+    Welcome,
 }
 
 /// One of the launches that a machine serves.
@@ -83,6 +87,8 @@ pub enum ToController {
     Joined(u64, Joined),
     Committed(u64, Step),
     Reply(Reply),
+    /// The ranks' connection had broken, and this one replaces it.
+    Back,
 }
 
 impl StreamMessage for FromController {}
@@ -128,10 +134,7 @@ impl Invitation {
     /// Each side sends a nonce, and then signs both nonces with the key.
     async fn shake_hands(&self, stream: &mut TcpStream, side: Side) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        setsockopt(stream, sockopt::KeepAlive, &true)?;
-        setsockopt(stream, sockopt::TcpKeepIdle, &KEEPALIVE_S)?;
-        setsockopt(stream, sockopt::TcpKeepInterval, &KEEPALIVE_S)?;
-        setsockopt(stream, sockopt::TcpKeepCount, &3)?;
+        keep_alive(stream)?;
         let (ours, theirs) = (side as usize, 1 - side as usize);
         let (mut nonces, mut proof) = ([[0; 16]; 2], [0; blake3::OUT_LEN]);
         getrandom::fill(&mut nonces[ours])?;
@@ -164,6 +167,34 @@ impl Invitation {
         getrandom::fill(&mut key)?;
         let ips = if ips.is_empty() { vec![Ipv4Addr::LOCALHOST.into()] } else { ips };
         Ok(Self { addresses: ips.into_iter().map(|ip| SocketAddr::new(ip, port)).collect(), key })
+    }
+}
+
+fn keep_alive(stream: &TcpStream) -> nix::Result<()> {
+    setsockopt(stream, sockopt::KeepAlive, &true)?;
+    setsockopt(stream, sockopt::TcpKeepIdle, &KEEPALIVE_S)?;
+    setsockopt(stream, sockopt::TcpKeepInterval, &KEEPALIVE_S)?;
+    setsockopt(stream, sockopt::TcpKeepCount, &3)
+}
+
+/// Returns once the controller's host cannot be reached at this `address` any more.
+///
+/// The kernel probes only a connection without data on its way, so this keeps one that never has any. A time limit on
+/// the data itself would also end the connection to a script that merely does not read for a while.
+async fn await_loss_of_host(address: SocketAddr) {
+    let reach = async || loop {
+        match TcpStream::connect(address).await {
+            Err(error) if matches!(error.kind(), HostUnreachable | NetworkUnreachable) => {
+                sleep(PAUSE_BETWEEN_CALLS).await
+            }
+            answer => return answer.ok(),
+        }
+    };
+    while let Ok(answer) = timeout(LONGEST_CALL, reach()).await {
+        if let Some(mut idle) = answer.filter(|idle| keep_alive(idle).is_ok()) {
+            copy(&mut idle, &mut sink()).await.ok();
+        }
+        sleep(PAUSE_BETWEEN_CALLS).await;
     }
 }
 
@@ -211,11 +242,42 @@ pub struct ControllerLink {
 }
 
 impl ControllerLink {
-    pub fn call(invitation: Invitation) -> Self {
+    /// For a machine's launches. It also ends if the controller's host stays out of reach.
+    pub fn for_launches(invitation: Invitation) -> Self {
+        Self::over(async move { invitation.call().await }, await_loss_of_host)
+    }
+
+    /// For its ranks.
+    pub fn for_ranks(invitation: Invitation) -> Self {
+        Self::over(async move { invitation.call().await }, |_| pending())
+    }
+
+    /// In place of one for the ranks that has broken. It calls for as long as it takes: whether the controller is gone
+    /// is for the other link to say.
+    pub fn again_for_ranks(invitation: Invitation) -> Self {
+        let call = async move {
+            loop {
+                sleep(PAUSE_BETWEEN_CALLS).await;
+                if let Ok(stream) = invitation.call().await {
+                    return Ok(stream);
+                }
+            }
+        };
+        Self::over(call, |_| pending())
+    }
+
+    /// Serves the connection that a `call` gives, until it ends or the `loss` of its peer is known.
+    fn over<L: Future<Output = ()> + Send + 'static>(
+        call: impl Future<Output = io::Result<TcpStream>> + Send + 'static,
+        loss: fn(SocketAddr) -> L,
+    ) -> Self {
         let ((sender, queue), (inbox, messages)) = (unbounded_channel(), unbounded_channel());
         let task = tokio::spawn(async move {
-            match invitation.call().await {
-                Ok(stream) => converse(stream, queue, |message| drop(inbox.send(Ok(message)))).await,
+            match call.await.and_then(|stream| Ok((stream.peer_addr()?, stream))) {
+                Ok((peer, stream)) => tokio::select! {
+                    () = converse(stream, queue, |message| drop(inbox.send(Ok(message)))) => {}
+                    () = loss(peer) => {}
+                },
                 Err(error) => drop(inbox.send(Err(error))),
             }
         });

@@ -285,6 +285,7 @@ impl Machines {
             ToController::Overtaken(number) if number == latest && is_launched => {
                 return Ok(Some(News::Overtaken));
             }
+            ToController::Back => _ = self.connections[&id].sender.send(FromController::Welcome),
             ToController::Reply(reply) if is_launched => return Ok(Some(News::Reply(reply))),
             _ => {}
         }

@@ -57,7 +57,7 @@ impl Server {
 
     pub(super) fn of(invitation: Invitation, is_guest: bool) -> Self {
         let (link, ranks) =
-            (ControllerLink::call(invitation.clone()), RankProcesses::serving(invitation.clone()));
+            (ControllerLink::for_launches(invitation.clone()), RankProcesses::serving(invitation.clone()));
         Self { link, ranks, invitation, is_guest, tested_store: None, memory_bytes: host::memory_bytes() }
     }
 

@@ -49,7 +49,10 @@ pub struct Supervisor {
     may_restart: bool,
     /// Where the present ranks listen, once they all do.
     listeners: Option<Listeners>,
+    invitation: Option<Invitation>,
     controller: Option<ControllerLink>,
+    /// Whether the present ranks have joined an epoch of this launch in which they follow the controller's instructions.
+    is_steered: bool,
 }
 
 impl Supervisor {
@@ -63,8 +66,18 @@ impl Supervisor {
     ) -> Option<()> {
         let may_restart = externals.is_none();
         let hangs = HangDetector::new(launch.setup.timeout, may_restart);
-        let controller = invitation.map(ControllerLink::call);
-        let mut supervisor = Self { launch, orders, queues, hangs, may_restart, listeners: None, controller };
+        let controller = invitation.clone().map(ControllerLink::for_ranks);
+        let mut supervisor = Self {
+            launch,
+            orders,
+            queues,
+            hangs,
+            may_restart,
+            listeners: None,
+            invitation,
+            controller,
+            is_steered: false,
+        };
         loop {
             let setup = &supervisor.launch.setup;
             let tree = externals
@@ -96,8 +109,16 @@ impl Supervisor {
                     match word {
                         Some(Ok(FromController::Command(command))) => self.command(command, tree),
                         Some(Err(error)) => return self.give_up(RankEvent::Fatal { reason: error.to_string() }),
-                        // The machine hears of that on its own connection.
-                        _ => self.controller = None,
+                        Some(Ok(FromController::Welcome)) if self.is_steered => {
+                            // Instructions or replies may have been lost. A new epoch is told all of them again.
+                            return self.lose_ranks("the connection to the script broke".into());
+                        }
+                        Some(Ok(_)) => {}
+                        // If the script has ended, the machine hears of that on its own connection, and has steps to commit.
+                        None => {
+                            self.controller = self.invitation.clone().map(ControllerLink::again_for_ranks);
+                            self.tell_controller(ToController::Back);
+                        }
                     }
                     continue;
                 }
@@ -109,11 +130,7 @@ impl Supervisor {
                     let reason = Error::Job(format!("on {}, {reason}", host::name())).to_string();
                     return self.give_up(RankEvent::Fatal { reason });
                 }
-                Some(lost @ RankEvent::Lost { .. }) => {
-                    self.listeners = None;
-                    self.report(lost);
-                    return Some(());
-                }
+                Some(RankEvent::Lost { reason }) => return self.lose_ranks(reason),
                 Some(RankEvent::Reply(reply)) => self.tell_controller(ToController::Reply(reply)),
                 Some(RankEvent::Ready(listeners)) => {
                     self.listeners = Some(listeners.clone());
@@ -125,11 +142,17 @@ impl Supervisor {
         }
     }
 
+    fn lose_ranks(&mut self, reason: String) -> Option<()> {
+        (self.listeners, self.is_steered) = (None, false);
+        self.report(RankEvent::Lost { reason });
+        Some(())
+    }
+
     fn obey(&mut self, order: Order, tree: &mut ProcessTree) {
         let launch = self.launch.setup.launch;
         match order {
             Order::Launch(next, queues) => {
-                (self.launch, self.queues) = (*next, queues);
+                (self.launch, self.queues, self.is_steered) = (*next, queues, false);
                 tree.prepare(self.launch.setup.clone());
                 self.listeners.iter().for_each(|listeners| self.report(RankEvent::Ready(listeners.clone())));
             }
@@ -141,6 +164,7 @@ impl Supervisor {
                         assignment.epoch += self.launch.setup.first_epoch();
                         assignment.schedule.epoch = assignment.epoch;
                         if let Some(joined) = Joined::of(assignment) {
+                            self.is_steered = true;
                             self.tell_controller(ToController::Joined(launch, joined));
                         }
                     }

@@ -1,0 +1,69 @@
+"""Faults of the connections between a script and its machines."""
+
+import os
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+import ranvier as rv
+
+LOOP = """
+import sys
+from tests.package.test_script_links import *
+
+with rv.Simulation(firing(), sys.argv[1], threads=1, progress=False) as simulation:
+    simulation.advance(20)
+    exec(sys.argv[2])
+    simulation.advance(20)
+"""
+
+
+def firing() -> rv.Model:
+    model = rv.Model()
+    model.add_population("E", 10, params={"I_e": 600})
+    return model
+
+
+def tcp_sockets() -> list[socket.socket]:
+    """Copies of this process's own."""
+    found = []
+    for path in sorted(Path("/proc/self/fd").iterdir()):
+        with suppress(OSError):
+            if path.is_socket():
+                found.append(socket.socket(fileno=os.dup(int(path.name))))
+    return [it for it in found if it.family == socket.AF_INET and it.type == socket.SOCK_STREAM]
+
+
+def break_connection(place: int) -> None:
+    accepted = [it for it in tcp_sockets() if not it.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)]
+    accepted[place].shutdown(socket.SHUT_RDWR)
+
+
+def cut_until_the_machine_leaves() -> None:
+    """Its word of the next commit is on its way all that time, so the kernel sends no probe."""
+    port = tcp_sockets()[0].getsockname()[1]
+    hook = "type filter hook input priority 0"
+    subprocess.run(["nft", f"table ip cut {{ chain in {{ {hook}; tcp dport {port} drop; }}; }}"], check=True)
+    os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
+    subprocess.run(["nft", "delete table ip cut"], check=True)
+
+
+def assert_goes_on(folder: Path, fault: str) -> None:
+    own_network = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    command = [*own_network, sys.executable, "-c", LOOP, str(folder / "store"), fault]
+    subprocess.run(command, check=True, timeout=300, cwd=Path(__file__).parents[2])
+    calm = rv.run(firing(), folder / "calm", 40, threads=1, progress=False)
+    assert rv.open(folder / "store").status()["spike_digest"] == calm.status()["spike_digest"]
+
+
+@pytest.mark.parametrize("place", range(3))
+def test_a_loop_goes_on_if_any_one_of_its_connections_breaks(tmp_path: Path, place: int) -> None:
+    assert_goes_on(tmp_path, f"break_connection({place})")
+
+
+def test_a_machine_leaves_if_it_cannot_reach_its_script(tmp_path: Path) -> None:
+    assert_goes_on(tmp_path, "cut_until_the_machine_leaves()")
