@@ -3,6 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
+use super::quarantine::Eligibility;
 use super::selection::MemberSelection;
 use super::view::LeaderView;
 use super::{Decision, Leader, PlanFor, Succession, plan_with_reserve};
@@ -26,8 +27,17 @@ impl Leader {
         let last =
             view.epoch.filter(|_| self.has_work_to_save).map(|it| it.while_handing_over(view.committed));
         let detained = Vec::from_iter(last.iter().flat_map(|last| last.ids()));
-        let mut selection =
-            MemberSelection::of(view, self.since, &detained, |id| self.eligibility(view, id, None));
+        let kept = self.recovery(view, &Vec::from_iter(view.present())).map_or(0, |it| it.reached);
+        let eligibility = |id| match self.eligibility(view, id, None) {
+            // An epoch ends with its shortest launch, so this one would cost the survivors their work.
+            Eligibility::Eligible
+                if view.heartbeat(id).is_some_and(|it| it.until < kept.min(view.me.until)) =>
+            {
+                Eligibility::LastResort { since: Duration::ZERO }
+            }
+            other => other,
+        };
+        let mut selection = MemberSelection::of(view, self.since, &detained, eligibility);
         // Among many machines, some are always a little late. Following each such change, no plan would ever be in time.
         self.planned_for.take_if(|ids| !selection.hold_to(view, ids, &detained));
         let present = selection.chosen.len();
@@ -72,7 +82,10 @@ impl Leader {
         let reached = self.recovery(view, &selection.chosen).map(|it| it.reached);
         let mut plan = plan_with_reserve(&mut selection, plan_for, reached);
         // The side that a partition left at work may be too small, and the other large enough by itself.
-        let side = self.quarantine.other_side(&selection.chosen).filter(|side| side.len() >= min_machines);
+        let side = self
+            .quarantine
+            .other_side(&selection.chosen, &selection.reserve)
+            .filter(|side| side.len() >= min_machines);
         if let Some(side) = side.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
             && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, reached)
         {

@@ -11,6 +11,9 @@ use crate::{Probe, Timeouts};
 /// A machine's failures are forgotten once it has been back for so many store timeouts without another.
 const TIMEOUTS_TO_FORGET: u32 = 8;
 
+/// So often a machine may come back from quarantine without a commit in between, which can be hours away.
+const RETURNS_IN_A_WINDOW: u32 = 2;
+
 /// The leader's memory of failures. A new leader starts without it, which costs time and nothing else.
 /// Times are counted from the leader's launch.
 #[derive(Debug, Default)]
@@ -27,10 +30,19 @@ struct FailureRecord {
     cut_from: BTreeSet<u64>,
     /// When its quarantine began, and what was then committed.
     since: Option<(Duration, Step)>,
+    /// The committed step when it was last quarantined, and how often that has happened at this step.
+    in_window: (Step, u32),
     /// When it first took part in a commit after its last failure.
     back_since: Option<Duration>,
     /// The start of the last window that it could not save.
     unsaved: Option<Step>,
+}
+
+impl FailureRecord {
+    fn quarantine(&mut self, now: Duration, committed: Step) {
+        let earlier = if self.in_window.0 == committed { self.in_window.1 } else { 0 };
+        (self.since, self.in_window) = (Some((now, committed)), (committed, earlier + 1));
+    }
 }
 
 /// Whether a machine may take part.
@@ -49,7 +61,7 @@ impl Quarantine {
     pub fn note_failure(&mut self, id: u64, now: Duration, committed: Step) {
         let record = self.count_failure(id);
         if record.failures > 1 {
-            record.since = Some((now, committed));
+            record.quarantine(now, committed);
         }
     }
 
@@ -95,7 +107,7 @@ impl Quarantine {
                 self.records.get(&id).and_then(|it| it.since).is_some_and(|(_, step)| step == committed);
             let record =
                 if is_same_fault { self.records.entry(id).or_default() } else { self.count_failure(id) };
-            record.since = Some((now, committed));
+            record.quarantine(now, committed);
         }
         self.last_cut = Some(now);
         culprits
@@ -108,13 +120,23 @@ impl Quarantine {
         counts.into_iter().max_by_key(|&(id, count)| (count, past(id), !is_near(id))).map(|(id, _)| id)
     }
 
-    /// The largest of the `chosen` that is kept out for its links, with those of them from which it was never cut.
-    pub fn other_side<'a>(&self, chosen: &[&'a Heartbeat]) -> Option<Vec<&'a Heartbeat>> {
+    /// The largest of the `chosen` that is kept out for its links, with all from which it was never cut. Those
+    /// may be in the `reserve`, since the chosen include the leader even if that is alone on its side.
+    pub fn other_side<'a>(
+        &self,
+        chosen: &[&'a Heartbeat],
+        reserve: &[&'a Heartbeat],
+    ) -> Option<Vec<&'a Heartbeat>> {
         let is_cut_off = |record: &&FailureRecord| record.since.is_some() && !record.cut_from.is_empty();
         let cut_off =
             chosen.iter().filter_map(|it| Some((it, self.records.get(&it.id()).filter(is_cut_off)?)));
         let (_, record) = cut_off.max_by_key(|(it, _)| it.capacity.memory_bytes)?;
-        Some(chosen.iter().copied().filter(|it| !record.cut_from.contains(&it.id())).collect())
+        // Of the reserve, only one that was cut from the same machines is known to be on its side.
+        let shares_a_cut = |it: &&&Heartbeat| {
+            self.records.get(&it.id()).is_some_and(|other| !other.cut_from.is_disjoint(&record.cut_from))
+        };
+        let candidates = chosen.iter().chain(reserve.iter().filter(shares_a_cut)).copied();
+        Some(candidates.filter(|it| !record.cut_from.contains(&it.id())).collect())
     }
 
     fn count_failure(&mut self, id: u64) -> &mut FailureRecord {
@@ -134,8 +156,8 @@ impl Quarantine {
         }
     }
 
-    /// A machine is eligible again only right after a commit without it, so no fault can stop the run, or prolong a
-    /// recovery, by coming back. `committed` is that commit's step, if there has just been one.
+    /// A machine is eligible again only while the run takes new steps without it, and after a few returns only once it has
+    /// committed those. So no fault can stop the run, or prolong a recovery, by coming back. `committed` is given only then.
     /// But a run that cannot go on without it has nothing to lose, and tries it after a short pause.
     pub fn eligibility(
         &self,
@@ -144,10 +166,14 @@ impl Quarantine {
         committed: Option<Step>,
         timeouts: Timeouts,
     ) -> Eligibility {
-        let Some(&FailureRecord { failures, since: Some((since, step)), .. }) = self.records.get(&id) else {
+        let Some(&FailureRecord { failures, since: Some((since, step)), in_window, unsaved, .. }) =
+            self.records.get(&id)
+        else {
             return Eligibility::Eligible;
         };
-        if now >= since + timeouts.store * (1 << failures.min(6)) && committed > Some(step) {
+        let needs_commit = in_window.1 > RETURNS_IN_A_WINDOW || unsaved == Some(step);
+        let has_gone_on = committed.is_some_and(|committed| committed > step || !needs_commit);
+        if now >= since + timeouts.store * (1 << failures.min(6)) && has_gone_on {
             Eligibility::Eligible
         } else if now >= since.max(self.last_cut.unwrap_or_default()) + timeouts.direct / 2 {
             Eligibility::LastResort { since }

@@ -49,6 +49,8 @@ pub(super) fn recovery(
         Some(schedule) => schedule.ends.clone(),
         None => paused().flat_map(|it| it.ends.iter().copied()).collect(),
     };
+    // The survivors may have begun to save at the end of a shorter launch that has been lost since.
+    ends.extend((reached >= last.until).then_some(last.until));
     ends.retain(|&end| end > view.committed);
     ends.sort_unstable();
     ends.dedup();

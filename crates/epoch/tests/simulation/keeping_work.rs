@@ -256,3 +256,56 @@ fn machines_without_room_for_their_spikes_go_back_to_the_last_commit_and_say_so(
         assert_eq!(world.committed(), UNTIL);
     });
 }
+
+fn in_one_window(machines: usize) -> Settings {
+    Settings { window: WindowLength::fixed(UNTIL), ..with_windows_of(0, machines) }
+}
+
+/// Starts a run, and gives one of its machines that does not lead, once the run has passed `step`.
+async fn follower_at(world: &Rc<World>, settings: &Settings, step: Step) -> Rc<Machine> {
+    (0..settings.machines).for_each(|_| _ = world.launch(settings));
+    assert!(world.within(600 * SECOND, || world.auditor.furthest.get() > step).await);
+    world.machine((world.epochs().await[0].metadata.leader.pid as usize + 1) % settings.machines)
+}
+
+#[test]
+fn a_spare_whose_end_the_run_has_passed_costs_the_survivors_no_step() {
+    scenario_with(1, LONG, async |world| {
+        let victim = follower_at(world, &in_one_window(3), 1000).await;
+        world.launch(&Settings { spare: true, until: 500, ..in_one_window(3) });
+        sleep(3 * SECOND).await;
+        let lost = lose(world, &victim).await;
+        world.settle().await;
+        assert_eq!(wasted(world), lost);
+    });
+}
+
+#[test]
+fn nor_does_the_loss_of_a_shorter_launch_during_its_last_save() {
+    scenario_with(1, LONG, async |world| {
+        follower_at(world, &in_one_window(2), 0).await;
+        let shorter = world.launch(&Settings { until: 1000, ..in_one_window(2) });
+        assert!(world.within(600 * SECOND, || shorter.reached.get().1 > 990).await);
+        world.medium.disk().weather.stuck_uploads.insert(shorter.process.id);
+        sleep(5 * SECOND).await;
+        let lost = lose(world, &shorter).await;
+        world.settle().await;
+        assert_eq!(wasted(world), lost);
+    });
+}
+
+#[test]
+fn a_machine_comes_back_from_quarantine_within_a_window_but_not_for_ever() {
+    let until = 60_000;
+    scenario_with(1, Physics { until, ..LONG }, async |world| {
+        world.kept_spike_bytes.set(1 << 30);
+        let settings = Settings { until, window: WindowLength::fixed(until), ..settings(2) };
+        let (victim, mut returns) = (follower_at(world, &settings, 0).await, Vec::new());
+        for _ in 0..4 {
+            let epoch = victim.reached.get().0;
+            victim.lose_a_rank(SECOND);
+            returns.push(world.within(200 * SECOND, || victim.reached.get().0 > epoch).await);
+        }
+        assert_eq!((returns, world.committed()), (vec![true, true, true, false], 0));
+    });
+}

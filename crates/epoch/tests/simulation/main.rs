@@ -19,6 +19,7 @@ mod medium;
 mod neurons;
 mod own_bugs;
 mod pace;
+mod partitions;
 mod presence;
 mod rank;
 mod rate_limit;

@@ -1,0 +1,54 @@
+//! Partitions that stay, and leave the leader on a side with too few machines. All times are simulated.
+
+use std::rc::Rc;
+
+use ranvier_epoch::Settings;
+use tokio::time::sleep;
+
+use crate::machines::{Fate, Machine};
+use crate::recovery::{CLUSTER, SECOND, running, settings};
+use crate::world::{Physics, World, scenario_with};
+
+/// The same story for a run that needs two machines by `min_machines`, and for one that does by memory.
+fn needing_two(machines: usize, story: impl AsyncFn(&Rc<World>, Settings)) {
+    for (seed, min_machines, machines_for_memory) in (1..=4).flat_map(|seed| [(seed, 2, 1), (seed, 1, 2)]) {
+        scenario_with(seed, Physics { machines_for_memory, until: 20_000, ..CLUSTER }, async |world| {
+            story(world, Settings { min_machines, until: 20_000, ..settings(machines) }).await;
+        });
+    }
+}
+
+fn cut_off(world: &World, side: &[Rc<Machine>]) {
+    for other in world.alive().iter().filter(|it| side.iter().all(|own| own.index != it.index)) {
+        let links = side.iter().flat_map(|own| [(own.index, other.index), (other.index, own.index)]);
+        world.cuts.borrow_mut().extend(links);
+    }
+}
+
+async fn goes_on(world: &World) -> bool {
+    sleep(5 * SECOND).await;
+    let committed = world.committed();
+    world.within(90 * SECOND, || world.committed() > committed).await
+}
+
+#[test]
+fn a_follower_and_a_spare_go_on_if_the_leader_is_cut_off() {
+    needing_two(2, async |world, settings| {
+        let machines = running(world, &settings).await;
+        world.launch(&Settings { spare: true, ..settings });
+        sleep(3 * SECOND).await;
+        cut_off(world, &machines[..1]);
+        assert!(goes_on(world).await);
+    });
+}
+
+#[test]
+fn so_does_the_far_half_if_the_leaders_partner_dies() {
+    needing_two(4, async |world, settings| {
+        let machines = running(world, &settings).await;
+        cut_off(world, &machines[..2]);
+        assert!(goes_on(world).await);
+        machines[1].end(Fate::Killed);
+        assert!(goes_on(world).await);
+    });
+}
