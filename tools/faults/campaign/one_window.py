@@ -47,18 +47,22 @@ def _gather(run: Scenario) -> None:
 
 def _lose_in_a_row(run: Scenario) -> None:
     """A machine is lost with the one that keeps its spikes, and another while their neurons are replayed."""
-    lab, working = run.lab, run.lab.working()
+    working = run.lab.working()
     place = run.random.randrange(len(working))
-    pair = [working[place], working[(place + len(working) // 2) % len(working)]]
-    lab.begin("lose_with_its_keeper", pair)
-    dead = {lab.live[host].pid for host in pair}
-    run.kill(pair)
+    _lose(run, "lose_with_its_keeper", [working[place], working[(place + len(working) // 2) % len(working)]])
+    time.sleep(run.random.uniform(0, 0.7))
+    _lose(run, "loss_during_a_replay", [run.victim()])
+
+
+def _lose(run: Scenario, name: str, hosts: list[str]) -> None:
+    """Waits for the recovery, so that machines which come later join by a handover."""
+    lab, dead = run.lab, {run.lab.live[host].pid for host in hosts}
+    lab.begin(name, hosts)
+    run.kill(hosts)
     if len(run.alive()) < run.settings.least:
         run.relaunch()
     if not wait_for(lambda: dead.isdisjoint(_pids(lab.last("epoch", workers))), 45, 0.002):
-        lab.complain("G2", f"no epoch without {pair} after 45 s")
-    time.sleep(run.random.uniform(0, 0.7))
-    run.kill(lab.begin("loss_during_a_replay", [run.victim()])["hosts"])
+        lab.complain("G2", f"no epoch without {hosts} after 45 s")
 
 
 def _lose_and_stop(run: Scenario) -> None:
