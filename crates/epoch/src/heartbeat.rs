@@ -224,6 +224,11 @@ impl Heartbeat {
         self.step.max(self.position.map(|position| position.step))
     }
 
+    /// The same, but past the `committed` step as soon as any of its ranks is.
+    pub fn reached(&self, committed: Step) -> Option<Step> {
+        self.furthest_step().max(self.position.map(|it| it.furthest.min(committed.saturating_add(1))))
+    }
+
     pub fn enter(&mut self, epoch: u64) {
         (self.loaded_share, self.must_roll_back) = (None, false);
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);

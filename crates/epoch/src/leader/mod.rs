@@ -195,11 +195,7 @@ impl Leader {
 
     /// Whether those who are left of the last epoch have uncommitted steps, or have yet to tell this leader.
     fn may_find_work(&self, view: &LeaderView) -> bool {
-        let Some(last) = view.epoch else { return false };
-        // A later launch finds the heartbeats of machines that died long ago.
-        let may_live =
-            |id| last.involves(view.me.id()) || !view.me.leaving || view.detector.has_shown_life(id);
-        let present = Vec::from_iter(view.present().filter(|it| may_live(it.id())));
+        let present = Vec::from_iter(view.present());
         present.iter().any(|it| it.epoch < self.since && view.is_member(it.id()))
             || self.recovery(view, &present).is_some_and(|it| it.reached > view.committed)
     }

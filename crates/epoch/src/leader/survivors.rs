@@ -42,7 +42,8 @@ pub(super) fn recovery(
     }
 
     let paused = || survivors().filter_map(|it| it.paused.as_ref()).filter(|it| it.epoch == last.number);
-    let running = survivors().filter(|it| it.epoch == last.number).filter_map(|it| it.furthest_step());
+    let running =
+        survivors().filter(|it| it.epoch == last.number).filter_map(|it| it.reached(view.committed));
     let reached =
         running.chain(paused().map(|it| it.step)).chain([last.reached()]).fold(view.committed, Step::max);
     let mut ends = match schedule.filter(|schedule| schedule.epoch == last.number) {

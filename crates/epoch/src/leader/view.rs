@@ -44,10 +44,18 @@ impl<'a> LeaderView<'a> {
         self.detector.heartbeats().filter(|it| self.liveness(it.id()) < Liveness::Silent).chain([self.me])
     }
 
-    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can.
+    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can, of which
+    /// a stop needs only one.
     pub(super) fn is_shut_out(&self, id: u64) -> bool {
         let able = || self.present().filter(|it| !it.cannot_use_store).count();
-        self.access.is_at_fault(id) && able() >= self.settings.min_machines.max(1)
+        let needed = || {
+            if self.present().any(|it| it.leaving && self.takes_part(it.id())) {
+                1
+            } else {
+                self.settings.min_machines.max(1)
+            }
+        };
+        self.access.is_at_fault(id) && able() >= needed()
     }
 
     /// Whether more machines say that they cannot use the store than do not.
@@ -67,7 +75,7 @@ impl<'a> LeaderView<'a> {
     /// without the script that steers them, nor under MPI.
     pub fn has_unsaved_steps(&self, machine: &Heartbeat) -> bool {
         let Some(last) = self.epoch.filter(|_| self.takes_part(machine.id())) else { return false };
-        let own = machine.furthest_step().max(machine.paused.as_ref().map(|it| it.step)).unwrap_or(0);
+        let own = machine.reached(self.committed).max(machine.paused.as_ref().map(|it| it.step)).unwrap_or(0);
         own.max(last.reached()) > self.committed
             && !machine.has_lost_controller
             && self.settings.carrier != Carrier::Mpi

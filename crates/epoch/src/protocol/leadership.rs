@@ -107,7 +107,12 @@ impl<'a> Leadership<'a> {
             view.detector.liveness(id) == Liveness::Alive
                 && view.heartbeat(id).is_some_and(|it| view.has_unsaved_steps(it))
         };
+        // A later launch need not wait to learn that the heartbeats which it has found are those of dead machines.
+        let is_deserted = |last: &Epoch| {
+            !last.involves(known.id()) && !last.ids().any(|id| view.detector.has_shown_life(id))
+        };
         leader.has_nothing_to_save() && !view.me.dismissed.iter().any(would_take_over)
+            || leader.needs_new_epoch() && view.epoch.is_some_and(is_deserted)
     }
 
     /// Puts the leader's latest schedule into its heartbeat, and whom it lets go.

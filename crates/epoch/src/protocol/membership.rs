@@ -163,7 +163,7 @@ impl Membership {
     /// Has the ranks wait for the epoch that follows a new leader's `claim`. Saving goes on meanwhile.
     fn pause(&mut self, known: &mut Knowledge, claim: &Epoch) {
         if let Some(Participation { epoch, schedule, .. }) = self.current.take() {
-            let step = known.heartbeat.furthest_step().unwrap_or(epoch.start);
+            let step = known.heartbeat.reached(known.log.committed).unwrap_or(epoch.start);
             known.heartbeat.paused = Some(Paused { epoch: epoch.number, step, ends: schedule.ends });
             known.actions.push(Action::CancelLoad);
             known.command(Command::Pause);

@@ -17,6 +17,8 @@ impl Protocol<'_> {
     pub(super) fn extend_stop(&mut self) {
         let known = &self.known;
         let leader = known.log.leader().and_then(|leader| known.view().heartbeat(leader.id));
+        // A machine that cannot read the log may have been left out since, and must not wait for the stops of others.
+        let leader = leader.filter(|it| it.epoch == known.log.latest_epoch);
         let earlier = self.closing_progress;
         self.closing_progress = earlier.max(leader.and_then(|it| Some((it.epoch, it.closing_progress?))));
         if earlier.is_some() && earlier < self.closing_progress {

@@ -124,6 +124,9 @@ pub struct Schedule {
 pub struct Position {
     /// The last step that all of them have taken.
     pub step: Step,
+    /// The last step that any of them has told of.
+    #[serde(default)]
+    pub furthest: Step,
     /// Of the slowest, without the time in which the schedule held it up.
     pub steps_per_s: f64,
     /// The latest proposal, if all of them have answered the same request.
@@ -155,6 +158,7 @@ impl Position {
         let proposals = self.proposal.zip(other.proposal).filter(|(a, b)| a.request == b.request);
         Self {
             step: self.step.min(other.step),
+            furthest: self.furthest.max(other.furthest),
             steps_per_s: self.steps_per_s.min(other.steps_per_s),
             proposal: proposals.map(|(a, b)| Proposal {
                 step: a.step.max(b.step),

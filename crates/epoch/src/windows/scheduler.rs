@@ -323,7 +323,13 @@ mod tests {
             scheduler.update(&Situation {
                 now,
                 committed: 0,
-                position: Some(Position { step, steps_per_s: 10.0, proposal, is_short_of_room: false }),
+                position: Some(Position {
+                    step,
+                    furthest: step,
+                    steps_per_s: 10.0,
+                    proposal,
+                    is_short_of_room: false,
+                }),
                 delay: Duration::ZERO,
                 has_store_trouble: false,
             });
@@ -378,7 +384,13 @@ mod tests {
         let situation = |now, step, proposal| Situation {
             now,
             committed: step,
-            position: Some(Position { step, steps_per_s: 1.0, proposal, is_short_of_room: false }),
+            position: Some(Position {
+                step,
+                furthest: step,
+                steps_per_s: 1.0,
+                proposal,
+                is_short_of_room: false,
+            }),
             delay: Duration::ZERO,
             has_store_trouble: false,
         };

@@ -174,15 +174,15 @@ impl WindowTracker {
         let proposal = self.proposal.map(|(proposal, _)| proposal);
         let position = Position {
             step,
+            furthest: step,
             steps_per_s: self.speedometer.latest(step),
             proposal,
             is_short_of_room: self.is_short_of_room,
         };
         let is_due = self.told.is_none_or(|told| {
             let has_reached_limit = step >= self.schedule.limit && told.step != step;
-            // A steered rank may stand still too soon for a new speed, and has a window to commit all the same.
-            let has_begun_window =
-                self.instructions.is_some() && told.step <= self.start && self.start < step;
+            // A rank may stand still too soon for a new speed, and has a window to commit all the same.
+            let has_begun_window = told.step <= self.start && self.start < step;
             has_reached_limit
                 || has_begun_window
                 || told.proposal != proposal

@@ -40,6 +40,12 @@ fn stop(machines: &[Rc<Machine>]) -> Step {
     machines.iter().map(|machine| machine.reached.get().1).max().unwrap()
 }
 
+/// A machine that is stopped while it builds leaves at once, and the first steps of the others are then not owed.
+fn was_stopped_in_build(world: &World, epoch: &Epoch) -> bool {
+    let mut workers = epoch.workers().map(|it| world.machine(it.process.pid as usize));
+    workers.any(|it| it.exited.get().is_some() && !it.began.borrow().contains_key(&epoch.number))
+}
+
 fn play(seed: u64) -> Aftermath<Option<()>> {
     let (mut rng, ms) = (Rng::with_seed(!seed), Duration::from_millis);
     let physics = Physics { build: ms(rng.u64(1..3000)), store_latency_ms: rng.u64(1..60), ..ENDLESS };
@@ -73,6 +79,7 @@ fn play(seed: u64) -> Aftermath<Option<()>> {
         let mut are_losses = Vec::from_iter((0..owed.len()).map(|nth| nth < losses));
         rng.shuffle(&mut are_losses);
         let spread = ms([0, 300, 2000, 8000][rng.usize(..4)]);
+        let mut at_stops = Vec::new();
         for is_loss in are_losses {
             sleep(spread.mul_f64(rng.f64())).await;
             let leader = Some(leader(world).await).filter(|it| is_loss && it.is_alive() && rng.u8(..4) > 0);
@@ -82,12 +89,18 @@ fn play(seed: u64) -> Aftermath<Option<()>> {
             if is_loss {
                 machine.end(if rng.bool() { Fate::Killed } else { Fate::Vanished });
             } else {
-                owed[machine.index] = owed[machine.index].max(machine.reached.get().1);
+                at_stops.push((machine.index, machine.reached.get()));
                 machine.interrupt(Interrupt::Stop);
             }
         }
         world.alive().iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
         assert!(world.within(150 * SECOND, || world.alive().is_empty()).await);
+        let epochs = world.epochs().await;
+        for (index, (number, step)) in at_stops {
+            let ended_in_build =
+                epochs.iter().find(|it| it.number == number && was_stopped_in_build(world, it));
+            owed[index] = owed[index].max(ended_in_build.map_or(step, |epoch| step.min(epoch.reached())));
+        }
         for machine in
             world.machines.borrow().iter().filter(|it| it.exited.get().is_some() && owed[it.index] > 0)
         {
@@ -172,4 +185,12 @@ fn machines_without_room_for_the_lost_neurons_leave_at_once_and_say_what_is_not_
         assert!(survivors.iter().all(|machine| machine.has_warned("more memory")));
         assert!(world.history().await.records() <= records + 1, "they took the lead one after the other");
     });
+}
+
+/// In the first of these only some ranks had taken a step since the commit. In the last a newcomer took over as it was stopped.
+#[test]
+fn schedules_that_once_lost_steps_commit_them() {
+    for seed in [8_000_005_438, 8_000_005_632, 8_000_005_987, 8_000_006_327, 8_000_009_368] {
+        assert_eq!(play(seed).breaches, [], "SEED={seed}");
+    }
 }

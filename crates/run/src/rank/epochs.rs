@@ -180,6 +180,9 @@ fn step(
     let (exchange, rank) = (&Mutex::new(exchange), computation.rank);
     let mut rank_loop = |progress: &mut dyn LinkDriver| {
         let Err(interruption) = Stepper::new(context, computation, exchange, progress, forwards_inline).run();
+        if computation.waiting.is_none() {
+            computation.report_position(context);
+        }
         computation.kept.take_copies(&mut lock(exchange));
         interruption
     };
