@@ -44,11 +44,13 @@ def break_connection(place: int) -> None:
 
 
 def cut_until_the_machine_leaves() -> None:
-    """Its word of the next commit is on its way all that time, so the kernel sends no probe."""
+    """Its lines of progress are on their way all that time, so the kernel sends no probe."""
     port = tcp_sockets()[0].getsockname()[1]
-    hook = "type filter hook input priority 0"
-    subprocess.run(["nft", f"table ip cut {{ chain in {{ {hook}; tcp dport {port} drop; }}; }}"], check=True)
-    os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
+    rules = f"type filter hook input priority 0; tcp dport {port} drop; tcp sport {port} drop;"
+    subprocess.run(["nft", f"table ip cut {{ chain in {{ {rules} }}; }}"], check=True)
+    # Another thread waits for the same child.
+    with suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
     subprocess.run(["nft", "delete table ip cut"], check=True)
 
 

@@ -1,7 +1,8 @@
 //! What a controller and a machine say to each other, and how they find and know each other.
 //!
 //! The controller listens, and a machine calls it twice: once for launches, and once for its ranks. Instructions and
-//! replies take the second connection, so they never wait for the thread that serves the store.
+//! replies take the second connection, so they never wait for the thread that serves the store. A third only shows
+//! whether the controller's host can be reached.
 
 use std::future::pending;
 use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable};
@@ -126,6 +127,29 @@ impl Invitation {
         self.call().await.is_ok()
     }
 
+    /// Returns once the controller's host cannot be reached at this `address` any more.
+    ///
+    /// The kernel probes only a connection without data on its way, so this keeps one that carries none. A time limit on
+    /// the data itself would also end the connection to a script that merely does not read for a while.
+    async fn await_loss_of_host(self, address: SocketAddr) {
+        let reach = async || loop {
+            match TcpStream::connect(address).await {
+                Err(error) if matches!(error.kind(), HostUnreachable | NetworkUnreachable) => {
+                    sleep(PAUSE_BETWEEN_CALLS).await
+                }
+                answer => return answer.ok(),
+            }
+        };
+        while let Ok(answer) = timeout(LONGEST_CALL, reach()).await {
+            if let Some(mut idle) = answer
+                && self.shake_hands(&mut idle, Side::Machine).await.is_ok()
+            {
+                copy(&mut idle, &mut sink()).await.ok();
+            }
+            sleep(PAUSE_BETWEEN_CALLS).await;
+        }
+    }
+
     /// Checks that a machine which has called was invited.
     pub(crate) async fn answer(&self, mut stream: TcpStream) -> io::Result<TcpStream> {
         self.shake_hands(&mut stream, Side::Controller).await.map(|()| stream)
@@ -134,7 +158,10 @@ impl Invitation {
     /// Each side sends a nonce, and then signs both nonces with the key.
     async fn shake_hands(&self, stream: &mut TcpStream, side: Side) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        keep_alive(stream)?;
+        setsockopt(stream, sockopt::KeepAlive, &true)?;
+        setsockopt(stream, sockopt::TcpKeepIdle, &KEEPALIVE_S)?;
+        setsockopt(stream, sockopt::TcpKeepInterval, &KEEPALIVE_S)?;
+        setsockopt(stream, sockopt::TcpKeepCount, &3)?;
         let (ours, theirs) = (side as usize, 1 - side as usize);
         let (mut nonces, mut proof) = ([[0; 16]; 2], [0; blake3::OUT_LEN]);
         getrandom::fill(&mut nonces[ours])?;
@@ -167,34 +194,6 @@ impl Invitation {
         getrandom::fill(&mut key)?;
         let ips = if ips.is_empty() { vec![Ipv4Addr::LOCALHOST.into()] } else { ips };
         Ok(Self { addresses: ips.into_iter().map(|ip| SocketAddr::new(ip, port)).collect(), key })
-    }
-}
-
-fn keep_alive(stream: &TcpStream) -> nix::Result<()> {
-    setsockopt(stream, sockopt::KeepAlive, &true)?;
-    setsockopt(stream, sockopt::TcpKeepIdle, &KEEPALIVE_S)?;
-    setsockopt(stream, sockopt::TcpKeepInterval, &KEEPALIVE_S)?;
-    setsockopt(stream, sockopt::TcpKeepCount, &3)
-}
-
-/// Returns once the controller's host cannot be reached at this `address` any more.
-///
-/// The kernel probes only a connection without data on its way, so this keeps one that never has any. A time limit on
-/// the data itself would also end the connection to a script that merely does not read for a while.
-async fn await_loss_of_host(address: SocketAddr) {
-    let reach = async || loop {
-        match TcpStream::connect(address).await {
-            Err(error) if matches!(error.kind(), HostUnreachable | NetworkUnreachable) => {
-                sleep(PAUSE_BETWEEN_CALLS).await
-            }
-            answer => return answer.ok(),
-        }
-    };
-    while let Ok(answer) = timeout(LONGEST_CALL, reach()).await {
-        if let Some(mut idle) = answer.filter(|idle| keep_alive(idle).is_ok()) {
-            copy(&mut idle, &mut sink()).await.ok();
-        }
-        sleep(PAUSE_BETWEEN_CALLS).await;
     }
 }
 
@@ -244,7 +243,8 @@ pub struct ControllerLink {
 impl ControllerLink {
     /// For a machine's launches. It also ends if the controller's host stays out of reach.
     pub fn for_launches(invitation: Invitation) -> Self {
-        Self::over(async move { invitation.call().await }, await_loss_of_host)
+        let watched = invitation.clone();
+        Self::over(async move { invitation.call().await }, |peer| watched.await_loss_of_host(peer))
     }
 
     /// For its ranks.
@@ -269,7 +269,7 @@ impl ControllerLink {
     /// Serves the connection that a `call` gives, until it ends or the `loss` of its peer is known.
     fn over<L: Future<Output = ()> + Send + 'static>(
         call: impl Future<Output = io::Result<TcpStream>> + Send + 'static,
-        loss: fn(SocketAddr) -> L,
+        loss: impl FnOnce(SocketAddr) -> L + Send + 'static,
     ) -> Self {
         let ((sender, queue), (inbox, messages)) = (unbounded_channel(), unbounded_channel());
         let task = tokio::spawn(async move {
