@@ -72,7 +72,8 @@ impl Leader {
         let missing = missing(view, &selection);
         // An epoch that only saves the work for a stop may have fewer.
         let only_saves = selection.chosen.iter().chain([&view.me]).any(|heartbeat| heartbeat.leaving);
-        let may_get_more = !selection.undecided.is_empty() || !selection.quarantined.is_empty();
+        // A stop does not wait for one in quarantine, whose fault may never end.
+        let may_get_more = !selection.undecided.is_empty();
         self.has_work_to_save &= present > 0 || may_get_more;
         if present == 0 || present < min_machines && !only_saves {
             return Decision::Wait(Some(format!(

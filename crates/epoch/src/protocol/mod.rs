@@ -47,6 +47,8 @@ pub(crate) struct Protocol<'a> {
     pub stop_deadline: Option<Instant>,
     /// The most that a leader has said of that, after the number of its epoch.
     closing_progress: Option<(u64, u64)>,
+    /// In how many epochs a leader has said so since the stop began.
+    epochs_in_stop: u32,
 }
 
 impl<'a> Protocol<'a> {
@@ -58,6 +60,7 @@ impl<'a> Protocol<'a> {
             rate_limit,
             stop_deadline: None,
             closing_progress: None,
+            epochs_in_stop: 0,
             known,
         }
     }

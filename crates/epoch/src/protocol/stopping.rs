@@ -5,6 +5,9 @@ use tokio::time::Instant;
 use super::Protocol;
 use crate::{Event, Interrupt};
 
+/// A recovery that fails again and again seems to make progress each time. After so many epochs that counts no more.
+const MOST_EPOCHS_IN_A_STOP: u32 = 5;
+
 impl Protocol<'_> {
     pub fn handle_stop_request(&mut self, interrupt: Interrupt) {
         let known = &mut self.known;
@@ -21,7 +24,13 @@ impl Protocol<'_> {
         let leader = leader.filter(|it| it.epoch == known.log.latest_epoch);
         let earlier = self.closing_progress;
         self.closing_progress = earlier.max(leader.and_then(|it| Some((it.epoch, it.closing_progress?))));
-        if earlier.is_some() && earlier < self.closing_progress {
+        let epoch_of = |progress: Option<(u64, u64)>| progress.map(|(epoch, _)| epoch);
+        let is_new_epoch = epoch_of(earlier) != epoch_of(self.closing_progress);
+        self.epochs_in_stop += u32::from(is_new_epoch && self.stop_deadline.is_some());
+        if earlier.is_some()
+            && earlier < self.closing_progress
+            && self.epochs_in_stop <= MOST_EPOCHS_IN_A_STOP
+        {
             self.stop_deadline
                 .iter_mut()
                 .for_each(|deadline| *deadline = Instant::now() + known.settings.grace);

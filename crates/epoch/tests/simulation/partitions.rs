@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ranvier_epoch::Settings;
+use ranvier_epoch::{Interrupt, Settings, WindowLength};
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
@@ -51,4 +51,20 @@ fn so_does_the_far_half_if_the_leaders_partner_dies() {
         machines[1].end(Fate::Killed);
         assert!(goes_on(world).await);
     });
+}
+
+#[test]
+fn a_stop_ends_between_two_machines_that_need_each_other() {
+    for (stopped, delay_s) in [0..1, 1..2, 0..2].into_iter().flat_map(|it| [0, 15].map(|s| (it.clone(), s))) {
+        needing_two(2, async |world, settings| {
+            let window = WindowLength::fixed(1000);
+            let machines = running(world, &Settings { window, ..settings }).await;
+            sleep(3 * SECOND).await;
+            cut_off(world, &machines[..1]);
+            sleep(delay_s * SECOND).await;
+            let stopped = &machines[stopped.clone()];
+            stopped.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+            assert!(world.within(40 * SECOND, || stopped.iter().all(|it| !it.is_alive())).await);
+        });
+    }
 }
