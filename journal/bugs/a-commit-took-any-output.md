@@ -20,4 +20,6 @@ which takes the two spikes that a `gamma_source` may fire in a step for a repeat
 Two older planted bugs now also forge their coverage, so that they still reach the auditor. `verify_reports_spikes_that_an_earlier_release_has_committed_twice` reads a store that the last release really spoilt.
 
 **Cost.** One more pass over the spikes and samples on the thread that encodes them, and about 150 bytes for each share in a heartbeat.
-Machines of the last release cannot work under a leader of this one, since their shares say nothing of what they cover.
+
+**Found later.** A tester of this fix found that a leader refused the right windows of a machine of the last release, whose shares say nothing of what they cover. Such windows now pass unchecked, as they did before.
+So the check protects a run only once all its machines are upgraded.

@@ -21,9 +21,11 @@ A stop waited for a machine that could not use the store, for the sake of `--min
 
 A tester of this fix found that it made a stop last for ever between two machines that were cut apart and needed each other's memory. It waited for the one in quarantine, and each new try counted as progress.
 Now it does not wait for those, and progress counts in at most five epochs (`a_stop_ends_between_two_machines_that_need_each_other`).
+Likewise, machines that could write no part took over from each other, and each waited 25 s. An epoch that follows a whole grace without progress now earns no time.
+The same tester showed that a pause of 3 s lost the window if the machine's memory was needed. A stop now waits for one that has only just fallen silent.
 
 **Still open.** A spare that is stopped before it has stepped in leaves at once, even if its memory is needed. With a `--timeout` of over 25 s, a stop gives up before a silent machine is given up.
-If the machines that are left have no room for the lost neurons, a stop commits nothing. They wait for a machine whose ranks are starting, and otherwise leave at once and say what is not committed.
+If the machines that are left have no room for the lost neurons, a stop commits nothing. They say what is not committed.
 A commit needs all neurons at one step. The survivors stand at different steps and cannot go back, and to go on they need the lost neurons beside them, step by step.
 
 **Tried in vain.** All on paper. Taking turns through the store would save and load the state once for each shortest delay. Computing all neurons again in parts, from the kept spikes, takes longer than the work that it saves.

@@ -72,8 +72,11 @@ impl Leader {
         let missing = missing(view, &selection);
         // An epoch that only saves the work for a stop may have fewer.
         let only_saves = selection.chosen.iter().chain([&view.me]).any(|heartbeat| heartbeat.leaving);
-        // A stop does not wait for one in quarantine, whose fault may never end.
-        let may_get_more = !selection.undecided.is_empty();
+        // A stop waits for one that may only have paused, but not for one in quarantine, whose fault may never end.
+        let is_first_to_wait = view.epoch.is_some_and(|last| self.since <= last.number + 1);
+        let is_recent = is_first_to_wait && view.detector.store_time() - since < view.settings.grace;
+        let may_wake = is_recent && detained.iter().any(|&id| view.liveness(id) == Liveness::Silent);
+        let may_get_more = may_wake || !selection.undecided.is_empty();
         self.has_work_to_save &= present > 0 || may_get_more;
         if present == 0 || present < min_machines && !only_saves {
             return Decision::Wait(Some(format!(

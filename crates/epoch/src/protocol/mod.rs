@@ -32,6 +32,7 @@ pub(crate) use self::knowledge::{Action, Knowledge};
 use self::leadership::Leadership;
 pub(crate) use self::maintenance::Maintenance;
 use self::membership::Membership;
+use self::stopping::ClosingProgress;
 pub use self::upload_limit::PARTS_IN_FLIGHT;
 use crate::intervals::SHORTEST_POLL;
 use crate::rate_limit::RateLimit;
@@ -45,10 +46,7 @@ pub(crate) struct Protocol<'a> {
     rate_limit: Option<RateLimit>,
     /// When to leave, once it has been asked to stop, unless the last commit comes nearer by then.
     pub stop_deadline: Option<Instant>,
-    /// The most that a leader has said of that, after the number of its epoch.
-    closing_progress: Option<(u64, u64)>,
-    /// In how many epochs a leader has said so since the stop began.
-    epochs_in_stop: u32,
+    closing_progress: ClosingProgress,
 }
 
 impl<'a> Protocol<'a> {
@@ -59,8 +57,7 @@ impl<'a> Protocol<'a> {
             maintenance: Maintenance::new(&known.log.summary),
             rate_limit,
             stop_deadline: None,
-            closing_progress: None,
-            epochs_in_stop: 0,
+            closing_progress: ClosingProgress::default(),
             known,
         }
     }

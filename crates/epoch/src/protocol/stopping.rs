@@ -1,5 +1,7 @@
 //! When a machine that has been asked to stop may leave. The leader's side is in `leader::closing`.
 
+use std::time::Duration;
+
 use tokio::time::Instant;
 
 use super::Protocol;
@@ -7,6 +9,34 @@ use crate::{Event, Interrupt};
 
 /// A recovery that fails again and again seems to make progress each time. After so many epochs that counts no more.
 const MOST_EPOCHS_IN_A_STOP: u32 = 5;
+
+/// A follower hears of progress at most so much later than its leader.
+const DELAY_OF_NEWS: Duration = Duration::from_secs(2);
+
+/// What leaders have said of the way to a stop's last commit.
+#[derive(Default)]
+pub(super) struct ClosingProgress {
+    /// The most so far, after the number of its epoch, and when that was heard.
+    most: Option<((u64, u64), Instant)>,
+    later_epochs: u32,
+    /// A leader has waited out its grace. The next one only tries the same again.
+    has_stalled: bool,
+}
+
+impl ClosingProgress {
+    /// Whether what a leader has `told` earns the stop more time.
+    fn advances_to(&mut self, told: Option<(u64, u64)>, grace: Duration) -> bool {
+        let Some(told) = told.filter(|&told| self.most.is_none_or(|(most, _)| most < told)) else {
+            return false;
+        };
+        let Some(((epoch, _), heard)) = self.most.replace((told, Instant::now())) else { return false };
+        if epoch < told.0 {
+            self.later_epochs += 1;
+            self.has_stalled |= heard.elapsed() + DELAY_OF_NEWS >= grace;
+        }
+        self.later_epochs < MOST_EPOCHS_IN_A_STOP && !self.has_stalled
+    }
+}
 
 impl Protocol<'_> {
     pub fn handle_stop_request(&mut self, interrupt: Interrupt) {
@@ -18,22 +48,16 @@ impl Protocol<'_> {
 
     /// A large state takes longer to save than the grace, which therefore begins anew with each sign of progress.
     pub(super) fn extend_stop(&mut self) {
-        let known = &self.known;
+        let (known, grace) = (&self.known, self.known.settings.grace);
         let leader = known.log.leader().and_then(|leader| known.view().heartbeat(leader.id));
         // A machine that cannot read the log may have been left out since, and must not wait for the stops of others.
         let leader = leader.filter(|it| it.epoch == known.log.latest_epoch);
-        let earlier = self.closing_progress;
-        self.closing_progress = earlier.max(leader.and_then(|it| Some((it.epoch, it.closing_progress?))));
-        let epoch_of = |progress: Option<(u64, u64)>| progress.map(|(epoch, _)| epoch);
-        let is_new_epoch = epoch_of(earlier) != epoch_of(self.closing_progress);
-        self.epochs_in_stop += u32::from(is_new_epoch && self.stop_deadline.is_some());
-        if earlier.is_some()
-            && earlier < self.closing_progress
-            && self.epochs_in_stop <= MOST_EPOCHS_IN_A_STOP
-        {
-            self.stop_deadline
-                .iter_mut()
-                .for_each(|deadline| *deadline = Instant::now() + known.settings.grace);
+        let told = leader.and_then(|it| Some((it.epoch, it.closing_progress?)));
+        if told.is_none() && self.stop_deadline.is_none() {
+            self.closing_progress = ClosingProgress::default();
+        }
+        if self.closing_progress.advances_to(told, grace) {
+            self.stop_deadline.iter_mut().for_each(|deadline| *deadline = Instant::now() + grace);
         }
     }
 

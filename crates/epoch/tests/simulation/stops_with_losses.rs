@@ -194,3 +194,35 @@ fn schedules_that_once_lost_steps_commit_them() {
         assert_eq!(play(seed).breaches, [], "SEED={seed}");
     }
 }
+
+#[test]
+fn a_stop_outlasts_a_pause_of_a_machine_whose_memory_is_needed() {
+    for is_leader in [false, true] {
+        scenario(Physics { machines_for_memory: 2, ..ENDLESS }, async |world| {
+            at_work(world, &in_one_window(2)).await;
+            let paused = world.machine(leader(world).await.index ^ usize::from(!is_leader));
+            let taken = stop(&world.alive());
+            paused.set_paused(true);
+            sleep(5 * SECOND).await;
+            paused.set_paused(false);
+            world.settle().await;
+            assert!(world.committed() >= taken);
+        });
+    }
+}
+
+#[test]
+fn machines_that_can_write_no_part_do_not_each_wait_out_the_grace_in_turn() {
+    scenario(ENDLESS, async |world| {
+        let window = WindowLength { steps: None, time: Some(3600 * SECOND) };
+        at_work(world, &Settings { window, ..in_one_window(5) }).await;
+        let (mut machines, first) = (world.alive(), leader(world).await.index);
+        world.medium.disk().weather.stuck_uploads.extend(machines.iter().map(|it| it.process.id));
+        machines.rotate_left(first);
+        for machine in machines {
+            machine.interrupt(Interrupt::Stop);
+            sleep(SECOND).await;
+        }
+        assert!(world.within(25 * SECOND, || world.alive().is_empty()).await);
+    });
+}

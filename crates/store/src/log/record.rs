@@ -400,7 +400,7 @@ pub struct Share {
     /// The window's last step.
     pub end: Step,
     /// Which steps of which neurons it stands for. The heartbeats that earlier releases have left do not say.
-    #[serde(default)]
+    #[serde(default = "crate::Coverage::unknown")]
     pub coverage: crate::Coverage,
     /// Its spikes and samples, if any are kept.
     pub spikes: Vec<Part>,

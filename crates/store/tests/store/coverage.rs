@@ -72,3 +72,13 @@ fn a_scripts_inputs_are_there_exactly_once() {
     assert!(!passes(&[&all, &inputs(0..END, END)]));
     assert!(!check(false)(&[&all, &inputs(0..END, 0)]));
 }
+
+#[test]
+fn a_share_of_an_earlier_release_is_not_taken_for_an_empty_one() {
+    let log = LogSummary::new(Script::new(&[NEURONS], 0, 0.5).header());
+    let empty = ShareBuilder::new(RUN, Author::Epoch(1), 0, 0, PART_BYTES).finish().0;
+    let mut old = serde_json::to_value(&empty).unwrap();
+    old.as_object_mut().unwrap().remove("coverage");
+    assert!(log.check_coverage([&empty, &empty], END, false).is_err());
+    assert!(log.check_coverage([&empty, &serde_json::from_value(old).unwrap()], END, false).is_ok());
+}
