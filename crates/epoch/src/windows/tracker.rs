@@ -317,6 +317,7 @@ mod tests {
         let (mut tracker, began) =
             (WindowTracker::new((0, 9000), None, 0, schedule(50), None), Instant::now());
         assert!(tracker.poll_position(0, began).is_some());
+        assert!(tracker.poll_position(1, began).is_some(), "it has begun a window");
         assert_eq!(tracker.poll_position(49, began + SECOND / 200), None);
         assert_eq!(tracker.poll_position(50, began + SECOND / 100).unwrap().steps_per_s, 5000.0);
         assert_eq!((tracker.poll_position(50, began + 100 * SECOND), tracker.stop()), (None, 50));
