@@ -3,6 +3,7 @@
 The other faults each wait for a commit first, and so never meet what an earlier one has left behind.
 """
 
+import json
 import time
 from signal import SIGTERM
 
@@ -50,7 +51,8 @@ def _lose_in_a_row(run: Scenario) -> None:
     working = run.lab.working()
     place = run.random.randrange(len(working))
     _lose(run, "lose_with_its_keeper", [working[place], working[(place + len(working) // 2) % len(working)]])
-    time.sleep(run.random.uniform(0, 0.7))
+    wait_for(lambda: _have_begun(run), 20)
+    time.sleep(run.random.uniform(0, 0.3))
     _lose(run, "loss_during_a_replay", [run.victim()])
 
 
@@ -76,6 +78,14 @@ def _lose_and_stop(run: Scenario) -> None:
     run.kill([victim])
     time.sleep(delay_s or 0)
     ask_to_stop(run, run.alive(), "after a loss", limit_s=90, is_judged=True)
+
+
+def _have_begun(run: Scenario) -> bool:
+    """Whether the heartbeats say that all ranks of the latest epoch have been built."""
+    lab, epoch = run.lab, run.lab.last("epoch", workers)
+    keys = [f"notices/{lab.log[0]['id']}-{member['name']}" for member in epoch["members"]]
+    heartbeats = [json.loads(lab.medium.get(lab.store, key) or "{}").get("body", {}) for key in keys]
+    return all(it.get("epoch") == epoch["number"] and it["position"] for it in heartbeats)
 
 
 def _pids(epoch: Entry) -> list[int]:
