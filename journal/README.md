@@ -130,6 +130,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [The promises as they stood with the store's format 3](promises-at-format-3.md)
 - [Checking the fourth design from outside](checking-the-fourth-design.md)
 - [Checking recovery by replay from outside](checking-recovery.md)
+- [Joins, losses and stops within one window](losses-within-one-window.md)
 - [Checking the upgrade to format 4 and numerics 7](checking-the-upgrade.md)
 - [Checking the tests that were loosened or deleted](checking-changed-tests.md)
 

@@ -13,4 +13,7 @@ Calling `stream` before the early return would have mended this case too, but wo
 
 **Test.** `no_carried_output_is_handed_over_again_whenever_a_link_breaks` in `crates/run/src/rank/tests.rs` runs the real loop, and breaks a link at each of its calls in turn.
 
+The simulation's `losses_in_a_row.rs` also has runs of two machines, in which a replay lacks its copies after fewer faults.
+A closed loop's inputs were suspected too. By reading, they were safe: a machine drops the inputs of all pieces from an earlier epoch. The [commit's check](a-commit-took-any-output.md) now covers them.
+
 **Cost.** None.
