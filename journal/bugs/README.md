@@ -307,6 +307,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [The leader chose members with which the run could not go on](the-leader-chose-the-wrong-members.md)
+- [A closed loop waited for ever after a link to its script broke](a-closed-loop-outwaited-a-broken-link.md)
 - [Copies of a Python or PyNN script waited for ever](copies-of-a-script-waited-for-ever.md)
 - [An input that was never committed barred a run for good](an-uncommitted-input-barred-a-run.md)
 - [A panic of the planner ended the leader](the-planner-ended-its-leader.md)

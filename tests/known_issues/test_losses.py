@@ -6,6 +6,15 @@ from .expecting import fails_with, require
 from .lab import FOR_EVER_MS, Lab, Machine
 from .models import learning, pair
 
+LARGE = learning(8000, 1000, delay=5)
+ONE_WINDOW = ["--window", FOR_EVER_MS, "--placement", "interleaved"]
+
+
+def too_little_memory(lab: Lab) -> list[str]:
+    """For one machine, and enough for two."""
+    whole_mib = lab.plan(LARGE, "--threads", 1, "--memory", "1MiB", *ONE_WINDOW)["memory_per_rank_mib"]
+    return ["--memory", f"{0.85 * whole_mib:.0f}MiB"]
+
 
 def follower_and_leader(lab: Lab, machines: list[Machine]) -> list[Machine]:
     """Once both have taken steps."""
@@ -22,10 +31,8 @@ def require_a_stop_to_commit(lab: Lab, machine: Machine, taken_ms: float) -> Non
 @fails_with("is_by_memory", True, control=False)
 def test_a_stop_commits_when_too_few_machines_are_left(lab: Lab, is_by_memory: bool) -> None:
     """The lost neurons would have to be computed again, and no plan has room for them."""
-    model, options = learning(8000, 1000, delay=5), ["--window", FOR_EVER_MS, "--placement", "interleaved"]
-    whole_mib = lab.plan(model, "--threads", 1, "--memory", "1MiB", *options)["memory_per_rank_mib"]
-    options += ["--memory", f"{0.85 * whole_mib:.0f}MiB"] if is_by_memory else ["--min-machines", 2]
-    machines = [lab.launch(model, "--machines", 2, "--timeout", 20, *options) for _ in range(2)]
+    options = [*ONE_WINDOW, *(too_little_memory(lab) if is_by_memory else ["--min-machines", "2"])]
+    machines = [lab.launch(LARGE, "--machines", 2, "--timeout", 20, *options) for _ in range(2)]
     follower, leader = follower_and_leader(lab, machines)
     taken_ms = leader.reached_ms()
     follower.kill()
@@ -41,3 +48,21 @@ def test_a_stop_waits_until_a_silent_machine_is_given_up(lab: Lab, fault: int) -
     taken_ms = follower.reached_ms()
     leader.send(fault)
     require_a_stop_to_commit(lab, follower, taken_ms)
+
+
+@fails_with("has_stepped_in", False, control=True)
+def test_a_spare_stays_for_a_stop_that_needs_it(lab: Lab, has_stepped_in: bool) -> None:
+    """`may_stop` lets any machine go that takes no part."""
+    options = [*ONE_WINDOW, "--machines", 2, "--timeout", 20]
+    tight = [*options, *too_little_memory(lab)]
+    follower, leader = follower_and_leader(lab, [lab.launch(LARGE, *tight) for _ in range(2)])
+    spare, taken_ms = lab.launch(LARGE, *options, "--spare"), leader.reached_ms()
+    lab.wait_for(lambda: spare.says("spare"))
+    if has_stepped_in:
+        follower.kill()
+        lab.wait_for(lambda: any(it.get("member") for it in spare.events) and spare.reached_ms() > taken_ms)
+    follower.send(signal.SIGSTOP)
+    spare.send(signal.SIGTERM)
+    assert spare.wait() == 75
+    follower.kill()
+    require_a_stop_to_commit(lab, leader, taken_ms)
