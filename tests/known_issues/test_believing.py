@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 
 from .expecting import fails_with, require
@@ -46,3 +47,18 @@ def test_a_restore_whose_record_is_lost_without_a_copy_is_not_undone(lab: Lab, l
     for file in lab.store.glob(f"run-log/*-0000000003.{lost}"):
         file.unlink()
     require(status(lab, "seed") in (None, 1), "the replaced run is current again")
+
+
+@fails_with("was_removed", True, control=False)
+def test_a_backup_that_was_put_back_outlasts_one_lost_file(lab: Lab, was_removed: bool) -> None:
+    """The run log still calls it deleted, since `with_unrecorded` revives it only in memory."""
+    lab.run(pair(20), duration_ms=50)
+    shutil.copytree(lab.store, "backup")
+    (lab.store / "report.html").touch()
+    if was_removed:
+        ranvier("remove", lab.store)
+        shutil.copytree("backup", lab.store, dirs_exist_ok=True)
+    lab.run(pair(20), duration_ms=100)
+    next(lab.store.glob("headers/*")).unlink()
+    call("remove", lab.store, "--retired")
+    require(list(lab.store.glob("spikes/*/*")), "all its spikes were deleted")

@@ -1,6 +1,7 @@
 """Stores that could be mended or resumed, and are not."""
 
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 from .expecting import fails_with, require_success
@@ -18,6 +19,15 @@ def test_a_damaged_list_is_repaired_from_its_recompressed_file(lab: Lab, compres
     require_success(call("verify", "--repair", lab.store), "is gone or has changed")
 
 
+def back_up(lab: Lab, meanwhile: Callable[[], object]) -> None:
+    """In the order that the manual gives."""
+    first = ["run-log", "headers", "log"]
+    for name in first:
+        shutil.copytree(lab.store / name, Path("backup", name), ignore=shutil.ignore_patterns("*~*"))
+    meanwhile()
+    shutil.copytree(lab.store, "backup", ignore=lambda *_: first, dirs_exist_ok=True)
+
+
 @fails_with("is_live", True, control=False)
 def test_a_backup_of_a_live_run_in_the_documented_order_resumes(lab: Lab, is_live: bool) -> None:
     """A commit during the copy deletes the state that the copied log names."""
@@ -25,18 +35,19 @@ def test_a_backup_of_a_live_run_in_the_documented_order_resumes(lab: Lab, is_liv
     lab.wait_for(lab.committed)
     if not is_live:
         machine.kill()
-    first = ["run-log", "headers", "log"]
-    for name in first:
-        shutil.copytree(lab.store / name, Path("backup", name), ignore=shutil.ignore_patterns("*~*"))
-    copied = lab.committed()
-    if is_live:
+
+    def commit_again() -> None:
+        copied = lab.committed()
+        # The name of a part has its step after the run's identity.
         lab.wait_for(
-            lambda: min(int(it.name.split("-")[1]) for it in lab.store.glob("state/*/*.part")) > copied
+            lambda: all(int(it.name.split("-")[1]) > copied for it in lab.store.glob("state/*/*.part"))
         )
         machine.kill()
-    shutil.copytree(lab.store, "backup", ignore=lambda *_: first, dirs_exist_ok=True)
+
+    back_up(lab, commit_again if is_live else lambda: None)
+    later_ms = lab.committed() / 10 + 10
     lab.store = Path("backup")
-    require_success(call(*lab.words(pair(20), duration_ms=copied / 10 + 10)), "is missing")
+    require_success(call(*lab.words(pair(20), duration_ms=later_ms)), "is missing")
 
 
 @fails_with("emptied", "*-secret", control="state/*/*.part")
@@ -46,3 +57,11 @@ def test_a_store_that_has_been_repaired_resumes(lab: Lab, emptied: str) -> None:
     next(lab.store.glob(emptied)).write_bytes(b"")
     ranvier("verify", "--repair", lab.store)
     require_success(call(*lab.words(pair(20), duration_ms=10)), "secret")
+
+
+@fails_with("is_extended", True, control=False)
+def test_a_backup_is_read_although_its_run_has_ended_during_the_copy(lab: Lab, is_extended: bool) -> None:
+    """It has copies of later records and no heartbeat, as a log that has lost its end does."""
+    lab.run(pair(20), duration_ms=50)
+    back_up(lab, lambda: lab.run(pair(20), duration_ms=100 if is_extended else 50))
+    require_success(call("spikes", "backup"), ".json is missing")
