@@ -176,3 +176,17 @@ def test_a_list_between_unions_is_not_mistaken_for_the_next() -> None:
         model.connect(a + b, cells, rv.FromArrays([0, 1], targets), weight=99, delay=1)
     spikes = rv.run(model, duration=10, progress=False).spikes(cells)
     assert list(zip(spikes.times, spikes.indices, strict=True)) == [(2, 0), (2, 2), (6, 1), (6, 3)]
+
+
+def test_a_list_that_fails_its_own_checksum_is_refused() -> None:
+    table = pyarrow.table({"source": [0, 1], "target": [1, 0], "weight": [1.0, 7.25]})
+    pyarrow.parquet.write_table(
+        table, path := Path("list.parquet"), write_page_checksum=True, compression="none"
+    )
+    path.write_bytes(path.read_bytes().replace(np.float64(7.25).tobytes(), np.float64(1856).tobytes()))
+    tree = {
+        "populations": [{"name": "E", "size": 2, "model": "iaf_psc_exp"}],
+        "projections": [{"source": "E", "target": "E", "rule": {"list": str(path)}, "delay": 1}],
+    }
+    with pytest.raises(rv.RanvierError, match="checksum"):
+        rv.Model.from_dict(tree).synapses()
