@@ -45,3 +45,11 @@ The same reader checked these, by reading.
 | repeated scripts, and the table of a sweep | **Stricter.** The exception for trimmed runs is gone, and an extension must keep the earlier table |
 
 The tests that replaced those of trimming (`trimmed.rs`, and the campaign's) were not checked.
+
+## The tests of the fixes of stores, against the last release
+
+We ran `keeping.rs`, `mending.rs`, `pausing.rs` and `trimmed.rs` against the command of dba2d284. Of their 27 tests, 22 failed and one hung. Four passed, and so guard against a regression but show no fix:
+`a_paused_launch_changes_nothing_in_a_backup`, `a_paused_repair_deletes_nothing_of_a_backup_that_has_gone_another_way`, `a_backup_of_a_live_run_is_read_though_it_has_copies_of_later_records`
+and `it_is_restored_with_its_changes_and_states_and_without_its_parent`. The first two should be made to fail there.
+
+`test_a_sweep_takes_no_run_that_was_copied_over_its_own` now expects a refusal where `--overwrite` used to retire both runs. It still holds that neither run is taken, and that no part is lost.

@@ -211,6 +211,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The report and `connectivity` made up the mean weight of a list, and its share of a union](summaries-of-lists.md)
 - [A projection onto a region of a sheet was counted up to 30 times too small](synapses-onto-a-region.md)
 - [`plan` counted 0 or 2 billion synapses for 28 million](synapses-onto-a-small-patch.md)
+- [A list's own checksums were ignored](a-list-s-own-checksum-was-ignored.md)
 - [A list's time deltas were read as ms](time-deltas-in-a-list.md)
 - [Of a list's two columns with one name, the last was read](two-columns-of-one-name.md)
 - [A `TimedArray` that was set by path fell to 0 after its last sample](timed-array-set-by-path.md)

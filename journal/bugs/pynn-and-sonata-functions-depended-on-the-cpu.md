@@ -16,3 +16,5 @@ At first they took their operators from `NDArrayOperatorsMixin`, with which `[1.
 **Test.** `tests/pynn/test_portable.py`, and `test_a_weight_function_gives_the_same_bits_on_any_cpu` in `tests/package/test_sonata_files.py`.
 
 **Cost.** Such values change in their last bit, so these scripts do not resume their earlier stores.
+
+**What else went wrong.** The fix gave a projection's space a lambda, so that neither could be pickled. An independent trial of the fix found that: `test_a_projection_can_be_pickled_with_its_space`.

@@ -1,6 +1,5 @@
 """Scripts for PyNN that behave otherwise than with its backend for NEST."""
 
-import pickle
 from collections.abc import Iterator
 from importlib import import_module
 from typing import Any
@@ -10,7 +9,7 @@ import pytest
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_no
+from .expecting import fails_with, require
 from .lab import QUIET, output, python
 
 
@@ -78,12 +77,3 @@ def test_drawn_values_do_not_depend_on_the_cpu(law: str) -> None:
         print(sim.Population(100_000, sim.IF_curr_exp(i_offset=drawn)).get("i_offset").tolist())
     """
     require(is_portable(script), "the values differ in their last bits")
-
-
-@fails_with("is_of_a_projection", True, control=False)
-def test_a_space_can_be_pickled(sim: Any, is_of_a_projection: bool) -> None:
-    """`_with_portable_distances` gives a projection's space a local function."""
-    cells = sim.Population(2, sim.IF_curr_exp())
-    space = sim.Projection(cells, cells, sim.AllToAllConnector()).space if is_of_a_projection else sim.Space()
-    with require_no("_with_portable_distances"):
-        assert pickle.dumps(space)

@@ -1,5 +1,6 @@
 """Synapses are those that a script asked for, or they are refused."""
 
+import pickle
 from pathlib import Path
 from typing import Any
 
@@ -113,3 +114,10 @@ def test_a_seeded_connector_and_seeded_weights_and_delays_go_together(order: int
     projections = [sim.Projection(population, population, *kind) for kind in kinds[::order]]
     sim.run(1)
     assert [len(it) for it in projections] == [100, 100]
+
+
+def test_a_projection_can_be_pickled_with_its_space() -> None:
+    projection = sim.Projection(cells(2), cells(2), sim.AllToAllConnector(), space=sim.Space(axes="x"))
+    assert pickle.dumps(projection)
+    space = pickle.loads(pickle.dumps(projection.space))
+    assert space.distances(np.zeros(3), np.array([3.0, 4, 0])) == [3]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 from copy import copy
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -315,8 +316,12 @@ class Projection(common.Projection):
 def _with_portable_distances(space: Space) -> Space:
     """Return a copy, whose distances give the same bits everywhere in a script's expressions."""
     portable = copy(space)
-    portable.distances = lambda *ends, **options: wrapped(space.distances(*ends, **options))
+    portable.distances = partial(_portable_distances, space)
     return portable
+
+
+def _portable_distances(space: Space, *ends: Any, **options: Any) -> Any:
+    return wrapped(space.distances(*ends, **options))
 
 
 def _read(connector: Any) -> Any:
