@@ -44,7 +44,8 @@ The same reader checked these, by reading.
 | a removal of retired runs that is cut short (`runs.rs`) | **Sound.** Its leftovers go with a second removal, since a collection no longer deletes a run. Runs must still be whole or gone |
 | repeated scripts, and the table of a sweep | **Stricter.** The exception for trimmed runs is gone, and an extension must keep the earlier table |
 
-The tests that replaced those of trimming (`trimmed.rs`, and the campaign's) were not checked.
+A second independent reading took the fault tests that the fixes of stores changed. It found `trimmed.rs` as strict as the tests of trimming, but that no longer asserts the error for reading a trimmed run.
+It did not read the campaign's `trimming.py`. The tests of real processes now draw the same faults in each run, unless `make soak` gives them another seed.
 
 ## The tests of the fixes of stores, against the last release
 
