@@ -17,3 +17,6 @@ A third connection carries nothing, and so is probed. If it ends and the script'
 **Cost.** One more connection to the script for each machine. A broken link costs a recovery, and a machine that is cut off still costs a minute.
 
 **Still open.** A frozen machine keeps its connections, and the script goes on counting on it.
+
+**Found later.** `test_a_machine_leaves_if_it_cannot_reach_its_script` hung in a run of CI, and passed 90 times on crowded cores. By reading, a quick machine makes the cut before the idle connection's handshake
+is acknowledged, and the kernel then sends no probe on it either. That connection now also has a time limit on its data.

@@ -141,7 +141,9 @@ impl Invitation {
             }
         };
         while let Ok(answer) = timeout(LONGEST_CALL, reach()).await {
+            // The link may be cut before the handshake is acknowledged, and that is data too.
             if let Some(mut idle) = answer
+                && setsockopt(&idle, sockopt::TcpUserTimeout, &(4 * KEEPALIVE_S * 1000)).is_ok()
                 && self.shake_hands(&mut idle, Side::Machine).await.is_ok()
             {
                 copy(&mut idle, &mut sink()).await.ok();
