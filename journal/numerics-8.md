@@ -12,4 +12,4 @@ without knowing the run, and the run would then be read-only after its next cras
 
 **What it cannot see.** Stale synapses after a `reset` onto another neuron model, and a weight that strayed and returned, leave no trace in a model. Computing such a run again ends with an error.
 
-**Left to do.** The in-degree that sets the quantum of a list's targets is still the length of the list. The true one needs a field in the list's summary, and runs of numerics 7 must keep the old quantum.
+**One definition is kept.** [Finer sums for long lists](bugs/the-quantum-followed-a-whole-list.md) change the last bits of ordinary models, so a run of numerics 7 and its forks go on without them.

@@ -24,28 +24,6 @@ def one_synapse(rule: Tree, times: list[float]) -> Tree:
     return network([source, cells("E", 1)], [synapse], synapse_models={"own": rule})
 
 
-@fails_with("rows", 1_000_000, control=1000)
-def test_a_light_weight_keeps_its_digits_in_a_long_list(rows: int) -> None:
-    """`Wiring::greatest_indegree` takes the length of the whole list for a neuron's in-degree."""
-    model, places = rv.Model(), np.arange(rows)
-    neurons, weights = model.add_population("E", 10_000), np.where(places, 100, 1.2345678e-6)
-    model.connect(neurons, neurons, rv.FromArrays(places % 100, places // 100, weights), delay=1)
-    lightest = model.synapses().weight.min()
-    require(lightest == pytest.approx(weights[0], rel=2e-7, abs=0), lightest)
-
-
-@fails_with("space", {"mask": {"circular": {"radius": 0.2}}}, control={})
-def test_weights_1000_apart_are_taken_beside_a_spatial_fixed_outdegree(space: Tree) -> None:
-    """`Wiring::greatest_indegree` assumes that all synapses of the rule end on one neuron."""
-    sheet = {"positions": {"extent": [1, 1], "wrap": True}}
-    sources = cells("S", 20_000, model="gamma_source", params={"rate": 1, "order": 2}, **sheet)
-    heavy = fast("S", "E", 0, rule={"fixed_outdegree": 1000}, weight=100, **space)
-    with require_no("would be distorted"):
-        simulate(
-            network([sources, cells("E", 20_000, **sheet)], [heavy, fast("E", "E", 10, weight=0.1)]), 0.1
-        )
-
-
 @fails_with("unit", pq.ms, control=1)
 def test_a_time_in_single_precision_falls_on_its_step(unit: Any) -> None:
     """The unit widens it to double precision, where it lies just after its step."""

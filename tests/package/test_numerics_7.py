@@ -56,3 +56,20 @@ def test_any_other_is_only_read_until_it_is_computed_anew(name: str) -> None:
     script = getattr(scripts, name)
     assert_same(script("old", overwrite=True), script("new"))
     assert len(rv.open("old").status()["retired"]) == 1
+
+
+def test_a_run_with_a_long_list_keeps_its_sums_and_so_do_its_forks() -> None:
+    def assert_weight(run: rv.Run, weight: float) -> None:
+        assert run.model.synapses().weight.min() == weight
+        rise = weight * np.exp(-np.arange(run.committed - 1) / 10).sum()
+        assert run.voltages().values[-1] + 70 == pytest.approx(rise, rel=1e-7, abs=0)
+
+    def fork(run: rv.Run, at: float) -> rv.Run:
+        return rv.run(run.model, None, 35, start_from=run.at(at), **QUIET)
+
+    coarse = round(1.2345678e-6 * 2**35) / 2**35
+    assert_weight(old("light_weight"), coarse)
+    run = scripts.light_weight("old", 30)
+    for it in run, fork(run, 30), fork(fork(run, 7), 12):
+        assert_weight(it, coarse)
+    assert_weight(scripts.light_weight("new", 30), round(1.2345678e-6 * 2**42) / 2**42)

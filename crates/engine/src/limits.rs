@@ -26,7 +26,12 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
     let undistorted = || UNDISTORTED.lock().unwrap_or_else(PoisonError::into_inner);
     let mut lists = Vec::new();
     for (target, incoming) in network.populations.iter().zip(wiring::incoming(network)) {
-        let quantum = wiring::fixed_point_scale(network, &incoming).quantum();
+        // The true quantum is never coarser, and takes a pass over the lists.
+        let mut quantum = wiring::rough_scale(network, &incoming).quantum();
+        let coarsest = incoming.iter().map(|&index| wiring::coarsest_quantum(&network.projections[index]));
+        if quantum > coarsest.fold(HARMLESS_QUANTUM, f64::min) {
+            quantum = wiring::fixed_point_scale(network, &incoming)?.quantum();
+        }
         for index in incoming {
             let projection = &network.projections[index];
             let (index, weight) = (projection.number, projection.weight);

@@ -43,9 +43,7 @@ fn outweighs_a_list(network: &Network) -> bool {
             .iter()
             .map(|&index| &network.projections[index])
             .filter(|it| it.heaviest_assigned().is_some());
-        lists.any(|list| {
-            wiring::fixed_point_scale(network, incoming).quantum() > wiring::coarsest_quantum(list)
-        })
+        lists.any(|list| wiring::rough_scale(network, incoming).quantum() > wiring::coarsest_quantum(list))
     })
 }
 

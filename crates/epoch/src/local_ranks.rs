@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, LocalBoxFuture};
-use ranvier_model::{Network, NeuronId, SourceStage, Step};
+use ranvier_model::{Network, NeuronId, RunPast, Step};
 use ranvier_plan::{Memory, Plan, Rank, Transfer};
 use ranvier_store::{KeepSchedule, Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
@@ -119,8 +119,8 @@ impl Command {
 pub struct Assignment {
     /// The run, whose copies of the connection lists the ranks read.
     pub run: RunId,
-    /// How its `refractory_source`s fired before the present model.
-    pub past: Vec<SourceStage>,
+    /// What came before the present model.
+    pub past: RunPast,
     /// Grows with each assignment. Events name it.
     pub epoch: u64,
     /// Who computes what.

@@ -59,7 +59,7 @@ pub use equation_model::EquationModel;
 pub use error::{ErrorKind, ErrorPlace, ModelError, PathKey};
 pub use json_schema::json_schema;
 pub use list::{ListColumns, ListSummary};
-pub use list_id::{ConnectionList, ListId};
+pub use list_id::{ConnectionList, ListContents, ListId};
 pub use live::{
     Answer, Change, ChosenPair, Edit, Edited, Editor, GivenValue, Query, RunInputs, StimulusKind,
     SynapseChoice,

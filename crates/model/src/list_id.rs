@@ -35,10 +35,20 @@ pub struct ListId {
     pub layout: Digest,
 }
 
-/// The row groups of a list, once a pass over all of them has given its [`ListId::digest`]. With them, a part of the
-/// file can be found and checked without the rest. Clones share them.
+/// The contents of a list, once a pass over all its rows has given its [`ListId::digest`]. Clones share them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ListIndex(pub Arc<Mutex<Option<Arc<[RowGroup]>>>>);
+pub(crate) struct ListIndex(pub Arc<Mutex<Option<Arc<ListContents>>>>);
+
+/// What only the rows of a list tell, and its summary does not.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListContents {
+    /// No target has more rows.
+    pub greatest_indegree: u64,
+    /// The least magnitude above 0 among its weights, if it has one.
+    pub lightest_weight: Option<f64>,
+    /// With these, a part of the file can be found and checked without the rest.
+    pub(crate) groups: Vec<RowGroup>,
+}
 
 /// An index follows from its list, whether it has been made yet or not.
 impl PartialEq for ListIndex {

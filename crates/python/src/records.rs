@@ -25,7 +25,7 @@ impl<'a> HeaderInfo<'a> {
             seed: *seed,
             trial: *trial,
             version,
-            numerics: header.numerics,
+            numerics: header.numerics_of_synapses(),
             dt_ms: *dt_ms,
             start: header.start(),
             parent,

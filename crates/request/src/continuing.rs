@@ -35,7 +35,7 @@ impl Experiment {
         {
             return Ok(Some(reason));
         }
-        if let Some(reason) = self.network.missed_rate(&store.source_stages(log, step).await?, step) {
+        if let Some(reason) = self.network.missed_rate(&store.run_past(log, step).await?.sources, step) {
             return Ok(Some(reason));
         }
         for number in numbers {

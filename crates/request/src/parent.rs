@@ -130,6 +130,7 @@ impl Parent {
             && let Some(origin) = header.parent.clone().filter(|it| it.state.end == step)
             && origin.fingerprint == Some(self.store.fingerprint(log, step).await?)
         {
+            let origin = ParentRun { has_coarse_sums: header.has_coarse_sums(), ..origin };
             return kept(sibling, LogSummary::new(header), None, Some(origin));
         }
         Ok(None)

@@ -102,7 +102,7 @@ impl ModelSource {
             seeds: Some(header.seeds()),
             other_numerics: other_draws(header),
             other_wiring: other_wiring(header),
-            numerics: header.numerics,
+            numerics: header.numerics_of_synapses(),
             changed_at_ms: since.map(|step| header.time_grid().ms(step)),
             lists_in: Some(store.clone()),
         })

@@ -79,6 +79,16 @@ impl RunHeader {
     pub fn tells_own_inputs(&self) -> bool {
         self.numerics > 7
     }
+
+    /// See [`RunPast::has_coarse_sums`](ranvier_model::RunPast::has_coarse_sums).
+    pub fn has_coarse_sums(&self) -> bool {
+        self.numerics_of_synapses() <= 7
+    }
+
+    /// The numerics version whose synapses its run has, down to the last bits of their weights.
+    pub fn numerics_of_synapses(&self) -> u32 {
+        if self.parent.as_ref().is_some_and(|parent| parent.has_coarse_sums) { 7 } else { self.numerics }
+    }
 }
 
 /// Whether this is one of the objects without which nothing shows whose the others are. They are deleted last.

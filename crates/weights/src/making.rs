@@ -1,5 +1,6 @@
 //! Making a run's plastic synapses again, on all cores.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,6 +21,8 @@ pub struct SynapseMaker {
     seed: u64,
     /// By population.
     incoming: Vec<Vec<usize>>,
+    /// By population.
+    scales: BTreeMap<usize, FixedPointScale>,
     /// A process that Python has forked would inherit the global pool without its threads, and wait for ever.
     pool: ThreadPool,
 }
@@ -50,10 +53,17 @@ impl WeightReader<'_> {
             .num_threads(((synapses / SYNAPSES_FOR_A_THREAD) as usize).clamp(1, cores));
         let pool =
             pool.build().map_err(|error| ranvier_engine::BuildError::from(std::io::Error::other(error)))?;
+        let incoming = wiring::incoming(network);
+        let targets =
+            BTreeSet::from_iter(network.projections.iter().filter(|it| it.has_state()).map(|it| it.target));
+        let scales = targets
+            .into_iter()
+            .map(|it| wiring::fixed_point_scale(network, &incoming[it]).map(|scale| (it, scale)));
         Ok(SynapseMaker {
             network: network.clone(),
             seed: header.seed,
-            incoming: wiring::incoming(network),
+            scales: scales.collect::<Result<_, _>>().map_err(ranvier_engine::BuildError::from)?,
+            incoming,
             pool,
         })
     }
@@ -100,7 +110,8 @@ impl SynapseMaker {
         let (network, all) = (&self.network, stretch[0].start..stretch[stretch.len() - 1].end);
         let tiled = |&(index, variable): &(usize, _)| {
             let projection = &network.projections[index];
-            let incoming = Some(&self.incoming[projection.target]).filter(|it| it.contains(&index))?;
+            let scale =
+                self.incoming[projection.target].contains(&index).then(|| self.scales[&projection.target])?;
             let positions = self.positions(index, &all);
             let tiles = Tiling::of(network, projection).filter(|_| !positions.is_empty()).map(|tiling| {
                 wiring::tiles(
@@ -114,12 +125,7 @@ impl SynapseMaker {
                 )
             });
             let tiles = tiles.into_iter().flatten().map(Arc::new).collect();
-            Some(TiledProjection {
-                index,
-                variable,
-                scale: wiring::fixed_point_scale(network, incoming),
-                tiles,
-            })
+            Some(TiledProjection { index, variable, scale, tiles })
         };
         self.map(projections, tiled).into_iter().flatten().collect()
     }

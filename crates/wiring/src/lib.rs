@@ -6,7 +6,7 @@
 //! table                    those that have a state of their own, kept by source
 //! listing                  the synapses of all kinds, one by one
 //! drawn, listed, spatial   the kinds
-//! scale, entry, bands      weights and delays, with their value_keys
+//! scale, entry, bands      weights and delays, with their value_keys and the bounds of indegree
 //! batch, row_index, constants
 //! ```
 
@@ -15,6 +15,7 @@ mod batch;
 mod constants;
 mod drawn;
 mod entry;
+mod indegree;
 mod listed;
 mod listing;
 mod old;
@@ -33,14 +34,14 @@ pub use entry::{ComputedWeights, TARGET_MASK, draw_counts};
 pub use listed::listed_synapses;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};
 pub use old::{KNOWN_WIRINGS, wire_as_in};
-use ranvier_model::{ConnectionList, Degree, Network, Projection, Rule, SpatialRule};
+use ranvier_model::{ConnectionList, Network, Projection, Rule, SpatialRule};
 pub use row_index::RowIndex;
-pub use scale::{FixedPointScale, HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, incoming};
+pub use scale::{
+    FixedPointScale, HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, incoming, rough_scale,
+};
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
 pub use table::{SynapseRecords, SynapseTable};
 pub use tails::{share_lost_in_tails, weight_inverse_cdf};
-
-use crate::drawn::RuleDescriptor;
 
 /// Where the synapses of a projection come from.
 pub enum Wiring<'a> {
@@ -59,21 +60,6 @@ impl<'a> Wiring<'a> {
             Rule::List(list) => Self::Listed(list),
             Rule::Spatial(rule) => Self::Spatial(rule),
             _ => Self::Drawn(Tiling::of(network, projection).expect("all other rules are drawn in tiles")),
-        }
-    }
-
-    /// No target of a projection has more synapses than this.
-    fn greatest_indegree(network: &Network, projection: &Projection) -> f64 {
-        let sources = f64::from(network.ends(projection).sources.view.size());
-        match (RuleDescriptor::of(network, projection), projection.rule.spatial().map(|rule| rule.degree)) {
-            (Some(drawn), _) => drawn.greatest_indegree,
-            (_, Some(Degree::In(degree))) => degree.into(),
-            // A target may be the only one that its sources can reach. No engine could draw more than this many.
-            (_, Some(Degree::Out(degree))) if projection.allow_multapses => {
-                (sources * f64::from(degree)).min(MOST_SYNAPSES)
-            }
-            (_, Some(_)) => sources,
-            (None, None) => network.synapses_of_rule(projection),
         }
     }
 }

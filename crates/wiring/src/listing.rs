@@ -75,7 +75,7 @@ fn list(
             .level();
     let incoming = incoming(network);
     for (population, targets) in network.pieces(targets) {
-        let scale = fixed_point_scale(network, &incoming[population]);
+        let scale = fixed_point_scale(network, &incoming[population])?;
         for &index in &incoming[population] {
             let sources = &network.populations[network.projections[index].source].neurons;
             if source.is_some_and(|source| !sources.contains(&source)) {

@@ -25,6 +25,7 @@ const OLDEST_CURRENT: u32 = 7;
 pub fn wire_as_in(numerics: u32, network: &mut Network) {
     let old = Some(numerics).filter(|&numerics| numerics < OLDEST_CURRENT);
     network.projections.iter_mut().for_each(|projection| projection.old_numerics = old);
+    network.past.has_coarse_sums = numerics <= OLDEST_CURRENT;
 }
 
 /// The parts of the definition of synapses in which the versions differ.

@@ -1,14 +1,18 @@
 //! The fixed-point scale of a population's sums, and whether it is fine enough for a projection's weights.
 
-use ranvier_model::{Distribution, Family, Network, Projection, SpatialRule, SpikeFactor, Value};
+use ranvier_model::{Distribution, Family, ModelError, Network, Projection, SpatialRule, SpikeFactor, Value};
 use ranvier_random::InverseCdf;
 
-use crate::Wiring;
+use crate::indegree;
 
 /// In mV, pA or nS. Sums that count in finer steps lose nothing of a list that a neuron could feel.
 pub const HARMLESS_QUANTUM: f64 = 1e-9;
 /// What a list's heaviest weight is raised by, for its bound.
 const LIST_MARGIN: f64 = 1.0 + 1e-9;
+/// A sum has room for so many of any one weight.
+const FEWEST_EVENTS: f64 = 4096.0;
+/// A weight of so many quanta is right to one part in 10⁷.
+const QUANTA_FOR_SEVEN_DIGITS: f64 = 5e6;
 
 /// The weight that one count of a population's sums stands for, its quantum: a power of two.
 #[derive(Clone, Copy)]
@@ -21,7 +25,10 @@ impl FixedPointScale {
     /// A sum is at most the events times the weights, and the quantum makes that less than 2⁶². The spare bit
     /// covers the rounding. A single weight comes to at most 2⁵⁰, so that floats convert to counts quickly.
     pub fn new(inputs: impl Iterator<Item = (f64, f64)>) -> Self {
-        let bound: f64 = inputs.map(|(events, weight)| events.max(4096.0) * weight).sum();
+        Self::for_sums_up_to(inputs.map(|(events, weight)| events.max(FEWEST_EVENTS) * weight).sum())
+    }
+
+    fn for_sums_up_to(bound: f64) -> Self {
         Self(libm::scalbn(1.0, libm::frexp(bound.max(1e-100)).1 - 62))
     }
 
@@ -48,16 +55,43 @@ pub fn incoming(network: &Network) -> Vec<Vec<usize>> {
     incoming
 }
 
-/// The scale for the target of these projections.
-pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> FixedPointScale {
-    FixedPointScale::new(incoming.iter().map(|&index| {
-        let projection = &network.projections[index];
-        let indegree = Wiring::greatest_indegree(network, projection);
-        let most_spikes = network.populations[projection.source].most_spikes_a_step();
-        let heaviest = projection.stdp().map_or_else(|| heaviest(projection), |stdp| stdp.w_max().abs());
-        let greatest_factor = if projection.slots.is_empty() { 1.0 } else { SpikeFactor::GREATEST };
-        (indegree * f64::from(most_spikes), heaviest * greatest_factor)
-    }))
+/// The scale for the target of these projections. It is the [rough](rough_scale) one, unless that would cost a weight
+/// its digits. Then it follows from the synapses that a neuron really has.
+pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedPointScale, ModelError> {
+    let (rough, mut wanted) = (rough_scale(network, incoming), f64::INFINITY);
+    let projections = || incoming.iter().map(|&index| &network.projections[index]);
+    for projection in projections() {
+        wanted = wanted.min(coarsest_quantum(projection));
+        if let Some(list) =
+            projection.rule.list().filter(|it| it.has_weights && !network.past.has_coarse_sums)
+            && let Some(lightest) = list.contents()?.lightest_weight
+        {
+            wanted = wanted.min(lightest / QUANTA_FOR_SEVEN_DIGITS);
+        }
+    }
+    if rough.quantum() <= wanted {
+        return Ok(rough);
+    }
+    let (mut sum, mut heaviest) = (0.0, 0.0);
+    for projection in projections() {
+        let (events, weight) = input(network, projection, indegree::close_bound(network, projection)?);
+        (sum, heaviest) = (sum + events * weight, weight.max(heaviest));
+    }
+    Ok(FixedPointScale::for_sums_up_to(f64::max(sum, FEWEST_EVENTS * heaviest)))
+}
+
+/// The scale that follows from the sizes of the projections alone, as if one neuron might have a whole list.
+pub fn rough_scale(network: &Network, incoming: &[usize]) -> FixedPointScale {
+    let projections = incoming.iter().map(|&index| &network.projections[index]);
+    FixedPointScale::new(projections.map(|it| input(network, it, indegree::rough_bound(network, it))))
+}
+
+/// The most events that a target with this `indegree` gets in a step, and the greatest weight of each.
+fn input(network: &Network, projection: &Projection, indegree: f64) -> (f64, f64) {
+    let most_spikes = network.populations[projection.source].most_spikes_a_step();
+    let heaviest = projection.stdp().map_or_else(|| heaviest(projection), |stdp| stdp.w_max().abs());
+    let greatest_factor = if projection.slots.is_empty() { 1.0 } else { SpikeFactor::GREATEST };
+    (indegree * f64::from(most_spikes), heaviest * greatest_factor)
 }
 
 /// The largest quantum with which a projection's weights still follow their distribution.
@@ -67,15 +101,15 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
     // with must keep their digits too, however heavy its assignments make them.
     let for_initial = match heaviest_at_start(projection) {
         0.0 => f64::INFINITY,
-        weight => (weight / 5e6).max(HARMLESS_QUANTUM),
+        weight => (weight / QUANTA_FOR_SEVEN_DIGITS).max(HARMLESS_QUANTUM),
     };
-    let for_constant = for_initial.min(heaviest(projection) / 5e6);
+    let for_constant = for_initial.min(heaviest(projection) / QUANTA_FOR_SEVEN_DIGITS);
     let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
     match weight {
         // Weights that are learnt from 0 are taken to come to 1 (mV, pA or nS), unless their bound is lower.
-        _ if heaviest(projection) == 0.0 => {
-            projection.stdp().map_or(f64::INFINITY, |stdp| stdp.w_max().abs().min(1.0) / 5e6)
-        }
+        _ if heaviest(projection) == 0.0 => projection
+            .stdp()
+            .map_or(f64::INFINITY, |stdp| stdp.w_max().abs().min(1.0) / QUANTA_FOR_SEVEN_DIGITS),
         _ if projection.rule.list().is_some_and(|list| list.has_weights) => for_constant,
         _ if has_weight_formula(projection) => {
             let light =
@@ -86,7 +120,7 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
         // Its lightest weights lie far below its spread. All but 2% of them are kept to within 1%.
         Value::Drawn(Distribution { family: Family::Lognormal { .. }, offset: 0.0, .. }) => {
             let light = weight.quantile(0.02).abs().min(weight.quantile(0.98).abs());
-            (light / 50.0).min(for_spread.max(light / 5e6))
+            (light / 50.0).min(for_spread.max(light / QUANTA_FOR_SEVEN_DIGITS))
         }
         _ => for_spread.max(for_constant),
     }

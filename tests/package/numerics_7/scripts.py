@@ -4,6 +4,8 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 import ranvier as rv
 
 QUIET: dict[str, Any] = {"threads": 1, "progress": False}
@@ -54,8 +56,23 @@ def initial_trace(out: str | None, **options: Any) -> rv.Run:
     return rv.run(model, out, 40, **QUIET, **options)
 
 
+def light_weight(out: str | None, end: float = 10, **options: Any) -> rv.Run:
+    """The first cell has only one synapse, which is 10⁸ times lighter than the others of a long list."""
+    model, rows = rv.Model(), np.arange(20_000)
+    inputs = model.add_spike_source("inputs", [list(range(1, 40))])
+    cells = model.add_population("cells", 201, "iaf_psc_delta", record_V_m=1, record_interval=5)
+    rule = rv.FromArrays(0 * rows, (rows + 99) // 100, np.where(rows, 100, 1.2345678e-6))
+    model.connect(inputs, cells, rule, delay=1)
+    with rv.Simulation(model, out, **QUIET, **options) as simulation:
+        simulation.run(10)
+        while simulation.time < end:
+            cells[1:].set(I_e=simulation.time)
+            simulation.advance(10)
+        return simulation.results
+
+
 if __name__ == "__main__":
-    for script in sound, lesion, read_parameter, initial_trace:
+    for script in sound, lesion, read_parameter, initial_trace, light_weight:
         store = Path(script.__name__)
         shutil.rmtree(store, ignore_errors=True)
         script(store.name)

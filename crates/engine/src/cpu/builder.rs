@@ -1,5 +1,6 @@
 //! Making the blocks match the layout: at first, and whenever it changes.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -67,7 +68,9 @@ impl Builder {
     pub fn change_network(&mut self, [old, new]: [&Network; 2], seeds: Seeds) {
         let incoming = wiring::incoming(new);
         let scale_of = |population: usize| wiring::fixed_point_scale(new, &incoming[population]);
-        self.scales.retain(|&population, scale| scale.quantum() == scale_of(population).quantum());
+        self.scales.retain(|&population, scale| {
+            scale_of(population).is_ok_and(|new| new.quantum() == scale.quantum())
+        });
         self.synapses.change_network([old, new], seeds, |population| self.scales.contains_key(&population));
         self.outdated = BTreeSet::from_iter((0..new.projections.len()).filter(|&index| {
             let projection = &new.projections[index];
@@ -124,7 +127,7 @@ impl Builder {
         }
         let is_new = |block: &&BlockLayout| !kept.contains_key(&block.neurons.start);
         let new: Vec<_> = layout.blocks.iter().filter(is_new).collect();
-        self.add_projections(network, layout);
+        self.add_projections(network, layout)?;
         let has_other_synapses = keep < Keep::EventsInFlight || !new.is_empty();
         let with_new_neurons = if keep < Keep::State { layout.blocks.iter().collect() } else { new };
         if has_other_synapses {
@@ -214,15 +217,16 @@ impl Builder {
         blocks.iter_mut().for_each(|block| block.traces = Arc::clone(&self.traces));
     }
 
-    fn add_projections(&mut self, network: &Network, layout: &EngineLayout) {
+    fn add_projections(&mut self, network: &Network, layout: &EngineLayout) -> Result<(), ModelError> {
         for (&population, target) in &layout.targets {
             let incoming = || target.inputs.iter().map(|spec| spec.projection).collect::<Vec<_>>();
-            let scale = *self
-                .scales
-                .entry(population)
-                .or_insert_with(|| wiring::fixed_point_scale(network, &incoming()));
+            let scale = match self.scales.entry(population) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(room) => *room.insert(wiring::fixed_point_scale(network, &incoming())?),
+            };
             target.inputs.iter().for_each(|spec| self.synapses.add_projection(network, spec, scale));
         }
+        Ok(())
     }
 
     fn draw_tiles<'a>(

@@ -48,7 +48,7 @@ impl RenewalSource {
             IntervalDistribution::Refractory { dead_time_ms } => {
                 let in_steps = |ms: Values| ms.map(|ms| network.ceil_to_steps(ms).into());
                 let (dead_steps, signal) = (in_steps(draw(dead_time_ms)), source.rates.signal());
-                let past = network.past.iter().filter(|stage| stage.population == population);
+                let past = network.past.sources.iter().filter(|stage| stage.population == population);
                 let mut stages = Vec::from_iter(past.map(|stage| Stage {
                     steps: stage.steps.clone(),
                     signal: signal.with_spans(stage.rate_hz.as_slice().into()),

@@ -255,7 +255,7 @@ fn a_refractory_source_has_the_new_rate_from_the_start_of_a_fork() {
     let at = |rate: f64| network(source(20_000, "refractory_source", json!({"rate": rate, "dead_time": 10})));
     for (before, after) in [(0.0, 80.0), (80.0, 20.0)] {
         let mut fork = at(after);
-        std::sync::Arc::make_mut(&mut fork).past.extend(at(before).source_stages(0..300));
+        std::sync::Arc::make_mut(&mut fork).past.sources.extend(at(before).source_stages(0..300));
         let member = [Member::sole(&fork, Default::default())];
         let spikes = run_alone(&at(before), 1, 300).continued(&fork, 1, &member, 700).spikes;
         assert_rate(&format!("from {before} Hz to {after}"), &spikes, 301..701, |_| after);

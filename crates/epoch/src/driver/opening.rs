@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, try_join};
-use ranvier_model::SourceStage;
+use ranvier_model::RunPast;
 use ranvier_request::{Choice, Error as Refusal, KeptState, Resumption};
 use ranvier_store::{LogSummary, ModelChange, Record, RunHeader, RunId, Store, StoreError};
 use tokio::sync::{Mutex, Notify};
@@ -58,7 +58,7 @@ pub(super) struct Opened {
     pub is_tested: bool,
     pub warnings: Vec<String>,
     /// What the ranks have to know of the run's earlier models.
-    pub past: Vec<SourceStage>,
+    pub past: RunPast,
 }
 
 impl<'a, S> Opening<'a, S> {
@@ -289,7 +289,7 @@ impl<'a, S> Opening<'a, S> {
             {
                 return Err(error.into());
             }
-            let (rate_limit, secret, past) = (None, host.secret, Vec::new());
+            let (rate_limit, secret, past) = (None, host.secret, RunPast::default());
             return Ok(Opened { log, rate_limit, secret, is_tested: false, warnings, past });
         }
         let checks = async {
@@ -302,7 +302,7 @@ impl<'a, S> Opening<'a, S> {
         if log.run() != self.new_run() || log.change().is_some() {
             self.patient_store.keep_lists(log.run(), network).await?;
         }
-        let past = store.source_stages(&log, log.model_since()).await?;
+        let past = store.run_past(&log, log.model_since()).await?;
         Ok(Opened { log, rate_limit, secret, is_tested: self.is_tested.get(), warnings, past })
     }
 

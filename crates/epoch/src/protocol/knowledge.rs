@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ranvier_model::Network;
-use ranvier_model::SourceStage;
+use ranvier_model::RunPast;
 use ranvier_store::LogSummary;
 use tokio::time::Instant;
 
@@ -20,7 +20,7 @@ pub(crate) struct Knowledge<'a> {
     pub settings: &'a Settings,
     pub network: &'a Network,
     /// What the ranks have to know of the run's earlier models.
-    pub past: Vec<SourceStage>,
+    pub past: RunPast,
     pub launched: Instant,
     pub log: LogView,
     /// What this machine will next say of itself in the store.
@@ -56,7 +56,7 @@ impl<'a> Knowledge<'a> {
     pub fn new(
         settings: &'a Settings,
         network: &'a Network,
-        past: Vec<SourceStage>,
+        past: RunPast,
         launched: Instant,
         log: &LogSummary,
         heartbeat: Heartbeat,

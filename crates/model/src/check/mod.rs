@@ -80,7 +80,7 @@ pub(crate) fn unconnected(model: Node<'_>) -> Result<(Network, HashMap<&str, usi
     let dt = |dt: Node| dt.number_that(|ms| (1e-9..=1e9).contains(&ms), "a step in ms above 0, such as 0.1");
     let limit = |limit: Node| limit.number_that(|hz| hz > 0.0, "a rate in Hz above 0");
     let mut network = Network {
-        past: Vec::new(),
+        past: Default::default(),
         name: model.optional("name", Node::text)?.unwrap_or("model").to_owned(),
         dt_ms: model.optional("dt", dt)?.unwrap_or(DEFAULT_DT_MS),
         populations: Vec::new(),

@@ -9,7 +9,7 @@ use super::reader::{ListFile, ListRow};
 use super::scan::Scan;
 use crate::ConnectionList;
 use crate::error::{ErrorKind, ModelError, Result};
-use crate::list_id::RowGroup;
+use crate::list_id::{ListContents, RowGroup};
 
 impl ConnectionList {
     /// Folds all rows, or those of the row groups that have some of `targets`. The result comes only from rows of this
@@ -20,7 +20,7 @@ impl ConnectionList {
         start: T,
         add: impl Fn(&mut T, ListRow) -> Option<()>,
     ) -> Result<T> {
-        let groups = self.row_groups()?;
+        let ListContents { groups, .. } = &*self.contents()?;
         let is_wanted = |RowGroup { targets: its, .. }: &RowGroup| {
             targets.is_none_or(|wanted| wanted.start <= *its.end() && *its.start() < wanted.end)
         };
@@ -37,16 +37,16 @@ impl ConnectionList {
     }
 
     /// The first call reads every row, unless this process has read that file before.
-    pub(super) fn row_groups(&self) -> Result<Arc<[RowGroup]>> {
+    pub fn contents(&self) -> Result<Arc<ListContents>> {
         let mut index = self.index.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(groups) = &*index {
-            return Ok(groups.clone());
+        if let Some(contents) = &*index {
+            return Ok(contents.clone());
         }
-        let groups = self.with_file(|_, path| {
-            let Scan { summary, groups } = Scan::recall_or_read(path)?;
-            if summary.digest == self.id.digest { Ok(groups) } else { Err(changed(path)) }
+        let contents = self.with_file(|_, path| {
+            let Scan { summary, contents } = Scan::recall_or_read(path)?;
+            if summary.digest == self.id.digest { Ok(contents) } else { Err(changed(path)) }
         })?;
-        Ok(index.insert(groups).clone())
+        Ok(index.insert(contents).clone())
     }
 
     /// Tries the copy, and then the original. If both fail, the error is the copy's.

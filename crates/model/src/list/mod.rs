@@ -55,10 +55,7 @@ impl Network {
 
     /// Reads each list once, so that the processes which are given this network need read only their own parts.
     pub fn index_lists(&self) -> Result<()> {
-        self.projections
-            .iter()
-            .filter_map(|it| it.rule.list())
-            .try_for_each(|list| list.row_groups().map(drop))
+        self.projections.iter().filter_map(|it| it.rule.list()).try_for_each(|list| list.contents().map(drop))
     }
 }
 

@@ -113,6 +113,11 @@ impl<'a> ListFile<'a> {
         self.reader.num_row_groups()
     }
 
+    /// How many rows its footer says that it has.
+    pub fn rows(&self) -> i64 {
+        self.reader.metadata().file_metadata().num_rows()
+    }
+
     /// Visits the rows of one of its [groups](Self::groups), and gives their digest.
     pub fn visit_group(&self, index: usize, mut visit: impl FnMut(ListRow) -> Result<()>) -> Result<Digest> {
         let broken = |error| unreadable(self.path, error);

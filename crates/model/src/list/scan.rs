@@ -5,6 +5,7 @@ use std::fs::Metadata;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -13,10 +14,12 @@ use rayon::prelude::*;
 use super::reader::ListFile;
 use super::{ListSummary, threads_for, with_threads};
 use crate::error::Result;
-use crate::list_id::RowGroup;
+use crate::list_id::{ListContents, RowGroup};
 
 /// A smaller file is read again each time, which takes a few ms.
 const LEAST_BYTES_REMEMBERED: u64 = 1 << 20;
+/// The rows of targets whose numbers are so far apart are counted together, which bounds the memory of a pass.
+const MOST_COUNTERS: i64 = 1 << 21;
 
 static SCANS: Recent<Stamp, Scan> = Recent::new();
 
@@ -25,7 +28,7 @@ static SCANS: Recent<Stamp, Scan> = Recent::new();
 pub(super) struct Scan {
     /// Its `file` is left empty, since the same file may have several names.
     pub summary: ListSummary,
-    pub groups: Arc<[RowGroup]>,
+    pub contents: Arc<ListContents>,
 }
 
 impl Scan {
@@ -57,31 +60,55 @@ impl Scan {
         let count = list.groups();
         // A reader has one position in its file, so each thread needs its own.
         let share = count.div_ceil(threads_for(count)).max(1);
-        let scan = |first| scan_groups(&ListFile::open(path)?, first..count.min(first + share));
+        let counters = (list.rows().clamp(1, MOST_COUNTERS) as usize).next_power_of_two();
+        let indegrees = Vec::from_iter((0..counters).map(|_| AtomicU64::new(0)));
+        let scan = |first| scan_groups(&ListFile::open(path)?, first..count.min(first + share), &indegrees);
         let parts: Vec<_> =
             with_threads(count, || (0..count).into_par_iter().step_by(share).map(scan).collect());
         let mut summary = ListSummary { layout: list.layout(), ..ListSummary::default() };
-        let mut groups = Vec::new();
+        let (mut groups, mut lightest) = (Vec::new(), f64::INFINITY);
         for part in parts {
-            for (of_group, group) in part? {
-                summary.include(&of_group);
-                groups.push(group);
+            for scanned in part? {
+                summary.include(&scanned.summary);
+                groups.push(scanned.group);
+                lightest = lightest.min(scanned.lightest_weight);
             }
         }
-        Ok(Self { summary, groups: groups.into() })
+        let greatest_indegree = indegrees.into_iter().map(AtomicU64::into_inner).max().unwrap_or(0);
+        let lightest_weight = Some(lightest).filter(|it| it.is_finite());
+        Ok(Self { summary, contents: Arc::new(ListContents { greatest_indegree, lightest_weight, groups }) })
     }
 }
 
-fn scan_groups(list: &ListFile, groups: Range<usize>) -> Result<Vec<(ListSummary, RowGroup)>> {
+struct ScannedGroup {
+    summary: ListSummary,
+    group: RowGroup,
+    lightest_weight: f64,
+}
+
+/// Also adds the rows of each target to one of the `indegrees`.
+fn scan_groups(list: &ListFile, groups: Range<usize>, indegrees: &[AtomicU64]) -> Result<Vec<ScannedGroup>> {
+    let count = |(target, rows): (u32, u64)| {
+        indegrees[target as usize % indegrees.len()].fetch_add(rows, Ordering::Relaxed);
+    };
     let scan = |index| {
         let (mut summary, mut least, mut greatest) = (ListSummary::default(), u32::MAX, 0);
+        let (mut lightest_weight, mut run) = (f64::INFINITY, (0, 0));
         summary.digest = list.visit_group(index, |row| {
             summary.include_row(&row);
             (least, greatest) = (least.min(row.target), greatest.max(row.target));
+            if let Some(weight) = row.weight.filter(|&weight| weight != 0.0) {
+                lightest_weight = lightest_weight.min(weight.abs());
+            }
+            if run.0 != row.target {
+                count(std::mem::replace(&mut run, (row.target, 0)));
+            }
+            run.1 += 1;
             Ok(())
         })?;
+        count(run);
         let group = RowGroup { targets: least..=greatest, digest: summary.digest };
-        Ok((summary, group))
+        Ok(ScannedGroup { summary, group, lightest_weight })
     };
     groups.map(scan).collect()
 }

@@ -33,8 +33,17 @@ pub struct Network {
     pub projections: Vec<Projection>,
     /// A population whose mean rate over a window passes this stops the run. It changes no spike.
     pub rate_limit_hz: Option<f64>,
-    /// How its `refractory_source`s fired before it took over in a run, the oldest first. No model file says that.
-    pub past: Vec<crate::SourceStage>,
+    /// What came before it in a run. No model file says that.
+    pub past: RunPast,
+}
+
+/// What a run's history decides about its further steps, beside its state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunPast {
+    /// How its `refractory_source`s have fired, the oldest first.
+    pub sources: Vec<crate::SourceStage>,
+    /// Whether it goes back to numerics 7 or earlier, whose sums did not heed the light weights of a list.
+    pub has_coarse_sums: bool,
 }
 
 /// The index of a population, and some consecutive neurons of it.

@@ -83,7 +83,7 @@ impl Setup {
         edited: Option<Network>,
     ) -> Arc<Network> {
         let folder = self.lists_folder.as_ref().filter(|_| self.network.lists().next().is_some());
-        if folder.is_none() && past.is_empty() && edited.is_none() {
+        if folder.is_none() && *past == self.network.past && edited.is_none() {
             return self.network.clone();
         }
         let mut network =

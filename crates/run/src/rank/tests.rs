@@ -60,7 +60,7 @@ fn lone_heir() -> (Setup, Assignment) {
     let (resources, ranks) = (Resources::new(&network, &layout, UNTIL, UNTIL).unwrap(), 0..1);
     let assignment = Assignment {
         run: RunId::default(),
-        past: Vec::new(),
+        past: Default::default(),
         epoch: 1,
         plan: resources.first_plan(&network, &layout, None),
         working: vec![ranks.clone()],

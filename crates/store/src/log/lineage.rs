@@ -17,6 +17,7 @@ impl ParentRun {
             fingerprint: Some(store.fingerprint(log, state.end).await?),
             meaning: store.meaning(log, state.end).await?,
             past_rates: store.past_rates(log, state.end).await?,
+            has_coarse_sums: log.header().has_coarse_sums(),
             state,
         })
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Model, SourceStage, Step};
+use ranvier_model::{Model, RunPast, SourceStage, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -33,12 +33,14 @@ impl PastRates {
 }
 
 impl Store {
-    /// How the sources have fired through a committed `step`, as far as that still acts after it, the oldest first.
-    pub async fn source_stages(&self, log: &LogSummary, step: Step) -> Result<Vec<SourceStage>> {
-        Ok(self.past_rates(log, step).await?.into_iter().filter_map(PastRates::stages).flatten().collect())
+    /// What still acts of the run's history after a committed `step`.
+    pub async fn run_past(&self, log: &LogSummary, step: Step) -> Result<RunPast> {
+        let sources = self.past_rates(log, step).await?.into_iter().filter_map(PastRates::stages).flatten();
+        Ok(RunPast { sources: sources.collect(), has_coarse_sums: log.header().has_coarse_sums() })
     }
 
-    /// The same as it is saved. Some may be the parent's. The latest is always there, since it says where the past ends.
+    /// How the sources have fired, as it is saved. Some may be the parent's. The latest is always there, since it says where
+    /// the past ends.
     pub(super) async fn past_rates(&self, log: &LogSummary, step: Step) -> Result<Vec<PastRates>> {
         let (header, mut own, mut end) = (log.header(), Vec::new(), step);
         if Model::refractory_sources_of(&header.model).is_none() {

@@ -186,6 +186,9 @@ pub struct ParentRun {
     /// What still keeps the neurons of its `refractory_source`s dead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub past_rates: Vec<super::PastRates>,
+    /// Whether it [has coarse sums](RunHeader::has_coarse_sums), which the fork keeps.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_coarse_sums: bool,
     /// Our copy of its state, kept for ever.
     pub state: Parts,
 }

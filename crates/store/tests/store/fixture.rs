@@ -58,7 +58,7 @@ impl Script {
             });
         }
         let network = Network {
-            past: Vec::new(),
+            past: Default::default(),
             name: "script".into(),
             dt_ms: 0.1,
             populations,

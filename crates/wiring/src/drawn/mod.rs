@@ -29,7 +29,7 @@ use ranvier_random::Purpose;
 use self::autapses::OwnSources;
 pub use self::generator::{Request, TileScratch};
 pub use self::lengths::RowLengths;
-pub use self::rule::{RuleDescriptor, TargetRule};
+pub use self::rule::{RuleDescriptor, TargetRule, beyond_chance};
 pub use self::tile::Tile;
 use self::tile::{TargetOrder, TileCommon};
 pub use self::tiling::Tiling;

@@ -57,6 +57,12 @@ pub enum Redraw {
     Both,
 }
 
+/// By Chernoff's bound, the chance that a free in-degree with this `mean` passes the result is below e⁻³⁰⁰. That is too
+/// little for any of 2⁶⁴ seeds to do it to any neuron.
+pub fn beyond_chance(mean: f64) -> f64 {
+    mean + 30.0 * mean.sqrt() + 300.0
+}
+
 impl RuleDescriptor {
     /// `None` for a rule that is not drawn in tiles.
     pub fn of(network: &Network, projection: &Projection) -> Option<Self> {
@@ -64,10 +70,7 @@ impl RuleDescriptor {
         let [sources, targets] = [ends.sources.size, ends.targets.size].map(f64::from);
         // Where only some targets may not connect to themselves, the others get more: at worst twice the mean.
         let unevenness = if (1..ends.targets.size).contains(&ends.overlap.size()) { 2.0 } else { 1.0 };
-        // By Chernoff's bound, the chance that a free in-degree passes this is below e⁻³⁰⁰. That is too
-        // little for any of 2⁶⁴ seeds to do it to any neuron.
-        let mean = unevenness * network.synapses_of_rule(projection) / targets;
-        let free = mean + 30.0 * mean.sqrt() + 300.0;
+        let free = beyond_chance(unevenness * network.synapses_of_rule(projection) / targets);
         let multapses = projection.allow_multapses;
 
         let (lengths, targets, redraw, greatest_indegree) = match projection.rule {

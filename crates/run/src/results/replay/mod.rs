@@ -283,7 +283,7 @@ impl Stage {
         let since = change.map_or(header.start(), |change| change.step);
         let source = ModelSource::of_run(store, header, change)?;
         let (network, _downloads) = source.network().await?;
-        let network = Network { past: store.source_stages(history, since).await?, ..network };
+        let network = Network { past: store.run_past(history, since).await?, ..network };
         let memory_bytes = earlier.map(|earlier| earlier.resources.machine.memory_bytes);
         let (layout, end) = (LayoutRequest { memory_bytes, ..LayoutRequest::default() }, history.committed());
         let resources = Resources::new(&network, &layout, Step::MAX, end)?;
