@@ -10,7 +10,7 @@ import pytest
 import ranvier as rv
 
 from .expecting import fails_with, require
-from .lab import QUIET, output, python
+from .lab import QUIET
 
 
 @pytest.fixture
@@ -59,21 +59,3 @@ def test_a_spike_on_its_way_keeps_its_weight(sim: Any, time_ms: float) -> None:
     projection.set(weight=0.0)
     sim.run_until(20)
     require(cell.mean_spike_count(), "the spike was lost")
-
-
-@fails_with("law", "normal", control="uniform")
-def test_drawn_values_do_not_depend_on_the_cpu(law: str) -> None:
-    """NumPy's generator takes its logarithms from the C library, which uses FMA if there is any."""
-
-    def is_portable(script: str) -> bool:
-        without_fma = ["env", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2"]
-        return output(*python(script)) == output(*without_fma, *python(script))
-
-    if is_portable("import numpy; print(numpy.random.RandomState(1).normal(0, 1, 100_000).tolist())"):
-        pytest.skip("this machine cannot stand in for two kinds of CPU")
-    script = f"""
-        import ranvier.pynn as sim
-        drawn = sim.RandomDistribution("{law}", (0, 1), rng=sim.NumpyRNG(1))
-        print(sim.Population(100_000, sim.IF_curr_exp(i_offset=drawn)).get("i_offset").tolist())
-    """
-    require(is_portable(script), "the values differ in their last bits")

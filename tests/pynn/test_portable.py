@@ -1,7 +1,13 @@
 """What a script's functions compute depends neither on the CPU nor on NumPy's version."""
 
 import math
+import os
+import pickle
+import subprocess
+import sys
 from collections.abc import Callable
+from copy import deepcopy
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -97,3 +103,46 @@ def test_a_file_gives_the_synapses_of_its_list(tmp_path: Path) -> None:
         for it in (sim.FromFileConnector(str(tmp_path / "list")), sim.FromListConnector(rows, ["delay"]))
     )
     assert filed == listed
+
+
+LAWS = [
+    ("normal", (1, 2)),
+    ("normal_clipped", (0, 1, -1, 2)),
+    ("normal_clipped_to_boundary", (0, 1, -1, 2)),
+    ("lognormal", (0.5, 1)),
+    ("exponential", (3,)),
+    ("uniform", (1, 3)),
+    *(("gamma", (it, 2)) for it in (0, 0.3, 1, 4.5)),
+    *(("vonmises", (2, it)) for it in (0, 1e-6, 3)),
+]
+
+
+def test_a_generator_draws_numpys_numbers(monkeypatch: pytest.MonkeyPatch) -> None:
+    def script() -> Any:
+        generator, seen = sim.NumpyRNG(3), []
+        for law, count in product(LAWS, [None, 2, 301]):
+            seen += [sim.RandomDistribution(*law, rng=generator).next(count), generator.randn()]
+            seen += [deepcopy(generator).normal([1, 2, 3]), generator.gamma(2, [[1], [2]], (2, 3)).ravel()]
+            generator.set_state(generator.get_state())
+        generator.rng.seed(4)
+        return np.hstack([*seen, pickle.loads(pickle.dumps(generator)).normal()])
+
+    sim.setup()
+    ours = script()
+    monkeypatch.setattr("ranvier.pynn.generators.PortableState.of", lambda state: state)
+    np.testing.assert_allclose(ours, script(), rtol=1e-11, atol=1e-11)
+
+
+def test_draws_are_the_same_on_a_cpu_without_fma() -> None:
+    """On one that lacks it anyway, this compares the CPU with itself."""
+    script = f"""if True:
+        import hashlib, ranvier.pynn as sim
+        for law in {LAWS}:
+            drawn = sim.RandomDistribution(*law, rng=sim.NumpyRNG(1))
+            print(law, hashlib.sha256(drawn.next(20_000).tobytes()).hexdigest())
+    """
+    first, second = (
+        subprocess.check_output([sys.executable, "-c", script], env=os.environ | it, text=True)
+        for it in ({}, {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2"})
+    )
+    assert first == second

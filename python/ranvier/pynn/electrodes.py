@@ -17,7 +17,8 @@ from ranvier._clock import Clock
 from ranvier._fronts import portable
 from ranvier._fronts.spelling import by_neuron, nearest_steps, part
 from ranvier._tree import Tree
-from ranvier.pynn import simulator
+from ranvier.pynn import old_runs, simulator
+from ranvier.pynn.generators import PortableState
 from ranvier.pynn.protocols import Population
 from ranvier.pynn.units import in_pynn_units, units_of
 from ranvier.pynn.values import Untranslated, native_factor
@@ -78,7 +79,7 @@ class CurrentSource(Untranslated):
 
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step. The current at a time flows in the step after it."""
-        if "start" in self._values:
+        if "start" in self._values and not old_runs.is_resumed:
             is_passed = self._began <= simulator.state.step
             self._began = max(self._steps()[0], self._began if is_passed else 0)
         if self._is_recorded:
@@ -287,9 +288,11 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         is_new = np.diff(draws, prepend=-2) != 0
         currents = np.zeros((is_new.sum(), max(sum(len(it) for _, it in self._injections), 1)))
         mean, stdev = self._law or (self.mean, self.stdev)
+        # Of a `Generator`, NumPy keeps only the raw bits the same from version to version.
+        generator = np.random.Generator if old_runs.is_resumed else PortableState
         for row, draw in zip(currents, draws[is_new].tolist(), strict=True):
             if draw >= 0:
                 key = [state.seed, state.options.get("trial", 0), state.segment_counter, self._number, draw]
-                row[:] = np.random.default_rng(key).normal(mean, stdev, len(row))
+                row[:] = generator(np.random.PCG64(key)).normal(mean, stdev, len(row))
         self._drawn, state.is_edited = (steps[is_new], currents), True
         return np.asarray(currents.mean(axis=1)[np.cumsum(is_new) - 1])

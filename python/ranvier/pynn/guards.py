@@ -12,16 +12,18 @@ from itertools import chain
 from typing import Any
 
 import quantities as pq
-from pyNN import connectors, parameters, space
+from pyNN import connectors, parameters, random, space
 
 from ranvier._time_grid import on_grid
 from ranvier._units import held, holds_unit
 from ranvier.pynn import grid
+from ranvier.pynn.generators import PortableState
 from ranvier.pynn.units import in_unit
 
 
 def install() -> None:
-    """From now on they keep a unit, convert it or refuse it."""
+    """From now on they keep a unit, convert it or refuse it, and a `NumpyRNG` draws alike on any CPU."""
+    random.NumpyRNG.rng = property(_portable_state, lambda self, state: vars(self).update(rng=state))
     _wrap(parameters.ArrayParameter, value=_as_one_array)
     _wrap(connectors.FixedProbabilityConnector, p_connect=_probability)
     _wrap(connectors.IndexBasedProbabilityConnector, index_expression=_probability)
@@ -30,6 +32,13 @@ def install() -> None:
     for shape in space.Line, space.Grid2D, space.Grid3D, space.Cuboid, space.Sphere, space.RandomStructure:
         names = list(inspect.signature(shape).parameters)
         _wrap(shape, **dict.fromkeys(set(names) - {"boundary", "rng"}, _plain_length))
+
+
+def _portable_state(generator: Any) -> Any:
+    """Convert it when it is used, since the generator may be a copy, or older than this backend."""
+    if "rng" in (own := vars(generator)):
+        own["rng"] = PortableState.of(own["rng"])
+    return own.get("rng")
 
 
 def _wrap(cls: Any, **conversions: Callable[[Any], Any]) -> None:

@@ -17,7 +17,7 @@ from pyNN.standardmodels.base import check_weights
 from ranvier._clock import Clock
 from ranvier._fronts.portable_arrays import wrapped
 from ranvier._fronts.spelling import mixed, nearest_steps
-from ranvier.pynn import native_projections, simulator
+from ranvier.pynn import native_projections, old_runs, simulator
 from ranvier.pynn.distributions import Distribution, Shared
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
@@ -128,14 +128,14 @@ class Projection(common.Projection):
         self, name: str, values: NDArray[np.float64] | float, rows: int | slice = slice(None)
     ) -> None:
         """The same, unless they have these values. A list gives other last bits than a rule."""
-        known = self.wiring.table.columns.get(name)
+        known = None if old_runs.is_resumed else self.wiring.table.columns.get(name)
         has_learnt = name == "weight" and self.synapse_type.learns and self.state.step > 0
         if known is None or has_learnt or np.any(known[rows] != self._checked(name, values)):
             self.set_column(name, values, rows)
 
     def _connect_by_list(self, connector: Any, parameters: dict[str, LazyArray]) -> dict[str, LazyArray]:
         """Make the table, and return those of the `parameters` that are still to be set."""
-        if type(connector) is connectors.FromFileConnector:
+        if type(connector) is connectors.FromFileConnector and not old_runs.is_resumed:
             connector = _read(connector)
         if type(connector) is connectors.FromListConnector and connector.conn_list.size:
             table = Table.from_list(connector, self.shape, list(parameters))
@@ -321,7 +321,8 @@ def _with_portable_distances(space: Space) -> Space:
 
 
 def _portable_distances(space: Space, *ends: Any, **options: Any) -> Any:
-    return wrapped(space.distances(*ends, **options))
+    distances = space.distances(*ends, **options)
+    return distances if old_runs.is_resumed else wrapped(distances)
 
 
 def _read(connector: Any) -> Any:

@@ -1,0 +1,32 @@
+"""A script that goes on with a run of numerics 7 has to make the models that it made then.
+
+Where later numerics give other last bits or other, equally valid draws, the code asks `is_resumed`. A script
+whose results were wrong makes another model all the same, which its store refuses.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+from ranvier._fronts import portable_arrays
+from ranvier.errors import NoRunError
+from ranvier.reading import Run
+
+_NUMERICS = 7
+
+# Whether the store of the last `setup()` has such a run. PyNN draws and computes values without a simulator.
+is_resumed = False
+
+
+def is_in(store: str) -> bool:
+    """Say whether a store has such a run."""
+    try:
+        return Run(store)._numerics == _NUMERICS
+    except NoRunError:
+        return False
+
+
+def call(function: Callable[..., Any], *arguments: Any) -> Any:
+    """Call a script's function with portable arguments, unless its run began with NumPy's."""
+    return function(*arguments) if is_resumed else portable_arrays.call(function, *arguments)
