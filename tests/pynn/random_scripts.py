@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 MEMBRANE = {"tau_refrac": (0.5, 4), "v_reset": (-75, -62), "v_thresh": (-55, -50), "i_offset": (0.8, 2.2)}
+LATER = {"v_rest": (-70, -60), "tau_syn_E": (1, 5), "tau_syn_I": (1, 5)}
 # The weight of a strong excitatory synapse onto each type of cell.
 STRONG = {"IF_curr_exp": 2.0, "IF_curr_alpha": 2.0, "IF_cond_exp": 0.03, "IF_cond_alpha": 0.03}
 DEPENDENCES = [
@@ -56,9 +57,12 @@ class Script:
             self.step += 6 + self.steps(1, 25) // 7 * 7
             # NEST is always one min_delay ahead of the time that PyNN tells.
             is_ahead = self.sim.__name__ == "pyNN.nest" and stage < 3
+            self.sim.run_until(self.ms(self.step))
+            for projection in self.random.choices(self.projections, k=self.random.randrange(3)):
+                self.edit_synapses(projection)
             self.sim.run_until(self.ms(self.step + 1 - is_ahead))
             self.step += 1
-            kinds = self.random.choices(range(10 if self.is_noisy else 5), k=3 * (stage < 3))
+            kinds = self.random.choices(range(-1, 10 if self.is_noisy else 5), k=3 * (stage < 3))
             for kind in sorted(kinds):
                 # A spike of NEST's generators is on its way for another step, and a current for two.
                 if kind >= 2 and not is_ahead:
@@ -191,10 +195,24 @@ class Script:
             projection.set(weight=self.weight(strong, shape))
         return projection
 
+    def edit_synapses(self, projection: Any) -> None:
+        projection._connections = None
+        if not isinstance(projection.synapse_type, self.sim.STDPMechanism):
+            strong = self.strong(projection.post, projection.receptor_type)
+            projection.set(weight=self.weight(strong, projection.shape))
+        elif len(set(projection.get("delay", "list", with_address=False))) == 1:
+            projection.set(A_plus=self.random.uniform(0.01, 0.1), A_minus=0.03)
+
     def edit(self, kind: int) -> None:
         random = self.random
         cells, source = random.choice(self.cells), random.choice(self.currents)
         match kind:
+            case -1:
+                name, (low, high) = random.choice(list(LATER.items()))
+                # NEST has scaled a spike that arrives just now by the old time constant.
+                if name != "v_rest" and isinstance(cells.celltype, self.sim.IF_curr_alpha):
+                    return
+                (view := self.view(cells)).set(**{name: self.value(low, high, view.size)})
             case 0:
                 (view := self.view(cells)).set(**self.parameters(view.size))
             case 1:

@@ -37,9 +37,8 @@ def weights(projection: Any) -> Any:
 
 @pytest.mark.parametrize(("a_plus", "a_minus"), [(-0.01, 0.0), (-0.01, 0.01), (0.0, -0.01)])
 def test_a_negative_rate_of_learning_is_refused(a_plus: float, a_minus: float) -> None:
-    learning(A_plus=a_plus, A_minus=a_minus)
     with pytest.raises(NotImplementedError, match="negative A_plus or A_minus"):
-        sim.run(1)
+        learning(A_plus=a_plus, A_minus=a_minus)
 
 
 def test_synapses_keep_their_weights_when_their_rates_of_learning_change() -> None:

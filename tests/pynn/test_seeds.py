@@ -233,3 +233,21 @@ def test_only_the_delay_that_a_rule_has_can_be_set_after_a_run() -> None:
     projection.set(delay=0.3)
     with pytest.raises(NotImplementedError, match="a change of delays"):
         projection.set(delay=0.4)
+
+
+@pytest.mark.parametrize("view_is_first", [False, True])
+def test_equal_connectors_connect_the_same_pairs_of_a_scattered_view(view_is_first: bool) -> None:
+    def synapses_onto(targets: Any) -> Any:
+        connector = sim.FixedNumberPostConnector(3, rng=sim.NumpyRNG(1))
+        weight = sim.RandomDistribution("uniform", (1, 2), rng=sim.NumpyRNG(2))
+        synapse = sim.StaticSynapse(weight=weight, delay=np.tile(1 + np.arange(5000) % 3, (20, 1)))
+        return sim.Projection(sources, targets, connector, synapse).get(["weight", "delay"], "list")
+
+    sim.setup(threads=1)
+    sources, dense, wide = (sim.Population(it, sim.IF_curr_exp()) for it in (20, 5000, 20_000))
+    chosen = 4 * np.arange(5000) + np.arange(5000) % 2
+    first, second = map(synapses_onto, [wide[chosen], dense] if view_is_first else [dense, wide[chosen]])
+    assert first == second
+    sim.run(0.1)
+    targets = np.sort([it[1] for it in first])
+    assert sorted(sim.get_runs()[0].model.synapses().target) == [*(20 + targets), *(5020 + chosen[targets])]

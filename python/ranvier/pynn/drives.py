@@ -55,9 +55,8 @@ class Drive:
         """Whether a script now asks for the spikes of the sources."""
         return _is_recorded(self.source)
 
-    def native_entries(self, now: float, *, has_ended: bool) -> list[Tree]:
-        """Return the target's entries of `poisson` from `now` on."""
-        projection = self.projection
+    def native_entries(self, projection: Wiring, now: float, *, has_ended: bool) -> list[Tree]:
+        """Return the target's entries of `poisson` from `now` on, with the weights of this `projection`."""
         delay, way = (
             projection.delay_extremes()[0],
             self.target.celltype.native_input(projection.receptor_type),

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,13 +11,14 @@ from ranvier._fronts.spelling import mixed
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
 from ranvier.errors import RanvierError
+from ranvier.model import Model
 from ranvier.pynn.cells import Input
 from ranvier.pynn.distributions import Shared
 from ranvier.pynn.ends import CellSet
-from ranvier.pynn.segment import Segment
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import NativeProjection, Wiring
 from ranvier.rules import FromArrays
+from ranvier.simulation import Simulation
 
 # Each set of parameters becomes a list of its own, and a file in the store.
 _MOST_PARAMETER_SETS = 1000
@@ -67,21 +68,17 @@ def _as_lists(wiring: Wiring, running: list[NativeProjection], files: Lists) -> 
 
 
 def learnt_weights(
-    wiring: Wiring, running: Mapping[int, NativeProjection], segment: Segment
+    wiring: Wiring, running: Mapping[int, NativeProjection], model: Model, ahead: Callable[[int], Simulation]
 ) -> NDArray[np.float64]:
     """Return the weight that each row of the table has come to, in the projections with these numbers."""
     table = wiring.table
-    ids, weights = wiring.sources.ids_in(segment.model), np.empty(len(table))
+    ids, weights = wiring.sources.ids_in(model), np.empty(len(table))
     # A spike shows in the weights only when it can first act on the targets, and with NEST at once.
-    parts = [
-        (wiring.least_delay_steps(native, target) + target.celltype.input_lag_steps, number, target)
-        for number, native in running.items()
-        for target, _ in native.targets.parts()
-    ]
+    parts = [(lag, at, target) for at, it in running.items() for lag, target in wiring.learning_lags(it)]
     for steps, number, target in sorted(parts, key=lambda it: it[0]):
         native = running[number]
         try:
-            found = segment.ahead(steps).weights(target=target.name, projection=number)
+            found = ahead(steps).weights(target=target.name, projection=number)
         except RanvierError as error:
             error.add_note(
                 "Reading learnt weights takes a copy of the network on this machine. Without one, "

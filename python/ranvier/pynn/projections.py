@@ -17,11 +17,13 @@ from pyNN.standardmodels.base import check_weights
 from ranvier._clock import Clock
 from ranvier._fronts.portable_arrays import wrapped
 from ranvier._fronts.spelling import mixed, nearest_steps
+from ranvier._tree import given
 from ranvier.pynn import native_projections, old_runs, simulator
 from ranvier.pynn.distributions import Distribution, Shared
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
 from ranvier.pynn.table import Table, check_indices
+from ranvier.pynn.twins import give_same_pairs
 from ranvier.pynn.units import in_pynn_units, in_unit, units_of
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import Wiring
@@ -92,7 +94,12 @@ class Projection(common.Projection):
 
     def set(self, **attributes: Any) -> None:
         """Set parameters: to a number, an array, a `RandomDistribution` or a function of the distance."""
-        super().set(**in_pynn_units(attributes, units_of(self.synapse_type)))
+        before = self.wiring.copy()
+        try:
+            super().set(**in_pynn_units(attributes, units_of(self.synapse_type)))
+        except BaseException:
+            vars(self.wiring).update(vars(before))
+            raise
 
     def column(self, name: str) -> NDArray[Any]:
         """Return a parameter as it is now, or the indices of one end, for each row of the table."""
@@ -100,10 +107,8 @@ class Projection(common.Projection):
             now = self.state.segment_counter, self.state.step
             if self._learnt is None or self._learnt[0] != now:
                 running = self.state.translation.running[self.wiring]
-                self._learnt = (
-                    now,
-                    native_projections.learnt_weights(self.wiring, running, self.state.segment),
-                )
+                model, ahead = self.state.segment.model, self.state.ahead
+                self._learnt = now, native_projections.learnt_weights(self.wiring, running, model, ahead)
             return self._learnt[1]
         if name in self.wiring.shared and name not in self.wiring.table.columns:
             refuse(f"reading a {name} that is drawn", "To know each synapse's own, give an array.")
@@ -121,8 +126,7 @@ class Projection(common.Projection):
         table.columns[name][rows] = checked
         if name == "delay":
             self.state.note_delays(checked)
-        self.wiring.rule = None
-        self.wiring.shared = {key: it for key, it in self.wiring.shared.items() if key not in table.columns}
+        self.wiring.become_list()
 
     def change_column(
         self, name: str, values: NDArray[np.float64] | float, rows: int | slice = slice(None)
@@ -217,24 +221,19 @@ class Projection(common.Projection):
         parameters, columns = dict(parameters.items()), {}
         for name, lazy in parameters.items():
             value = float(lazy.evaluate(simplify=True)) if lazy.is_homogeneous else Distribution.of(lazy)
-            if not is_new and name == "delay" and self._has_delay(value):
-                continue
             if value is not None and self._may_share(name, value):
-                self._begin_change(name)
                 self._share(name, value, getattr(lazy.base_value, "rng", None))
             else:
                 columns[name] = lazy
         if "weight" in parameters:
             self._keep_weights_within_w_max()
+        if is_new and self.wiring.rule and hasattr(self._connector, "rng") and not old_runs.is_resumed:
+            first = self.state.first_rules.setdefault(self.wiring.streams["pairs"], self.wiring.copy())
+            give_same_pairs(first, self.wiring)
         # A column makes a list of what the rule draws, so the rule has to have all its other values first.
         for name, lazy in columns.items():
             values = self.wiring.table.evaluate(self.state.streams.drawing(lazy))
             (self.set_column if is_new else self.change_column)(name, values)
-
-    def _has_delay(self, value: Shared | None) -> bool:
-        """Whether a rule has just this delay. Setting it is then no change, and allowed after a run."""
-        known = self.wiring.shared.get("delay")
-        return isinstance(value, float) and known == float(self._checked("delay", value))
 
     def _may_share(self, name: str, value: Shared) -> bool:
         """Whether a parameter can do without a column."""
@@ -246,19 +245,22 @@ class Projection(common.Projection):
         """Give all synapses a number, or a distribution that the ranks draw from as its `generator` says."""
         wiring, native_name = self.wiring, self.synapse_type.drawable.get(name, name)
         typical = self._checked(name, wiring.typical(value))
-        if name == "delay":
-            self.state.note_delays(typical)
         if isinstance(value, Distribution):
             if name == "weight" and self._has_weights_of_one_sign:
                 # The sign chooses the receptor, so a draw too rare for the check would reach the wrong one.
                 value = value.with_sign(1 if typical.min() >= 0 else -1)
             stream = self.state.streams.of_value(name, generator)
-            if name in self.synapse_type.drawable and stream != wiring.streams.get(native_name):
-                self.state.change_structure(f"drawing {name} anew")
-            wiring.shared[name], wiring.streams[native_name] = value, stream
         else:
-            wiring.shared[name] = float(typical[0])
-            wiring.streams.pop(native_name, None)
+            value, stream = float(typical[0]), None
+        if self.state.step > 0 and (value, stream) == (
+            wiring.shared.get(name),
+            wiring.streams.get(native_name),
+        ):
+            return
+        self._begin_change(name)
+        if name == "delay":
+            self.state.note_delays(typical)
+        wiring.shared[name], wiring.streams = value, given(**wiring.streams | {native_name: stream})
         if wiring.rule:
             wiring.listed = None
         else:
@@ -278,6 +280,12 @@ class Projection(common.Projection):
             self.state.change_structure("a change of delays")
         if name == "weight" and self.synapse_type.learns:
             self.state.change_structure("setting the weights of synapses that learn")
+        if self.state.step > 0 and not old_runs.is_resumed:
+            if name in self.synapse_type.fixed:
+                self.state.change_structure(f"a change of {name}")
+            if any(isinstance(self.wiring.shared.get(it), Distribution) for it in self.synapse_type.drawable):
+                self.state.change_structure("setting the weights of synapses with drawn dynamics")
+            self.state.translation.transit_of(self.wiring).begin_change(name)
         self.wiring.native, self.state.is_edited = None, True
 
     @property
@@ -289,7 +297,10 @@ class Projection(common.Projection):
     def _checked(self, name: str, values: NDArray[np.float64] | float) -> NDArray[np.float64]:
         """Refuse weights of the wrong sign and delays of no steps, and put delays on the grid."""
         array, dt = np.asarray(values, np.float64), self.state.dt
+        self.synapse_type.check(name, array)
         if name == "weight" and array.size:
+            if not np.isfinite(array).all():
+                raise errors.ConnectionError("A synapse has a weight that is NaN or infinite")
             if self.post.conductance_based and array.min() < 0:
                 raise errors.ConnectionError("Weights must be positive for conductance-based synapses")
             if self._has_weights_of_one_sign and not self.post.conductance_based:

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping
+from itertools import pairwise
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +25,9 @@ _SEGMENTS_OF_A_TRIAL = 100_000
 _TRIALS = 2**32 // _SEGMENTS_OF_A_TRIAL
 # A further run that is no longer than this neither waits for a commit nor shows its progress.
 _LONGEST_STEP_OF_A_LOOP_MS = 100
+
+Input: TypeAlias = Callable[[Simulation], None]
+"""Gives a run something that its model does not have."""
 
 
 class Segment:
@@ -45,6 +49,7 @@ class Segment:
         self._simulations: list[Simulation] = []
         # What held from each time on. The simulation changes copies of these models.
         self._history: dict[float, Model | Edits] = {}
+        self._inputs: dict[float, list[Input]] = {}
         self._latest = Model()
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
@@ -81,8 +86,8 @@ class Segment:
         """That of the last run."""
         return self._simulations[-1].model
 
-    def run_until(self, time: float, model: Model | None) -> None:
-        """Go on to this time, with a new `model` if the network was edited."""
+    def run_until(self, time: float, model: Model | None, inputs: list[Input]) -> None:
+        """Go on to this time with these `inputs`, and with a new `model` if the network was edited."""
         edits = None
         if model and self.time == 0:
             self._simulations = [segments.begin(model.copy(), self._store, self._options, self._built)]
@@ -101,21 +106,32 @@ class Segment:
         if simulation.time == time:
             # Ctrl-C came just as it got there.
             return
+        if inputs:
+            self._inputs[self.time] = inputs
+        for give in inputs:
+            give(simulation)
         if simulation.time > simulation.start and time - simulation.time <= _LONGEST_STEP_OF_A_LOOP_MS:
             simulation.advance(time - simulation.time)
         else:
             simulation.run_until(time)
 
-    def ahead(self, steps: int) -> Simulation:
-        """Return a copy of the network on this machine, which has taken so many more steps."""
+    def ahead(self, steps: int, changes: Mapping[int, Mapping[int, Tree]]) -> Simulation:
+        """Return a copy of the network on this machine, which has taken so many more steps.
+
+        For some numbers of steps, `changes` has the projections that it gets after them, by their places.
+        """
         run, scout = self.runs[-1], self._scout
         taken = round((scout.time - self.time) / run.dt) if scout and scout.start == self.time else None
         if scout is None or taken is None or taken > steps:
             options = {"threads": self._options.get("threads"), "progress": False, "start_from": run}
             self._scout, taken = None, 0
             scout = self._scout = segments.begin(run.model, None, options, scout)
-        if steps > taken:
-            scout.advance((steps - taken) * run.dt)
+        for start, stop in pairwise(sorted({taken, steps, *(it for it in changes if taken < it < steps)})):
+            if start in changes:
+                model = scout.model.copy()
+                projections = dict(enumerate(model._tree["projections"])) | dict(changes[start])
+                scout.model = model._adopt({**model._tree, "projections": list(projections.values())})
+            scout.advance((stop - start) * run.dt)
         return scout
 
     def close(self) -> None:
@@ -161,13 +177,13 @@ class Segment:
     def _repeated_in(self, other: Segment, sources: list[tuple[Tree, Tree]]) -> Run:
         """Take another segment to the present time, by the same models with these further `sources`."""
         model = Model()
-        for change, until in zip(self._history.values(), [*list(self._history)[1:], self.time], strict=True):
-            if isinstance(change, Edits):
+        for start, until in pairwise(sorted({*self._history, *self._inputs, self.time})):
+            if isinstance(change := self._history.get(start), Edits):
                 change.make(model)
-            else:
+            elif change:
                 model = change.copy()
-            if until > other.time:
-                other.run_until(until, _with_sources(model.copy(), sources))
+            changed = _with_sources(model.copy(), sources) if change else None
+            other.run_until(until, changed, self._inputs.get(start, []))
         other.close()
         return other.runs[-1]
 

@@ -6,6 +6,7 @@ PyNN's classes find the simulation through this module's `state` and `name`, so 
 from __future__ import annotations
 
 import os
+from collections import defaultdict
 from typing import Any
 
 import numpy as np
@@ -15,6 +16,7 @@ from pyNN import common
 from ranvier._clock import Clock
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._lists import Lists
+from ranvier._tree import Tree
 from ranvier.errors import UsageError
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
@@ -24,6 +26,7 @@ from ranvier.pynn.streams import Streams
 from ranvier.pynn.translation import Translation
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import Wiring
+from ranvier.simulation import Simulation
 
 name = "Ranvier"
 
@@ -59,6 +62,8 @@ class State(common.control.BaseState):
         self.store, self.options = store, options or {}
         self.populations: list[Population] = []
         self.projections: list[Wiring] = []
+        # For each stream of pairs, the first rule that has drawn from it.
+        self.first_rules: dict[int, Wiring] = {}
         self.current_sources: list[CurrentSource] = []
         # The shortest and the longest that any synapse has had.
         self._delay_extremes: list[float] = []
@@ -105,18 +110,37 @@ class State(common.control.BaseState):
         until = self.step_at(time)
         self.running = True
         while self.step < until:
-            self._run_through(min([until, *filter(None, (it.waits_until() for it in self.current_sources))]))
+            if self.step == 0:
+                self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
+            stops = [it.waits_until() for it in self.current_sources]
+            for transit in self.translation.transits.values():
+                transit.note_edits(self.step)
+                stops += transit.dues(self.step + 1)
+                self.is_edited |= transit.is_in_step and self.step in transit.dues(self.step)
+            self._run_through(min([until, *filter(None, stops)]))
+
+    def ahead(self, steps: int) -> Simulation:
+        """Return a copy of the network that has taken more steps, and the rates of learning that come due."""
+        changes: defaultdict[int, dict[int, Tree]] = defaultdict(dict)
+        for projection, transit in self.translation.transits.items():
+            for due in transit.dues(self.step) if projection.synapse_type.learns else ():
+                natives = zip(
+                    self.translation.running[projection],
+                    self.translation.natives(projection, due),
+                    strict=True,
+                )
+                changes[due - self.step] |= {number: it.entry for number, it in natives}
+        return self.segment.ahead(steps, changes)
 
     def _run_through(self, until: int) -> None:
-        if self.step == 0:
-            self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
         for source in self.current_sources:
             source.prepare(until)
         if self.populations:
             model = self.translation.model(self.t, self.current_sources) if self.is_edited else None
             if model and self.step > 0:
                 self.segment.allow_for(self.translation.silent_entries())
-            self.segment.run_until(self.time_of(until), model)
+            weights = [it.weights_at(self.step) for it in self.translation.transits.values()]
+            self.segment.run_until(self.time_of(until), model, list(filter(None, weights)))
             if not self._has_run:
                 self.segment.retire_others()
             self._has_run = True

@@ -8,6 +8,7 @@ from typing import Any, ClassVar
 
 import numpy as np
 from numpy.typing import NDArray
+from pyNN.errors import InvalidParameterValueError
 from pyNN.standardmodels import synapses
 
 from ranvier._tree import Tree
@@ -36,6 +37,8 @@ class Synapse(Untranslated):
     # Besides the weight and the delay, the ranks can draw these parameters. Each has its native name.
     drawable: ClassVar[dict[str, str]] = {}
     learns: ClassVar[bool] = False
+    # Besides the delay, a run cannot change these.
+    fixed: ClassVar[tuple[str, ...]] = ()
     # While PyNN makes a list, the parameters with the generators of that projection.
     to_draw: Any = None
 
@@ -43,6 +46,9 @@ class Synapse(Untranslated):
     def native_parameters(self) -> Any:
         """A copy of the parameters, from which a connector takes its values."""
         return super().native_parameters if self.to_draw is None else deepcopy(self.to_draw)  # type: ignore[misc]
+
+    def check(self, name: str, values: NDArray[np.float64]) -> None:
+        """Refuse values of a parameter that cannot be translated."""
 
     def native_keys(self, values: Mapping[str, Any], factor: float) -> Tree:
         """Return a projection's `synapse_model` and `params`. `factor` turns a weight into a native one."""
@@ -63,6 +69,11 @@ class StaticSynapse(Synapse, synapses.StaticSynapse):
 class SimpleStochasticSynapse(Synapse, synapses.SimpleStochasticSynapse):
     """Passes each spike on with the probability `p`."""
 
+    def check(self, name: str, values: NDArray[np.float64]) -> None:
+        """Refuse what is no probability."""
+        if name == "p" and not np.all((values >= 0) & (values <= 1)):
+            raise InvalidParameterValueError("p must lie between 0 and 1")
+
     def native_keys(self, values: Mapping[str, Shared], factor: float) -> Tree:
         """Return NEST's names for it."""
         return {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": values["p"]}}
@@ -72,6 +83,7 @@ class TsodyksMarkramSynapse(Synapse, synapses.TsodyksMarkramSynapse):
     """Short-term depression and facilitation."""
 
     drawable: ClassVar = {"U": "U", "tau_rec": "tau_rec", "tau_facil": "tau_fac"}
+    fixed = tuple(drawable)
 
     def native_keys(self, values: Mapping[str, Shared], factor: float) -> Tree:
         """Return NEST's names for it."""
@@ -90,18 +102,21 @@ class TsodyksMarkramSynapse(Synapse, synapses.TsodyksMarkramSynapse):
 class STDPMechanism(Synapse, synapses.STDPMechanism):
     """Spike-timing-dependent plasticity, in which all of the delay is dendritic."""
 
-    learns = True
+    learns, fixed = True, ("tau_plus", "tau_minus", "w_max")
 
-    def native_keys(self, values: Mapping[str, Any], factor: float) -> Tree:
-        """Return NEST's names for it."""
-        if values["dendritic_delay_fraction"] != 1:
+    def check(self, name: str, values: NDArray[np.float64]) -> None:
+        """Refuse what NEST's rule lacks."""
+        if name == "dendritic_delay_fraction" and np.any(values != 1):
             refuse("axonal delays in STDP", "Give dendritic_delay_fraction=1, as with NEST.")
-        if values["w_min"] != 0:
+        if name == "w_min" and values.any():
             refuse(
                 "STDP with a w_min other than 0", "For negative weights, make w_max negative, as with NEST."
             )
-        if min(values["A_plus"], values["A_minus"]) < 0:
+        if name in ("A_plus", "A_minus") and np.any(values < 0):
             refuse("STDP with a negative A_plus or A_minus", "Both are sizes, so give 0 or more.")
+
+    def native_keys(self, values: Mapping[str, Any], factor: float) -> Tree:
+        """Return NEST's names for it."""
         # NEST's rate of depression is a multiple of that of potentiation, which therefore cannot quite be 0.
         rate = max(values["A_plus"], 1e-12 * values["A_minus"])
         params = {

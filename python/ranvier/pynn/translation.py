@@ -13,6 +13,7 @@ from ranvier.pynn import native_projections
 from ranvier.pynn.drives import Drive, interleaved
 from ranvier.pynn.protocols import CurrentSource, Population
 from ranvier.pynn.sources import SpikeSourcePoisson, TimelyParameters
+from ranvier.pynn.transit import Transit
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import NativeProjection, Wiring
 
@@ -27,6 +28,7 @@ class Translation:
 
     Attributes:
         running: For each projection, those that stand for it in the first model, by their numbers.
+        transits: For each projection that was changed after a run, what has yet to reach its synapses.
     """
 
     def __init__(
@@ -34,6 +36,7 @@ class Translation:
     ) -> None:
         self._dt, self._populations, self._projections, self._lists = dt, populations, projections, lists
         self.running: dict[Wiring, dict[int, NativeProjection]] = {}
+        self.transits: dict[Wiring, Transit] = {}
         uses = Counter(population for it in projections for population, _ in it.sources.parts())
         drives = (Drive(it) for it in projections if Drive.can_replace(it))
         self._drives = [it for it in drives if uses[it.source] == 1]
@@ -52,9 +55,10 @@ class Translation:
         definitions = {
             it["model"]: found for population, it in entries.items() if (found := _definition(population, it))
         }
-        by_target = defaultdict(list)
+        by_target, step = defaultdict(list), round(now / self._dt)
         for drive in self._drives:
-            by_target[drive.target].append(drive.native_entries(now, has_ended=drive in self._ended))
+            acting = self._in_model(drive.projection, step + drive.target.celltype.input_lag_steps)
+            by_target[drive.target].append(drive.native_entries(acting, now, has_ended=drive in self._ended))
         for target, drives in by_target.items():
             entries[target]["poisson"] = interleaved(drives)
         for source in current_sources:
@@ -64,9 +68,7 @@ class Translation:
         projections: list[Tree] = []
         kept = [it for it in self._projections if it not in replaced]
         for projection in kept + [it.projection for it in self._ended]:
-            natives = native_projections.of(
-                projection, list(self.running.get(projection, {}).values()), self._lists
-            )
+            natives = self.natives(projection, step)
             self.running.setdefault(projection, dict(enumerate(natives, len(projections))))
             for native in natives:
                 projections.append(native.entry)
@@ -88,6 +90,23 @@ class Translation:
         model = Model()
         model._lists = self._lists
         return model._adopt(checked(given(**tree, neuron_models=definitions or None)))
+
+    def transit_of(self, projection: Wiring) -> Transit:
+        """Return that of a projection which is about to be changed."""
+        if projection not in self.transits:
+            lead = sum(
+                it.target.celltype.input_lag_steps for it in self._drives if it.projection is projection
+            )
+            self.transits[projection] = Transit(projection, self.running.get(projection, {}), lead)
+        return self.transits[projection]
+
+    def natives(self, projection: Wiring, step: int) -> list[NativeProjection]:
+        """Return what stands for a projection in the model from this step on."""
+        running = list(self.running.get(projection, {}).values())
+        return native_projections.of(self._in_model(projection, step), running, self._lists)
+
+    def _in_model(self, projection: Wiring, step: int) -> Wiring:
+        return self.transits[projection].in_model(step) if projection in self.transits else projection
 
     def silent_entries(self) -> list[tuple[Tree, Tree]]:
         """Return the sources that the first model lacked, each with its projection, as doing nothing."""

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from copy import copy
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -24,6 +25,8 @@ from ranvier.pynn.table import Table
 _CHECKED_DRAWS = 100, 10_000
 # So many targets are listed at a time, so that counting a projection's synapses takes little memory.
 _TARGETS_AT_ONCE = 4096
+# A rule with more synapses becomes a list only if the script itself gives them single values.
+MOST_LISTED = 20_000_000
 
 
 class NativeProjection(NamedTuple):
@@ -80,14 +83,14 @@ class Wiring:
         if self.rule.is_count_exact:
             return int(self.rule.count)
         if self._count is None:
-            self._count = sum(len(it.source) for it in self._drawn())
+            self._count = sum(len(it.source) for it in self.drawn())
         return self._count
 
     @property
     def table(self) -> Table:
         """The synapses one by one, as they are at time 0 or were last set."""
         if self.listed is None:
-            sources, targets, weights, delays = map(np.concatenate, zip(*self._drawn(), strict=True))
+            sources, targets, weights, delays = map(np.concatenate, zip(*self.drawn(), strict=True))
             numbers = {name: it for name, it in self.shared.items() if isinstance(it, float)}
             self.listed = Table(sources, targets, {"weight": weights, "delay": delays, **numbers})
         return self.listed
@@ -116,12 +119,45 @@ class Wiring:
         delay = native_value(self.shared["delay"], least=self.dt / 2)
         return {**self.rule.keys, "stream": dict(self.streams), "weight": weight, "delay": delay}
 
-    def least_delay_steps(self, native: NativeProjection, target: Population) -> int:
-        """Return the shortest delay onto a population that a model allows for. A rule may never draw it."""
-        if self.rule:
-            return min(it for it, _ in _native.delay_steps(to_json(self._alone())))
-        delays = self.table.columns["delay"][self.rows_onto(native, target)]
-        return round(delays.min() / self.dt) if delays.size else 1
+    def become_list(self) -> None:
+        """Go by the table from now on, and not by a rule."""
+        columns, self.rule, self.native = self.table.columns, None, None
+        self.shared = {name: it for name, it in self.shared.items() if name not in columns}
+
+    def copy(self, *, as_list: bool = False) -> Wiring:
+        """Return one that no later change reaches."""
+        other = replace(self, streams=dict(self.streams), shared=dict(self.shared), listed=copy(self.listed))
+        if other.listed is not None:
+            other.listed.columns = {name: it.copy() for name, it in other.listed.columns.items()}
+        if as_list:
+            other.become_list()
+        return other
+
+    def has_values_of(self, other: Wiring) -> bool:
+        """Say whether it has the parameters of an earlier `copy`."""
+        if self.rule and other.rule:
+            return (self.shared, self.streams) == (other.shared, other.streams)
+        ours, theirs = self.table.columns, other.table.columns
+        return ours.keys() == theirs.keys() and all(np.array_equal(ours[it], theirs[it]) for it in ours)
+
+    def delay_steps(self) -> tuple[int, int]:
+        """Return the shortest and the longest delay that a model allows for. The rule may draw neither."""
+        shortest, longest = zip(*_native.delay_steps(to_json(self._alone())), strict=True)
+        return min(shortest), max(longest)
+
+    def learning_lags(self, native: NativeProjection) -> Iterator[tuple[int, Population]]:
+        """Yield each population of targets, with the steps after which its synapses learn from a spike."""
+        for target, _ in native.targets.parts():
+            if self.rule:
+                yield self.delay_steps()[0] + target.celltype.input_lag_steps, target
+            elif (delays := self.table.columns["delay"][self.rows_onto(native, target)]).size:
+                yield round(delays.min() / self.dt) + target.celltype.input_lag_steps, target
+
+    def rows_in_order(self, native: NativeProjection) -> NDArray[np.int64]:
+        """Return the rows of one of a model's projections in the order in which a run lists its weights."""
+        table, rows = self.table, np.arange(len(self.table))[native.rows]
+        keys = table.columns["delay"], self.sources.ids[table.sources], self.targets.ids[table.targets]
+        return rows[np.lexsort([it[rows] for it in keys])]
 
     def rows_onto(self, native: NativeProjection, target: Population) -> NDArray[np.int64]:
         """Return those rows of the table that one of a model's projections has onto one population."""
@@ -137,7 +173,7 @@ class Wiring:
         rule = self.rule_entry(self.inputs()[0][0].factor) | {"stream": streams}
         return {"dt": self.dt, "populations": stand_ins, "projections": [rule]}
 
-    def _drawn(self) -> Iterator[Synapses]:
+    def drawn(self) -> Iterator[Synapses]:
         """Yield the synapses that a run will draw for the rule, with PyNN's indices and weights."""
         pre, post, factor = self.sources, self.targets, self.inputs()[0][0].factor
         model = Model.from_dict(self._alone())

@@ -1,0 +1,120 @@
+"""Spikes that are on their way when a script changes their synapses.
+
+In NEST a spike passes its synapse when it is fired, and in the ranks only when it acts on its target. So a
+change reaches each synapse as many steps late as the ranks take its spikes.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping
+from functools import cached_property, partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier.pynn.unsupported import refuse
+from ranvier.pynn.wiring import MOST_LISTED, NativeProjection, Wiring
+from ranvier.simulation import Simulation
+
+# For each of their delays, all weights of a projection are sent to the ranks and stored, in 14 bytes each.
+_MOST_WEIGHTS_SENT = 200_000_000
+
+
+class Transit:
+    """The changes of one projection in a segment. It is made just before the first.
+
+    If all its synapses lag alike, the model takes a change late. Otherwise the model takes it at once, as
+    a list, and the run is given the weights that act until the last old spike has arrived.
+
+    Args:
+        wiring: The projection, which the script goes on to change.
+        running: Those that stand for it in the model, by their numbers. Background input has none.
+        lead: So many steps sooner than synapses, background input takes its weight.
+    """
+
+    def __init__(self, wiring: Wiring, running: Mapping[int, NativeProjection], lead: int) -> None:
+        self._wiring, self._running, self._is_edited = wiring, running, False
+        self._lag, self._lead = self._common_lag(), lead
+        # Each holds for the spikes that are fired after its step.
+        self._versions = {0: wiring.copy()}
+
+    @property
+    def is_in_step(self) -> bool:
+        """Whether a change reaches all synapses at one step."""
+        return self._lag is not None
+
+    def begin_change(self, name: str) -> None:
+        """Note that the script sets a parameter, or refuse that if it cannot reach each synapse in time."""
+        count = self._wiring.rule.count if self._wiring.rule else self._wiring.count
+        if not self.is_in_step and (
+            name != "weight" or count > MOST_LISTED or count * len(self._lags) > _MOST_WEIGHTS_SENT
+        ):
+            refuse(
+                f"a new {name} after run() for {count:,.0f} synapses with different delays or target types",
+                "It would reach spikes that are on their way. Set it after reset(), or make a projection for "
+                "each population and delay.",
+            )
+        self._is_edited = True
+
+    def note_edits(self, step: int) -> None:
+        """Take what the script has changed at this step."""
+        if self._is_edited and not self._wiring.has_values_of(self._versions[max(self._versions)]):
+            oldest = self._latest_by(step - self._lags[-1] - 1)
+            kept = {since: it for since, it in self._versions.items() if since >= oldest}
+            self._versions = kept | {step: self._wiring.copy(as_list=not self.is_in_step)}
+        self._is_edited = False
+
+    def dues(self, first: int) -> list[int]:
+        """Return the steps from this one on at which a change reaches some synapses."""
+        return [
+            since + lag for since in self._versions if since for lag in self._lags if since + lag >= first
+        ]
+
+    def in_model(self, step: int) -> Wiring:
+        """Return the projection as the model has it from this step on."""
+        return self._versions[self._latest_by(step - (self._lag or 0))]
+
+    def weights_at(self, step: int) -> Callable[[Simulation], None] | None:
+        """Return what gives a run the weights that act from this step on, unless it has them."""
+        if self.is_in_step or not (step in self._versions or step in self.dues(step)):
+            return None
+        return partial(self._send, self._versions, step)
+
+    def _send(self, versions: Mapping[int, Wiring], step: int, simulation: Simulation) -> None:
+        for number, native in self._running.items():
+            first, *later = ((since, it, it.rows_in_order(native)) for since, it in versions.items())
+            weights = first[1].table.columns["weight"][first[2]]
+            for since, version, rows in later:
+                has_arrived = since + _lags_by_row(version)[rows] <= step
+                weights = np.where(has_arrived, version.table.columns["weight"][rows], weights)
+            simulation.set_weights(weights * native.way.factor, projection=number)
+
+    def _latest_by(self, step: int) -> int:
+        return max((it for it in self._versions if it <= step), default=min(self._versions))
+
+    @cached_property
+    def _lags(self) -> list[int]:
+        lags = _lags_by_row(self._wiring) if self._lag is None else [self._lag - self._lead, self._lag]
+        return list(np.unique(lags).tolist())
+
+    def _common_lag(self) -> int | None:
+        wiring = self._wiring
+        if wiring.synapse_type.learns:
+            lags = {lag for it in self._running.values() for lag, _ in wiring.learning_lags(it)}
+        else:
+            delays = [round(it / wiring.dt) for it in wiring.delay_extremes()]
+            of_targets = {it.celltype.input_lag_steps for it, _ in wiring.targets.parts()}
+            lags = {
+                it + lag for it in (wiring.delay_steps() if wiring.rule else delays) for lag in of_targets
+            }
+        # A rule that has drawn no synapses cannot become a list.
+        is_empty = len(lags) > 1 and wiring.rule and wiring.rule.count < 100 and not wiring.count
+        return min(lags, default=0) if len(lags) < 2 or is_empty else None
+
+
+def _lags_by_row(wiring: Wiring) -> NDArray[np.int64]:
+    of_targets = np.empty(len(wiring.targets), np.int64)
+    for it, indices in wiring.targets.parts():
+        of_targets[wiring.targets.indices(indices + int(it.first_id))] = it.celltype.input_lag_steps
+    table = wiring.table
+    return np.asarray(np.rint(table.columns["delay"] / wiring.dt) + of_targets[table.targets], np.int64)
