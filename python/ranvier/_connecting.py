@@ -68,9 +68,9 @@ def connect(
 
     if own:
         model._tree["synapse_models"] = definitions
-    number = model._add_projection(projection)
-    if reordered:
-        model._renumbered |= {number}
+    if reordered and "list" in projection["rule"]:
+        projection["rule"]["list"]["renumbered"] = True
+    model._add_projection(projection)
     for end, members in zip((source, target), named, strict=True):
         note_joined(model._entries, members if reordered else [], ["list"])
         note_limits(model._entries, end, members)

@@ -42,8 +42,6 @@ class Contents:
     what only the whole can show is left to the check that precedes each run.
     """
 
-    # The projections whose list counted the neurons in the script's order, and now does in the model's.
-    _renumbered: frozenset[int] = frozenset()
     # Set if this is the model of a run whose synapses this release cannot make again.
     _other_wiring: str | None = None
     _numerics: int | None = None

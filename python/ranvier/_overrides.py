@@ -203,7 +203,8 @@ def _refuse_lists_in_another_order(model: Contents, changed: Tree) -> None:
     pairs = zip(model._tree.get("projections", []), changed.get("projections", []), strict=False)
     for number, (old, new) in enumerate(pairs):
         has_same_ends = all(old[end] == new[end] for end in ("source", "target"))
-        if number in model._renumbered and has_same_ends and old["rule"] != new["rule"]:
+        is_renumbered = "list" in old["rule"] and old["rule"]["list"].get("renumbered")
+        if is_renumbered and has_same_ends and old["rule"] != new["rule"]:
             raise ModelError(
                 f"projection {number} was connected in another order than the model's, so a new list "
                 "could count either way; connect it in the model's order, or make the model anew"

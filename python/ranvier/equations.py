@@ -39,6 +39,7 @@ class NeuronModel:
         slope_tolerance: What is added to that for each unit by which a variable changes in the substep.
         reset_within_step: Whether the threshold is tested after each substep.
         input_within_step: Whether the input and the update then come after the first substep.
+        spike_count: The variable that says how many spikes it fires in a step, if that may be several.
         requires: Conditions that the parameters must meet, one on each line.
         weights: The `min` and the `max` of the weights that it takes.
     """
@@ -62,6 +63,7 @@ class NeuronModel:
     slope_tolerance: str | float | None = None
     reset_within_step: bool | None = None
     input_within_step: bool | None = None
+    spike_count: str | None = None
     requires: str | None = None
     weights: Mapping[str, float] | None = None
 

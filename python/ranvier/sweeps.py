@@ -182,10 +182,8 @@ def _write_models(
     parent: Run | str | os.PathLike[str] | None,
 ) -> tuple[str, int | None]:
     """Return where the command finds a model, and its seed. A function gives each point its own."""
-    seeds = set()
 
     def save(model: Model, path: Path) -> None:
-        seeds.add(model._seed)
         unsaved = parent._unsaved if isinstance(parent, Run) else None
         start = _request.start_of(parent) if model._waiting or unsaved else 0
         model._for_run(start, unsaved).save(path, lists=lists)
@@ -211,9 +209,9 @@ def _write_models(
         if not isinstance(made := model(**point), Model):
             raise UsageError(f"the function returned {made!r}; have it return a Model")
         point |= {name: _label(value) for name, value in point.items() if isinstance(value, FromArrays)}
-        point["model"] = str(folder / f"{number}.json")
-        save(made, Path(point["model"]))
-    return str(points[0]["model"]), seeds.pop() if len(seeds) == 1 else None
+        save(made, file := folder / f"{number}.json")
+        point["model"] = {"file": str(file), "seed": None if parent else made._seed}
+    return str(folder / "0.json"), None
 
 
 def _dt_of(model_file: str) -> float | None:

@@ -1,5 +1,6 @@
 """Neurons of a few equations, whose results follow from arithmetic."""
 
+import itertools
 import math
 from typing import Any
 
@@ -76,3 +77,35 @@ def test_an_unrelated_shared_equation_delays_no_update() -> None:
         input_within_step=True,
     )
     assert run(neuron, 1, 1, "seen").samples("seen").values.item() == 10
+
+
+def parrots(spikes: int) -> rv.Model:
+    """Two parrots in a row, the second of which leads to a cell."""
+    parrot = rv.NeuronModel(
+        "parrot",
+        "n : 1\narrived : 1",
+        receptors={"input": "arrived += weight"},
+        update="n = arrived; arrived = 0",
+        threshold="n > 0",
+        spike_count="n",
+    )
+    model = rv.Model()
+    chain = [model.add_spike_source("source", [[1] * spikes + [2]])]
+    chain += [model.add_population(name, 1, parrot) for name in ("first", "second")]
+    chain += [model.add_population("cell", 1, "iaf_psc_delta", record_V_m=1, record_interval=4)]
+    for source, target in itertools.pairwise(chain):
+        model.connect(source, target, rv.OneToOne(), weight=1, delay=1)
+    return model
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_a_neuron_fires_as_many_spikes_in_a_step_as_its_spike_count_says(ranks: int) -> None:
+    rv.run(parrots(3), "store", 3.5, progress=False)
+    run = rv.run(parrots(3), "store", 4, ranks=ranks, threads=1, progress=False)
+    assert run.spikes("second").times.tolist() == [3, 3, 3, 4]
+    assert run.voltages().values.tolist() == [-67]
+
+
+def test_more_spikes_in_a_step_than_the_sums_have_room_for_end_the_run() -> None:
+    with pytest.raises(rv.RanvierError, match="at 2 ms: it would fire 65 spikes"):
+        rv.run(parrots(65), None, 4, progress=False)

@@ -69,6 +69,8 @@ def test_a_light_weight_keeps_its_digits_beside_a_rule_in_space(heavy: dict[str,
 @pytest.mark.parametrize("targets", [1, 20, 300])
 def test_the_sums_of_few_targets_under_a_fixed_outdegree_do_not_overflow(targets: int) -> None:
     model = sheets({"rule": {"fixed_outdegree": 50}, "p": "1 - distance/2"}, 0.02, targets)
-    model.connect(*[model.populations["E"]] * 2, rv.FromArrays([0, 0], [0, 0], [LIGHT, 1]), delay=1)
+    model.connect(
+        model.populations["E"], model.populations["E"], rv.FromArrays([0, 0], [0, 0], [LIGHT, 1]), delay=1
+    )
     run = rv.run(model, 1.1, threads=1, progress=False)
     assert (run.voltages().values + 70).sum() == 20_000 * 50 * 100

@@ -1,7 +1,7 @@
 //! Equations that cannot be followed any further, and weights that run away.
 
 use ranvier_equations::MOST_SUBSTEPS;
-use ranvier_model::{MiscountedWeights, Network, NeuronId, Population, Step};
+use ranvier_model::{MiscountedWeights, Network, NeuronId, Population, SpikeTrains, Step};
 
 /// A step of one neuron that has no valid result. It recurs in any run of the same model with the same seeds.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -63,6 +63,11 @@ pub enum FaultKind {
     UndecidedFiring,
     #[error("it fired twice in one step; give it a refractory period or less input, or shorten dt")]
     FiredTwice,
+    #[error(
+        "it would fire {count} spikes in one step, which is no whole number from 1 to {}; give it less input, or shorten dt",
+        SpikeTrains::ROOM_IN_A_STEP
+    )]
+    SpikeCount { count: f64 },
     #[error(
         "the model requires {requirement}, which its drawn parameters break; give bounds within which that always holds"
     )]

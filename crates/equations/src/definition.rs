@@ -25,6 +25,8 @@ pub struct Definition {
     pub threshold: String,
     /// Statements that are run when it does.
     pub reset: String,
+    /// The variable that says, after that, how many spikes it fires in the step. Without one it fires one.
+    pub spike_count: String,
     /// Whether the threshold is tested after each substep of [`SolverMethod::Rkf45`], and not once in a step.
     // Lets a voltage that runs away at a spike be reset in time, as in NEST; its own gain and cost were not
     // measured. It is off because Brian tests once in a step. Turn it on for neurons such as the adaptive

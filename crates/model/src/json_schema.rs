@@ -178,6 +178,9 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
         ("model", "neuron_models" | "synapse_models") => "Your own equations, by name.",
         ("model", "projections") => "Their order keys their random numbers.",
         ("model", "rate_limit") => "Stop the run when a population's mean rate passes this, in Hz.",
+        ("model", "drawn_with_seed") => {
+            "The seed from which some of its numbers were drawn. Others are refused."
+        }
         ("population", "name") => "Unique. A prefix that ends in / groups populations into an area.",
         ("population", "model") => "One of NEST's neurons, a source of spikes, or one of neuron_models.",
         ("population", "params") => {

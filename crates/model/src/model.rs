@@ -72,7 +72,7 @@ impl Model {
 
     /// The same model, with what `other` says that decides no result: its name, its rate limit and the files of its lists.
     pub fn with_settings_of(mut self, other: &Self) -> Self {
-        for key in ["name", "rate_limit"] {
+        for key in ["name", "rate_limit", "drawn_with_seed"] {
             match other.tree.get(key) {
                 Some(setting) => self.tree[key] = setting.clone(),
                 None => _ = self.tree.as_object_mut().map(|it| it.shift_remove(key)),
@@ -114,6 +114,17 @@ impl Model {
     /// Resolves the model, or reports the first thing that is wrong with it. Opens no file.
     pub fn check(&self) -> Result<Network> {
         check::network(Node::root(&self.tree)).map_err(|error| error.in_file(self.file.clone()))
+    }
+
+    /// Refuses a `seed` that would draw only a part of the network anew, since a script has drawn the rest from another.
+    pub fn check_seed(&self, seed: u64) -> Result<()> {
+        match Node::root(&self.tree).get("drawn_with_seed") {
+            Some(own) if own.json.as_u64() != Some(seed) => own.refuse(
+                format!("its script has drawn synapses or values from the seed {}, which the seed {seed} would repeat", own.json),
+                "run the script with each seed, or vary the trial; to keep those numbers all the same, set this to null",
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// As [`Model::check`], for reading the results of a run. It lets pass what older versions ran and this one would not.

@@ -7,8 +7,17 @@ use crate::nest;
 
 pub(crate) type Keys = &'static [&'static str];
 
-pub(crate) const MODEL: Keys =
-    &["name", "dt", "neuron_models", "synapse_models", "populations", "projections", "rate_limit", "$schema"];
+pub(crate) const MODEL: Keys = &[
+    "name",
+    "dt",
+    "neuron_models",
+    "synapse_models",
+    "populations",
+    "projections",
+    "rate_limit",
+    "drawn_with_seed",
+    "$schema",
+];
 pub(crate) const NEURON_MODEL: Keys = &[
     "equations",
     "params",
@@ -23,6 +32,7 @@ pub(crate) const NEURON_MODEL: Keys = &[
     "reset",
     "reset_within_step",
     "input_within_step",
+    "spike_count",
     "refractory",
     "fires_while_refractory",
     "initial",

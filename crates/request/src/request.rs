@@ -99,6 +99,7 @@ impl RunRequest {
         source.model = source.model.with_inputs(&inputs);
         let (network, downloads) = source.network().await?;
         let seeds = self.seeds(&source, parent.as_ref()).await?;
+        source.model.check_seed(seeds.seed)?;
         let change_at = self.change_at_ms.map(|ms| network.whole_steps("--change-at", ms)).transpose()?;
         if !self.may_be_empty
             && change_at.zip(self.duration_ms).is_some_and(|(step, ms)| step >= network.ceil_to_steps(ms))

@@ -35,20 +35,24 @@ pub struct SweepPoint {
     pub set: Vec<String>,
     /// The model that those apply to, if it is not the sweep's.
     pub model: Option<PathBuf>,
+    /// The seed of the run that a script has taken that model from.
+    pub seed: Option<u64>,
     /// Whether the names of its runs have whole paths, since their ends would give another point the same names.
     has_long_names: bool,
 }
 
 impl SweepPoint {
     /// The keys of `parameters` are paths to override. But if one is `model`, that names a file, and the others
-    /// only say how it was made.
+    /// only say how it was made. The Python package may give it as a table of the `file` and its `seed`.
     pub fn new(mut parameters: PointParameters) -> Self {
-        match parameters.get("model").and_then(Value::as_str).map(PathBuf::from) {
+        let named = parameters.get("model").unwrap_or(&Value::Null);
+        let seed = named["seed"].as_u64();
+        match named.as_str().or(named["file"].as_str()).map(PathBuf::from) {
             Some(model) => {
                 if parameters.len() > 1 {
                     parameters.shift_remove("model");
                 }
-                Self { parameters, set: Vec::new(), model: Some(model), has_long_names: false }
+                Self { parameters, set: Vec::new(), model: Some(model), seed, has_long_names: false }
             }
             None => parameters.iter().fold(Self::default(), |point, (path, value)| point.with(path, value)),
         }

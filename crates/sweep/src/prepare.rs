@@ -8,6 +8,7 @@ use ranvier_model::{Model, Network, Seeds};
 use ranvier_request::{ModelSource, RunName, RunRequest};
 use ranvier_run::{Error, LayoutRequest, RunEstimate};
 use ranvier_store::{RunHeader, Store};
+use tokio::sync::OnceCell;
 
 use crate::folder::WorkFolder;
 use crate::packing::Threads;
@@ -31,19 +32,21 @@ impl Sweep {
         if let Some(parent) = &mut asked.parent {
             parent.location = absolute(&parent.location.to_string_lossy())?.into();
         }
-        let (points, shared) = (request.design.named_points(), ModelSource::named(&asked.model, &[]).await?);
-        let parent = asked.parent()?;
-        let all_seeds = request.design.all_seeds(asked.seeds(&shared, parent.as_ref()).await?);
-        let runs = points.iter().flat_map(|point| all_seeds.iter().map(move |&seeds| (point, seeds)));
+        let (points, parent) = (request.design.named_points(), asked.parent()?);
+        let earlier = EarlierRuns { folder: Store::open(&asked.out)?, stores: OnceCell::new() };
+        let mut sources = Sources::open(&asked.model, &points, &earlier).await?;
+        let seeds_by_point = request.seeds_by_point(&points, &sources, &earlier).await?;
+        let runs = points.iter().zip(&seeds_by_point);
+        let runs = runs.flat_map(|(point, all_seeds)| all_seeds.iter().map(move |&seeds| (point, seeds)));
         refuse_repeats(runs.clone().map(|(point, seeds)| point.name_of_run(seeds)))?;
         let requests = Vec::from_iter(runs.map(|(point, seeds)| request.request_of(point, seeds)));
-        let (shared, warning) = model_meant(shared, &requests).await?;
+        let warning;
+        (sources.shared, warning) = model_meant(sources.shared, &requests).await?;
         request.pin_parent(&requests).await?;
-        let sources = Sources::open(&points, shared).await?;
         request.refuse_if_never_valid(&points, &sources)?;
 
         let mut sweep = Self { folder: WorkFolder::open(&request.runs.out)?, request, runs: Vec::new() };
-        for point in &points {
+        for (point, all_seeds) in points.iter().zip(seeds_by_point) {
             let source = sources.of(point);
             let variant = async {
                 let (request, model) = (&sweep.request, sweep.request.model_at(point, source)?);
@@ -101,12 +104,33 @@ pub(crate) struct Sources {
     own: HashMap<PathBuf, ModelSource>,
 }
 
+/// The runs that a sweep's folder has already. They stand in for a list or a parent that is gone.
+struct EarlierRuns {
+    folder: Store,
+    stores: OnceCell<Vec<String>>,
+}
+
+impl EarlierRuns {
+    async fn stores(&self) -> Result<&[String], Error> {
+        let find = async || self.folder.stores_below().await.map(|found| found.locations);
+        Ok(self.stores.get_or_try_init(find).await?)
+    }
+
+    async fn model(&self, name: &RunName) -> Result<ModelSource, Error> {
+        if let Ok(source) = ModelSource::named(name, &[]).await {
+            return Ok(source);
+        }
+        let stores = Vec::from_iter(self.stores().await?.iter().map(String::as_str));
+        Ok(ModelSource::named(name, &stores).await?)
+    }
+}
+
 impl Sources {
-    async fn open(points: &[SweepPoint], shared: ModelSource) -> Result<Self, Error> {
-        let mut own = HashMap::new();
+    async fn open(shared: &RunName, points: &[SweepPoint], earlier: &EarlierRuns) -> Result<Self, Error> {
+        let (shared, mut own) = (earlier.model(shared).await?, HashMap::new());
         for path in points.iter().filter_map(|point| point.model.as_ref()) {
             if !own.contains_key(path) {
-                own.insert(path.clone(), ModelSource::open(path, &[]).await?);
+                own.insert(path.clone(), earlier.model(&RunName::parse(path)).await?);
                 tokio::task::yield_now().await;
             }
         }
@@ -135,6 +159,33 @@ impl SweepRun {
 }
 
 impl SweepRequest {
+    /// The seeds and trials of each point's runs. A model that is taken from a run keeps that run's, as in a single launch.
+    async fn seeds_by_point(
+        &self,
+        points: &[SweepPoint],
+        sources: &Sources,
+        earlier: &EarlierRuns,
+    ) -> Result<Vec<Vec<Seeds>>, Error> {
+        let (parent, mut asked) = (self.runs.parent()?, self.runs.clone());
+        if let Some(parent) = &parent
+            && !matches!(parent.store.header().await, Ok(Some(_)))
+            && let Some(fork) = earlier.stores().await?.first()
+        {
+            asked.out.clone_from(fork);
+        }
+        let (usual, mut all) = (asked.seeds(&sources.shared, parent.as_ref()).await?, Vec::new());
+        for point in points {
+            let own = match sources.of(point) {
+                source if point.model.is_some() && source.seeds.is_some() => {
+                    asked.seeds(source, parent.as_ref()).await?
+                }
+                _ => Seeds { seed: point.seed.unwrap_or(usual.seed), ..usual },
+            };
+            all.push(self.design.all_seeds(own));
+        }
+        Ok(all)
+    }
+
     /// Names the warm-up by its time and its history, so that all runs begin from the same state whenever they are launched.
     /// If no new fork can begin from it, the forks among `requests` that exist still resume.
     async fn pin_parent(&mut self, requests: &[RunRequest]) -> Result<(), Error> {

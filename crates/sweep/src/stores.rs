@@ -32,8 +32,14 @@ impl Sweep {
             _ if !overwrite => return Ok(RunState::Unfinished),
             _ => return mark_to_overwrite(run, &store, sources).await,
         };
+        // A run that is right to its own end is not retired for having gone further.
+        let mut experiment = Experiment { overwrite, ..experiment };
+        if overwrite && log.committed() > end {
+            let choice = experiment.choose(&store, Some(&log), log.committed()).await?;
+            experiment.overwrite = !matches!(choice, Choice::Resume(_));
+        }
         let Resumption { warnings, has_unasked_end } =
-            match (Experiment { overwrite, ..experiment }).choose(&store, Some(&log), end).await? {
+            match experiment.choose(&store, Some(&log), end).await? {
                 Choice::Resume(resumption) => resumption,
                 _ => return mark_to_overwrite(run, &store, sources).await,
             };

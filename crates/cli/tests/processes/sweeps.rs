@@ -295,8 +295,12 @@ fn a_row_ends_with_the_sweep_however_far_its_run_has_gone() {
     let (_, said) = with_failures(&lab, "--duration 100 --seed 2");
     assert!(said.contains("has no totals for 100 ms"), "{said}");
     assert_eq!([1, 2].map(|seed| lab.committed_ms(&format!("runs/seed={seed}"))), [200.0; 2]);
-    let shorter = lab.json(&sweep("--duration 100 --seed 2 --overwrite"));
-    assert_eq!(shorter["runs"][0]["spike_digest"], lab.run("alone", 100.0, "--seed 2")["spike_digest"]);
+    let (_, said) = with_failures(&lab, "--duration 100 --seed 2 --overwrite");
+    assert!(said.contains("has no totals for 100 ms"), "{said}");
+    assert_eq!(lab.committed_ms("runs/seed=2"), 200.0);
+    let other = format!("--seed 2 --set {CURRENT}=90");
+    let shorter = lab.json(&sweep(&format!("--duration 100 {other} --overwrite")));
+    assert_eq!(shorter["runs"][0]["spike_digest"], lab.run("alone", 100.0, &other)["spike_digest"]);
 }
 
 #[test]

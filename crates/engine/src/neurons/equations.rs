@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8};
 use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, Slot, StepOutcome};
-use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
+use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, SpikeTrains, Step, Value};
 use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
 
@@ -42,6 +42,8 @@ pub struct EquationNeurons {
     /// Where a step leaves each part of the state, and its outcome.
     state_registers: Vec<usize>,
     outcome_register: usize,
+    /// The same for the number of its spikes, if that may be more than one.
+    count_register: Option<usize>,
     /// The first neuron whose drawn parameters break a requirement, with the text of that.
     misfit: Option<(usize, String)>,
 }
@@ -80,6 +82,8 @@ impl EquationNeurons {
             derived: vec![Register::default(); neurons.len().div_ceil(LANES) * compiled.derived_len],
             state_registers: registers_of(&compiled.step.0, Slot::State, compiled.state_len),
             outcome_register: compiled.step.0.register_of(Slot::Result).expect("a step has an outcome"),
+            count_register: (compiled.variables.iter().position(|it| *it == model.definition.spike_count))
+                .and_then(|nth| compiled.step.0.register_of(Slot::State(nth))),
             misfit: None,
         };
         this.derive(model, &Vec::from_iter(batches(0..neurons.len())));
@@ -233,8 +237,12 @@ impl EquationNeurons {
             let fault = match StepOutcome::of(registers[self.outcome_register].0[lane]) {
                 StepOutcome::Silent => continue,
                 StepOutcome::Fired => {
-                    output.fired.push(neuron_in(lane));
-                    continue;
+                    let count = self.count_register.map_or(1.0, |register| registers[register].0[lane]);
+                    if (1..=SpikeTrains::ROOM_IN_A_STEP).contains(&(count as u32)) && count.fract() == 0.0 {
+                        output.fired.extend(std::iter::repeat_n(neuron_in(lane), count as usize));
+                        continue;
+                    }
+                    FaultKind::SpikeCount { count }
                 }
                 StepOutcome::FiredAgain => FaultKind::FiredTwice,
                 StepOutcome::NotFinite => match worst() {

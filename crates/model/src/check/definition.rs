@@ -87,6 +87,7 @@ impl<'a> DefinitionNode<'a> {
             update: text("update")?,
             threshold: text("threshold")?,
             reset: text("reset")?,
+            spike_count: text("spike_count")?,
             fires_while_refractory: node.optional("fires_while_refractory", Node::flag)?.unwrap_or(false),
             reset_within_step: node.optional("reset_within_step", Node::flag)?.unwrap_or(false),
             input_within_step: node.optional("input_within_step", Node::flag)?.unwrap_or(false),
@@ -139,21 +140,28 @@ impl<'a> DefinitionNode<'a> {
             items: given.items.iter().map(NeuronValue::as_constant).collect(),
         };
         let parameters = &Vec::from_iter(numbers.iter().map(parameter));
-        compile_cache::compile(&self.texts, Usage { dt_ms, size, parameters, functions, initialised })
-            .map_err(|error| {
-                let place = match error.part {
-                    // If a list keeps its default and so has the wrong length, it is the others that were changed.
-                    DefinitionPart::Parameter(at) => {
-                        let other_list = numbers.iter().filter(|it| it.is_list()).find_map(|it| it.node);
-                        numbers[at].node.or(other_list).or(numbers[at].default)
+        let compiled =
+            compile_cache::compile(&self.texts, Usage { dt_ms, size, parameters, functions, initialised })
+                .map_err(|error| {
+                    let place = match error.part {
+                        // If a list keeps its default and so has the wrong length, it is the others that were changed.
+                        DefinitionPart::Parameter(at) => {
+                            let other_list = numbers.iter().filter(|it| it.is_list()).find_map(|it| it.node);
+                            numbers[at].node.or(other_list).or(numbers[at].default)
+                        }
+                        _ => self.blamed,
+                    };
+                    match place {
+                        Some(place) => place.blame(ModelError::invalid(error.problem_with_line(), error.fix)),
+                        None => blame_text(self.node, &self.texts, error),
                     }
-                    _ => self.blamed,
-                };
-                match place {
-                    Some(place) => place.blame(ModelError::invalid(error.problem_with_line(), error.fix)),
-                    None => blame_text(self.node, &self.texts, error),
-                }
-            })
+                })?;
+        match self.node.get("spike_count") {
+            Some(node) if !compiled.variables.contains(&self.texts.spike_count) => {
+                node.expected("the name of a variable")
+            }
+            _ => Ok(compiled),
+        }
     }
 }
 

@@ -88,6 +88,7 @@ pub(crate) fn unconnected(model: Node<'_>) -> Result<(Network, HashMap<&str, usi
         rate_limit_hz: model.optional("rate_limit", limit)?,
     };
 
+    model.optional("drawn_with_seed", |seed| seed.whole(0..=u64::MAX))?;
     definition::check_own(model, network.dt_ms)?;
     synapse_equations::check_own(model, network.dt_ms)?;
     let populations = model.require("populations")?;

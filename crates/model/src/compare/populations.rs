@@ -113,6 +113,7 @@ impl FactList {
             update,
             threshold,
             reset,
+            spike_count,
             reset_within_step,
             refractory,
             fires_while_refractory,
@@ -130,7 +131,14 @@ impl FactList {
             ("receptors", &joined(receptors, "\n")),
             ("update", update),
             ("threshold", threshold),
-            ("reset", reset),
+            (
+                "reset",
+                &if spike_count.is_empty() {
+                    reset.clone()
+                } else {
+                    format!("{reset}\nspike_count = {spike_count}")
+                },
+            ),
             ("refractory", refractory),
         ];
         for (key, text) in texts {

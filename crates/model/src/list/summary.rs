@@ -33,6 +33,9 @@ pub struct ListSummary {
     /// Likewise.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub delay: Option<[f64; 2]>,
+    /// Whether a script counted the neurons in another order than the model does. It decides no result.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub renumbered: bool,
 }
 
 impl ListSummary {
@@ -130,6 +133,7 @@ pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Re
             file.check_names()?;
             file.check_units()?;
             ListSummary::of(list).map_or(Ok(()), |known| known.check_same_rows(&summary))?;
+            let summary = ListSummary { renumbered: list.json["renumbered"] == true, ..summary };
             serde_json::to_value(&summary).map_err(|error| unreadable(&summary.file, error))
         });
         model["projections"][index]["rule"]["list"] = summary.map_err(|error| list.blame(error))?;
@@ -145,7 +149,7 @@ pub(crate) fn take_files(model: &mut Json, other: &Json) {
         if let (Some(ours), Some(theirs)) = (model.pointer_mut(&pointer), other.pointer(&pointer))
             && id(ours).is_some_and(|ours| Some(ours) == id(theirs))
         {
-            ours["file"] = theirs["file"].clone();
+            ours.clone_from(theirs);
         }
     }
 }

@@ -389,6 +389,9 @@ impl Population {
     pub fn most_spikes_a_step(&self) -> u32 {
         match &self.dynamics {
             Dynamics::SpikeSource(trains) => trains.most_in_a_step,
+            Dynamics::Equations(model) if !model.definition.spike_count.is_empty() => {
+                SpikeTrains::ROOM_IN_A_STEP
+            }
             Dynamics::RenewalSource(process)
                 if matches!(process.intervals, IntervalDistribution::Gamma { .. }) =>
             {

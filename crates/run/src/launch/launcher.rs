@@ -22,6 +22,10 @@ pub struct Launcher {
 }
 
 impl Launcher {
+    /// Without these variables, a process is not taken for one of several copies.
+    pub const NUMBERS_OF_TASKS: [&str; 5] =
+        ["OMPI_COMM_WORLD_RANK", "PMI_RANK", "PALS_RANKID", "PMIX_RANK", "SLURM_PROCID"];
+
     /// `None` for a launch by itself, also inside a batch script or an interactive allocation.
     pub fn detect() -> Option<Self> {
         Self::from_variables(number_in).filter(|launcher| launcher.tasks != Some(1))

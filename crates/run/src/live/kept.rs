@@ -80,6 +80,8 @@ impl Drop for KeptMachine {
 impl<F: FnMut(&str)> Script for Launching<'_, F> {
     fn start_machines(&mut self, invitation: &Invitation) -> Result<(), ControlError> {
         let mut command = own_command(self.command)?;
+        // Whatever has started our own process has not started this one.
+        crate::Launcher::NUMBERS_OF_TASKS.iter().for_each(|name| _ = command.env_remove(name));
         let process = command
             .args(["serve", "/dev/stdin", &invitation.controller_id().to_string()])
             .stdin(Stdio::piped())
