@@ -6,8 +6,10 @@
 
 **Cause.** Only the translation and the model checked them.
 
-**Fix.** Each synapse type says which parameters are `fixed`, and has a `check` that each call makes. A `set` that fails is undone.
+**Fix.** Each synapse type has a `check` that each call makes, and a `set` that fails is undone. A parameter that is only `fixed` within a run is refused by `run`, in PyNN's words, and can be set back.
 
-**Test.** `test_a_change_that_a_run_cannot_take_is_refused_whole_at_its_call` in `tests/pynn/test_transit.py`.
+**What else was tried.** At first `set` refused those too. That broke scripts which set them just before a `reset`.
+
+**Test.** `test_a_set_is_refused_whole` and the next in `tests/pynn/test_transit.py`.
 
 **Cost.** A `set` on a list copies its columns.

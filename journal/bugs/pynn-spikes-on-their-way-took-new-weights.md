@@ -15,4 +15,4 @@ The front end for NEST has the same sum of delay and lag. All else there rests o
 
 **Test.** `tests/pynn/test_transit.py`. The random scripts now also set weights and rates of learning between runs.
 
-**Cost.** With several delays, all weights are sent and stored once for each: 90,000 synapses took 50 ms and 1.2 MB each time, on a loaded machine. Beyond 200 million weights the call is refused. Only an engine that kept old weights beside its spikes could do without that.
+**Cost.** With several delays, all weights are sent and stored once for each: 90,000 synapses took 50 ms and 1.2 MB each time, on a loaded machine. Beyond 200 million weights the run is refused. Only an engine that kept old weights beside its spikes could do without that.

@@ -50,6 +50,8 @@ def test_a_table_of_types_may_have_empty_fields_or_aligned_columns(table: str) -
     [
         ("edge_type_id  syn_weight  delay\n1                         5.0\n", "number of fields"),
         ("edge_type_id delay\n1 2.0\n1 4.0\n", "two edge types with the id 1"),
+        ("edge_type_id nsyns delay\n1 2", "edges.csv ends after 2 of a row's 3 fields"),
+        ("edge_type_id,nsyns,delay\n1,2,\0\0\0\0", "edges.csv, line 2: it has zero bytes"),
     ],
 )
 def test_a_table_of_types_that_has_two_meanings_is_refused(table: str, named: str) -> None:

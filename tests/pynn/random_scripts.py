@@ -105,7 +105,12 @@ class Script:
     def value(self, low: float, high: float, size: int) -> Any:
         generator = self.sim.NumpyRNG(self.random.randrange(99))
         values = [self.random.uniform(low, high) for _ in range(size)]
-        drawn = self.sim.RandomDistribution("uniform", (low, high), rng=generator)
+        law = (
+            ("normal_clipped", (low, high - low, low, high))
+            if generator.seed % 2
+            else ("uniform", (low, high))
+        )
+        drawn = self.sim.RandomDistribution(*law, rng=generator)
         return self.random.choice([values[0], values, drawn, lambda i: low + (high - low) * np.exp(-i / 3)])
 
     def parameters(self, size: int) -> dict[str, Any]:

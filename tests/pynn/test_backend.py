@@ -219,8 +219,9 @@ def test_a_list_of_synapses_that_each_have_their_own_resources_cannot_be_replace
     projection = sim.Projection(cells, cells, sim.AllToAllConnector(), synapse)
     projection.set(weight=np.array([[0.1, 0.2], [0.3, 0.4]]))
     sim.run(50)
+    projection.set(weight=np.array([[0.4, 0.3], [0.2, 0.1]]))
     with pytest.raises(NotImplementedError, match="drawn dynamics"):
-        projection.set(weight=np.array([[0.4, 0.3], [0.2, 0.1]]))
+        sim.run(50)
 
 
 @pytest.mark.parametrize(("cell", "sign"), [("IF_cond_exp", 1), ("IF_curr_exp", -1)])

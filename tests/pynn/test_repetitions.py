@@ -74,7 +74,7 @@ def test_a_new_generator_draws_a_parameter_of_synapses_anew_and_leaves_all_else(
     np.testing.assert_equal(first > 0, second > 0)
     np.testing.assert_equal(response(U=2), second)
     sim.run(1)
-    with pytest.raises(NotImplementedError, match="a change of U after run"):
+    with pytest.raises(NotImplementedError, match="drawing U anew after run"):
         projection.set(U=uniform(sim.NumpyRNG(3)))
 
 

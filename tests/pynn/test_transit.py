@@ -102,14 +102,28 @@ def test_it_keeps_its_rate_of_learning(delay: Any) -> None:
         assert projection.get("weight", "array") == pytest.approx(learnt, abs=1e-12)
 
 
-@pytest.mark.parametrize("name", ["tau_plus", "tau_minus", "w_max", "w_min", "delay"])
-def test_a_change_that_a_run_cannot_take_is_refused_whole_at_its_call(name: str) -> None:
+@pytest.mark.parametrize("name", ["w_min", "delay"])
+def test_a_set_is_refused_whole(name: str) -> None:
     projection = learning(1)
     sim.run(5)
     with pytest.raises(NotImplementedError, match=name):
         projection.set(A_plus=0.5, **{name: 2})
     sim.run(5)
     assert projection.get("A_plus", "list", with_address=False) == [0.01, 0.01]
+
+
+@pytest.mark.parametrize("delay", [1, "1 + d"])
+@pytest.mark.parametrize(("name", "old"), [("tau_plus", 20), ("tau_minus", 20), ("w_max", 1)])
+def test_what_a_run_cannot_take_is_set_back_or_waits_for_a_reset(name: str, old: float, delay: Any) -> None:
+    projection = learning(delay)
+    sim.run(5)
+    for mend in lambda: projection.set(**{name: old}), sim.reset:
+        projection.set(**{name: 2})
+        with pytest.raises(NotImplementedError, match=f"{name} after run.*Set it back"):
+            sim.run(5)
+        mend()
+        sim.run(5)
+    assert projection.get(name, "list", with_address=False) == [2, 2]
 
 
 def test_too_many_weights_with_different_delays_are_refused(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -121,5 +135,7 @@ def test_too_many_weights_with_different_delays_are_refused(monkeypatch: pytest.
     )
     sim.run(1)
     projection.set(weight=1)
+    sim.run(1)
+    projection.set(weight=2)
     with pytest.raises(NotImplementedError, match="81 synapses with different delays"):
-        projection.set(weight=2)
+        sim.run(1)

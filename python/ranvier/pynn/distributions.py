@@ -37,6 +37,10 @@ class NativeRNG(random.NumpyRNG):
         return copy
 
 
+class _QuickState(np.random.RandomState):
+    """A subclass is not made portable. That suits draws which only serve a check."""
+
+
 @dataclass(frozen=True)
 class Distribution:
     """A `RandomDistribution` without its generator. The parameters have PyNN's names and units."""
@@ -59,7 +63,9 @@ class Distribution:
 
     def sample(self, count: int) -> NDArray[np.float64]:
         """Return typical draws, and always the same, by which to check a projection that is never listed."""
-        return np.atleast_1d(random.NumpyRNG(seed=0).next(count, self.name, self.parameters))
+        generator = random.NumpyRNG(seed=0)
+        generator.rng = _QuickState(0)
+        return np.atleast_1d(generator.next(count, self.name, self.parameters))
 
     def with_sign(self, sign: float) -> Distribution:
         """Return it without the draws of the other sign."""

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ranvier._fronts import portable_arrays
-from ranvier.errors import NoRunError
+from ranvier.errors import DamagedStoreError, NoRunError
 from ranvier.reading import Run
 
 _NUMERICS = 7
@@ -20,10 +20,10 @@ is_resumed = False
 
 
 def is_in(store: str) -> bool:
-    """Say whether a store has such a run."""
+    """Say whether a store has such a run. What is to be done about damage is left to the launch."""
     try:
         return Run(store)._numerics == _NUMERICS
-    except NoRunError:
+    except (NoRunError, DamagedStoreError):
         return False
 
 

@@ -250,6 +250,8 @@ class Projection(common.Projection):
                 # The sign chooses the receptor, so a draw too rare for the check would reach the wrong one.
                 value = value.with_sign(1 if typical.min() >= 0 else -1)
             stream = self.state.streams.of_value(name, generator)
+            if name in self.synapse_type.drawable and stream != wiring.streams.get(native_name):
+                self.state.change_structure(f"drawing {name} anew")
         else:
             value, stream = float(typical[0]), None
         if self.state.step > 0 and (value, stream) == (
@@ -281,11 +283,7 @@ class Projection(common.Projection):
         if name == "weight" and self.synapse_type.learns:
             self.state.change_structure("setting the weights of synapses that learn")
         if self.state.step > 0 and not old_runs.is_resumed:
-            if name in self.synapse_type.fixed:
-                self.state.change_structure(f"a change of {name}")
-            if any(isinstance(self.wiring.shared.get(it), Distribution) for it in self.synapse_type.drawable):
-                self.state.change_structure("setting the weights of synapses with drawn dynamics")
-            self.state.translation.transit_of(self.wiring).begin_change(name)
+            self.state.translation.transit_of(self.wiring).is_edited = True
         self.wiring.native, self.state.is_edited = None, True
 
     @property

@@ -12,6 +12,7 @@ from functools import cached_property, partial
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier.pynn.distributions import Distribution
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import MOST_LISTED, NativeProjection, Wiring
 from ranvier.simulation import Simulation
@@ -30,10 +31,13 @@ class Transit:
         wiring: The projection, which the script goes on to change.
         running: Those that stand for it in the model, by their numbers. Background input has none.
         lead: So many steps sooner than synapses, background input takes its weight.
+
+    Attributes:
+        is_edited: Whether the script may have changed it since the last run.
     """
 
     def __init__(self, wiring: Wiring, running: Mapping[int, NativeProjection], lead: int) -> None:
-        self._wiring, self._running, self._is_edited = wiring, running, False
+        self._wiring, self._running, self.is_edited = wiring, running, False
         self._lag, self._lead = self._common_lag(), lead
         # Each holds for the spikes that are fired after its step.
         self._versions = {0: wiring.copy()}
@@ -43,26 +47,15 @@ class Transit:
         """Whether a change reaches all synapses at one step."""
         return self._lag is not None
 
-    def begin_change(self, name: str) -> None:
-        """Note that the script sets a parameter, or refuse that if it cannot reach each synapse in time."""
-        count = self._wiring.rule.count if self._wiring.rule else self._wiring.count
-        if not self.is_in_step and (
-            name != "weight" or count > MOST_LISTED or count * len(self._lags) > _MOST_WEIGHTS_SENT
-        ):
-            refuse(
-                f"a new {name} after run() for {count:,.0f} synapses with different delays or target types",
-                "It would reach spikes that are on their way. Set it after reset(), or make a projection for "
-                "each population and delay.",
-            )
-        self._is_edited = True
-
     def note_edits(self, step: int) -> None:
-        """Take what the script has changed at this step."""
-        if self._is_edited and not self._wiring.has_values_of(self._versions[max(self._versions)]):
+        """Take what the script has changed at this step, or refuse it, now that no `reset` has followed."""
+        if self.is_edited and (names := self._wiring.changes_since(self._versions[max(self._versions)])):
+            for name in names:
+                self._check(name)
             oldest = self._latest_by(step - self._lags[-1] - 1)
             kept = {since: it for since, it in self._versions.items() if since >= oldest}
             self._versions = kept | {step: self._wiring.copy(as_list=not self.is_in_step)}
-        self._is_edited = False
+        self.is_edited = False
 
     def dues(self, first: int) -> list[int]:
         """Return the steps from this one on at which a change reaches some synapses."""
@@ -79,6 +72,21 @@ class Transit:
         if self.is_in_step or not (step in self._versions or step in self.dues(step)):
             return None
         return partial(self._send, self._versions, step)
+
+    def _check(self, name: str) -> None:
+        wiring, fix = self._wiring, "Set it back, or call reset() before you run on."
+        if name in wiring.synapse_type.fixed:
+            refuse(f"a change of {name} after run()", fix)
+        if any(isinstance(wiring.shared.get(it), Distribution) for it in wiring.synapse_type.drawable):
+            refuse(f"a new {name} after run() for synapses with drawn dynamics", fix)
+        count = wiring.rule.count if wiring.rule else wiring.count
+        if not self.is_in_step and (
+            name != "weight" or count > MOST_LISTED or count * len(self._lags) > _MOST_WEIGHTS_SENT
+        ):
+            refuse(
+                f"a new {name} after run() for {count:,.0f} synapses with different delays or target types",
+                f"Spikes on their way would take it, unless each delay had its own projection. {fix}",
+            )
 
     def _send(self, versions: Mapping[int, Wiring], step: int, simulation: Simulation) -> None:
         for number, native in self._running.items():

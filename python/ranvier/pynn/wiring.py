@@ -133,12 +133,10 @@ class Wiring:
             other.become_list()
         return other
 
-    def has_values_of(self, other: Wiring) -> bool:
-        """Say whether it has the parameters of an earlier `copy`."""
-        if self.rule and other.rule:
-            return (self.shared, self.streams) == (other.shared, other.streams)
-        ours, theirs = self.table.columns, other.table.columns
-        return ours.keys() == theirs.keys() and all(np.array_equal(ours[it], theirs[it]) for it in ours)
+    def changes_since(self, other: Wiring) -> list[str]:
+        """Return the parameters in which it differs from an earlier `copy`."""
+        ours, theirs = (it._values(by_row=not (self.rule and other.rule)) for it in (self, other))
+        return [name for name, it in ours.items() if not np.array_equal(it, theirs[name])]
 
     def delay_steps(self) -> tuple[int, int]:
         """Return the shortest and the longest delay that a model allows for. The rule may draw neither."""
@@ -164,6 +162,11 @@ class Wiring:
         rows = np.arange(len(self.table))[native.rows]
         indices = self.targets.ids[self.table.targets[rows]] - int(target.first_id)
         return np.extract((indices >= 0) & (indices < target.size), rows)
+
+    def _values(self, *, by_row: bool) -> dict[str, Any]:
+        names = self.synapse_type.drawable
+        shared = {name: (it, self.streams.get(names.get(name, name))) for name, it in self.shared.items()}
+        return {**shared, **self.table.columns} if by_row else shared
 
     def _alone(self) -> Tree:
         """Return a model of only the rule and its two ends. What it draws depends on nothing else."""

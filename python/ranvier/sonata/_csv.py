@@ -47,6 +47,9 @@ class Table:
         self.path = path
         self._text = text = _EMPTY_LINE.sub("", read_text(path))
         self._first_row = 1
+        if "\0" in text:
+            line = text.count("\n", 0, text.index("\0")) + 1
+            raise ModelError(f"{path}, line {line}: it has zero bytes; copy it again, or save it as UTF-8")
         if may_lack_header and re.match(r"\s*[\d.]", text):
             self._first_row, text = 0, f"{' '.join(required)}\n{text}"
         try:
@@ -135,6 +138,13 @@ class Table:
                 0,
                 f"the number of fields is {len(first)}, and in the header {len(header)}; "
                 "write numbers with a decimal point, and quotes around a field that holds the separator",
+            )
+        last = text.rpartition("\n")[2]
+        # An odd quote may end a field of several lines.
+        if last and not last.count('"') % 2 and (count := len(_fields(last, separator))) < len(header):
+            raise ModelError(
+                f"{self.path} ends after {count} of a row's {len(header)} fields, as if cut short; "
+                "copy it again, or end its last line"
             )
         options = {"sep": separator, "na_values": _NO_VALUE, "skipinitialspace": separator != " "}
         rows: DataFrame = _optional("pandas").read_csv(io.BytesIO(text.encode()), low_memory=False, **options)
