@@ -136,19 +136,3 @@ def test_setting_each_neuron_in_turn_takes_work_in_proportion(is_drawn: bool) ->
 
     growth = work(800) / work(200)
     require(growth < 8, f"4 times the neurons take {growth} times the calls")
-
-
-@fails_with("target", "parrot_neuron", control="iaf_psc_exp")
-def test_a_schedule_of_rates_does_not_stop_the_run_at_each_of_them(target: str) -> None:
-    """For many parrots, a `RateChannel` sends each rate as an edit."""
-    script = f"""
-        import ranvier.nest as nest
-        nest.local_num_threads = 1
-        times = [float(ms) for ms in range(1, 500)]
-        schedule = {{"rate_times": times, "rate_values": times}}
-        generator = nest.Create("inhomogeneous_poisson_generator", 1, schedule)
-        nest.Connect(generator, nest.Create("{target}", 200))
-        nest.Simulate(500)
-    """
-    messages = len(system_calls("sendto,writev", *python(script)))
-    require(messages < 200, f"500 rates took {messages} messages")

@@ -14,6 +14,7 @@ def simulators() -> tuple[Any, Any]:
     """Ranvier's front and NEST. That is imported first, since the front would take its name."""
     os.environ["PYNEST_QUIET"] = "1"
     theirs = importlib.import_module("nest")
+    assert theirs.__name__ == "nest", "an earlier test has imported ranvier.nest, and left it under this name"
     with warnings.catch_warnings(action="ignore"):
         return importlib.import_module("ranvier.nest"), theirs
 

@@ -177,3 +177,14 @@ def test_which_of_equally_near_nodes_is_the_center(both: Both) -> None:
         return [nest.FindCenterElement(nest.Create("iaf_psc_exp", positions=it)).global_id for it in grids]
 
     assert_same(*both(script))
+
+
+def test_asc_init_has_no_effect_as_in_nest(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        cell = nest.Create("glif_psc", params={"after_spike_currents": True, "asc_init": [50.0, 20.0]})
+        nest.Simulate(5.0)
+        cell.asc_init = [10.0, 0.0]
+        nest.Simulate(5.0)
+        return cell.V_m
+
+    assert_same(*both(script))

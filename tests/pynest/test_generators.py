@@ -195,3 +195,27 @@ def test_a_generator_that_is_connected_late_leaves_each_bit_of_the_past(nest: An
     nest.Connect(nest.Create("spike_generator"), cells)
     nest.Simulate(10.0)
     assert_same(meters[1].events, before, within=0)
+
+
+@pytest.mark.parametrize("targets", [0, 2])
+def test_the_spikes_of_a_late_injector_are_counted_once(both: Both, targets: int) -> None:
+    def script(nest: Any) -> Any:
+        nest.Connect(cells := nest.Create("iaf_psc_exp", 2), cells)
+        nest.Simulate(5.0)
+        injector = nest.Create("spike_train_injector", params={"spike_times": [7.0, 9.0, 30.0]})
+        for cell in list(cells)[:targets]:
+            nest.Connect(injector, cell)
+        nest.Simulate(10.0)
+        return nest.local_spike_counter
+
+    assert both(script) == (2, 2)
+
+
+def test_a_parrot_s_spike_is_counted_in_the_run_in_which_it_is_fired(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        nest.Connect(
+            nest.Create("spike_generator", params={"spike_times": [4.5]}), nest.Create("parrot_neuron")
+        )
+        return [nest.Simulate(5.0) or nest.local_spike_counter for _ in range(2)]
+
+    assert both(script) == ([0, 1], [0, 1])

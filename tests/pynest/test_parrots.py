@@ -83,3 +83,15 @@ def test_many_parrots_follow_their_generators_step_by_step(both: Both) -> None:
         return np.unique([events["senders"] % 3, events["times"]], axis=1)
 
     assert_same(*both(script))
+
+
+@pytest.mark.parametrize("model", ["inhomogeneous", "sinusoidal"])
+def test_the_ranks_follow_a_changing_rate_by_themselves(nest: Any, model: str) -> None:
+    times = np.arange(1.0, 500.0)
+    schedule, sine = {"rate_times": times, "rate_values": times}, {"amplitude": 50.0, "frequency": 9.0}
+    generator = nest.Create(f"{model}_poisson_generator", params=sine if model == "sinusoidal" else schedule)
+    nest.Connect(generator, nest.Create("parrot_neuron", 200))
+    nest.Simulate(500.0)
+    assert nest.local_spike_counter > 1000
+    assert len(nest._the_kernel.runner.ranks._history) < 10
+    assert nest.get_run().model.to_dict()["populations"][0]["model"] != "spike_source"

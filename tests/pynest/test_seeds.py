@@ -52,3 +52,18 @@ def test_the_same_seed_before_two_equal_rules_gives_the_same_pairs(both: Both, s
     ours, theirs = both(script)
     assert theirs == [True, False, False, False]
     assert_same(ours, theirs)
+
+
+def test_the_same_seed_gives_two_spatial_rules_the_same_pairs(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        grid, rule = nest.spatial.grid([15, 15]), {"p": 0.5, "mask": {"circular": {"radius": 0.31}}}
+        sources, *twins = (nest.Create("iaf_psc_exp", positions=grid) for _ in range(3))
+        sources.I_e = 900.0
+        for targets in twins:
+            nest.rng_seed = 5
+            nest.Connect(sources, targets, {"rule": "pairwise_bernoulli", **rule})
+        nest.Simulate(10.0)
+        return [(nest.GetConnections(sources, it).source, it.V_m) for it in twins]
+
+    for left, right in both(script):
+        assert_same(left, right)

@@ -134,3 +134,17 @@ def test_questions_about_layers(both: Both) -> None:
         return [np.array(it, float) for it in answers], layer.spatial
 
     assert_same(*both(script))
+
+
+@pytest.mark.parametrize("anchor", [None, [1, 2]])
+def test_a_grid_mask_can_be_created(both: Both, anchor: list[int] | None) -> None:
+    def script(nest: Any) -> Any:
+        layer = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([5, 6]))
+        mask = nest.CreateMask("grid", {"shape": [2, 3]}, anchor)
+        if nest.__name__ == "nest":
+            # NEST 3.10 makes such objects, but its Connect fails on them.
+            mask = {"grid": {"shape": [2, 3]}, "anchor": anchor or [0, 0]}
+        nest.Connect(layer, layer, {"rule": "pairwise_bernoulli", "p": 1.0, "mask": mask})
+        return synapses(nest.GetConnections())
+
+    assert_same(*both(script))

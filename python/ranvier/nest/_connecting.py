@@ -299,7 +299,9 @@ def _add_rules(
         ):
             raise ModelError("synapses that fail have the seed of earlier ones")
         rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.run_seed)
+        rule.twin = _twin_of(network, rule)
         rule.shortest = min(it for it, _ in _native.delay_steps(to_json(rule.alone(is_for_check=True))))
+        rule.check_weights()
         rules.append(rule)
     for rule, synapse in zip(rules, synapses, strict=True):
         delay = synapse.values["delay"]
@@ -311,6 +313,16 @@ def _add_rules(
         )
         _note_delays(network, rule, np.maximum(network.nearest_steps(np.asarray(typical)), 1))
     network.rules += rules
+
+
+def _twin_of(network: Network, rule: Rule) -> Rule | None:
+    """Return the spatial rule that had the same seed as this one, between other layers."""
+    for other in (it for it in network.rules if it.is_spatial) if rule.is_spatial else ():
+        if other.keys["stream"] == rule.keys["stream"] and len(set(other.places)) == len(set(rule.places)):
+            if other.places != rule.places and rule.expected > _MOST_LISTED:
+                refuse("the same rng_seed before two spatial rules of this size", "give each its own")
+            return other
+    return None
 
 
 def _note_delays(network: Network, rule: Rule, typical: Any) -> None:

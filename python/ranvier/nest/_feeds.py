@@ -32,8 +32,8 @@ class Spikes(NamedTuple):
     """When each does."""
     recorded: tuple[Ints, Ints, Ints]
     """The row of the table that leads to a recorder, the sender and the step of each event."""
-    are_listed: bool
-    """Whether the script has given their times."""
+    injected: int
+    """How many spikes a `spike_train_injector` has fired, which is a neuron to NEST."""
 
 
 class Feeds:
@@ -101,9 +101,9 @@ class Feeds:
     def fire(self, after: int, until: int) -> Iterator[Spikes]:
         """Yield what is sent in the next steps, through `until`."""
         for trains in self._all_trains():
-            if not len((fired := trains.fire(after, until)).steps) or trains not in self._outlets:
+            if not len((fired := trains.fire(after, until)).steps):
                 continue
-            outlets = self._outlets[trains]
+            outlets = self._outlets.get(trains, np.empty(0, _OUTLET))
             spikes, places = join(fired.trains, outlets["train"])
             wanted = outlets["factor"][places]
             is_taken = np.isnan(wanted) | (wanted == fired.factors[spikes])
@@ -114,7 +114,7 @@ class Feeds:
             yield Spikes(
                 *self._with_repeats(taken["neuron"][fires], steps[fires]),
                 recorded,
-                "spike_times" in trains.block.values,
+                0 if trains.block.model.is_device else len(fired.steps),
             )
 
     def _with_repeats(self, neurons: Ints, steps: Ints) -> tuple[Ints, Ints]:

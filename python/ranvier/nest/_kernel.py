@@ -287,7 +287,7 @@ class Kernel:
 
     def _count_spikes(self) -> int:
         """Return those of all neurons in the last `Run`."""
-        if not (self.runner and self.runner.ranks.has_begun):
+        if not self.runner:
             return 0
         with self.running() as runner:
             return runner.count_spikes()

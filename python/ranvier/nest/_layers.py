@@ -49,9 +49,10 @@ def CreateParameter(parametertype: str, specs: Mapping[str, Any]) -> Parameter:
     return _PARAMETERS[parametertype](**specs)  # type: ignore[no-any-return]
 
 
-def CreateMask(masktype: str, specs: Mapping[str, Any], anchor: Any = None) -> Mask:
-    """Make a mask by the name and the keys of its shape."""
-    return mask_of({masktype: specs, "anchor": anchor})
+def CreateMask(masktype: str, specs: Mapping[str, Any], anchor: Any = None) -> Mask | dict[str, Any]:
+    """Make a mask by the name and the keys of its shape. A "grid" has no size until `Connect` takes it."""
+    keys = {masktype: dict(specs), "anchor": anchor}
+    return keys if masktype == "grid" else mask_of(keys)
 
 
 def GetPosition(nodes: NodeCollection) -> Any:
@@ -92,7 +93,7 @@ def FindCenterElement(layer: NodeCollection) -> Any:
 
 def SelectNodesByMask(layer: NodeCollection, anchor: Any, mask_obj: Mask) -> NodeCollection:
     """Return the nodes within a mask that lies around `anchor`."""
-    geometry, positions = layer._geometry()
+    (geometry, positions), mask_obj = layer._geometry(), mask_of(mask_obj)
     return layer[mask_obj.inside(mask_obj.offsets(np.asarray(anchor), positions, geometry))]
 
 

@@ -74,7 +74,7 @@ class Limits:
         for block, indices, _ in nodes.parts(
             np.unique(sources[self._placement.have_model(targets, Way.gamma_source.name)])
         ):
-            if "frequency" in block.values or not is_poisson(block, indices).all():
+            if not is_poisson(block, indices).all():
                 refuse(
                     f"connecting a {block.model.name} to these parrots after Simulate", "connect it before"
                 )

@@ -2,18 +2,18 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
 from enum import IntEnum
 
 import numpy as np
 
 from ranvier.nest import _signals
-from ranvier.nest._arrays import Flags, Floats, Ints, distinct
+from ranvier.nest._arrays import Flags, Ints
 from ranvier.nest._catalog import Role, learns
-from ranvier.nest._network import NEVER, Network
+from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._processes import is_poisson
-from ranvier.nest._stimuli import MOST_FOR_A_PARROT, Channel
+from ranvier.nest._stimuli import MOST_FOR_A_PARROT
+from ranvier.nest._synapses import Kind
 
 # Each spike that the script's process makes takes memory. So the ranks draw for larger blocks than this.
 _MOST_FED = 100
@@ -47,14 +47,13 @@ def ways_of(network: Network, blocks: list[Block]) -> dict[Block, Ints]:
     takes_synapses = flags(table.target[rows[is_plastic | (repeats & fails)]])
     source, target = table.source[rows[repeats]], table.target[rows[repeats]]
 
-    is_generator, is_rare, is_sine = np.zeros((3, nodes.count + 1), bool)
+    is_generator, is_rare = np.zeros((2, nodes.count + 1), bool)
     events = np.zeros(nodes.count + 1)
     for block, indices, _ in nodes.parts(np.unique(source)):
         is_generator[block.first + indices] = block.model.role == Role.SPIKE_GENERATOR
         if len(own := indices[is_poisson(block, indices)]):
             events[block.first + own] = _signals.peak_rates(block, own) * network.dt / 1000
             is_rare[block.first + own] = events[block.first + own] <= MOST_FOR_A_PARROT
-            is_sine[block.first + own] = "frequency" in block.values
     events = np.asarray(np.bincount(target, events[source], nodes.count + 1), np.float64)
     is_sparse = ~flags(target[~is_rare[source]]) & (events <= 1)
     is_sparse &= flags(np.concatenate([it if len(it) > _MOST_FED else it[:0] for it in ids.values()]))
@@ -74,7 +73,7 @@ def ways_of(network: Network, blocks: list[Block]) -> dict[Block, Ints]:
     is_queued = reaches_neuron & is_sparse & flags(target) & (events <= MOST_FOR_A_PARROT)
     is_known = foreseen(is_new & ~takes_synapses & ~is_queued)
 
-    is_drawn = is_known & is_sparse & ~flags(source) & ~flags(target[is_sine[source]])
+    is_drawn = is_known & is_sparse & ~flags(source) & ~flags(_with_recorded_weights(network))
     has_input, ways = flags(target), {}
     for block, own in ids.items():
         ways[block] = np.where(is_known[own], Way.spike_source, Way.parrot_neuron)
@@ -83,31 +82,15 @@ def ways_of(network: Network, blocks: list[Block]) -> dict[Block, Ints]:
     return ways
 
 
-@dataclass(eq=False)
-class RateChannel(Channel):
-    """Its targets are parrots that the ranks draw. Their rates are set at each step at which they change."""
+def _with_recorded_weights(network: Network) -> Ints:
+    """Return the sources of such synapses. Their spikes have to be known beforehand, for `Bursts`."""
 
-    def update(self, network: Network) -> None:
-        """Work out when the signal of each set of alike generators changes, and to what."""
-        model, now, changes = self.block.model, network.step + 1, []
-        self._sets = np.empty(len(self.rows), np.int64)
-        for number, (at, generator) in enumerate(self.block.alike(self.generators, but_for=["rate"])):
-            active, self._sets[at] = _signals.stamps(network, model, generator), number
-            stamps = np.append(generator.get("_schedule", [now])[0], [now, active.start, active.stop])
-            stamps = np.unique(stamps[stamps >= now])
-            is_on = (active.start <= stamps) & (stamps < active.stop)
-            values = is_on * _signals.sampled(model, generator, stamps, network.dt)
-            changes.append((stamps, np.full(len(stamps), number), values))
-        columns = [np.concatenate(it) for it in zip(*changes, strict=True)]
-        self._changes = [it[np.argsort(columns[0], kind="stable")] for it in columns]
-        self._signals = np.zeros(len(changes))
+    def is_recorded(kind: Kind) -> bool:
+        return bool(len(network.catalog[kind.model].defaults["weight_recorder"]))
 
-    def rates(self, network: Network) -> tuple[Ints, Floats]:
-        """Return its parrots, and the rate that is sent to each until the `alarm`."""
-        due = self._changes[0].searchsorted(network.step + 1, "right")
-        self._signals[self._changes[1][:due]] = self._changes[2][:due]
-        self._changes = [it[due:] for it in self._changes]
-        self.alarm = int(self._changes[0][:1].min(initial=NEVER + 1)) - 1
-        neurons, places = distinct(self.neurons)
-        hz = self._signals[self._sets] * _signals.strengths(self.block, self.generators)
-        return neurons, np.asarray(np.bincount(places, hz), np.float64)
+    table, parts = (
+        network.table,
+        [it for rule in network.rules if is_recorded(rule.kind) for it in rule.sources],
+    )
+    listed = table.source[np.array(list(map(is_recorded, table.kinds)), bool)[table.kind]]
+    return np.concatenate([listed, *(it.block.first + it.indices for it in parts)])

@@ -186,6 +186,9 @@ def is_structural(block: Block, name: str) -> bool:
 
 def native_values(network: Network, block: Block, name: str, indices: Ints) -> Any:
     """Spell a property of these nodes, which lie in one population."""
+    if name == "asc_init":
+        # NEST's neurons take their state from the prototype, before this can be set.
+        return [0.0] * len(block.value(name, indices[0]))
     if is_structural(block, name):
         return np.asarray(block.value(name, indices[0])).tolist()
     values = block.each[name][indices] if name in block.each else block.values[name]

@@ -37,6 +37,7 @@ class Projection:
         relays: If neurons of their own fire the trains of these rows, the one for each. A row then comes
             once for each of its generator's `spike_weights`, which are the `factors`.
         is_sorted: Whether the rows are in the order in which the ranks list them.
+        heaviest: The greatest weight for which the ranks have made room, once it has rows.
     """
 
     number: int
@@ -48,6 +49,7 @@ class Projection:
     relays: Ints | None = None
     factors: Floats | None = None
     is_sorted: bool = False
+    heaviest: float = 1.0
 
 
 class Projections:
@@ -65,7 +67,9 @@ class Projections:
         """Return the entry of a rule, unless its populations make it necessary to list it."""
         ends = [self._end(it) for it in (rule.sources, rule.targets)]
         receptors = {it.receptor(rule.kind.receptor) for it in self._populations(rule.targets)}
-        is_moved = rule.is_spatial and not all(map(self._is_at_its_place, (rule.sources, rule.targets)))
+        is_moved = rule.is_spatial and not all(
+            map(self._is_at_its_place, (rule.sources, rule.targets), rule.places)
+        )
         # The ranks refuse to learn later than the least delay that the rule could give.
         is_too_early = learns(rule.kind.base) and rule.shortest < self._network.delay_extremes[0]
         if (
@@ -90,6 +94,7 @@ class Projections:
     def adopt_rows(self, projection: Projection, rows: Ints, first_weights: Floats) -> None:
         """Note that these rows of the table are its synapses."""
         projection.rows, projection.weights = rows, first_weights
+        projection.heaviest = float(first_weights.max(initial=0)) or 1.0
         self._table.projection[rows] = projection.number
 
     def sort(self, projection: Projection) -> None:
@@ -231,9 +236,8 @@ class Projections:
         left_out = np.cumsum([it.size for it in populations] * ~is_used)
         return [populations[it].name for it in np.flatnonzero(is_used)], numbers - left_out[owners]
 
-    def _is_at_its_place(self, parts: list[Part]) -> bool:
+    def _is_at_its_place(self, parts: list[Part], place: int) -> bool:
         """Tell whether a layer is the one population for which `Rule.alone` has taken it."""
-        place = parts[0].block.layers_before
         return self._populations(parts) == self._placement.populations[place : place + 1]
 
     def _are_in_order(self, parts: list[Part]) -> bool:

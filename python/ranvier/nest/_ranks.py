@@ -6,9 +6,10 @@ again on a model that has them from the start, where they do nothing.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from itertools import takewhile
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +30,17 @@ from ranvier.stimulation import put_stimuli
 
 # A stretch of more steps times neurons is a launch, which shows its progress and ends with a commit.
 _MOST_WITHOUT_COMMIT = 10**8
+
+
+class Mark(NamedTuple):
+    """A run and its model just before some actions, with the places of those in the history.
+
+    At time 0 there is no run yet, and the model is the first.
+    """
+
+    run: Run | None
+    model: Model
+    actions: slice
 
 
 class Ranks:
@@ -63,6 +75,10 @@ class Ranks:
             self._tree["projections"] += projections
             self._lists, self._is_current = lists, False
 
+    def limit_weights(self, number: int, most: float) -> None:
+        """Give a projection another `Wmax`, from time 0 on."""
+        self._tree["projections"][number]["params"]["Wmax"], self._is_current = most, False
+
     def start(self) -> None:
         """Bring a simulation of the extended model to the present step."""
         if self._is_current or not self._tree["populations"]:
@@ -89,11 +105,13 @@ class Ranks:
         self._do(action)
 
     def change_projection(self, number: int, keys: Tree) -> None:
-        """Give a projection other keys. `None` removes one."""
+        """Give a projection other keys. `None` removes one, and `params` are added to those that it has."""
 
         def action(simulation: Simulation) -> None:
             model = simulation.model
-            model._tree["projections"][number] = given(**model._tree["projections"][number] | keys)
+            entry = model._tree["projections"][number]
+            params = entry.get("params", {}) | keys.get("params", {})
+            model._tree["projections"][number] = given(**entry | keys | {"params": params or None})
             model._lists = self._lists
             model._note_change()
 
@@ -137,20 +155,13 @@ class Ranks:
         assert self.simulation
         return self.simulation.get(population, name)
 
-    def look_ahead(self, until: int, spikes: Iterable[tuple[str, Ints, Ints]] = ()) -> None:
-        """Have `weights` tell those of a later step, until the next `advance`. That changes nothing.
-
-        They are as if `fire` had been given these `spikes` too.
-        """
+    def look_ahead(self, until: int) -> None:
+        """Have `weights` tell those of a later step, until the next `advance`. That changes nothing."""
         try:
             if not self.is_looking_ahead:
-                options = {it: self._options.get(it) for it in ("seed", "trial", "threads")}
-                options |= {"progress": False, "start_from": self.results()}
                 assert self.simulation
-                self._scout = segments.begin(self.simulation.model.copy(), None, options, self._scout)
+                self._fork(self.results(), self.simulation.model)
             assert self._scout
-            for population, neurons, steps in spikes:
-                _firing(population, neurons, steps)(self._scout)
             self._scout.advance(until * self._dt - self._scout.time)
         except RanvierError as error:
             self.dismiss_scout()
@@ -159,6 +170,32 @@ class Ranks:
                 f"on this machine, which failed ({error.message}); simulate up to such a multiple first"
             ) from error
         self.is_looking_ahead = True
+
+    def fire_marked(self, spikes: Iterable[tuple[str, Ints, Ints]]) -> Mark:
+        """Call `fire` with each of these, and return what `instead` needs to leave them out."""
+        assert self.simulation
+        run, first = self.results() if self._step else None, len(self._history)
+        model = self.simulation.model.copy() if self._step else self._first_model()
+        for it in spikes:
+            self.fire(*it)
+        return Mark(run, model, slice(first, len(self._history)))
+
+    @contextmanager
+    def instead(self, mark: Mark, spikes: Iterable[tuple[str, Ints, Ints]], until: int) -> Iterator[None]:
+        """Within this, `weights` tells those of a later step, had these spikes been the marked ones."""
+        scout, before = self._fork(mark.run, mark.model), self._history[: mark.actions.start * (not mark.run)]
+        for action in [*before, *(_firing(*it) for it in spikes), *self._history[mark.actions.stop :]]:
+            action(scout)
+        scout.advance(until * self._dt - scout.time)
+        self.is_looking_ahead = True
+        yield
+        self.is_looking_ahead = False
+
+    def _fork(self, run: Run | None, model: Model) -> Simulation:
+        options = {it: self._options.get(it) for it in ("seed", "trial", "threads")}
+        options |= {"progress": False, "start_from": run}
+        self._scout = segments.begin(model.copy(), None, options, self._scout)
+        return self._scout
 
     def dismiss_scout(self) -> None:
         """End the processes that have looked ahead, if there are any."""
@@ -179,7 +216,7 @@ class Ranks:
 
     def count_spikes(self, through: int) -> int:
         """Return the number of all spikes through a step. The store knows that only at its commits."""
-        if not through:
+        if not (through and self.has_begun):
             return 0
         if known := self.results()._log.results_through(through):
             return int(known["spikes"])

@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import product
 
 import numpy as np
 
@@ -56,6 +57,8 @@ class Recorders:
         self.writers: list[int] = []
         # For each connection that may fail, the random numbers that decide about its spikes.
         self._failures: dict[int, np.random.Generator] = {}
+        # By meter and recordable, samples that were taken again: step, places among its targets, and values.
+        self._retaken: dict[tuple[int, str], list[tuple[int, Ints, Floats]]] = defaultdict(list)
 
     def __getitem__(self, node: int) -> Output:
         if node not in self._outputs:
@@ -179,6 +182,19 @@ class Recorders:
             spikes, taps = spans(self._firsts[senders], self._firsts[senders + 1] - self._firsts[senders])
             self.take_events(self._taps[taps], senders[spikes], steps[spikes])
 
+    def sample_currents_again(self, placement: Placement, read: Callable[[str, str], Floats]) -> None:
+        """The ranks' samples of this step have the old weights of the spikes that are just arriving."""
+        now = self._network.step
+        for node, meter in self._meters.items():
+            names, (interval, offset) = {"I_syn_ex", "I_syn_in"} & set(self[node].columns), self._grid(node)
+            if not names or now < offset or (now - offset) % interval:
+                continue
+            places = np.flatnonzero(placement.have_model(meter.targets, "iaf_psc_exp"))
+            numbers = placement.numbers(meter.targets[places])
+            for (population, at), name in product(placement.by_population(numbers), sorted(names)):
+                values = read(population.name, name)[numbers[at] - population.first]
+                self._retaken[node, name].append((now, places[at], values))
+
     def catch_up(self, node: int, placement: Placement, results: Callable[[], Run]) -> None:
         """Give a recorder all events that it would have in NEST by now."""
         if not (meter := self._meters.get(node)):
@@ -187,6 +203,10 @@ class Recorders:
         first = offset + max((meter.taken - offset) // interval + 1, 0) * interval
         if len(steps := np.arange(first, network.delivered + 1, interval)) and self[node].columns:
             columns = [self._samples(it, meter, steps, placement, results) for it in self[node].columns]
+            for name, column in zip(self[node].columns, columns, strict=True):
+                while (retaken := self._retaken[node, name]) and retaken[0][0] <= steps[-1]:
+                    step, places, values = retaken.pop(0)
+                    column[steps.searchsorted(step), places] = values
             # With an offset, NEST leaves out the first step of a connection.
             times, places = np.nonzero(steps[:, None] > meter.since + (offset > 0))
             # NEST asks one node after the other for its samples of a slice.

@@ -8,22 +8,20 @@ from functools import partial
 
 import numpy as np
 
-from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
 from ranvier.nest import _signals
-from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
-from ranvier.nest._catalog import Role
-from ranvier.nest._feeds import Spikes
+from ranvier.nest._arrays import Ints
+from ranvier.nest._bursts import Bursts
+from ranvier.nest._catalog import Role, learns
 from ranvier.nest._limits import OF_TRACES, Limits
 from ranvier.nest._network import NEVER, Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._noise import NoiseChannel
-from ranvier.nest._parrots import RateChannel
 from ranvier.nest._placement import Population, is_structural, native_values
 from ranvier.nest._ranks import Ranks
+from ranvier.nest._rates import RateChannel, Rates, Term
 from ranvier.nest._recorders import Recorders
 from ranvier.nest._stimuli import Channel
-from ranvier.nest._synapses import ends_of, pair_keys
 from ranvier.nest._translation import Translation
 from ranvier.nest._weights import Weights
 
@@ -45,28 +43,33 @@ class Runner:
         # The lengths of the populations' lists of stimuli.
         self._lengths: dict[tuple[str, str], int] = {}
         self._alarms: dict[Channel, int] = {}
-        # What each channel gives to the parrots that the ranks draw.
-        self._rates: dict[Population, dict[Channel, tuple[Ints, Floats]]] = defaultdict(dict)
+        self._rates: dict[Population, Rates] = {}
         # The variables of blocks that have been read at this step.
         self._fresh: set[tuple[Block, str]] = set()
         self.weights = Weights(network, translation, ranks, recorders.weight_taps, self._later)
         self.limits = Limits(network, translation)
-        self._begun_at = self._fired_for_generators = 0
+        self._bursts = Bursts(
+            network, self.placement, ranks, recorders.weight_taps, self.weights.between, self._waiting
+        )
+        # Where the last run has begun, and how many more spikes the ranks have fired in it than NEST counts.
+        self._begun_at = self._uncounted = 0
 
     def simulate(self, until: int) -> None:
         """Go on through this step."""
         network = self._network
         self._catch_up()
-        self._begun_at, self._fired_for_generators = network.step, 0
+        self._begun_at, self._uncounted = network.step, 0
         fed = network.step if self._translation.feeds else until
         while network.step < until:
             if fed == network.step:
                 self._feed(fed := min(until, fed + _STEPS_FED_AT_ONCE))
+                self._make_due_changes()
             stop = min(
                 [
                     fed,
                     *self._waiting,
                     *self._alarms.values(),
+                    *(it.until for it in self._rates.values()),
                     *(it.next_stop(network.step) for it in self._recorders.weight_taps),
                 ]
             )
@@ -74,19 +77,33 @@ class Runner:
             network.step, self._fresh = stop, set()
             for tap in self._recorders.weight_taps:
                 tap.read(stop, self.weights.between)
-            for change in self._waiting.pop(stop, []):
-                change()
-            for channel in [it for it, step in self._alarms.items() if step == stop]:
-                self._change_channel(channel)
+            self._make_due_changes()
+
+    def _make_due_changes(self) -> None:
+        now = self._network.step
+        for change in self._waiting.pop(now, []):
+            change()
+        for channel in [it for it, step in self._alarms.items() if step == now]:
+            self._change_channel(channel)
+        for population, rates in self._rates.items():
+            if rates.until == now:
+                self.ranks.set(population.name, np.arange(population.size), {"rate": rates.piece(now)})
+        changed, self.weights.changed = self.weights.changed, set()
+        if any(learns(it.kind.base) for it in changed):
+            self._bursts.read_again()
+        if not all(learns(it.kind.base) for it in changed):
+            self._recorders.sample_currents_again(self.placement, self.ranks.values)
 
     def _catch_up(self) -> None:
         """Tell the ranks all that the script has added or changed."""
         network = self._network
         self.weights.follow_listings()
+        self.weights.raise_limits()
         if self._translation.is_behind():
             self._extend()
         elif not (network.changed_nodes or network.changed_weights or network.are_kinds_changed):
             return
+        self.ranks.start()
         for block in list(network.changed_nodes):
             self._change_nodes(block, network.changed_nodes[block])
             del network.changed_nodes[block]
@@ -100,7 +117,7 @@ class Runner:
     def count_spikes(self) -> int:
         """Return the number of all neurons' spikes in the last call of `simulate`."""
         totals = [self.ranks.count_spikes(it) for it in (self._begun_at, self._network.step)]
-        return totals[1] - totals[0] - self._fired_for_generators
+        return totals[1] - totals[0] - self._uncounted
 
     def has_read(self, block: Block, name: str) -> bool:
         """Tell whether this is a variable whose present values are in its block."""
@@ -109,8 +126,8 @@ class Runner:
     def read_variable(self, block: Block, name: str) -> None:
         """Put the present values of a variable into its block, where the script has not just set them."""
         if block in self.placement.blocks and not self.has_read(block, name):
-            # An addition waits for the next run, since it begins a new store.
-            if not self._translation.is_behind() and self.limits.allow_changes():
+            # What begins a new store waits for the next run.
+            if not (self._translation.is_behind() or self.weights.excesses()) and self.limits.allow_changes():
                 self._catch_up()
             owners = [it for it in self.placement.populations if it.block is block]
             values = np.concatenate([self.ranks.values(it.name, name) for it in owners])
@@ -160,19 +177,17 @@ class Runner:
     def _stimulate(self, channel: Channel, entries: dict[Hashable, Tree]) -> None:
         self.ranks.stimulate(channel.place(entries, self._lengths))
 
-    def _set_rates(self, channel: Channel, neurons: Ints, hz: Floats) -> None:
-        population, total = channel.population, np.zeros(channel.population.size)
-        self._rates[population][channel] = neurons, hz
-        for own, rates in self._rates[population].values():
-            total[own] += rates
-        self.ranks.set(population.name, neurons, {"rate": by_neuron(total[neurons])})
+    def _set_rates(self, channel: Channel, terms: list[Term]) -> None:
+        population = channel.population
+        rates = self._rates.setdefault(population, Rates(population.size, self._network.dt))
+        rates.terms[channel], rates.until = terms, self._network.step
 
     def _change_channel(self, channel: Channel, *, is_new: bool = False) -> None:
         """Have what its generators send from now on take effect when it arrives."""
         network = self._network
         arrival = network.step + 1 + channel.lag
         if isinstance(channel, RateChannel):
-            self._later(arrival, partial(self._set_rates, channel, *channel.rates(network)))
+            self._later(arrival, partial(self._set_rates, channel, channel.terms(network)))
         else:
             self._later(0 if is_new else arrival, partial(self._stimulate, channel, channel.entries(network)))
         self._alarms.pop(channel, None)
@@ -222,45 +237,15 @@ class Runner:
 
     def _feed(self, until: int) -> None:
         batches = list(self._translation.feeds.fire(self._network.step, until))
-        bursts = self._recorded_bursts(batches)
-        for spikes in batches:
+        for spikes, (neurons, steps) in zip(batches, self._bursts.hold(batches), strict=True):
             self._recorders.take_events(*spikes.recorded)
+            senders = self.placement.ids[spikes.neurons]
             for tap in (it for it in self._recorders.weight_taps if it.is_foreseen):
-                tap.take_spikes(self.placement.ids[spikes.neurons], spikes.steps)
-            is_single = ~np.isin(pair_keys(spikes.steps, spikes.neurons), bursts)
-            self._fire(spikes.neurons[is_single], spikes.steps[is_single])
-        steps, neurons = ends_of(bursts)
-        for at in groups(steps):
-            self._later(int(steps[at[0]]) - 1, partial(self._fire_bursts, neurons[at], steps[at]))
-
-    def _fire(self, neurons: Ints, steps: Ints) -> None:
-        for population, at in self.placement.by_population(neurons):
-            self.ranks.fire(population.name, neurons[at] - population.first, steps[at])
-            if not population.block or population.block.model.is_device:
-                self._fired_for_generators += len(at)
-
-    def _recorded_bursts(self, batches: list[Spikes]) -> Ints:
-        """Return the listed spikes that share a step and a neuron with recorded weights, as such pairs."""
-        tapped = [it.sources for it in self._recorders.weight_taps if not it.drifts]
-        if not tapped or not (listed := [pair_keys(it.steps, it.neurons) for it in batches if it.are_listed]):
-            return np.empty(0, np.int64)
-        pairs, counts = np.unique(np.concatenate(listed), return_counts=True)
-        steps, neurons = ends_of(pairs)
-        is_tapped = np.isin(self.placement.ids[neurons], np.concatenate(tapped))
-        return pairs.repeat(counts * ((counts > 1) & (steps > 1) & is_tapped))
-
-    def _fire_bursts(self, neurons: Ints, steps: Ints) -> None:
-        """Fire ascending neurons in the next step. Forks with fewer spikes tell the weights between."""
-        step, nth, placement = int(steps[0]), repeats_before(neurons), self.placement
-        for count in range(1, nth.max() + 1):
-            some = neurons[nth < count]
-            spikes = [(it.name, some[at] - it.first, steps[at]) for it, at in placement.by_population(some)]
-            self.ranks.is_looking_ahead = False
-            self.ranks.look_ahead(step + self._network.delay_extremes[0], spikes)
-            for tap in self._recorders.weight_taps:
-                tap.take_interim(placement.ids[neurons[nth == count]], step, self.weights.between)
-        self.ranks.is_looking_ahead = False
-        self._fire(neurons, steps)
+                tap.take_spikes(senders, spikes.steps)
+            of_parrots = np.count_nonzero(self._network.nodes.roles(senders[senders > 0]) == Role.PARROT)
+            self._uncounted += len(senders) - int(of_parrots) - spikes.injected
+            for population, at in self.placement.by_population(neurons):
+                self.ranks.fire(population.name, neurons[at] - population.first, steps[at])
 
     def _advance(self, until: int) -> None:
         ids, after = self.placement.ids, self._network.step

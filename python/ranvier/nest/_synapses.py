@@ -158,6 +158,7 @@ class Rule:
         dt: The length of a step, in ms.
         seed: That of the run.
         shortest: The least delay that the ranks allow for, in steps.
+        twin: An earlier spatial rule that had the same seed, and whose draws it repeats.
         rows: Its synapses in the table, once the script has changed single ones.
         projection: Its number in the model, once it is simulated.
         pairs: The `pair_keys` of those rows.
@@ -174,6 +175,7 @@ class Rule:
     dt: float
     seed: int
     shortest: int = 1
+    twin: Rule | None = None
     rows: range | None = None
     projection: int | None = None
     pairs: Ints = field(default_factory=lambda: np.empty(0, np.int64))
@@ -186,6 +188,15 @@ class Rule:
         if self.known_count is None:
             self.known_count = sum(len(it.source) for it in self._pieces(None, None))
         return self.known_count
+
+    @property
+    def places(self) -> list[int]:
+        """Where the two layers of a spatial rule have to be among the populations, which keys its draws."""
+        return (
+            self.twin.places
+            if self.twin
+            else [it[0].block.layers_before for it in (self.sources, self.targets)]
+        )
 
     def alone(self, *, is_for_check: bool = False) -> Tree:
         """Return a model of only this rule. Its synapses depend on nothing else in the network.
@@ -204,6 +215,12 @@ class Rule:
         }
         projection = ends | self.keys | self.kind.native_keys()
         return {"dt": self.dt, "populations": populations, "projections": [projection]}
+
+    def check_weights(self) -> None:
+        """Raise a `ModelError` if the ranks would distort them, as they can a formula or a long tail."""
+        weight = self.keys["weight"]
+        if isinstance(weight, str) or (isinstance(weight, dict) and weight.keys() & {"formula", "lognormal"}):
+            _native.synapses(to_json(self.alone()), self.seed, [], None, None)
 
     def may_join(self, sources: Ints | None, targets: Ints | None) -> bool:
         """Tell whether its ends have any of these nodes. `None` is all."""
@@ -244,7 +261,8 @@ class Rule:
         blocks = sorted({it.block for it in self.sources + self.targets}, key=lambda it: it.first)
         if not self.is_spatial:
             return blocks
-        own, filler = {it.layers_before: it for it in blocks}, replace(blocks[0], size=1, layer=None)
+        own = dict(zip(self.places, (self.sources[0].block, self.targets[0].block), strict=True))
+        filler = replace(blocks[0], size=1, layer=None)
         return [own.get(it) or replace(filler, first=-it) for it in range(max(own) + 1)]
 
     def _pieces(self, sources: Ints | None, targets: Ints | None) -> Iterator[Drawn]:

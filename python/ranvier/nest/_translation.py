@@ -15,10 +15,11 @@ from ranvier.nest._feeds import Feeds, has_spike_weights, with_factors
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._noise import NoiseChannel
-from ranvier.nest._parrots import RateChannel, Way, ways_of
+from ranvier.nest._parrots import Way, ways_of
 from ranvier.nest._placement import Placement
 from ranvier.nest._processes import is_poisson
 from ranvier.nest._projections import Projections
+from ranvier.nest._rates import RateChannel
 from ranvier.nest._stimuli import Channel
 
 

@@ -41,12 +41,12 @@ class WeightTap:
     steps: Ints = field(default_factory=lambda: np.empty(0, np.int64))
     interim: dict[tuple[int, int], list[Floats]] = field(default_factory=dict)
 
-    def take_interim(self, senders: Ints, step: int, reader: Reader) -> None:
-        """Keep the weights of some senders after one more of their spikes of this step."""
+    def take_interim(self, senders: Ints, step: int, count: int, reader: Reader) -> None:
+        """Keep the weights of some senders after so many of their spikes of this step."""
         pairs, weights = reader(self.projection, senders, self.targets)
         sources = ends_of(pairs)[0]
         for at in groups(sources):
-            self.interim.setdefault((int(sources[at[0]]), step), []).append(weights[at])
+            self.interim.setdefault((int(sources[at[0]]), step), [])[count - 1 :] = [weights[at]]
 
     def take_spikes(self, senders: Ints, steps: Ints) -> None:
         """Take the next spikes of any neurons."""

@@ -18,12 +18,14 @@ from ranvier.nest._errors import refuse
 from ranvier.nest._network import Network
 from ranvier.nest._projections import Projection
 from ranvier.nest._ranks import Ranks
-from ranvier.nest._synapses import pair_keys
+from ranvier.nest._synapses import Kind, pair_keys
 from ranvier.nest._translation import Translation
 from ranvier.nest._weight_recorders import WeightTap
 
 # These take the weight of a spike when it first acts, which is in the step after it has arrived.
 _TAKE_WEIGHTS_LATE = "iaf_psc_exp", "iaf_psc_alpha"
+# The ranks bound a rule that has no bound at so many times its heaviest initial weight.
+_ROOM_TO_GROW = 1000
 
 
 class Weights:
@@ -43,6 +45,8 @@ class Weights:
         # By projection that learns: the `slice_end` of its last reading, and the rows with waiting weights.
         self._read_at: dict[Projection, int] = {}
         self._unsent: dict[Projection, list[Ints]] = {}
+        # The projections that the ranks have been given changes of. Whoever acts on that empties it.
+        self.changed: set[Projection] = set()
 
     def between(self, number: int, sources: Ints | None, targets: Ints | None) -> tuple[Ints, Floats]:
         """Return the ascending `pair_keys` and the weights of a projection between these nodes."""
@@ -86,6 +90,23 @@ class Weights:
             if not learns(rule.kind.base):
                 self._ranks.change_projection(projection.number, self._projections.as_list(projection))
 
+    def excesses(self) -> dict[Projection, float]:
+        """Return the heaviest new weight of each projection whose bound in the ranks is too low for it."""
+        table, found = self._network.table, dict[Projection, float]()
+        for projection in self._projections.all if self._network.changed_weights else ():
+            if projection.kind.base == "stdp_pl_synapse_hom":
+                rows = np.concatenate(self._network.changed_weights)
+                weight = float(table.weight[rows[table.projection[rows] == projection.number]].max(initial=0))
+                if weight > _ROOM_TO_GROW * projection.heaviest:
+                    found[projection] = weight
+        return found
+
+    def raise_limits(self) -> None:
+        """Make room for those. The ranks then have to start again."""
+        for projection, weight in self.excesses().items():
+            projection.heaviest = weight
+            self._ranks.limit_weights(projection.number, _ROOM_TO_GROW * weight)
+
     def check_in_step(self, projections: Ints | int, source: Ints, target: Ints, delay: Ints) -> None:
         """Refuse a new `p_transmit` unless it is due at one step for all these synapses of a projection."""
         lags = delay + self._placement.have_model(target, *_TAKE_WEIGHTS_LATE)
@@ -111,9 +132,7 @@ class Weights:
                 due = self._due(
                     projection, *(it[projection.rows] for it in (table.source, table.target, table.delay))
                 )
-            self._later(
-                int(due.min()), partial(self._ranks.change_projection, projection.number, kind.native_keys())
-            )
+            self._later(int(due.min()), partial(self._send_kind, projection, kind))
             projection.kind = kind
 
     def change_rows(self, rows: Ints) -> None:
@@ -141,3 +160,8 @@ class Weights:
         self.read_rows(rows)
         self._ranks.set_weights(*self._projections.with_weights(projection, rows, weights))
         del self._unsent[projection][0]
+        self.changed.add(projection)
+
+    def _send_kind(self, projection: Projection, kind: Kind) -> None:
+        self._ranks.change_projection(projection.number, kind.native_keys())
+        self.changed.add(projection)

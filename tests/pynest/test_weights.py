@@ -1,0 +1,113 @@
+"""Weights that are set, recorded or drawn in ways that the ranks do not have by themselves."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+from .comparing import Both, assert_same, assert_same_law, in_order, recorded, watch
+
+
+def recorded_weights(nest: Any, sources: Any, model: str = "stdp_synapse") -> Any:
+    nest.SetDefaults(model, {"weight_recorder": (recorder := nest.Create("weight_recorder"))})
+    nest.Connect(sources, nest.Create("iaf_psc_exp", params={"I_e": 900.0}), syn_spec=model)
+    return lambda: in_order(recorder.events)
+
+
+@pytest.mark.parametrize("size", [2, 150])
+def test_a_recorder_has_the_weight_of_each_random_spike_of_a_step(both: Both, size: int) -> None:
+    times = list[float]()
+
+    def script(nest: Any) -> Any:
+        parrots = nest.Create("parrot_neuron", size)
+        # NEST comes second, and is given the spikes that Ranvier has drawn.
+        listed, drawn = {"spike_times": np.subtract(times, 1)}, {"rate": 900.0, "start": 20.0}
+        nest.Connect(
+            nest.Create(*(("spike_generator", listed) if times else ("poisson_generator", drawn))), parrots
+        )
+        spikes, weights = recorded(nest, parrots[0]), recorded_weights(nest, parrots[0])
+        nest.Simulate(150.0)
+        times[:] = spikes()["times"]
+        return weights()
+
+    assert_same(*both(script))
+    assert len(set(times)) < len(times)
+
+
+@pytest.mark.parametrize("time", [20.2, 20.7], ids=["before", "after"])
+@pytest.mark.parametrize("change", [{"weight": 30.0}, {"alpha": 3.0}], ids=str)
+def test_a_set_in_the_slice_of_a_burst_holds_for_all_its_spikes(both: Both, time: float, change: Any) -> None:
+    def script(nest: Any) -> Any:
+        source = nest.Create("spike_train_injector", params={"spike_times": [3.0, 20.5, 20.5, 20.5]})
+        weights = recorded_weights(nest, source)
+        nest.Simulate(time)
+        nest.GetConnections(source).set(change)
+        nest.Simulate(5.0)
+        return weights()
+
+    assert_same(*both(script))
+
+
+def test_bursts_in_the_first_step_and_from_two_runs(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        early = nest.Create("spike_train_injector", params={"spike_times": [0.1, 0.1]})
+        parrot = nest.Create("parrot_neuron")
+        for time in 19.0, 21.0:
+            cue = nest.Create("spike_generator", params={"spike_times": [time]})
+            nest.Connect(cue, parrot, syn_spec={"delay": 23 - time})
+        weights = recorded_weights(nest, early + parrot, "vogels_sprekeler_synapse")
+        nest.Simulate(20.0)
+        nest.Simulate(10.0)
+        return weights()
+
+    assert_same(*both(script))
+
+
+@pytest.mark.parametrize("change", ["a set", "a new connection"])
+def test_the_sample_of_a_current_has_the_new_weight(both: Both, change: str) -> None:
+    def script(nest: Any) -> Any:
+        cue = nest.Create("spike_generator", params={"spike_times": [5.0, 5.1, 5.2]})
+        meter = nest.Create("multimeter", params={"record_from": ["I_syn_ex", "I_syn_in"], "interval": 0.1})
+        nest.Connect(cue + meter, cells := nest.Create("iaf_psc_exp", 2))
+        nest.Simulate(5.0)
+        if change == "a set":
+            nest.GetConnections(cue).weight = [-3.0, 7.0]
+        else:
+            nest.Connect(cue, cells[1], syn_spec={"weight": 5.0})
+        nest.Simulate(1.1)
+        seen = meter.events
+        nest.Simulate(5.0)
+        return seen, meter.events
+
+    assert_same(*both(script))
+
+
+def test_a_power_law_synapse_takes_any_weight(both: Both, nest: Any) -> None:
+    def script(nest: Any) -> Any:
+        cells = nest.Create("iaf_psc_exp", 2, {"I_e": [700.0, 900.0]})
+        nest.Connect(cells, cells, syn_spec={"synapse_model": "stdp_pl_synapse_hom", "weight": 0.001})
+        read, seen = watch(nest, cells), []
+        for weight in 0.5, 5.0, 0.7:
+            nest.Simulate(20.5)
+            nest.GetConnections(cells[0], cells).weight = weight
+            seen.append(cells.V_m)
+            nest.SetDefaults("stdp_pl_synapse_hom", {"lambda": weight / 10})
+        nest.Simulate(20.5)
+        return read(), seen, nest.GetConnections(cells, cells).weight
+
+    nest.setup("results", threads=1)
+    ours, theirs = both(script)
+    assert_same(ours, theirs)
+    nest.ResetKernel()
+    nest.setup("results", threads=1)
+    assert_same(both(script)[0], ours, within=0)
+
+
+def test_wide_lognormal_weights(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        cells = nest.Create("iaf_psc_exp", 60)
+        nest.Connect(cells, cells, syn_spec={"weight": nest.random.lognormal(0.0, 4.0)})
+        nest.Simulate(5.0)
+        return [np.log(nest.GetConnections().weight)]
+
+    assert_same_law(*both(script))
