@@ -14,3 +14,6 @@ envelope would change the synapses of all spatial models.
 
 **Cost.** Some models that were only slow to build are refused too: at a degree of 1,000, those with a neuron that has no partner within 4.3
 deviations. A model just inside the limit is still slow to build.
+
+**Found later.** An independent search of the engine saw partners with a `p` of 4 × 10⁻⁵ refused as "0 within reach", between two populations that lay far apart. Draws are rejected only against the highest
+probability that the two populations allow, so the share now counts from that, and the message names the floor (`test_a_fixed_degree_finds_partners_in_a_far_population`).

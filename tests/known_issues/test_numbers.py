@@ -1,27 +1,19 @@
 """Numbers that are not what the manual says, and valid models that are refused."""
 
-import math
 from typing import Any
 
 import numpy as np
-import pytest
 import quantities as pq
 
 import ranvier as rv
 
-from .expecting import fails_with, refusal, require, require_no
+from .expecting import fails_with, require
 from .lab import QUIET, Lab, call
 from .models import Tree, cells, fast, network
 
 
 def simulate(model: Tree, duration_ms: float) -> rv.Run:
     return rv.run(rv.Model.from_dict(model), duration_ms, **QUIET)
-
-
-def one_synapse(rule: Tree, times: list[float]) -> Tree:
-    source = cells("S", 1, model="spike_source", params={"times": [times]})
-    synapse = fast("S", "E", 1, weight=1, synapse_model="own")
-    return network([source, cells("E", 1)], [synapse], synapse_models={"own": rule})
 
 
 @fails_with("unit", pq.ms, control=1)
@@ -31,15 +23,6 @@ def test_a_time_in_single_precision_falls_on_its_step(unit: Any) -> None:
     model.add_spike_source("S", [np.array([10.1], np.float32) * unit])
     times = rv.run(model, 11, **QUIET).spikes().times
     require(times.tolist() == [10.1], f"it came at {times}")
-
-
-@fails_with("times", [1], control=[1, 40])
-def test_a_weight_that_drifts_past_its_sign_ends_the_run(times: list[float]) -> None:
-    """It is checked only at its synapse's events."""
-    model = one_synapse({"equations": "dw/dt = -0.1/ms : 1 (event-driven)", "on_pre": "weight = w"}, times)
-    said = refusal(lambda: simulate(model, 50))
-    require(said, "a negative weight was committed")
-    assert "its synapse from neuron 0" in said
 
 
 @fails_with("changed", "weight", control="delay")
@@ -57,33 +40,6 @@ def test_another_stream_of_one_value_leaves_the_failures(changed: str) -> None:
     first = who_fires(1)
     assert 30 < len(first) < 70
     require(who_fires(2) == first, "other synapses have failed")
-
-
-@fails_with("distance", 0.45, control=0.3)
-def test_partners_with_a_probability_of_4e_5_are_within_reach(distance: float) -> None:
-    """Only one below 1e-15 should count as 0, but `check_partners_of` has a far higher floor."""
-
-    def at(name: str, *points: list[float]) -> Tree:
-        return cells(name, len(points), positions={"extent": [1, 1], "points": list(points)})
-
-    inputs = fast("S", "E", 1000, p="gaussian(distance, 0, 0.1)")
-    model = network([at("S", [0, 0], [0, 0.01]), at("E", [distance, 0])], [inputs])
-    with require_no("0 within reach"):
-        assert len(rv.Model.from_dict(model).synapses().weight) == 1000
-
-
-@fails_with("length", 3, control=2)
-def test_a_synapse_may_have_a_chain_of_traces_with_one_time_constant(length: int) -> None:
-    """`between::solve` has no course for a variable that follows another of the same time constant."""
-    lines = ["w : 1", "dx0/dt = -x0/tau : 1 (event-driven)"]
-    lines += [f"dx{k}/dt = (x{k - 1} - x{k})/tau : 1 (event-driven)" for k in range(1, length)]
-    on_pre = f"w += x{length - 1}; x0 += 1; weight = w"
-    model = one_synapse(
-        {"equations": "\n".join(lines), "on_pre": on_pre, "params": {"tau": "10*ms"}}, [5, 15]
-    )
-    with require_no("follows a variable that follows another"):
-        (weight,) = simulate(model, 30).weights().weight
-    assert weight == pytest.approx(1 + math.exp(-1) / math.factorial(length - 1))
 
 
 @fails_with("ranks", 4, control=1)

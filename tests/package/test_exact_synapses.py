@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+from scipy.linalg import expm
 
 import ranvier as rv
 from ranvier.spatial import Grid
@@ -160,3 +161,60 @@ def test_a_long_list_may_begin_at_zero() -> None:
     model.connect(*ends, rv.FromArrays(np.zeros(100_000, int), np.arange(100_000)), weight=0, delay=1)
     model.set("projections.0.assignments", [{"time": 0, "weight": -1000}])
     assert rv.run(model, duration=2, **QUIET).voltages().values.ravel()[-1] == pytest.approx(-1070)
+
+
+@pytest.mark.parametrize("window", [3, 50])
+@pytest.mark.parametrize(("trains", "fires_at"), [([1], []), ([1, 40], []), ([1], [30])])
+def test_a_weight_that_drifts_past_its_sign_ends_the_run_at_that_time(
+    trains: list[float], fires_at: list[float], window: float
+) -> None:
+    rule = rv.SynapseModel(
+        "own", "dw/dt = -0.099/ms : 1 (event-driven)", on_pre="weight = w", on_post="w += 5"
+    )
+    with pytest.raises(rv.RanvierError, match=r"at 11.2 ms: .*synapse from neuron"):
+        rv.run(pair([trains], fires_at, synapse_model=rule), "store", 50, window=window, **QUIET)
+    assert rv.open("store").committed < 11.2
+
+
+@pytest.mark.parametrize(
+    "taus", [(10, 10, 10), (10, 10, 10, 10, 10), (10, 10, 4), (4, 10, 10, 10), (10, 10, 10, 3, 3)]
+)
+def test_a_chain_of_traces_may_repeat_its_time_constants(taus: tuple[int, ...]) -> None:
+    """The weight is the integral of the last."""
+    last = len(taus) - 1
+    lines = [
+        f"dx{k}/dt = ({f'x{k - 1}' if k else 0} - x{k})/({tau}*ms) : 1 (event-driven)"
+        for k, tau in enumerate(taus)
+    ]
+    lines.append(f"dw/dt = x{last}/ms : 1 (event-driven)")
+    rule = rv.SynapseModel("own", "\n".join(lines), on_pre="x0 += 1; weight = w")
+    slopes = np.diag([*(-1 / np.array(taus)), 0]) + np.diag([*(1 / np.array(taus[1:])), 1], -1)
+    gain = sum(expm(slopes * (49 - time))[-1, 0] for time in (5, 15))
+    assert final_weights(pair([[5, 15]], synapse_model=rule), 50) == [pytest.approx(1 + gain, rel=1e-11)]
+
+
+@pytest.mark.parametrize("rule", ["fixed_indegree", "fixed_outdegree"])
+@pytest.mark.parametrize("distance", [0.45, 0.7])
+def test_a_fixed_degree_finds_partners_in_a_far_population(rule: str, distance: float) -> None:
+    def at(name: str, *points: list[float]) -> dict[str, Any]:
+        return {
+            "name": name,
+            "size": 2,
+            "model": "iaf_psc_exp",
+            "positions": {"extent": [2, 2], "points": points},
+        }
+
+    populations = [at("S", [0, 0], [0, 0.01]), at("E", [distance, 0], [distance, 0.02])]
+    inputs = {"source": "S", "target": "E", "rule": {rule: 1000}, "p": "gaussian(distance, 0, 0.1)"}
+    model = rv.Model.from_dict(
+        {"populations": populations, "projections": [inputs | {"weight": 1, "delay": 1}]}
+    )
+    assert len(model.synapses().weight) == 2000
+
+
+def test_a_projection_with_a_seed_of_its_own_is_drawn_from_that() -> None:
+    def weights(of_run: int, **own: int) -> list[float]:
+        model = pair([[1]] * 4, weight=rv.Uniform(1, 2)).set("projections.0.stream", {"pairs": 3, **own})
+        return list(model.synapses(seed=of_run).weight)
+
+    assert weights(1, seed=5) == weights(5) != weights(1)

@@ -130,7 +130,8 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         wiring.formula(of_rule, "rule", rule_text(projection, list_digest));
         wiring.add(aspect, "allow_autapses", projection.allow_autapses);
         wiring.add(aspect, "allow_multapses", projection.allow_multapses);
-        wiring.add(aspect, "stream", projection.stream);
+        let of_seed = projection.own_seed.map(|seed| format!(" of the seed {seed}")).unwrap_or_default();
+        wiring.add(aspect, "stream", format_args!("{}{of_seed}", projection.stream));
         let text = |name: &str, formula: Option<&ByDistance>, value: Value| {
             with_stream(projection, name, formula.map_or(value.to_string(), ByDistance::to_string))
         };

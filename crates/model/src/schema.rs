@@ -116,7 +116,7 @@ pub(crate) const PROJECTION: Keys = &[
 ];
 /// What can have a random stream of its own in a projection.
 pub(crate) const STREAMS: Keys =
-    &["pairs", "weight", "delay", "U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u", "p_transmit"];
+    &["pairs", "seed", "weight", "delay", "U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u", "p_transmit"];
 pub(crate) const WEIGHT_RECORDS: Keys = &["weights", "histogram"];
 pub(crate) const CHOSEN_WEIGHTS: Keys = &["sources", "targets", "variable", "interval"];
 pub(crate) const HISTOGRAM: Keys = &["sources", "targets", "variable", "interval", "bins", "min", "max"];

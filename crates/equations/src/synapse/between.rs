@@ -1,7 +1,7 @@
 //! The exact solution of a synapse's differential equations, over any time from one event to the next.
 //!
 //! The equations are solved one after the other. Each is `dx/dt = a x + f`, where `f` is made of sums and products of
-//! variables that have been solved already. Those are sums of exponentials of the time, so `f` is one too.
+//! variables that have been solved already. Those are sums of exponentials and powers of the time, so `f` is one too.
 
 use std::collections::HashMap;
 
@@ -16,8 +16,33 @@ const MOST_TERMS: usize = 64;
 const INSTEAD: &str =
     "let on_pre and on_post make the change, with a post_event if the target's state decides when";
 
-/// The sum of `factor * exp(rate * time)` over these pairs of a factor and a rate.
-type Exponentials = Vec<(Id, Id)>;
+/// `factor * time**power * exp(rate * time)`.
+#[derive(Clone, Copy)]
+struct Term {
+    factor: Id,
+    power: u32,
+    rate: Id,
+}
+
+/// A sum of terms.
+type Exponentials = Vec<Term>;
+
+impl Term {
+    fn exponential(factor: Id, rate: Id) -> Self {
+        Self { factor, power: 0, rate }
+    }
+
+    fn after(self, graph: &mut Graph, elapsed_ms: Id) -> Id {
+        let growth = growth(graph, self.rate, elapsed_ms);
+        let scaled = graph.multiply(self.factor, growth);
+        (0..self.power).fold(scaled, |product, _| graph.multiply(product, elapsed_ms))
+    }
+}
+
+fn growth(graph: &mut Graph, rate: Id, elapsed_ms: Id) -> Id {
+    let exponent = graph.multiply(elapsed_ms, rate);
+    graph.exp(exponent)
+}
 
 /// The `variables` after `elapsed_ms`. Of some slots it is known that each `is_of_target`.
 pub fn solve(
@@ -63,62 +88,92 @@ pub fn solve(
         let Some((rate, drive)) = graph.linear(slope, *value).filter(|it| is_steady(graph, it.0)) else {
             return refuse("is not linear in it, with a constant factor");
         };
-        if graph.reachable([drive]).iter().any(|it| courses.get(it).is_some_and(Option::is_none)) {
+        let refuse_chain = || {
             let problem = format!(
-                "{name} follows a variable that follows another, with time constants that are drawn or equal"
+                "{name} follows a variable that follows another, with time constants that are drawn or nearly equal"
             );
-            return origin.refuse(problem, "give those two one time constant each, at least 0.01% apart");
+            origin.refuse(problem, "give them the same time constant, or fixed ones that are further apart")
+        };
+        if graph.reachable([drive]).iter().any(|it| courses.get(it).is_some_and(Option::is_none)) {
+            return refuse_chain();
         }
         let Some(drive) = exponentials(graph, drive, &courses) else {
             return refuse("is not made of sums and products of the other variables");
         };
-        let course;
-        (values[nth], course) = integrate(graph, *value, rate, &drive, elapsed_ms);
+        let Some((end, course)) = integrate(graph, *value, rate, &drive, elapsed_ms) else {
+            return refuse_chain();
+        };
+        values[nth] = end;
         courses.insert(*value, course);
     }
     Ok(values)
 }
 
-/// Solves `dx/dt = rate * x + drive` from a `start`. Gives `x` after `elapsed_ms`, and its course.
+/// Solves `dx/dt = rate * x + drive` from a `start`. Gives `x` after `elapsed_ms`, and its course. `None` if even the former
+/// would lose its digits.
 fn integrate(
     graph: &mut Graph,
     start: Id,
     rate: Id,
     drive: &Exponentials,
     elapsed_ms: Id,
-) -> (Id, Option<Exponentials>) {
-    let growth = |graph: &mut Graph, rate| {
-        let exponent = graph.multiply(elapsed_ms, rate);
-        graph.exp(exponent)
-    };
-    let own_growth = growth(graph, rate);
-    let (mut end, mut course) = (graph.multiply(start, own_growth), Some(vec![(start, rate)]));
-    for &(factor, other) in drive {
-        // This is (exp(other t) - exp(rate t)) / (other - rate), in a form that neither overflows nor cancels.
-        let (gap, greater) = (graph.subtract(other, rate), graph.max(other, rate));
-        let (size, envelope) = (graph.abs(gap), growth(graph, greater));
-        let closing = graph.negate(size);
-        let exponent = graph.multiply(elapsed_ms, closing);
-        let (share, span) = match graph.value(closing).filter(|it| it.is_normal()) {
-            Some(closing) => (graph.expm1(exponent), graph.constant(closing.recip())),
-            None => (graph.exprel(exponent), elapsed_ms),
-        };
-        let integral =
-            [share, span, envelope].into_iter().fold(factor, |product, it| graph.multiply(product, it));
-        end = graph.add(end, integral);
-
-        let are_apart = graph
-            .value(size)
-            .zip(graph.value(rate))
-            .is_some_and(|(size, rate)| size > LEAST_GAP * rate.abs());
-        course = course.filter(|_| are_apart).map(|mut course| {
-            let part = graph.divide_roughly(factor, gap);
-            course[0].0 = graph.subtract(course[0].0, part);
-            course.push((part, other));
-            course
+) -> Option<(Id, Option<Exponentials>)> {
+    let own = Term::exponential(start, rate);
+    let (mut end, mut course) = (own.after(graph, elapsed_ms), Some(vec![own]));
+    for &term in drive {
+        if term.power > 0 {
+            let (mut terms, at_start) = response(graph, rate, term)?;
+            terms.extend(at_start.map(|it| Term::exponential(graph.negate(it), rate)));
+            let values = Vec::from_iter(terms.iter().map(|it| it.after(graph, elapsed_ms)));
+            let integral = graph.sum(values);
+            end = graph.add(end, integral);
+        } else {
+            let integral = response_after(graph, rate, term, elapsed_ms);
+            end = graph.add(end, integral);
+        }
+        course = course.zip(response(graph, rate, term)).map(|(mut course, (terms, at_start))| {
+            at_start.into_iter().for_each(|it| course[0].factor = graph.subtract(course[0].factor, it));
+            [course, terms].concat()
         });
     }
-    (end, course)
+    Some((end, course))
+}
+
+/// A solution of `dx/dt = rate * x + term`, and its value at the time 0 unless that is 0. `None` if the rates are neither
+/// the same nor far enough apart.
+fn response(graph: &mut Graph, rate: Id, term: Term) -> Option<(Exponentials, Option<Id>)> {
+    let gap = graph.subtract(term.rate, rate);
+    let sizes = graph.value(gap).map(f64::abs).zip(graph.value(rate).map(f64::abs));
+    if term.rate == rate || sizes.is_some_and(|(gap, rate)| gap <= 4.0 * f64::EPSILON * rate) {
+        let power = term.power + 1;
+        let factor = graph.multiply(term.factor, f64::from(power).recip());
+        return Some((vec![Term { factor, power, rate }], None));
+    }
+    sizes.filter(|(gap, rate)| {
+        (0..term.power).fold(*gap, |product, _| product * gap / rate) > LEAST_GAP * rate
+    })?;
+    let (mut terms, mut factor) = (Vec::new(), term.factor);
+    for power in (0..=term.power).rev() {
+        let part = graph.divide_roughly(factor, gap);
+        terms.push(Term { factor: part, power, ..term });
+        factor = graph.multiply(part, -f64::from(power));
+    }
+    let at_start = terms.last().map(|it| it.factor);
+    Some((terms, at_start))
+}
+
+/// What a term without a power has added to such an `x` after `elapsed_ms`, whatever the rates.
+fn response_after(graph: &mut Graph, rate: Id, Term { factor, rate: other, .. }: Term, elapsed_ms: Id) -> Id {
+    // This is (exp(other t) - exp(rate t)) / (other - rate), in a form that neither overflows nor cancels.
+    let (gap, greater) = (graph.subtract(other, rate), graph.max(other, rate));
+    let (size, envelope) = (graph.abs(gap), growth(graph, greater, elapsed_ms));
+    let closing = graph.negate(size);
+    let exponent = graph.multiply(elapsed_ms, closing);
+    let (share, span) = match graph.value(closing).filter(|it| it.is_normal()) {
+        Some(closing) => (graph.expm1(exponent), graph.constant(closing.recip())),
+        None => (graph.exprel(exponent), elapsed_ms),
+    };
+    [share, span, envelope].into_iter().fold(factor, |product, it| graph.multiply(product, it))
 }
 
 /// The course of `root`, given the `courses` of the variables that change. `None` if that is no sum of exponentials.
@@ -134,9 +189,12 @@ fn exponentials(
     for id in graph.reachable([root]) {
         let GraphNode::Apply(operation, operands) = graph.node(id).clone() else { continue };
         let changes = Vec::from_iter(operands.iter().map(|it| known.contains_key(it)));
-        let of = |nth: usize| known.get(&operands[nth]).cloned().unwrap_or(vec![(operands[nth], zero)]);
-        let mut negated =
-            |nth| Vec::from_iter(of(nth).into_iter().map(|(factor, rate)| (graph.negate(factor), rate)));
+        let of = |nth: usize| {
+            known.get(&operands[nth]).cloned().unwrap_or(vec![Term::exponential(operands[nth], zero)])
+        };
+        let mut negated = |nth| {
+            Vec::from_iter(of(nth).into_iter().map(|it| Term { factor: graph.negate(it.factor), ..it }))
+        };
         let terms = match (operation, &changes[..]) {
             _ if !changes.contains(&true) => continue,
             (Operation::Negate, _) => negated(0),
@@ -144,16 +202,22 @@ fn exponentials(
             (Operation::Subtract, _) => [of(0), negated(1)].concat(),
             (Operation::Multiply, _) => {
                 let pairs = of(0).into_iter().flat_map(|a| of(1).into_iter().map(move |b| (a, b)));
-                pairs.map(|(a, b)| (graph.multiply(a.0, b.0), graph.add(a.1, b.1))).collect()
+                pairs
+                    .map(|(a, b)| Term {
+                        factor: graph.multiply(a.factor, b.factor),
+                        power: a.power + b.power,
+                        rate: graph.add(a.rate, b.rate),
+                    })
+                    .collect()
             }
             (Operation::Divide, [_, false]) => of(0)
                 .into_iter()
-                .map(|(factor, rate)| (graph.divide_roughly(factor, operands[1]), rate))
+                .map(|it| Term { factor: graph.divide_roughly(it.factor, operands[1]), ..it })
                 .collect(),
             _ => return None,
         };
         known.insert(id, Some(terms).filter(|terms| terms.len() <= MOST_TERMS)?);
     }
-    let terms = known.remove(&root).unwrap_or(vec![(root, zero)]);
-    Some(terms.into_iter().filter(|&(factor, _)| graph.value(factor) != Some(0.0)).collect())
+    let terms = known.remove(&root).unwrap_or(vec![Term::exponential(root, zero)]);
+    Some(terms.into_iter().filter(|it| graph.value(it.factor) != Some(0.0)).collect())
 }

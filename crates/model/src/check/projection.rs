@@ -39,6 +39,8 @@ pub(super) fn projections(
     let allow_multapses = allows("allow_multapses")?;
 
     let stream = stream::of_pairs(node).map(stream::number).transpose()?.unwrap_or(number as u32);
+    let own_seed =
+        node.get("stream").and_then(|it| it.get("seed")).map(|it| it.whole(0..=u64::MAX)).transpose()?;
     let heaviest = drawings.iter().map(|(_, weight, _)| weight.extremes().1).fold(0.0, f64::max);
     let are_whole = sources.is_whole(network) && targets.is_whole(network);
     let pairs =
@@ -52,6 +54,7 @@ pub(super) fn projections(
             let projection = Projection {
                 number,
                 stream,
+                own_seed,
                 value_streams: stream::of_values(node, &weight, &delay_ms, &synapse)?,
                 source,
                 target,

@@ -34,7 +34,9 @@ pub(super) fn of_values(
         SynapseModel::Static | SynapseModel::Stdp(_) | SynapseModel::Modulator { .. } => {}
     }
     let mut streams = BTreeMap::new();
-    for (name, stream) in projection.entries_of("stream")?.into_iter().filter(|(name, _)| *name != "pairs") {
+    for (name, stream) in
+        projection.entries_of("stream")?.into_iter().filter(|(name, _)| !["pairs", "seed"].contains(name))
+    {
         let Some(&is_drawn) = are_drawn.get(name) else {
             return stream.refuse(format!("these synapses have no {name:?} to draw"), "remove its stream");
         };

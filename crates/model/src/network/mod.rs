@@ -148,6 +148,8 @@ pub struct Projection {
     pub number: usize,
     /// Keys its random numbers, together with the seed. It is its `number`, unless the model gives another.
     pub stream: u32,
+    /// The seed that it is drawn from, if that is not the run's.
+    pub own_seed: Option<u64>,
     /// The values that are drawn apart from its pairs, by their names in the model, each with its own stream.
     pub value_streams: BTreeMap<String, u32>,
     /// An index into [`Network::populations`].

@@ -108,15 +108,21 @@ impl Network {
             self.sharing_degree(projection).map(|(it, _)| counter(ends(it)[1].1.clone())).collect();
         let least_share =
             LEAST_RELATIVE_PROBABILITY * f64::from(degree).clamp(FEW_SYNAPSES, MANY_SYNAPSES) / FEW_SYNAPSES;
+        // Candidates are drawn by the highest probability that the two populations allow.
+        let peaks = self.sharing_degree(projection).filter_map(|(it, rule)| {
+            let [sources, targets] = [it.source, it.target].map(|end| self.positions(end).root().bounds);
+            rule.profile.envelope().get(rule.profile.bin(&sources, &targets) as usize).copied()
+        });
+        let floor = match projection.allow_multapses {
+            true => NEGLIGIBLE.max(least_share * f64::from(peaks.fold(0.0, f32::max))),
+            false => NEGLIGIBLE,
+        };
         let partners = self.sharing_degree(projection).zip(&counters).map(|((it, rule), count)| Partners {
             profile: &rule.profile,
             positions: self.positions(ends(it)[1].0),
             count,
             bars_itself: it.source == it.target && !it.allow_autapses,
-            floor: match it.allow_multapses {
-                true => NEGLIGIBLE.max(least_share * f64::from(rule.profile.envelope()[0])),
-                false => NEGLIGIBLE,
-            },
+            floor,
         });
         let [(population, centers), _] = ends(projection);
         let (positions, needed) =
@@ -133,9 +139,13 @@ impl Network {
             .iter()
             .map(|x| (x * 1e4).round() / 1e4)
             .collect::<Vec<_>>();
-        let problem = format!(
+        let mut problem = format!(
             "neuron {index} of {name}, at {point:?}, needs {degree} {kind} but has {found} within reach"
         );
+        let has_profile = |(_, rule): (_, &SpatialRule)| (0..4).any(|it| rule.profile.probability().uses(it));
+        if floor > NEGLIGIBLE && self.sharing_degree(projection).any(has_profile) {
+            problem += &format!(", since any with a p below {floor:.0e} would take too long to draw");
+        }
         let fix = match found {
             0 => "widen the mask or the profile, or leave such neurons out",
             _ => "widen the mask, allow multapses, or ask for fewer",

@@ -13,7 +13,7 @@ use crate::{
 impl Projection {
     /// The key of its pairs, and of all values that have no stream of their own.
     pub fn key(&self, seed: u64) -> Key {
-        Key::root(seed).child(Purpose::Projection, self.stream)
+        Key::root(self.own_seed.unwrap_or(seed)).child(Purpose::Projection, self.stream)
     }
 
     /// The key of the value with this `name`, if it has a stream of its own.
@@ -31,7 +31,7 @@ impl Projection {
         };
         let [ours, theirs] = [self, other].map(|it| {
             let ends = (it.source, it.target, &it.parts, it.allow_autapses, it.allow_multapses);
-            (it.stream, &it.value_streams, ends, it.delay_ms)
+            (it.stream, it.own_seed, &it.value_streams, ends, it.delay_ms)
         });
         has_same_rule && ours == theirs
     }
