@@ -45,7 +45,7 @@ The same reader checked these, by reading.
 | repeated scripts, and the table of a sweep | **Stricter.** The exception for trimmed runs is gone, and an extension must keep the earlier table |
 
 A second independent reading took the fault tests that the fixes of stores changed. It found `trimmed.rs` as strict as the tests of trimming, but that no longer asserts the error for reading a trimmed run.
-It did not read the campaign's `trimming.py`. The tests of real processes now draw the same faults in each run, unless `make soak` gives them another seed.
+The tests of real processes now draw the same faults in each run, unless `make soak` gives them another seed.
 
 ## The tests of the fixes of stores, against the last release
 
@@ -54,3 +54,26 @@ We ran `keeping.rs`, `mending.rs`, `pausing.rs` and `trimmed.rs` against the com
 and `it_is_restored_with_its_changes_and_states_and_without_its_parent`. The first two should be made to fail there.
 
 `test_a_sweep_takes_no_run_that_was_copied_over_its_own` now expects a refusal where `--overwrite` used to retire both runs. It still holds that neither run is taken, and that no part is lost.
+
+## A third reading
+
+Another model, which wrote none of these tests, took what the first two had left. It built no Rust, so it only read those tests.
+
+| test | change | verdict |
+|---|---|---|
+| stops with losses (`stops_with_losses.rs`) | an epoch's first steps are not owed if one of its machines left while it built. That was added after fresh seeds had failed | **Sound.** S1 had this exception at dba2d284, and the test's is narrower: a machine that is killed in its build excuses nothing. What was taken before the first fault, and what a recovery began with, are still owed. 7a0b10e0 did not state the exception |
+| the campaign's `trimming.py` | the harness trims, since the command no longer does | **Sound.** For a run and a fork with kept states it left the same files and the same list of retired runs as dba2d284. 30 s of `restore` on f2badacd then restored 7 trimmed runs and 2 whole ones under 56 faults, without a finding. `s3-restore` was not run |
+| narrow links beside a quota (`large_parts.rs`) | relaxed twice, before 7a0b10e0 | **Weaker.** Only the first epoch after the fault must have both healthy machines, so a later eviction of one passes. Widening the links before the victim returns is fair, since G8 lets a join wait for a save |
+| the share of stored synapses (`invariance.rs`) | 30% became 20% | **Restored** by 62403efd |
+| SONATA's spikes of another population | three warnings became errors, and two cases name a population that exists | **Stricter.** The warning keeps a case for each kind of file |
+| copies of a script under `srun` (`test_copies.py`) | took the place of one case for NEST | **Stricter.** It has four kinds of script, each with a control. It sets all variables of a real step, where the old one set only one |
+| `a_row_ends_with_the_sweep_however_far_its_run_has_gone` | a shorter sweep with `--overwrite` must keep a right run, and no longer retire it | **Stricter.** The manual of dba2d284 retires only runs that differ, and fails such a row. The old comparison of digests stays, for a run that does differ |
+
+**The expected failures.** We ran `tests/known_issues` without its marks, and read each message. All 81 triggers failed with their own bug's, and all controls passed. A control runs the same check as its trigger, so it can fail. These were too lax, and are mended:
+
+- Two tests of lost records took any failure of `status`, even a crash, for a right refusal.
+- The tests of a shortage of threads and of root's link took any error for the known one.
+
+Two weaknesses stay. The controls of the followers only watch for 3 s that nothing ends, so a follower that hangs passes them. And an entry that names several cases mostly has a test of one.
+
+**Two promises.** N15 has the words of dba2d284. So has D5, which has since gained the repair of a flipped bit and of a lost record, and then lost the limit "from its copy". Neither is narrower. Both carry a † for what breaks them.

@@ -22,8 +22,12 @@ def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(lab: Lab, is_pr
 
 
 def status(lab: Lab, field: str) -> object:
-    """`None` if the store is refused."""
-    return json.loads(call("status", lab.store, "--json").stdout or "{}").get(field)
+    """`None` if the store is refused, with the command that mends it."""
+    done = call("status", lab.store, "--json")
+    if done.returncode == 1 and ("verify --repair" in done.stderr or "ranvier restore" in done.stderr):
+        return None
+    assert done.returncode == 0, done.stderr
+    return json.loads(done.stdout)[field]
 
 
 @fails_with("ending", signal.SIGKILL, control=signal.SIGTERM)
@@ -34,6 +38,7 @@ def test_a_run_that_has_lost_its_last_record_does_not_pass_for_a_shorter_one(lab
     machine.send(ending)
     machine.wait()
     before = status(lab, "committed_ms")
+    assert before
     max(lab.store.glob("log/*.json")).unlink()
     require(status(lab, "committed_ms") in (None, before), "it reads as a shorter run")
 

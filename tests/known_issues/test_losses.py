@@ -66,3 +66,23 @@ def test_a_spare_stays_for_a_stop_that_needs_it(lab: Lab, has_stepped_in: bool) 
     assert spare.wait() == 75
     follower.kill()
     require_a_stop_to_commit(lab, leader, taken_ms)
+
+
+@fails_with("memory", "64MiB", control="1000GiB")
+def test_a_survivor_keeps_its_work_however_many_spikes_the_window_has(lab: Lab, memory: str) -> None:
+    """Kept spikes get a 64th of the memory, and without them all go back to the commit."""
+    options = [
+        "--machines=2",
+        "--placement=area",
+        "--window",
+        FOR_EVER_MS,
+        "--timeout=60",
+        "--memory",
+        memory,
+    ]
+    follower, leader = follower_and_leader(lab, [lab.launch(pair(2000), *options) for _ in range(2)])
+    lab.wait_for(lambda: leader.reached_ms() > 30_000)
+    follower.kill()
+    lab.wait_for(lambda: leader.says("left or died"))
+    require_a_stop_to_commit(lab, leader, 30_000)
+    require(not leader.says("no memory for all its spikes"), leader.last_words())

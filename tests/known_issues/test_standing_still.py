@@ -75,7 +75,8 @@ def test_a_machine_outlasts_a_passing_shortage_of_threads(lab: Lab, is_short: bo
     machine = lab.launch(pair(20), duration_ms=1, prefix=with_library(NO_THREAD_AT_FIRST))
     code = machine.wait()
     assert not Path("no-thread").exists()
-    require(code == 0, machine.last_words())
+    require(code == 0 or not machine.says("cannot start a rank"), machine.last_words())
+    assert code == 0, machine.last_words()
 
 
 @fails_with("parent", "store@50", control="store@100")

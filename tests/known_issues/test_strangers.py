@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from .expecting import fails_with, require
+from .expecting import fails_with, require, require_success
 from .lab import PATIENCE_S, RANVIER, Lab, execute, output, python
 from .models import pair
 
@@ -74,7 +74,7 @@ def test_in_a_container_a_run_is_removed_through_root_s_link(lab: Lab, owner: in
     lab.run(pair(20), duration_ms=1)
     lab.store.chmod(0o755)
     removal = execute(*container_with_link("store", owner), RANVIER, "remove", "link")
-    require(removal.returncode == 0, removal.stderr)
+    require_success(removal, "this container does not show")
 
 
 @fails_with("is_contained", True, control=False)

@@ -1,0 +1,41 @@
+"""Stores of numerics 7 that this release reads, and cannot take further."""
+
+import json
+import shutil
+from pathlib import Path
+
+from .expecting import fails_with, require_no, require_success
+from .lab import call, ranvier
+from .last_release import scripts
+
+
+def unpack(name: str) -> None:
+    shutil.copytree(Path(scripts.__file__).with_name(name), "store")
+
+
+@fails_with("name", "clipped_later", control="clipped_at_once")
+def test_an_old_run_goes_on_whose_weight_is_clipped_only_at_a_spike_of_its_source(name: str) -> None:
+    """`w` is now checked at every event, although this one never passes a negative weight on."""
+    unpack(name)
+    require_success(
+        call("run", "store", "--out", "store", "--duration=40", "--threads=1"), "its synapse from"
+    )
+
+
+@fails_with("name", "read_and_set", control="only_set")
+def test_an_old_script_that_reads_before_it_sets_a_variable_is_run_again(name: str) -> None:
+    """That was an assignment at time 0, and is now an initial value."""
+    unpack(name)
+    with require_no("a different run"):
+        old, new = (scripts.set_first(out, reads=name == "read_and_set") for out in ("store", "new"))
+    assert old.digest == new.digest
+
+
+@fails_with("seed", 1, control=2)
+def test_a_trimmed_run_is_restored_although_its_results_were_wrong(seed: int) -> None:
+    """Its spikes are deleted, and no release computes the same ones again."""
+    unpack("trimmed")
+    (run,) = (it for it in json.loads(ranvier("status", "store", "--json"))["retired"] if it["seed"] == seed)
+    assert not run["whole"]
+    require_success(call("restore", "store", run["run"]), "its synapses read")
+    ranvier("verify", "store")
