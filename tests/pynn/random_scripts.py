@@ -45,6 +45,7 @@ class Script:
         self.currents = [self.current() for _ in range(self.random.randint(1, 3))]
         self.backgrounds = [self.background() for _ in range(3 * is_noisy)]
         self.projections = [self.projection() for _ in range(self.random.randint(2, 4))]
+        self.projections += [self.between_assemblies() for _ in range(self.random.randrange(2))]
         self.cue.record("spikes")
         for cells in self.cells:
             cells.record("spikes")
@@ -159,7 +160,7 @@ class Script:
 
     def strong(self, targets: Any, receptor: str = "excitatory") -> float:
         sign = -1 if receptor == "inhibitory" and not targets.conductance_based else 1
-        return sign * STRONG[type(targets.celltype).__name__]
+        return sign * STRONG[type(targets[0].celltype).__name__]
 
     def weight(self, strong: float, shape: tuple[int, int]) -> Any:
         matrix = strong * np.random.RandomState(self.random.randrange(99)).uniform(0.1, 1, shape)
@@ -200,11 +201,27 @@ class Script:
             projection.set(weight=self.weight(strong, shape))
         return projection
 
+    def between_assemblies(self) -> Any:
+        """They have no views, of which NEST's backend may connect other cells."""
+        sim, random = self.sim, self.random
+        is_conductance = random.choice(self.cells).conductance_based
+        pre = sim.Assembly(*self.cells, self.cue)
+        post = sim.Assembly(*(it for it in self.cells if it.conductance_based == is_conductance))
+        pairs = sorted({(random.randrange(pre.size), random.randrange(post.size)) for _ in range(15)})
+        listed = sim.FromListConnector([(*it, random.uniform(1, 9)) for it in pairs], ["delay"])
+        kind = random.choice([sim.StaticSynapse, sim.TsodyksMarkramSynapse])
+        synapse = kind(weight=self.strong(post) / 4, delay=random.uniform(1, 9))
+        connector = random.choice([sim.AllToAllConnector(), listed])
+        return sim.Projection(pre, post, connector, synapse, receptor_type="excitatory")
+
     def edit_synapses(self, projection: Any) -> None:
         projection._connections = None
         if not isinstance(projection.synapse_type, self.sim.STDPMechanism):
             strong = self.strong(projection.post, projection.receptor_type)
-            projection.set(weight=self.weight(strong, projection.shape))
+            weight = self.weight(strong, projection.shape)
+            # PyNN's own assemblies have wrong distances.
+            is_by_distance = callable(weight) and isinstance(projection.post, self.sim.Assembly)
+            projection.set(weight=0.0 if is_by_distance else weight)
         elif len(set(projection.get("delay", "list", with_address=False))) == 1:
             projection.set(A_plus=self.random.uniform(0.01, 0.1), A_minus=0.03)
 
