@@ -42,7 +42,10 @@ def taken(some: Places, places: Places) -> Places:
     """Return those of `some` that are at these places."""
     if not isinstance(some, range):
         return some[as_index(places)]
-    return some[as_slice(places)] if isinstance(places, range) else some.start + some.step * places
+    if not isinstance(places, range):
+        return some.start + some.step * places
+    chosen = some[as_slice(places)]
+    return range(chosen.start, max(chosen.start, min(chosen.stop, some.stop)), chosen.step)
 
 
 def ascends(places: Places) -> bool:

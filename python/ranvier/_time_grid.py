@@ -12,7 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
-from ranvier._units import as_written, has_unit, held, ms_of, written
+from ranvier._units import FINEST_BINARY_STEP, as_written, has_unit, held, ms_of, written
+from ranvier.errors import ModelError
+
+# The clocks of recordings tick at multiples of one of these: 1 MHz, 128 kHz and 2¹⁶ Hz.
+_TICKS_MS = (1e-3, FINEST_BINARY_STEP, 1000 / 2**16)
 
 
 def on_grid(value: Any, dt: float) -> Any:
@@ -24,7 +28,11 @@ def on_grid(value: Any, dt: float) -> Any:
         is_plain = set(map(type, value)) <= {int, float}
         return value if is_plain else [on_grid(it, dt) for it in value]
     dtype = getattr(value, "dtype", None)
-    if not (isinstance(dtype, np.dtype) and dtype.kind == "f" and dtype.itemsize < 8):
+    if not (isinstance(dtype, np.dtype) and dtype.kind == "f"):
+        return value
+    if dtype.itemsize >= 8:
+        if has_unit(value) and (ms := ms_of(value)) is not None:
+            _refuse_widened(np.ravel(np.asarray(value)), np.ravel(ms), dt)
         return value
     error = float(np.finfo(dtype).eps)
     if has_unit(value):
@@ -42,3 +50,24 @@ def _snapped(ms: NDArray[np.float64], error: float, otherwise: Any, dt: float) -
         is_near = (abs(steps * dt - ms) <= error * ms) & (steps < 2**32) & (ms % 1 != 0)
     nearest = _native.times_ms(dt, np.where(is_near, steps, 0).astype(np.uint32).ravel())
     return np.where(is_near, nearest.reshape(ms.shape), otherwise)
+
+
+def _refuse_widened(numbers: NDArray[np.float64], ms: NDArray[np.float64], dt: float) -> None:
+    """Refuse times on the grid that a unit has taken from single to double precision, and so to other steps.
+
+    The ticks of a clock fit single precision whatever they were, and count as they are.
+    """
+    with np.errstate(invalid="ignore", over="ignore"):
+        were_single = any(np.allclose(it.astype(np.float32), it, rtol=1e-15, atol=0) for it in (numbers, ms))
+        halves = np.round(2 * ms / dt)
+        excess = ms - halves * dt / 2
+        are_on_grid = (abs(excess) <= np.finfo(np.float32).eps * ms).all()
+        # Most times are rounded up, and a delay to the nearest step.
+        moves = np.where(halves % 2, -excess, excess) > 1e-6 * dt
+        for tick in _TICKS_MS:
+            moves &= ~np.isclose(ms / tick, np.round(ms / tick), rtol=1e-15, atol=0)
+    if were_single and are_on_grid and moves.any():
+        raise ModelError(
+            f"{ms[moves][0]:.15g} ms may be {ms[moves][0]:.7g} ms in single precision, which a unit has "
+            "widened into another step; give such times with `.astype(np.float32)`, or as plain numbers of ms"
+        )

@@ -18,11 +18,11 @@ def simulate(model: Tree, duration_ms: float) -> rv.Run:
 
 @fails_with("unit", pq.ms, control=1)
 def test_a_time_in_single_precision_falls_on_its_step(unit: Any) -> None:
-    """The unit widens it to double precision, where it lies just after its step."""
+    """The unit widens it to double precision, where it is a tick at 128 kHz just after its step."""
     model = rv.Model()
-    model.add_spike_source("S", [np.array([10.1], np.float32) * unit])
-    times = rv.run(model, 11, **QUIET).spikes().times
-    require(times.tolist() == [10.1], f"it came at {times}")
+    model.add_spike_source("S", [np.array([70_000.1], np.float32) * unit])
+    times = rv.run(model, 70_001, **QUIET).spikes().times
+    require(times.tolist() == [70_000.1], f"it came at {times}")
 
 
 @fails_with("changed", "weight", control="delay")

@@ -73,3 +73,16 @@ def test_a_run_with_a_long_list_keeps_its_sums_and_so_do_its_forks() -> None:
     for it in run, fork(run, 30), fork(fork(run, 7), 12):
         assert_weight(it, coarse)
     assert_weight(scripts.light_weight("new", 30), round(1.2345678e-6 * 2**42) / 2**42)
+
+
+def test_a_fork_goes_on_after_its_parent_was_made_again() -> None:
+    old("fork_of_sound")
+    scripts.sound("sound")
+    assert_same(scripts.fork_of_sound("old", 60), scripts.fork_of_sound("new", 60))
+
+
+def test_but_not_if_a_fix_touches_that_parent() -> None:
+    old("fork_of_lesion")
+    scripts.lesion("lesion")
+    with pytest.raises(rv.DifferentRunError, match="before this release mended"):
+        scripts.fork_of_lesion("old", 60)

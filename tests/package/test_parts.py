@@ -446,3 +446,19 @@ def test_a_stimulus_is_changed_through_what_stimulate_returns() -> None:
     model.set("populations.E.currents", [rv.Current(1)])
     with pytest.raises(rv.ModelError, match="has replaced this stimulus"):
         pulse.set(amplitude=1)
+
+
+def test_a_slice_of_a_strided_part_ends_within_its_population() -> None:
+    model = rv.Model()
+    cells = model.add_population("cells", 100)
+    model.connect(cells[1::2][25:], cells[:1], rv.AllToAll(), weight=1, delay=1)
+    assert sorted(model.synapses().source) == list(range(51, 100, 2))
+
+
+def test_a_signal_takes_its_neurons_in_any_order() -> None:
+    model = rv.Model()
+    cells = model.add_population("cells", 20, params={"I_e": np.arange(20) * 10})
+    cells[[17, 3]].record_signal("down", mean="V_m")
+    cells[[3, 17]].record_signal("up", mean="V_m")
+    run = rv.run(model, 10, threads=1, progress=False)
+    np.testing.assert_array_equal(run.signal("down").values, run.signal("up").values)

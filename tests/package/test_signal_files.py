@@ -153,7 +153,7 @@ def test_a_run_with_only_signals_and_a_silent_population(tmp_path: Path) -> None
         run.export(tmp_path / "all.nwb", stop=stop)
         with pynwb.NWBHDF5IO(tmp_path / "all.nwb") as file:
             assert file.read().acquisition["in_s.E"].data.shape == (int(stop), 1)
-        for suffix in "parquet", "h5":
+        for suffix in ("parquet", "h5") if stop >= 1 else ("parquet",):
             run.export(tmp_path / f"rate.{suffix}", stop=stop, signal="in/s")
         assert len(pyarrow.parquet.read_table(tmp_path / "rate.parquet")) == int(stop)
 
@@ -200,3 +200,11 @@ def test_the_files_of_a_stage_have_its_own_bold_whatever_came_later(run: rv.Run)
         np.testing.assert_array_equal(file.read().acquisition["rate.BOLD.V1_E"].data[:, 0], bold)
     [figure] = (it for it in report_data(stage)["signals"] if it["name"] == "rate.BOLD")
     np.testing.assert_allclose(np.transpose(figure["lines"][0]["points"])[1, : len(bold)], bold, rtol=1e-3)
+
+
+def test_no_sonata_report_is_written_without_a_frame(tmp_path: Path) -> None:
+    model = rv.Model()
+    model.add_population("E", 2).record_signal("rate", mean="spikes", bin=10)
+    with pytest.raises(rv.RanvierError, match="no whole bin"):
+        rv.run(model, 5, threads=1, progress=False).export(tmp_path / "rate.h5", signal="rate")
+    assert not (tmp_path / "rate.h5").exists()

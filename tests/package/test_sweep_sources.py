@@ -80,3 +80,14 @@ def test_numbers_that_a_script_has_drawn_are_not_repeated_under_another_seed() -
     assert table.column("state") == ["finished", "failed"]
     assert "which the seed 4 would repeat" in table.column("error")[1]
     assert rv.run(rv.open("run").model.set("drawn_with_seed", None), None, 1, seed=4, **QUIET).seed == 4
+
+
+def test_a_sweep_grows_although_one_of_its_forks_has_lost_its_first_state() -> None:
+    rv.run(noisy(), "warm", 50, **QUIET)
+    rv.sweep(noisy(), "scan", 100, start_from="warm@25", trials=[1], **QUIET)
+    next(Path("scan/seed=1_trial=1/state").glob("fork-*/*")).unlink()
+    table = rv.sweep(noisy(), "scan", 100, start_from="warm@25", trials=[1, 2], **QUIET)
+    assert (
+        table.column("spike_digest")[1]
+        == rv.run(noisy(), None, 100, start_from="warm@25", trial=2, **QUIET).digest
+    )

@@ -240,12 +240,22 @@ def test_late_times_in_single_precision_fall_on_their_steps(dt: float, start: fl
 
 
 def test_a_time_counts_in_the_type_in_which_it_is_given() -> None:
-    """Multiplying by a unit widens an array, and nothing then tells it from one that was measured so."""
     model, single = rv.Model(), np.array([10.1, 70_000.1], np.float32)
-    trains: list[Any] = [single, single.astype(np.float64), single * pq.ms, TimeOfBrian.in_ms(single)]
+    trains: list[Any] = [single, (single * pq.ms).astype(np.float32), single.astype(np.float64)]
     model.add_spike_source("source", trains)
     fired = [it.tolist() for it in rv.run(model, 70_001, threads=1, progress=False).spikes().trains()]
-    assert fired == [[10.1, 70_000.1], *[[10.2, 70_000.2]] * 3]
+    assert fired == [*[[10.1, 70_000.1]] * 2, [10.2, 70_000.2]]
+
+
+def test_times_that_a_unit_has_widened_into_another_step_are_refused() -> None:
+    model, single = rv.Model(), np.array([10.1, 70_000.1], np.float32)
+    trains: list[Any] = [single * pq.ms, TimeOfBrian.in_ms(single), np.array([1.0103], np.float32) * pq.s]
+    for train in trains:
+        with pytest.raises(rv.ModelError, match="in single precision"):
+            model.add_spike_source("source", [train])
+    cells = model.add_population("cells", 1)
+    with pytest.raises(rv.ModelError, match=r"may be 10\.15 ms in single precision"):
+        model.connect(cells, cells, rv.OneToOne(), weight=1, delay=(np.array([10.15], np.float32) * pq.ms)[0])
 
 
 def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None:

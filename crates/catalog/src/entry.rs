@@ -62,7 +62,9 @@ impl CatalogEntry {
         let log = store.existing_summary().await?;
         let (StatusReport { results, state, provenance, .. }, silence) =
             StatusReport::at_a_glance(&store.of_run(log.run())).await?;
-        let (header, first) = (log.header(), provenance.launches.first());
+        // The record that cannot be read may be that of the first launch.
+        let (header, first) =
+            (log.header(), provenance.launches.first().filter(|_| !provenance.lacks_a_launch));
         let git = first.and_then(|launch| launch.git.as_ref());
         let entry = Self {
             run: log.run(),

@@ -84,7 +84,8 @@ pub enum FaultKind {
     WeightOutOfBounds { projection: usize, presynaptic: NeuronId, weight: f64, least: f64, greatest: f64 },
     #[error(
         "the weight of its synapse from neuron {presynaptic} (projections[{projection}]) became {weight:.4e}, which is not between {least} \
-         and {greatest}; check its equations and their parameters, or give the synapse model a min and a max in \"weights\""
+         and {greatest}; check its equations and their parameters, or give the synapse model a min and a max in \"weights\". Numerics version 7 \
+         overlooked this, so a run that it has taken further can be computed again only with its release"
     )]
     StrayWeight { projection: usize, presynaptic: NeuronId, weight: f64, least: f64, greatest: f64 },
     #[error(

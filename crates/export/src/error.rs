@@ -13,6 +13,11 @@ pub enum ExportError {
     /// The file cannot be begun.
     #[error("cannot write {0:?}: {1}; name a file in a folder that you can write to")]
     Unwritable(PathBuf, io::Error),
+    /// libsonata cannot read a report without a frame.
+    #[error(
+        "no whole bin of the signal lies in this time, and SONATA needs one; export a longer time, or a .parquet"
+    )]
+    NoFrames,
     /// The run cannot be read.
     #[error(transparent)]
     Store(#[from] ranvier_store::StoreError),

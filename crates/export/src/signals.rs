@@ -10,7 +10,7 @@ use ranvier_statistics::SignalSeries;
 use serde_json::{Value, json};
 
 use crate::table::{GROUP_ROWS, properties, write_column};
-use crate::{AtomicFile, Result, Selection, hdf5, sonata};
+use crate::{AtomicFile, ExportError, Result, Selection, hdf5, sonata};
 
 /// Half of what libsonata allows for rounding.
 const SONATA_SLACK_MS: f64 = 5e-7;
@@ -46,6 +46,9 @@ pub async fn write_parquet(selection: &Selection, output: &AtomicFile, all: &[Si
 
 /// A SONATA frame report, in which each population is the one node 0. A frame has the time at which its bin ends.
 pub fn write_sonata(selection: &Selection, output: &AtomicFile, all: &[SignalSeries]) -> Result<()> {
+    if all.iter().any(|it| it.values.is_empty()) {
+        return Err(ExportError::NoFrames);
+    }
     let mut file = sonata::create(output, &provenance(selection, all))?;
     let populations = &selection.log().header().populations;
     let (names, report) = (hdf5::group_names(populations), file.root.create_group("report")?);

@@ -19,7 +19,8 @@ function showSummary(header, run, epochs, { launch, note }) {
   if (run.changes_ms.length) {
     const times = listed(run.changes_ms.slice(0, 5).map((ms) => `${exact(ms)} ms`), run.changes_ms.length);
     const shown = `This page describes the one that held from ${exact(run.model_from_ms)} ms.`;
-    caption(header, `The model was changed at ${times}. ${shown}`);
+    const more = run.has_edits ? ", and a script may have edited it at other times" : "";
+    caption(header, `The model was changed at ${times}${more}. ${shown}`);
   }
   if (note) caption(header, note);
   const list = (className, facts) => {

@@ -16,8 +16,9 @@ pub struct Overview {
     numerics: u32,
     spike_digest: Digest,
     parent: Option<String>,
-    /// The times at which the model was changed.
+    /// The times at which the model was changed. Of a script's edits, they have only the one that the page describes.
     changes_ms: Vec<f64>,
+    has_edits: bool,
     /// From when the one held that the page describes.
     model_from_ms: f64,
     dt_ms: f64,
@@ -38,7 +39,12 @@ impl Overview {
     pub fn of(selection: &Selection, history: &History, network: &Network) -> Self {
         let header = history.header();
         let expected: f64 = network.projections.iter().map(|it| network.expected_synapses(it)).sum();
+        let whole_models = history.changes().iter().map(|change| selection.ms(change.step));
+        let mut changes_ms = Vec::from_iter(whole_models.chain(selection.model_changed_at_ms()));
+        changes_ms.sort_by(f64::total_cmp);
+        changes_ms.dedup();
         let mut summary = Self {
+            has_edits: history.edits().is_some(),
             model: network.name.clone(),
             seed: header.seed.to_string(),
             trial: header.trial,
@@ -46,7 +52,7 @@ impl Overview {
             numerics: header.numerics,
             spike_digest: history.totals().digest,
             parent: header.parent.as_ref().map(|parent| parent.location.clone()),
-            changes_ms: history.changes().iter().map(|change| selection.ms(change.step)).collect(),
+            changes_ms,
             model_from_ms: selection.model_changed_at_ms().unwrap_or(selection.ms(header.start())),
             dt_ms: header.dt_ms,
             start_ms: selection.ms(header.start()),

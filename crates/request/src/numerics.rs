@@ -46,7 +46,16 @@ pub(crate) async fn fix_that_touches(
     }
     let store = store.of_run(log.run());
     let history = store.existing_history().await?;
-    let (header, mut end) = (history.header(), last_old_step(&history));
+    fix_before(&store, &history, last_old_step(&history)).await
+}
+
+/// What has been mended that would have decided the steps through `end`, if numerics 7 had computed them.
+pub(crate) async fn fix_before(
+    store: &Store,
+    history: &History,
+    mut end: Step,
+) -> Result<Option<&'static str>, StoreError> {
+    let header = history.header();
     for change in history.changes().iter().rev().map(Some).chain([None]) {
         let since = change.map_or(header.start(), |change| change.step);
         if since >= end {
@@ -59,7 +68,7 @@ pub(crate) async fn fix_that_touches(
             return Ok(Some(fix));
         }
         let mut editor = Editor::new(model, network);
-        for input in store.edits(&history, since..end).await? {
+        for input in store.edits(history, since..end).await? {
             input.apply_to(&mut editor)?;
             let mut edits = input.edits.iter().filter_map(|edit| Edit::from_bytes(edit));
             if let Some(fix) = edits.find_map(|edit| mended::in_edit(editor.network(), &edit)) {

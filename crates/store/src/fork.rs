@@ -110,6 +110,16 @@ impl Store {
         Ok(())
     }
 
+    /// Reads all of the state with which its run began, to see that it can be copied.
+    pub async fn check_first_state(&self) -> Result<()> {
+        let everything = SectionFilter::all(&[SectionKind::States, SectionKind::Spikes]);
+        let parent = self.header().await?.and_then(|header| header.parent);
+        for (key, part) in Vec::from_iter(parent.iter().flat_map(|parent| parent.state.files(STATE))) {
+            self.read_part(&key, part, &everything).await?;
+        }
+        Ok(())
+    }
+
     /// `None` if the state has no part with this `number`.
     async fn copy_part(&self, copy: &StateCopy, number: usize) -> Result<Option<Part>> {
         let Some(((key, part), state)) = copy.original(number).zip(copy.state()) else { return Ok(None) };

@@ -63,6 +63,12 @@ impl Sweep {
         &mut self,
         on_event: &mut impl FnMut(SweepEvent),
     ) -> Result<(), Error> {
+        if let Some(sibling) =
+            self.request.runs.sibling.as_ref().filter(|_| self.unfinished().next().is_some())
+            && Store::open(sibling)?.check_first_state().await.is_err()
+        {
+            self.runs.iter_mut().for_each(|run| run.request.sibling = None);
+        }
         let Some(run) =
             self.unfinished().map(|index| &self.runs[index]).find(|run| run.request.parent.is_some())
         else {

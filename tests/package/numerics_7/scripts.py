@@ -71,8 +71,17 @@ def light_weight(out: str | None, end: float = 10, **options: Any) -> rv.Run:
         return simulation.results
 
 
+def fork_of_sound(out: str | None, end: float = 50) -> rv.Run:
+    return rv.run(network(), out, end, start_from="sound@40", **QUIET)
+
+
+def fork_of_lesion(out: str | None, end: float = 50) -> rv.Run:
+    """No fix touches its own model."""
+    return rv.run(network(), out, end, start_from="lesion@25", **QUIET)
+
+
 if __name__ == "__main__":
-    for script in sound, lesion, read_parameter, initial_trace, light_weight:
+    for script in sound, lesion, read_parameter, initial_trace, light_weight, fork_of_sound, fork_of_lesion:
         store = Path(script.__name__)
         shutil.rmtree(store, ignore_errors=True)
         script(store.name)

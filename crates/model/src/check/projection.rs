@@ -50,7 +50,7 @@ pub(super) fn projections(
             let ends =
                 || Ends { sources: sources.clone(), targets: targets.clone(), overlap: overlap.clone() };
             let (rule, weight, delay_ms) = drawing.clone();
-            let synapse = synapse_model(node, network, [source, target], [&weight, &delay_ms], heaviest)?;
+            let synapse = synapse_model(node, network, [source, target], drawing, heaviest)?;
             let projection = Projection {
                 number,
                 stream,

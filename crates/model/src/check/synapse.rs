@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use ranvier_plasticity::{Allowed, RULES, RuleParameter, RuleValues};
 
+use super::spatial_rule::Drawing;
 use super::synapse_equations::{Setting, with_definition};
 use super::value::{LARGEST, reaches};
 use super::view::{self, Whole};
@@ -11,7 +12,7 @@ use super::{short_term, time};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, Network, Stdp, StdpRule, Step, SynapseModel, SynapseVariable, TraceRule, Value, View,
+    Dynamics, Network, Rule, Stdp, StdpRule, Step, SynapseModel, SynapseVariable, TraceRule, Value, View,
     WeightBins, WeightRecord, library, schema,
 };
 
@@ -23,13 +24,13 @@ const DEFAULT_RECORD_INTERVAL_MS: f64 = 100.0;
 const DEFAULT_BINS: u64 = 50;
 const MOST_BINS: u64 = 1000;
 
-/// That of a `projection` between two populations, which are given by their indices, with this initial weight and this delay.
+/// That of a `projection` between two populations, which are given by their indices, with this rule, initial weight and delay.
 /// `heaviest` is the greatest initial weight among all its pairs of populations.
 pub(super) fn synapse_model(
     projection: Node,
     network: &Network,
     populations: [usize; 2],
-    values: [&Value; 2],
+    drawing: &Drawing,
     heaviest: f64,
 ) -> Result<SynapseModel> {
     let name = projection.optional("synapse_model", |name| {
@@ -40,7 +41,7 @@ pub(super) fn synapse_model(
     })?;
     let name = name.unwrap_or(schema::STATIC_SYNAPSE);
     let learning = |rule| {
-        Ok(SynapseModel::Stdp(Box::new(stdp(projection, rule, network, populations, values, heaviest)?)))
+        Ok(SynapseModel::Stdp(Box::new(stdp(projection, rule, network, populations, drawing, heaviest)?)))
     };
     let of_equations = with_definition(projection, name, |definition| {
         check_parameter_names(projection, name, &definition.defaults.names())?;
@@ -57,7 +58,13 @@ pub(super) fn synapse_model(
     }
     check_parameter_names(projection, name, &schema::synapse_params(name))?;
     if let Some(rule) = RULES.iter().position(|rule| rule.name == name) {
-        return learning(StdpRule::Traces(trace_rule(projection, rule, network, populations[1], values[0])?));
+        return learning(StdpRule::Traces(trace_rule(
+            projection,
+            rule,
+            network,
+            populations[1],
+            &drawing.1,
+        )?));
     }
     if let Some(node) =
         ["learning", "record", "axonal_delay", "latency"].into_iter().find_map(|key| projection.get(key))
@@ -148,7 +155,7 @@ fn bounds(rule: &StdpRule, weight: &Value) -> ((f64, f64), bool) {
 }
 
 /// The axonal part of a projection's delays, and its latency.
-fn timing(node: Node, network: &Network, delay_ms: &Value) -> Result<(Step, Option<Step>)> {
+fn timing(node: Node, network: &Network, wiring: &Rule, delay_ms: &Value) -> Result<(Step, Option<Step>)> {
     let (shortest, longest) = delay_ms.extremes();
     let [shortest, longest] = [shortest, longest].map(|ms| network.round_to_steps(ms));
     let steps = |key, allowed: RangeInclusive<Step>| {
@@ -159,6 +166,9 @@ fn timing(node: Node, network: &Network, delay_ms: &Value) -> Result<(Step, Opti
             let [least, most] = [allowed.start(), allowed.end()].map(|&steps| network.time_ms(steps));
             if allowed.contains(&steps) {
                 Ok(steps)
+            } else if *wiring == Rule::PairwiseBernoulli(0.0) {
+                // Populations that are out of each other's reach have no delays to go by.
+                Ok(*allowed.end())
             } else {
                 given.expected(&format!("from {least} to {most} ms, as the shortest delay allows"))
             }
@@ -181,11 +191,12 @@ fn stdp(
     rule: StdpRule,
     network: &Network,
     ends: [usize; 2],
-    [weight, delay_ms]: [&Value; 2],
+    (wiring, weight, delay_ms): &Drawing,
     heaviest: f64,
 ) -> Result<Stdp> {
     let (((min, max), is_bounded), (least, greatest)) = (bounds(&rule, weight), weight.extremes());
-    let ((axonal_steps, latency_steps), is_learning) = (timing(node, network, delay_ms)?, is_learning(node)?);
+    let ((axonal_steps, latency_steps), is_learning) =
+        (timing(node, network, wiring, delay_ms)?, is_learning(node)?);
     let mut stdp =
         Stdp { rule, bounds: (min, max), axonal_steps, latency_steps, is_learning, records: Vec::new() };
     if least < min || greatest > max {

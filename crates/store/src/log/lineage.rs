@@ -87,7 +87,9 @@ impl Store {
         let models = meaning(&header.model).zip(changes.into_iter().collect::<Option<Vec<_>>>());
         let parent =
             header.parent.as_ref().map(|it| (it.meaning.or(it.fingerprint), it.digest, it.state.end));
-        let RunHeader { seed, trial, numerics, .. } = header;
+        // Numerics 8 computes what 7 did, but for the models that it has mended. Those are for the caller to tell.
+        let (RunHeader { seed, trial, .. }, numerics) =
+            (header, if header.numerics == 8 { 7 } else { header.numerics });
         Ok(models.map(|models| {
             digest_of_text(&json!([models, seed, trial, numerics, parent]).to_string()) + edits
         }))
