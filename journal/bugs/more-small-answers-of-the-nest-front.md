@@ -1,7 +1,7 @@
 # More small answers of the NEST front end
 
-**Found by.** Comparisons with NEST 3.10 during earlier fixes, which listed the first six as known issues. The last came from setting each key of each
-model in both simulators.
+**Found by.** Comparisons with NEST 3.10 during earlier fixes, which listed the first six as known issues. An independent search of the clients found
+those of `tau_syn`, the delays and `Ca`. The other two came from setting each key of each model in both simulators.
 
 | how it showed | cause | fix | test in `tests/pynest` |
 |---|---|---|---|
@@ -12,6 +12,10 @@ model in both simulators.
 | Wide lognormal weights were refused at `Simulate` | `Connect` did not ask whether the ranks can draw them | It asks, also for formulas, and lists the rule otherwise | `test_weights.py` |
 | `CreateMask("grid")` was refused | A grid mask has no size without a layer | It stays a dictionary until `Connect` | `test_space.py` |
 | `asc_init` gave a `glif` neuron currents that NEST's lacks, and ended the run if set later | NEST reads it only for its prototype, before any script can set it | The ranks get zeros | `test_defaults.py` |
+| A spike that reached an `iaf_psc_alpha` as `Simulate` ended was scaled by a `tau_syn` that was set afterwards | The ranks take it in during the next step | The slope of the current is read before such a `set`, and put back where that changes it | `test_timing.py` |
+| In a large rule, 40 of 2,720 delays by distance differed by a step | The ranks round all halves up, and NEST as its arithmetic falls | A rule that is drawn to find `min_delay` is compared, and listed if any delay differs | `test_space.py` |
+| `Ca` was always 0 | It was held as a constant | Reading it after `Simulate` is refused | `test_refusals.py` |
+| A weight beyond `Wmax` or a negative rate of learning, set between runs, ended the simulation | Only the ranks checked it | The `set` refuses it | `test_refusals.py` |
 
 **Cost.** The listed rules take up to 150 bytes a synapse. `Connect` of a spatial rule with a formula as its weight takes 0.7 s more for 200,000 free
 positions.

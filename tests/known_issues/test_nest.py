@@ -24,17 +24,6 @@ def nest() -> Iterator[Any]:
     nest.ResetKernel()
 
 
-@fails_with("synapse", "stdp_synapse", control="static_synapse")
-def test_a_parrot_that_is_a_target_repeats_two_poisson_spikes_in_their_step(nest: Any, synapse: str) -> None:
-    """Such a parrot is a neuron of the engine, which fires at most once in a step."""
-    other, parrot = nest.Create("parrot_neuron", 2)
-    nest.Connect(nest.Create("poisson_generator", params={"rate": 900.0}), parrot)
-    nest.Connect(other, parrot, syn_spec={"synapse_model": synapse, "receptor_type": 1})
-    nest.Connect(parrot, recorder := nest.Create("spike_recorder"))
-    nest.Simulate(1000)
-    require(len(set(recorder.events["times"])) < recorder.n_events, "no step has two spikes")
-
-
 @fails_with("other_seed", 2, control=1)
 def test_a_seed_before_simulate_decides_the_noise(nest: Any, other_seed: int) -> None:
     """The later seed becomes a trial, and noise is keyed by the seed of the wiring too."""

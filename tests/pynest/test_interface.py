@@ -149,10 +149,6 @@ LACKING: dict[str, Script] = {
     "a new rng_seed after Simulate": lambda nest: (simulated(nest), nest.set(rng_seed=3)),
     "new delays after Simulate": lambda nest: nest.GetConnections(simulated(nest)).set(delay=2.0),
     "before the last ResetKernel": lambda nest: (simulated(nest), nest.ResetKernel())[0].V_m,
-    "reach a parrot in one step": lambda nest: (
-        nest.Connect(nest.Create("iaf_psc_exp", 2, {"I_e": 900.0}), nest.Create("parrot_neuron")),
-        nest.Simulate(20.0),
-    ),
 }
 
 

@@ -5,7 +5,9 @@ from typing import Any
 import numpy as np
 import pytest
 
-from .comparing import Both, assert_same, assert_same_law, counters, recorded
+from ranvier.errors import RanvierError
+
+from .comparing import Both, assert_same, assert_same_law, counters, recorded, synapses, watch
 
 
 def test_neighbours_with_different_inputs(both: Both) -> None:
@@ -95,3 +97,52 @@ def test_the_ranks_follow_a_changing_rate_by_themselves(nest: Any, model: str) -
     assert nest.local_spike_counter > 1000
     assert len(nest._the_kernel.runner.ranks._history) < 10
     assert nest.get_run().model.to_dict()["populations"][0]["model"] != "spike_source"
+
+
+@pytest.mark.parametrize("port", [0, 1])
+@pytest.mark.parametrize(
+    "model", ["stdp_synapse", "stdp_triplet_synapse", "vogels_sprekeler_synapse", "tsodyks2_synapse"]
+)
+def test_a_parrot_that_is_a_target_repeats_all_spikes_of_a_step(both: Both, model: str, port: int) -> None:
+    def script(nest: Any) -> Any:
+        alike, cell = (
+            nest.Create("iaf_psc_exp", 3, {"I_e": 900.0}),
+            nest.Create("iaf_psc_exp", 1, {"I_e": 700.0}),
+        )
+        first, second = parrots = nest.Create("parrot_neuron", 2)
+        nest.Connect(alike, first)
+        nest.Connect(first, second)
+        nest.Connect(
+            cell + parrots,
+            parrots if port else nest.Create("parrot_neuron"),
+            syn_spec={"synapse_model": model, "receptor_type": port},
+        )
+        nest.Connect(second, cell, syn_spec=model)
+        reads = recorded(nest, nest.GetNodes({"model": "parrot_neuron"})), watch(nest, cell)
+        nest.Simulate(60.0)
+        return [it() for it in reads], synapses(nest.GetConnections(synapse_model=model))
+
+    assert_same(*both(script))
+
+
+def test_a_parrot_that_is_a_target_repeats_two_poisson_spikes_in_their_step(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        other, parrot = nest.Create("parrot_neuron", 2)
+        nest.Connect(nest.Create("poisson_generator", params={"rate": 9000.0}), parrot)
+        nest.Connect(other, parrot, syn_spec={"synapse_model": "stdp_synapse", "receptor_type": 1})
+        read = recorded(nest, parrot, time_in_steps=True)
+        nest.Simulate(300.0)
+        return [np.bincount(read()["times"].astype(int))]
+
+    assert_same_law(*both(script))
+
+
+@pytest.mark.parametrize(("spikes", "message"), [(2, "weight_recorder"), (65, "from 1 to 64")])
+def test_what_a_parrot_cannot_do_is_an_error(nest: Any, spikes: int, message: str) -> None:
+    nest.Connect(
+        cells := nest.Create("iaf_psc_exp", spikes, {"I_e": 900.0}), parrot := nest.Create("parrot_neuron")
+    )
+    nest.SetDefaults("stdp_synapse", {"weight_recorder": nest.Create("weight_recorder")})
+    nest.Connect(parrot, cells[0], syn_spec="stdp_synapse")
+    with pytest.raises(RanvierError, match=message):
+        nest.Simulate(20.0)

@@ -42,17 +42,18 @@ AT_ANY_TIME = [
 AFTER_SIMULATE = [
     "nest.Connect(cells, cells, syn_spec='stdp_synapse')",
     "nest.Connect(cells, parrots)",
-    "nest.Connect(cue, parrots)",
     "nest.Connect(cells[1], volume)",
     "nest.GetConnections(synapse_model='stdp_synapse').set(weight=50.0, Wmax=60.0)",
     "nest.GetConnections(synapse_model='tsodyks_synapse').U = 0.1",
     "nest.SetDefaults('stdp_synapse_hom', {'lambda': 0.5, 'tau_plus': 5.0})",
     "cells.set(I_e=0.0, tau_minus=5.0)",
     "cue.spike_weights = [900.0]",
-    "nest.Connect(nest.Create('poisson_generator', params={'rate': 2e4}), parrots)",
     "nest.GetConnections(synapse_model='bernoulli_synapse').p_transmit = 0.0",
     "gamma.n_proc = 5",
-    "poisson.rate = 20_000.0",
+    "nest.GetConnections(synapse_model='stdp_synapse').weight = [1.0, 2.0, 3.0, 101.0]",
+    "nest.GetConnections(synapse_model='stdp_synapse').alpha = -1.0",
+    "nest.SetDefaults('stdp_synapse_hom', {'lambda': -0.5})",
+    "cells.Ca",
 ]
 
 

@@ -148,3 +148,17 @@ def test_a_grid_mask_can_be_created(both: Both, anchor: list[int] | None) -> Non
         return synapses(nest.GetConnections())
 
     assert_same(*both(script))
+
+
+def test_delays_halfway_between_two_steps_in_a_large_rule(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        layer = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([10, 10]))
+        nest.Connect(
+            layer,
+            layer,
+            {"rule": "pairwise_bernoulli", "p": 1.0},
+            {"delay": 0.1 + 0.5 * nest.spatial.distance},
+        )
+        return synapses(nest.GetConnections())
+
+    assert_same(*both(script))

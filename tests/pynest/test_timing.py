@@ -317,3 +317,19 @@ def test_another_resolution_after_a_reset(both: Both) -> None:
         return events
 
     assert_same(*both(script))
+
+
+@pytest.mark.parametrize("arrival", [4.9, 5.0, 5.1])
+def test_a_spike_is_scaled_by_the_tau_syn_of_its_arrival(both: Both, arrival: float) -> None:
+    def script(nest: Any) -> Any:
+        cue, cells = (
+            nest.Create("spike_generator", 1, {"spike_times": [2.0]}),
+            nest.Create("iaf_psc_alpha", 3),
+        )
+        nest.Connect(cue, cells, syn_spec={"weight": [[100.0], [-50.0], [20.0]], "delay": arrival - 2})
+        nest.Simulate(5.0)
+        cells[:2].set(tau_syn_ex=4.0, tau_syn_in=1.0)
+        nest.Simulate(5.0)
+        return cells.V_m
+
+    assert_same(*both(script))

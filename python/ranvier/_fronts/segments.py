@@ -8,7 +8,9 @@ from typing import Any
 
 from ranvier import _command, _native
 from ranvier.catalog import list_runs
+from ranvier.errors import DamagedStoreError, NoRunError
 from ranvier.model import Model
+from ranvier.reading import Run
 from ranvier.simulation import Simulation
 
 _NAME = re.compile(r"segment\d{3,}(-again|-to-[\d.e+-]+ms)?(-from-[\d.e+-]+ms)?")
@@ -17,6 +19,14 @@ _NAME = re.compile(r"segment\d{3,}(-again|-to-[\d.e+-]+ms)?(-from-[\d.e+-]+ms)?"
 def place_of(folder: str | os.PathLike[str] | None, segment: int) -> str | None:
     """Return the store in which a segment begins. Without a folder it is a temporary one."""
     return f"{os.fspath(folder).rstrip('/')}/segment{segment:03}" if folder else None
+
+
+def has_numerics_7(store: str) -> bool:
+    """Say whether a store has such a run. What is to be done about damage is left to the launch."""
+    try:
+        return Run(store)._numerics == 7
+    except (NoRunError, DamagedStoreError):
+        return False
 
 
 def begin(model: Model, store: str | None, options: dict[str, Any], earlier: Simulation | None) -> Simulation:

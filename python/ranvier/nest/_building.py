@@ -14,7 +14,7 @@ from ranvier.nest._catalog import Role
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import Layer
 from ranvier.nest._kernel import kernel
-from ranvier.nest._limits import check_synapses
+from ranvier.nest._limits import check_params, check_synapses
 from ranvier.nest._node_collection import NodeCollection, to_json
 from ranvier.nest._pairs import ConnSpec
 from ranvier.nest._synapse_collection import SynapseCollection
@@ -145,6 +145,8 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
             if name in ("weight_recorder", "volume_transmitter"):
                 refuse(f"a new {name} after Simulate", "set it before")
             check_synapses(kind, name)
+        if network.has_run:
+            check_params(kind.with_values(shared), network.dt)
     found.defaults |= values
     if "weight" in shared:
         GetConnections(synapse_model=model).set(weight=shared.pop("weight"))

@@ -20,7 +20,6 @@ from ranvier.nest._arrays import Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import is_oversized, mask_of
-from ranvier.nest._kernel import kernel
 from ranvier.nest._laws import native_value
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
@@ -156,8 +155,6 @@ def _add_rows(
     each = [_columns(network, it, sites, shape, kept) for it in synapses]
     for _, delays, kinds in each if has_devices else ():
         _pairings.check_rows(network, *np.broadcast_arrays(sources[kept], targets[kept], delays, kinds))
-        if kernel.runner:
-            kernel.runner.limits.check_rows(sources[kept], targets[kept])
     for columns in each:
         network.table.append(sources[kept], targets[kept], *columns)
         if spec.make_symmetric:
@@ -302,6 +299,8 @@ def _add_rules(
         rule.twin = _twin_of(network, rule)
         rule.shortest = min(it for it, _ in _native.delay_steps(to_json(rule.alone(is_for_check=True))))
         rule.check_weights()
+        if isinstance(own["delay"], str) and network.measured_synapses + expected <= _MOST_MEASURED:
+            _check_half_steps(network, rule, synapse.values["delay"], spec, *ends)
         rules.append(rule)
     for rule, synapse in zip(rules, synapses, strict=True):
         delay = synapse.values["delay"]
@@ -323,6 +322,16 @@ def _twin_of(network: Network, rule: Rule) -> Rule | None:
                 refuse("the same rng_seed before two spatial rules of this size", "give each its own")
             return other
     return None
+
+
+def _check_half_steps(
+    network: Network, rule: Rule, delay: Parameter, spec: ConnSpec, pre: End, post: End
+) -> None:
+    """The ranks round all delays up that lie halfway between two steps, and NEST only some."""
+    for source, target, steps, _ in rule.pieces(None, None):
+        sites = _pairs.sites(spec, pre, post, pre.ids.searchsorted(source), post.ids.searchsorted(target))
+        if (network.nearest_steps(evaluate(delay, sites)) != steps).any():
+            raise ModelError("delays lie halfway between two steps")
 
 
 def _note_delays(network: Network, rule: Rule, typical: Any) -> None:

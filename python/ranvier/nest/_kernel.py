@@ -14,6 +14,7 @@ import numpy as np
 
 from ranvier._fronts import segments
 from ranvier.errors import ModelError, RunError
+from ranvier.nest import _old_runs
 from ranvier.nest._errors import NESTErrors, UnknownKey, Unsupported, UnsupportedNow, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._outputs import NEST_VERSION, Files
@@ -134,6 +135,13 @@ class Kernel:
         self.opened: object = None
         self._threads: int | None = None
         self._failure: BaseException | None = None
+        if _old_runs.is_resumed:
+            self.look_for_old_run()
+
+    def look_for_old_run(self) -> None:
+        """Find out whether the next segment goes on with one."""
+        store = None if self.options.get("overwrite") else segments.place_of(self.folder, self.segments)
+        _old_runs.is_resumed = store is not None and segments.has_numerics_7(store)
 
     def names(self) -> list[str]:
         """Return those of all attributes."""
@@ -234,8 +242,7 @@ class Kernel:
                 raise NESTErrors.BadProperty(error.message) from None
             if isinstance(error, RunError) and TOO_MANY_FOR_A_PARROT in error.message:
                 refuse(
-                    "two spikes that reach a parrot in one step, if neurons or plastic synapses lead to it",
-                    "give each its own parrot",
+                    "two spikes of a parrot in one step of this older run", "begin anew with overwrite=True"
                 )
             raise
 

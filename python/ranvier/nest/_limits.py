@@ -6,17 +6,15 @@ from collections.abc import Collection
 
 import numpy as np
 
-from ranvier.nest import _signals
-from ranvier.nest._arrays import Ints, among
+from ranvier._tree import checked
+from ranvier.errors import ModelError
+from ranvier.nest._arrays import Floats, Ints, among
 from ranvier.nest._catalog import Role, learns
-from ranvier.nest._errors import Unsupported, refuse
+from ranvier.nest._errors import NESTErrors, Unsupported, refuse
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block, Part
 from ranvier.nest._pairings import check_recorded
-from ranvier.nest._parrots import Way
 from ranvier.nest._placement import is_structural
-from ranvier.nest._processes import is_poisson
-from ranvier.nest._stimuli import MOST_FOR_A_PARROT
 from ranvier.nest._synapses import Kind
 from ranvier.nest._translation import Translation
 
@@ -24,7 +22,6 @@ OF_TRACES = {"tau_minus", "tau_minus_triplet"}
 """The properties of a neuron that only its synapses use."""
 
 _OF_PROCESSES = {"n_proc", "gamma_shape", "dead_time"}
-_MOST_EVENTS_IN_A_STEP = {Way.parrot_neuron: MOST_FOR_A_PARROT, Way.gamma_source: 1.0}
 
 
 def check_synapses(kind: Kind, name: str) -> None:
@@ -34,6 +31,39 @@ def check_synapses(kind: Kind, name: str) -> None:
     is_drawn = any(isinstance(it, str) for _, it in kind.params)
     if name.startswith("tau") or name in ("U", "Wmin", "Wmax", "b") or is_drawn:
         refuse(f"a new {name} for these {kind.model} after Simulate", "set it before")
+
+
+def check_params(kind: Kind, dt: float) -> None:
+    """Refuse those of synapses that the ranks would, which would end the simulation."""
+    cell = {
+        "name": "neuron",
+        "size": 1,
+        "model": "aeif_psc_delta_clopath" if "clopath" in kind.base else "iaf_psc_delta",
+    }
+    synapse = {
+        "source": "neuron",
+        "target": "neuron",
+        "rule": "one_to_one",
+        "weight": _bounds(kind).clip(-1e9, 1e9)[0],
+        "delay": dt,
+    }
+    synapse |= {"modulator": "neuron", "modulator_delay": dt} if "dopamine" in kind.base else {}
+    try:
+        checked({"dt": dt, "populations": [cell], "projections": [synapse | kind.native_keys()]})
+    except ModelError as error:
+        raise NESTErrors.BadProperty(f"{kind.model}: {error.message}") from None
+
+
+def check_weights(kind: Kind, weights: Floats) -> None:
+    """The same for new weights of such synapses."""
+    low, high = _bounds(kind)
+    if len(wrong := weights[~((low <= weights) & (weights <= high) & np.isfinite(weights))]):
+        refuse(f"a weight of {wrong[0]:g} for these {kind.model}", f"give one from {low:g} to {high:g}")
+
+
+def _bounds(kind: Kind) -> Floats:
+    params = {"Wmin": 0 if learns(kind.base) else -np.inf, "Wmax": np.inf, **dict(kind.params)}
+    return np.sort(np.array([params["Wmin"], params["Wmax"]], np.float64))
 
 
 class Limits:
@@ -58,8 +88,6 @@ class Limits:
         for name in _OF_PROCESSES.intersection(names):
             if len(table.between(ids[block.differs(name, indices, copies)], None)):
                 refuse(f"changing {name} after Simulate", "create another generator")
-        if block.model.base.endswith("poisson_generator"):
-            self._check_rates(ids, copies)
         if "spike_weights" in names:
             for at in np.flatnonzero(block.differs("spike_weights", indices, copies)).tolist():
                 self._check_factors(ids[at : at + 1], copies.value("spike_weights", at))
@@ -67,19 +95,6 @@ class Limits:
             rows = table.between(ids, None)
             recorded = table.source[rows[network.nodes.roles(table.target[rows]) == Role.SPIKE_RECORDER]]
             check_recorded(network, copies, ids.searchsorted(recorded))
-
-    def check_rows(self, sources: Ints, targets: Ints) -> None:
-        """Refuse new connections that these parrots cannot repeat."""
-        nodes = self._network.nodes
-        for block, indices, _ in nodes.parts(
-            np.unique(sources[self._placement.have_model(targets, Way.gamma_source.name)])
-        ):
-            if not is_poisson(block, indices).all():
-                refuse(
-                    f"connecting a {block.model.name} to these parrots after Simulate", "connect it before"
-                )
-            if _signals.peak_rates(block, indices).max() * self._network.dt > 1000:
-                refuse("more than a spike a step into these parrots after Simulate", "connect it before")
 
     def allow_changes(self) -> bool:
         """Tell whether `check_changes` would pass."""
@@ -104,17 +119,6 @@ class Limits:
                             f"giving single neurons another {name} after Simulate",
                             "set it before, or for all",
                         )
-
-    def _check_rates(self, ids: Ints, generators: Block) -> None:
-        table, hz = self._table, _signals.peak_rates(generators, np.arange(len(ids)))
-        for way, most in _MOST_EVENTS_IN_A_STEP.items():
-            if (is_high := hz * self._network.dt / 1000 > most).any():
-                targets = table.target[table.between(ids[is_high], None)]
-                if self._placement.have_model(targets, way.name).any():
-                    refuse(
-                        f"{hz.max():g} Hz into these parrots",
-                        "give them only generators as input, and such a rate from the start",
-                    )
 
     def _check_factors(self, generator: Ints, factors: Ints) -> None:
         """Each value of `spike_weights` has synapses of its own."""

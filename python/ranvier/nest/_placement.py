@@ -12,6 +12,7 @@ import numpy as np
 
 from ranvier._fronts.spelling import by_neuron, member
 from ranvier._tree import Tree, given
+from ranvier.nest import _old_runs
 from ranvier.nest._arrays import Flags, Ints, groups
 from ranvier.nest._catalog import Role, facts_of, original
 from ranvier.nest._errors import NESTErrors, refuse, unknown
@@ -19,11 +20,17 @@ from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 
 TOO_MANY_FOR_A_PARROT = "spikes_in_one_step"
-"""The variable that ends a run, by becoming NaN, if a parrot would have to fire twice in a step."""
+"""The variable that ends a run of numerics 7, by becoming NaN, if a parrot has to fire twice in a step."""
 
-# Unlike the library's, it has NEST's second port, whose spikes only synapses see. The rare events of a drive
-# that fall into one step are repeated one after the other.
+# Unlike the library's, it has NEST's second port, whose spikes only synapses see.
 _PARROT = {
+    "equations": "arrived : 1\nspikes : 1",
+    "receptors": {"input": "arrived += weight", "mute": "arrived += 0 * weight"},
+    "update": "spikes = arrived\narrived = 0",
+    "threshold": "spikes > 0",
+    "spike_count": "spikes",
+}
+_OLD_PARROT = {
     "equations": f"waiting : 1\n{TOO_MANY_FOR_A_PARROT} : 1",
     "receptors": {
         "drive": "waiting += weight",
@@ -35,7 +42,6 @@ _PARROT = {
     "threshold": "waiting >= 1",
     "reset": "waiting -= 1",
 }
-NEURON_MODELS = {"parrot_neuron": _PARROT}
 
 # A population has one value of each of these, as it has of each flag and each list.
 _OF_A_POPULATION = "tau_minus", "tau_minus_triplet", "alpha", "tau_rise_NMDA", "tau_decay_NMDA"
@@ -137,12 +143,10 @@ class Placement:
             "params": {"times": [[]] * size}
         }
 
-    def add_sources(self, block: Block, places: Ints, model: str = "spike_source") -> Tree:
+    def add_sources(self, block: Block, places: Ints) -> Tree:
         """Add the nodes at some places of a block as silent sources, and return their entry."""
-        entry = self._add(block, block.first + block.indices(places), model, ([], []))
-        entry["params"] = (
-            {"times": [[]] * len(places)} if model == "spike_source" else {"rate": 0, "order": 1}
-        )
+        entry = self._add(block, block.first + block.indices(places), "spike_source", ([], []))
+        entry["params"] = {"times": [[]] * len(places)}
         return entry | given(positions=block.layer and block.layer.native(places))
 
     def add_neurons(self, block: Block, places: Ints, *, at_rest: bool) -> list[Tree]:
@@ -177,6 +181,11 @@ class Placement:
         self._ids.append(ids)
         self.size += len(ids)
         return {"name": name, "size": len(ids), "model": model, "record": {"spikes": False}}
+
+
+def neuron_models() -> Tree:
+    """Return those that take the place of the library's."""
+    return {"parrot_neuron": _OLD_PARROT if _old_runs.is_resumed else _PARROT}
 
 
 def is_structural(block: Block, name: str) -> bool:

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.nest import _devices
+from ranvier.nest import _devices, _old_runs
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role, facts_of
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
@@ -33,6 +33,7 @@ def is_sequence(value: object) -> bool:
 def names_of(block: Block) -> list[str]:
     """Return the properties that these nodes have."""
     names = [*_OF_EVERY_NODE, *block.model.fixed, *block.model.defaults]
+    names = [it for it in names if it != "Ca" or not kernel.network.has_run]
     return sorted(names + ["events", "filenames", "n_events"] * ("record_to" in block.values))
 
 
@@ -75,7 +76,7 @@ def _changed_copies(part: Part, size: int, values: Mapping[str, Any]) -> tuple[B
     if names and kernel.runner:
         kernel.runner.limits.check_nodes(part, copies, names)
         # A variable would come back from the ranks with another last bit.
-        read = [it for it in names if kernel.runner.has_read(part.block, it)]
+        read = [it for it in names if kernel.runner.has_read(part.block, it) and not _old_runs.is_resumed]
         names = [it for it in names if it not in read or part.block.differs(it, part.indices, copies).any()]
         if model.base == "ignore_and_fire":
             # NEST counts down to its first spike again, whatever is set.
@@ -196,7 +197,7 @@ def _is_settable(model: Model, name: str, value: Any) -> bool:
 
 
 def _lacking(model: Model, name: str, known: Iterable[str]) -> str:
-    if name in ("t_spike", "post_trace", "archiver_length"):
+    if name in ("Ca", "t_spike", "post_trace", "archiver_length"):
         return f"Ranvier's neurons do not tell their {name}; use a spike_recorder"
     return unknown(f"property of {model.name}", name, known)
 

@@ -22,7 +22,7 @@ from ranvier.errors import RanvierError
 from ranvier.model import Model
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import UnsupportedNow, refuse
-from ranvier.nest._placement import NEURON_MODELS
+from ranvier.nest._placement import neuron_models
 from ranvier.nest._stimuli import Stimulus
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
@@ -229,7 +229,7 @@ class Ranks:
 
     def _first_model(self) -> Model:
         used = {it["model"] for it in self._tree["populations"]}
-        own = {name: it for name, it in NEURON_MODELS.items() if name in used}
+        own = {name: it for name, it in neuron_models().items() if name in used}
         model = Model()
         model._lists = self._lists
         return model._adopt(checked(given(**self._tree, neuron_models=own or None)))

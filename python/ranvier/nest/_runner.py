@@ -8,8 +8,9 @@ from functools import partial
 
 import numpy as np
 
+from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
-from ranvier.nest import _signals
+from ranvier.nest import _old_runs, _signals
 from ranvier.nest._arrays import Ints
 from ranvier.nest._bursts import Bursts
 from ranvier.nest._catalog import Role, learns
@@ -19,7 +20,6 @@ from ranvier.nest._nodes import Block
 from ranvier.nest._noise import NoiseChannel
 from ranvier.nest._placement import Population, is_structural, native_values
 from ranvier.nest._ranks import Ranks
-from ranvier.nest._rates import RateChannel, Rates, Term
 from ranvier.nest._recorders import Recorders
 from ranvier.nest._stimuli import Channel
 from ranvier.nest._translation import Translation
@@ -43,7 +43,6 @@ class Runner:
         # The lengths of the populations' lists of stimuli.
         self._lengths: dict[tuple[str, str], int] = {}
         self._alarms: dict[Channel, int] = {}
-        self._rates: dict[Population, Rates] = {}
         # The variables of blocks that have been read at this step.
         self._fresh: set[tuple[Block, str]] = set()
         self.weights = Weights(network, translation, ranks, recorders.weight_taps, self._later)
@@ -69,7 +68,6 @@ class Runner:
                     fed,
                     *self._waiting,
                     *self._alarms.values(),
-                    *(it.until for it in self._rates.values()),
                     *(it.next_stop(network.step) for it in self._recorders.weight_taps),
                 ]
             )
@@ -85,9 +83,6 @@ class Runner:
             change()
         for channel in [it for it, step in self._alarms.items() if step == now]:
             self._change_channel(channel)
-        for population, rates in self._rates.items():
-            if rates.until == now:
-                self.ranks.set(population.name, np.arange(population.size), {"rate": rates.piece(now)})
         changed, self.weights.changed = self.weights.changed, set()
         if any(learns(it.kind.base) for it in changed):
             self._bursts.read_again()
@@ -127,7 +122,8 @@ class Runner:
         """Put the present values of a variable into its block, where the script has not just set them."""
         if block in self.placement.blocks and not self.has_read(block, name):
             # What begins a new store waits for the next run.
-            if not (self._translation.is_behind() or self.weights.excesses()) and self.limits.allow_changes():
+            is_extended = self._translation.is_behind() and not _old_runs.is_resumed
+            if not (is_extended or self.weights.excesses()) and self.limits.allow_changes():
                 self._catch_up()
             owners = [it for it in self.placement.populations if it.block is block]
             values = np.concatenate([self.ranks.values(it.name, name) for it in owners])
@@ -177,19 +173,11 @@ class Runner:
     def _stimulate(self, channel: Channel, entries: dict[Hashable, Tree]) -> None:
         self.ranks.stimulate(channel.place(entries, self._lengths))
 
-    def _set_rates(self, channel: Channel, terms: list[Term]) -> None:
-        population = channel.population
-        rates = self._rates.setdefault(population, Rates(population.size, self._network.dt))
-        rates.terms[channel], rates.until = terms, self._network.step
-
     def _change_channel(self, channel: Channel, *, is_new: bool = False) -> None:
         """Have what its generators send from now on take effect when it arrives."""
         network = self._network
         arrival = network.step + 1 + channel.lag
-        if isinstance(channel, RateChannel):
-            self._later(arrival, partial(self._set_rates, channel, channel.terms(network)))
-        else:
-            self._later(0 if is_new else arrival, partial(self._stimulate, channel, channel.entries(network)))
+        self._later(0 if is_new else arrival, partial(self._stimulate, channel, channel.entries(network)))
         self._alarms.pop(channel, None)
         if channel.alarm < NEVER:
             self._alarms[channel] = channel.alarm
@@ -214,7 +202,8 @@ class Runner:
                     self._change_channel(channel)
             return
         # Parameters that only fit each other have to reach a neuron together.
-        of_parameters = [name for name in changes if name not in block.model.variables | OF_TRACES]
+        others = block.model.variables.union(() if _old_runs.is_resumed else OF_TRACES)
+        of_parameters = [name for name in changes if name not in others]
         for names in filter(None, [of_parameters, *([it] for it in changes if it in block.model.variables)]):
             indices = np.unique(np.concatenate([it for name in names for it in changes[name]]))
             numbers = np.sort(self.placement.numbers(block.first + indices))
@@ -222,11 +211,19 @@ class Runner:
                 is_whole = any(is_structural(block, it) for it in names)
                 neurons = np.arange(population.size) if is_whole else numbers[at] - population.first
                 own = self.placement.ids[population.first + neurons] - block.first
-                self.ranks.set(
-                    population.name,
-                    neurons,
-                    {it: native_values(self._network, block, it, own) for it in names},
+                self._set(
+                    population, neurons, {it: native_values(self._network, block, it, own) for it in names}
                 )
+
+    def _set(self, population: Population, neurons: Ints, values: Tree) -> None:
+        """An `iaf_psc_alpha` of the ranks would scale a spike that has just arrived by its new `tau_syn`."""
+        is_alpha = population.model == "iaf_psc_alpha" and self._network.step
+        slopes = [f"dI_syn_{it}" for it in ("ex", "in") if is_alpha and f"tau_syn_{it}" in values]
+        before = {it: self.ranks.values(population.name, it) for it in slopes}
+        self.ranks.set(population.name, neurons, values)
+        for name, old in before.items():
+            if len(scaled := np.flatnonzero(self.ranks.values(population.name, name) != old)):
+                self.ranks.set(population.name, scaled, {name: by_neuron(old[scaled])})
 
     def _change_weights(self, rows: Ints) -> None:
         of_devices = rows[self._network.table.projection[rows] < 0]

@@ -13,16 +13,12 @@ import numpy as np
 
 from ranvier._fronts.spelling import by_neuron, part
 from ranvier._tree import Tree, given
-from ranvier.nest import _signals
+from ranvier.nest import _old_runs, _signals
 from ranvier.nest._arrays import Floats, Ints, distinct, groups, repeats_before
 from ranvier.nest._catalog import Role
-from ranvier.nest._errors import refuse
 from ranvier.nest._network import NEVER, Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._placement import Population
-
-MOST_FOR_A_PARROT = 0.1
-"""The mean number of a drive's events in a step up to which a parrot, which fires once, keeps up with it."""
 
 Stimulus = tuple[str, str, int, Tree]
 """An entry with its population, its list and its place there."""
@@ -87,7 +83,6 @@ class Channel:
             drives = _drives(self.neurons[at], self._counted(weights), strengths)
             for nth, (neurons, weight, factors) in enumerate(drives):
                 rate = _signals.native(model, generator, factors, self.lag, network.dt)
-                self._check_for_parrots(rate, network.dt)
                 own = given(rate=rate, weight=by_neuron(weight), receptor=self.receptor)
                 entries[at[0], nth] = span | own | self._part(neurons)
         return entries
@@ -99,7 +94,9 @@ class Channel:
             self.slots[lengths.setdefault(where, 0)] = {}
             lengths[where] += 1
         # An entry's place keys its random numbers. So it keeps that, and one that is over stays silent.
-        kept = {name: it for name, it in self._slot_of.items() if name in entries}
+        kept = {
+            name: it for name, it in self._slot_of.items() if name in entries and not _old_runs.is_resumed
+        }
         free = iter(sorted(self.slots.keys() - kept.values()))
         self._slot_of = {name: kept[name] if name in kept else next(free) for name in entries}
         earlier = self.slots
@@ -117,24 +114,7 @@ class Channel:
         return {"neurons": part(neurons)} if len(neurons) < self.population.size else {}
 
     def _counted(self, weights: Floats) -> Floats:
-        return np.ones(len(weights)) if self.receptor == "drive" else weights
-
-    def _check_for_parrots(self, rate: Tree | float | list[float], dt: float) -> None:
-        if self.receptor != "drive":
-            return
-        sine = rate.get("sine") if isinstance(rate, dict) else None
-        values = (
-            np.abs(sine["amplitude"]) + sine["offset"]
-            if sine
-            else rate["values"]
-            if isinstance(rate, dict)
-            else rate
-        )
-        if (hz := np.max(values)) * dt / 1000 > MOST_FOR_A_PARROT:
-            refuse(
-                f"{hz:g} Hz into these parrots, which fire at most once in a step",
-                "give them only generators as input, and such a rate from the start",
-            )
+        return np.ones(len(weights)) if self.receptor == "input" else weights
 
 
 def _drives(neurons: Ints, weights: Floats, strengths: Floats) -> Iterator[tuple[Ints, Floats, Floats]]:

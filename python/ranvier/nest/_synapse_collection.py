@@ -9,11 +9,12 @@ from typing import Any
 import numpy as np
 
 from ranvier._clock import Clock
+from ranvier.nest import _old_runs
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import SYNAPSE_STATE, Role, learns
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
 from ranvier.nest._kernel import kernel
-from ranvier.nest._limits import check_synapses
+from ranvier.nest._limits import check_params, check_synapses, check_weights
 from ranvier.nest._network import Network
 from ranvier.nest._node_collection import to_json
 from ranvier.nest._parameters import Parameter, Sites, evaluate
@@ -300,12 +301,18 @@ class SynapseCollection:
             raise IndexError(f"there are {values.size} values of {name} for {len(self)} connections")
         if name not in ("weight", "delay"):
             self._check_settable(name)
-        kinds = [network.table.kinds[it] for it in np.unique(self._kinds())]
+        numbers = self._kinds()
+        kinds = [network.table.kinds[it] for it in np.unique(numbers)]
         is_drawn = any(isinstance(dict(it.params).get(name), str) for it in kinds)
         if not (is_drawn or name in ("weight", "synapse_label")) and (self._column(name) == values).all():
             return None
-        for kind in kinds if network.has_run else ():
+        for number, kind in zip(np.unique(numbers), kinds, strict=True) if network.has_run else ():
             check_synapses(kind, name)
+            own = values[numbers == number] if values.ndim else values[None]
+            if name == "weight":
+                check_weights(kind, own)
+            for it in set(np.sort(own)[[0, -1]].tolist()) if name in dict(kind.params) else ():
+                check_params(kind.with_values({name: it}), network.dt)
         if name == "p_transmit":
             self._check_failures()
         return values
@@ -341,8 +348,9 @@ class SynapseCollection:
     def _has_weights(self, owner: Rule | Ints, weights: Floats) -> bool:
         """Tell whether they are known to have these already. Setting them again could change last bits."""
         kinds = (self._network.table.kinds[it] for it in np.unique(self._kinds()))
-        is_learnt = self._network.has_run and any(learns(it.base) for it in kinds)
-        return not is_learnt and bool(np.all(self._weights(self._connections, owner) == weights))
+        if _old_runs.is_resumed or (self._network.has_run and any(learns(it.base) for it in kinds)):
+            return False
+        return bool(np.all(self._weights(self._connections, owner) == weights))
 
     def _check_is_no_state(self, name: str) -> None:
         if name in SYNAPSE_STATE and self._network.has_run:

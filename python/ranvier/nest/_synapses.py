@@ -186,7 +186,7 @@ class Rule:
     def count(self) -> int:
         """The number of its synapses."""
         if self.known_count is None:
-            self.known_count = sum(len(it.source) for it in self._pieces(None, None))
+            self.known_count = sum(len(it.source) for it in self.pieces(None, None))
         return self.known_count
 
     @property
@@ -232,13 +232,13 @@ class Rule:
     def drawn(self, sources: Ints | None = None, targets: Ints | None = None) -> Drawn:
         """Return its synapses between these nodes, as they begin."""
         if self.expected > _LISTED_AT_ONCE:
-            return _in_order([it.between(sources, targets) for it in self._pieces(sources, targets)])
-        self._all = self._all or _in_order(list(self._pieces(None, None)))
+            return _in_order([it.between(sources, targets) for it in self.pieces(sources, targets)])
+        self._all = self._all or _in_order(list(self.pieces(None, None)))
         return self._all.between(sources, targets)
 
     def delay_extremes(self) -> Ints:
         """Return some of its delays, among which are the shortest and the longest."""
-        pieces = (it.delay for it in self._pieces(None, None))
+        pieces = (it.delay for it in self.pieces(None, None))
         return np.array([end for it in pieces if len(it) for end in (it.min(), it.max())])
 
     def move_to(self, table: Table) -> range:
@@ -265,7 +265,7 @@ class Rule:
         filler = replace(blocks[0], size=1, layer=None)
         return [own.get(it) or replace(filler, first=-it) for it in range(max(own) + 1)]
 
-    def _pieces(self, sources: Ints | None, targets: Ints | None) -> Iterator[Drawn]:
+    def pieces(self, sources: Ints | None, targets: Ints | None) -> Iterator[Drawn]:
         """Yield at least the synapses between these nodes, in no order."""
         model = to_json(self.alone())
         ids = np.concatenate([it.first + it.indices(np.arange(it.size)) for it in self._blocks()])

@@ -8,18 +8,17 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ranvier._tree import Tree
-from ranvier.nest import _signals
-from ranvier.nest._arrays import Ints, groups
+from ranvier.nest import _old_runs, _signals
+from ranvier.nest._arrays import Flags, Ints, groups
 from ranvier.nest._catalog import Role
 from ranvier.nest._feeds import Feeds, has_spike_weights, with_factors
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._noise import NoiseChannel
-from ranvier.nest._parrots import Way, ways_of
+from ranvier.nest._parrots import fed_parrots
 from ranvier.nest._placement import Placement
 from ranvier.nest._processes import is_poisson
 from ranvier.nest._projections import Projections
-from ranvier.nest._rates import RateChannel
 from ranvier.nest._stimuli import Channel
 
 
@@ -60,15 +59,15 @@ class Translation:
         network, table, added = self._network, self._table, Addition()
         blocks, rules = network.nodes.blocks[self._blocks :], network.rules[self._rules :]
         for rule in rules:
-            if network.has_run or any(has_spike_weights(it.block, it.indices).any() for it in rule.sources):
+            if network.has_run or any(_need_relays(it.block)[it.indices].any() for it in rule.sources):
                 rule.move_to(table)
         for block in blocks:
             block.is_open = False
             _signals.update_schedules(network, block, np.arange(block.size))
         # A spatial rule's draws follow from the places of its populations, so those are known beforehand.
-        ways = ways_of(network, blocks)
+        are_fed = fed_parrots(network, blocks)
         for block in sorted(blocks, key=lambda it: not it.is_sheet):
-            self._place(block, ways.get(block), added)
+            self._place(block, are_fed.get(block), added)
         for rule in (it for it in rules if it.rows is None):
             if entry := self.projections.add_rule(rule):
                 added.projections.append(entry)
@@ -81,17 +80,17 @@ class Translation:
         self._blocks, self._rules, self._rows = len(network.nodes.blocks), len(network.rules), table.size
         return added
 
-    def _place(self, block: Block, ways: Ints | None, added: Addition) -> None:
+    def _place(self, block: Block, are_fed: Flags | None, added: Addition) -> None:
         placement, is_late, everyone = self.placement, self._network.has_run, np.arange(block.size)
         if block.model.role == Role.NEURON:
             added.populations += placement.add_neurons(block, everyone, at_rest=is_late)
             added.blocks.append(block)
-        elif ways is not None:
-            for places in sorted(groups(ways := ways[block.indices(everyone)]), key=lambda it: it[0]):
-                if (way := Way(ways[places[0]])) == Way.parrot_neuron:
-                    added.populations += placement.add_neurons(block, places, at_rest=is_late)
+        elif are_fed is not None:
+            for places in sorted(groups(are_fed := are_fed[block.indices(everyone)]), key=lambda it: it[0]):
+                if are_fed[places[0]]:
+                    added.populations.append(placement.add_sources(block, places))
                 else:
-                    added.populations.append(placement.add_sources(block, places, way.name))
+                    added.populations += placement.add_neurons(block, places, at_rest=is_late)
         elif block.model.role == Role.SPIKE_GENERATOR:
             self.feeds.begin(block)
             if "spike_times" in block.values and not is_late:
@@ -99,7 +98,7 @@ class Translation:
 
     def _place_generators(self, block: Block, added: Addition) -> None:
         """Make sources of those that send all their spikes with the same weight."""
-        if len(places := np.flatnonzero(~has_spike_weights(block, block.indices(np.arange(block.size))))):
+        if len(places := np.flatnonzero(~_need_relays(block)[block.indices(np.arange(block.size))])):
             added.populations.append(self.placement.add_sources(block, places))
             ids = block.first + np.sort(block.indices(places))
             self.feeds.add(ids, neuron=self.placement.numbers(ids))
@@ -114,9 +113,7 @@ class Translation:
 
         is_recorded = from_generator & (onto == Role.SPIKE_RECORDER)
         self.feeds.add(sources[is_recorded], tap=rows[is_recorded])
-        onto_fed, onto_drawn = (
-            placement.have_model(targets, it.name) for it in (Way.spike_source, Way.gamma_source)
-        )
+        onto_fed = placement.have_model(targets, "spike_source")
         fed, chained = (rows[onto_fed & is_first_port & it] for it in (from_generator, ~from_generator))
         self.feeds.add(table.source[fed], neuron=placement.numbers(table.target[fed]), delay=table.delay[fed])
         self.feeds.repeat(
@@ -125,11 +122,11 @@ class Translation:
             table.delay[chained],
         )
 
-        onto_neuron = (onto <= Role.PARROT) & ~onto_fed & ~onto_drawn
+        onto_neuron = (onto <= Role.PARROT) & ~onto_fed
         are_poisson = np.concatenate(
             [[False], *(is_poisson(it, np.arange(it.size)) for it in network.nodes.blocks)]
         )
-        is_stimulus = (from_ == Role.CURRENT_GENERATOR) | (onto_drawn & is_first_port)
+        is_stimulus = from_ == Role.CURRENT_GENERATOR
         is_stimulus |= are_poisson[sources] & onto_neuron & is_static
         added.channels = list(self._channels_of(rows[is_stimulus]))
         self.channels += added.channels
@@ -140,6 +137,8 @@ class Translation:
         if len(relayed := rows[from_generator & onto_neuron & ~is_stimulus & ~is_synapse]):
             self._relay(relayed, added)
         added.synapses = rows[table.projection[rows] >= 0]
+        if _old_runs.is_resumed:
+            added.synapses = np.setdiff1d(added.synapses, relayed)
 
     def _relay(self, rows: Ints, added: Addition) -> None:
         """Give each of these connections from generators a neuron of its own, which fires its train."""
@@ -163,13 +162,18 @@ class Translation:
             receptor = (
                 None if block.model.role == Role.CURRENT_GENERATOR else population.receptor(ports[at[0]])
             )
-            kind = NoiseChannel if "std" in block.values else Channel
-            yield (RateChannel if population.model == Way.gamma_source.name else kind)(
+            yield (NoiseChannel if "std" in block.values else Channel)(
                 block,
                 population,
                 int(delays[at[0]]),
-                "drive" if receptor == "input" else receptor,
+                receptor,
                 rows[at],
                 sources[at] - block.first,
                 numbers[at] - population.first,
             )
+
+
+def _need_relays(block: Block) -> Flags:
+    """Tell for each node whether its `spike_weights` keep it from being one source."""
+    flags = has_spike_weights(block, np.arange(block.size))
+    return flags | bool(_old_runs.is_resumed and flags.any())

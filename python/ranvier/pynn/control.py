@@ -11,6 +11,7 @@ import numpy as np
 from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
 
+from ranvier._fronts import segments
 from ranvier._fronts.segments import place_of
 from ranvier.launch import Options
 from ranvier.pynn import grid, old_runs, simulator
@@ -80,7 +81,7 @@ def setup(
         ours["seed"] = np.ravel(seeds[0]).tolist()[0]
     # With `overwrite` the results must not depend on what the store had.
     first = None if ours.get("overwrite") else place_of(store, 0)
-    old_runs.is_resumed = first is not None and old_runs.is_in(first)
+    old_runs.is_resumed = first is not None and segments.has_numerics_7(first)
     # PyNN numbers populations without a label through the whole process. They would get other names each time
     # that a script is run in a notebook, and so the store would take it for another model.
     common.Population._nPop = 0

@@ -10,21 +10,9 @@ from collections.abc import Callable
 from typing import Any
 
 from ranvier._fronts import portable_arrays
-from ranvier.errors import DamagedStoreError, NoRunError
-from ranvier.reading import Run
-
-_NUMERICS = 7
 
 # Whether the store of the last `setup()` has such a run. PyNN draws and computes values without a simulator.
 is_resumed = False
-
-
-def is_in(store: str) -> bool:
-    """Say whether a store has such a run. What is to be done about damage is left to the launch."""
-    try:
-        return Run(store)._numerics == _NUMERICS
-    except (NoRunError, DamagedStoreError):
-        return False
 
 
 def call(function: Callable[..., Any], *arguments: Any) -> Any:

@@ -1,0 +1,37 @@
+"""A store of numerics 7 resumes from its unchanged script."""
+
+import tarfile
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+from .old_script import script
+
+
+@pytest.fixture(autouse=True)
+def old(tmp_path: Path) -> None:
+    with tarfile.open(Path(__file__).with_name("old_script.tar.gz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+
+
+def test_its_script_gets_its_results_and_goes_on(nest: Any) -> None:
+    stored = rv.open("old/segment000-from-10ms").samples("V_m").values
+    for _ in range(2):
+        assert np.array_equal(script(nest, "old"), stored[:-1])
+        nest.Simulate(5.0)
+    assert nest.get_run().committed == 25
+
+
+def test_its_script_computes_as_numpy_does(nest: Any) -> None:
+    nest.setup("old")
+    layer = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([999, 1]))
+    values = nest.math.exp(nest.spatial.pos.x).apply(layer)
+    assert np.array_equal(values, np.exp(np.array(nest.GetPosition(layer))[:, 0]))
+
+
+def test_overwriting_it_gives_the_results_of_a_new_store(nest: Any) -> None:
+    assert np.array_equal(script(nest, "old", overwrite=True), script(nest, "new"))
