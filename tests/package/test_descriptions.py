@@ -14,7 +14,7 @@ def test_a_report_says_since_when_the_edit_of_a_loop_holds() -> None:
         simulation.run(50)
         cells.set(I_e=500)
         simulation.advance(50)
-    overview = report_data(rv.open("store"))[""]
+    overview = report_data(rv.open("store"))["summary"]
     assert (overview["changes_ms"], overview["model_from_ms"]) == ([50], 50)
 
 
