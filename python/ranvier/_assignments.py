@@ -1,11 +1,13 @@
 """Variables that a script sets while its model has a `Simulation`.
 
-They are no part of the model, which other runs may use too. So they wait beside its tree for the next run.
+They are no part of the model, which other runs may use too. So they wait beside its tree: for the next step,
+for a fork from the point at which they were set, or for a run from time 0.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,11 +17,32 @@ from ranvier._tree import Tree, as_tree
 from ranvier.stimulus import share_of
 
 
+@dataclass(eq=False)
+class Point:
+    """A time of one run.
+
+    Attributes:
+        time: In ms.
+        place: The store, for as long as it has that run.
+        identities: Those that the run is known to have had at that time. Its backups have them too.
+    """
+
+    time: float
+    place: str | None = None
+    identities: set[str] = field(default_factory=set)
+
+    def is_same(self, other: Point, dt: float) -> bool:
+        """Return whether both mean one step of one run."""
+        is_of_run = (self.place and self.place == other.place) or self.identities & other.identities
+        return self is other or (bool(is_of_run) and abs(self.time - other.time) < dt / 2)
+
+
 class Assignment(NamedTuple):
     """A `value` for a `variable` of some `neurons` of a `population`, or with `None` of all.
 
     An array is in the order of those neurons. It `is_initial` if it came before all other input to a run from
-    time 0, and is then an initial value of that run alone.
+    time 0, and is then an initial value of that run alone. `set_at` is where the model's simulation stood,
+    unless that had ended.
     """
 
     population: str
@@ -27,6 +50,7 @@ class Assignment(NamedTuple):
     value: Any
     neurons: Indices | None
     is_initial: bool = False
+    set_at: Point | None = None
 
     def entry(self, time: float) -> Tree:
         """Spell it for a run that begins at this time, whose store must not pass it on to other runs."""
@@ -46,6 +70,13 @@ def with_assignments(tree: Tree, assignments: Iterable[Assignment], time: float 
         if entry := entries.get(it.population):
             entries[it.population] = {**entry, "assignments": [*entry.get("assignments", []), it.entry(time)]}
     return {**tree, "populations": list(entries.values())}
+
+
+def acting_at(points: list[Point | None], assignments: list[Assignment], dt: float) -> list[Assignment]:
+    """Leave out those that belong to another run, or to another time."""
+    return [
+        it for it in assignments if not it.set_at or any(at and at.is_same(it.set_at, dt) for at in points)
+    ]
 
 
 def joined(earlier: list[Assignment], later: list[Assignment]) -> list[Assignment]:

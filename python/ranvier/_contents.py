@@ -55,7 +55,7 @@ class Contents:
     def __init__(self, tree: Tree) -> None:
         # Whether a `Simulation` of it has a past, so that variables are no longer set as initial values.
         self._is_under_way = False
-        # The variables that were set since its last step. They are set where the model's next run begins.
+        # The variables that were set since its last step.
         self._waiting: list[Assignment] = []
         # How many distributions each parameter has been given, by population and name.
         self._draws: dict[tuple[str, str], int] = {}

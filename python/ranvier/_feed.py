@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from ranvier import _native
-from ranvier._assignments import Assignment
+from ranvier._assignments import Assignment, Point
 
 
 class Feed(Protocol):
@@ -23,6 +23,10 @@ class Feed(Protocol):
     @property
     def is_inherited(self) -> bool:
         """Whether it belongs to the process from which this one was forked."""
+
+    @property
+    def point(self) -> Point:
+        """Where its run stands."""
 
     def edit(self, edits: list[_native.Edit], note: Callable[[], None]) -> None:
         """Make all edits and `note` them in the model, or else do neither. `note` may be called twice."""

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 from collections.abc import Callable, Mapping
 from functools import partial
+from itertools import groupby
 from typing import Any
 
 from ranvier import _native
@@ -55,9 +56,11 @@ def override(model: Contents, changes: Mapping[str, object]) -> None:
 def scale(model: Contents, factor: float) -> None:
     """Scale a model in place, with the variables that wait."""
     scaled = parse(_native.scaled(to_json(model._tree), factor))
-    if model._waiting:
-        with_waiting = to_json(with_assignments(model._tree, model._waiting))
-        model._waiting = gained(parse(_native.scaled(with_waiting, factor)), scaled)
+    waiting: list[Assignment] = []
+    for point, own in groupby(model._waiting, lambda it: it.set_at):
+        with_own = parse(_native.scaled(to_json(with_assignments(model._tree, own)), factor))
+        waiting += [it._replace(set_at=point) for it in gained(with_own, scaled)]
+    model._waiting = waiting
     model._adopt(scaled)
 
 

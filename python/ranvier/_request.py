@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, TypeAlias, TypeVar
 
 from ranvier import _command, _holders, _native
+from ranvier._assignments import Point
 from ranvier.errors import StoreUnavailableError, UsageError
 from ranvier.reading import Run
 
@@ -52,6 +53,12 @@ def start_of(parent: RunOrPlace | None, store: str | None = None, *, overwrite: 
         return parent._end
     request = {"parent": name_of(parent), "out": store or place_of(parent), "overwrite": overwrite}
     return patiently(lambda: _native.start_ms(json.dumps(request)))
+
+
+def point_of(run: RunOrPlace | None, time: float) -> Point | None:
+    """Return a time of a run, if there is one."""
+    identities = {run._identity()} if isinstance(run, Run) else set()
+    return Point(time, _holders.place_of(place_of(run)), identities) if run else None
 
 
 def patiently(read: Callable[[], _Result]) -> _Result:

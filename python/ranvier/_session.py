@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 import ranvier.launch as launch
 from ranvier import _command, _holders, _native, _process, _progress, _request
-from ranvier._assignments import Assignment
+from ranvier._assignments import Assignment, Point
 from ranvier._clock import Clock
 from ranvier._output import Output
 from ranvier._setting import edit_of, part_of, with_initial_values_of_run
@@ -53,6 +53,7 @@ class Destination:
             self.what["start_from"] = f"{_request.place_of(parent)}@{self.start!r}"
         elif parent:
             self.what["start_from"] = copy.copy(parent)._ending_at(self.start)
+        self.forks_at = _request.point_of(parent, self.start)
         self.unsaved = parent._unsaved if isinstance(parent, Run) else None
         self._parents_temporary = parent and TemporaryStore.holding(_request.place_of(parent))
 
@@ -79,7 +80,8 @@ class Session:
         self.unsent: list[Assignment] = []
         # Set once it has a model of this run, and until it is closed.
         self._controller: _native.Controller | None = None
-        self._time = destination.start
+        # The store has nothing of this run before its first step.
+        self._time, self._point = destination.start, Point(destination.start)
 
     @property
     def is_inherited(self) -> bool:
@@ -90,6 +92,13 @@ class Session:
     def time(self) -> float:
         """That of the last step taken, in ms."""
         return self.clock.ms(self.step) if self._controller else self._time
+
+    @property
+    def point(self) -> Point:
+        """Where its run stands."""
+        if self._point.time != self.time:
+            self._point = Point(self.time, self.destination.place)
+        return self._point
 
     @property
     def step(self) -> int:
@@ -177,7 +186,9 @@ class Session:
         """Wait until all steps so far are committed, and return their results."""
         machines = self._running()
         identity = machines.call(machines.controller.commit)
-        return _request.patiently(lambda: Run(self.destination.store, identity))._ending_at(self.time)
+        run = _request.patiently(lambda: Run(self.destination.store, identity))
+        self.point.identities.add(run._identity())
+        return run._ending_at(self.time)
 
     def let_go(self, *, leaves: bool) -> None:
         """Commit. If it `leaves`, also end its launch and say in the store that the run has an end here."""

@@ -268,7 +268,8 @@ class _Change:
                     default=0,
                 ),
             )
-        return Assignment(self.part.name, name, value, self.part._spelt, is_initial)
+        point = feed.point if (feed := self.model._live_feed()) else None
+        return Assignment(self.part.name, name, value, self.part._spelt, is_initial, point)
 
     def _meets(self, assignment: Assignment) -> bool:
         other = part_of(self.model, assignment) if assignment.population == self.part.name else None

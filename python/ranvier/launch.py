@@ -17,7 +17,7 @@ from ranvier._tree import parse
 from ranvier._units import plain
 from ranvier.errors import RunError, StoreError, UsageError
 from ranvier.job import Job
-from ranvier.model import Model
+from ranvier.model import Model, Unsaved
 from ranvier.reading import Run
 
 Place: TypeAlias = str | os.PathLike[str]
@@ -201,8 +201,7 @@ def _launch(
         if what["seed"] is None and not parent and what["change_at"] is None:
             what["seed"] = model._seed
         if model._waiting or unsaved:
-            start = what["change_at"] or _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
-            model = model._for_run(plain(start, "ms"), unsaved)
+            model = _with_variables(model, store, what, unsaved)
     with contextlib.ExitStack() as inputs:
         named = _model_file(model, inputs, store if launcher else None) if isinstance(model, Model) else model
         # Temporary stores must last until the command has read them.
@@ -212,6 +211,19 @@ def _launch(
         flags = [*_command.flags(how), "--json", "--progress=json"]
         command = [*launcher, *_command.COMMAND, "run-request", request, *flags]
         return Job(command, store, duration, inputs, background=background, temporary=temporary)
+
+
+def _with_variables(model: Model, store: str, what: dict[str, Any], unsaved: Unsaved | None) -> Model:
+    """Return a model with those of the waiting variables that belong where this launch begins."""
+    parent, change_at = what["start_from"], what["change_at"]
+    start = change_at or _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
+    for_run = model._for_run(_request.point_of(store if change_at else parent, plain(start, "ms")), unsaved)
+    if what["overwrite"] and not change_at:
+        # The store may get another run than the one in which they were set.
+        for point in {it.set_at for it in model._waiting if it.set_at}:
+            if point.place == _holders.place_of(store):
+                point.place = None
+    return for_run
 
 
 def _as_model(model: Model | Run | Place) -> Model:

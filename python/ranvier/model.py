@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _connecting, _native, _overrides
-from ranvier._assignments import joined, with_assignments
+from ranvier._assignments import Point, acting_at, joined, with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
 from ranvier._recording import Recording, SignalTerms, by_variable, recording
@@ -94,7 +94,7 @@ class Model(Contents):
 
         Lists that were given as arrays are inside it, as text. To get a model file with those, use `save`.
         """
-        return self._lists.embed(as_tree(self._for_run(0)._tree))
+        return self._lists.embed(as_tree(self._for_run()._tree))
 
     def save(self, path: str | os.PathLike[str], *, lists: str | os.PathLike[str] | None = None) -> None:
         """Write a model file: TOML if its name ends so, or else JSON.
@@ -103,7 +103,7 @@ class Model(Contents):
         """
         path = Path(path).absolute()
         folder = Path(lists).absolute() if lists else path.parent
-        tree = self._lists.copy_out(self._for_run(0)._tree, folder, path.parent)
+        tree = self._lists.copy_out(self._for_run()._tree, folder, path.parent)
         save_text(_native.text(to_json(tree), path.suffix == ".toml"), path)
 
     @property
@@ -399,7 +399,7 @@ class Model(Contents):
             return simulation._get(part, name)
         if self._simulation and self._is_under_way and name in names_of(self, part.name).variables:
             raise UsageError(f"{name} went with this model's simulation; keep that in a variable to read it")
-        model = self._for_run(0) if name in names_of(self, part.name).variables else self
+        model = self._for_run() if name in names_of(self, part.name).variables else self
         return get_values(model, part, name, (self._seed, 0))
 
     def _set(self, neurons: Neurons, values: Mapping[str, object]) -> None:
@@ -410,16 +410,16 @@ class Model(Contents):
     ) -> None:
         set_recording(self, neurons, variables, interval, terms)
 
-    def _for_run(self, start: float, unsaved: Unsaved | None = None) -> Self:
-        """Return one for a run from `start`, with the variables that wait and a parent's `unsaved` input."""
-        waiting = joined(unsaved.model._waiting, self._waiting) if unsaved else self._waiting
-        if not waiting and not (unsaved and unsaved.inputs):
+    def _for_run(self, start: Point | None = None, unsaved: Unsaved | None = None) -> Self:
+        """Return one for a run from `start` or time 0, with its variables and a parent's `unsaved` input."""
+        if not self._waiting and not (unsaved and unsaved.has_input):
             return self
-        other = self.copy()
-        if start == 0:
+        other, of_parent = self.copy(), unsaved.model._waiting if unsaved else []
+        if not start or start.time == 0:
             make_initial(other)
             return other
-        tree, other._waiting = with_assignments(other._tree, waiting, start), []
+        waiting = joined(of_parent, acting_at([start], self._waiting, self.dt))
+        tree, other._waiting = with_assignments(other._tree, waiting, start.time), []
         if unsaved and unsaved.inputs:
             tree = parse(_native.Controller.with_inputs(to_json(tree), unsaved.inputs))
         return other._adopt(tree)

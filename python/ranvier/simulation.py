@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _holders, _native
-from ranvier._assignments import Assignment, joined
+from ranvier._assignments import Assignment, acting_at, joined
 from ranvier._feed import complete
 from ranvier._inputs import chosen_synapses, factors_by_target, plain_weights, spikes_to_fire
 from ranvier._recording import recorded_neurons
@@ -232,7 +232,9 @@ class Simulation:
         earlier = model._simulation and model._simulation()
         if earlier and earlier is not self and model._live_feed():
             earlier._end("its model was given to another; to keep both, give each its own `model.copy()`")
-        session, model._feed, waiting = self._session, None, joined(ours, model._waiting)
+        here = [self._session.point, self._session.destination.forks_at if self.time == self.start else None]
+        theirs = acting_at(here, model._waiting, model.dt) if self.time else model._waiting
+        session, model._feed, waiting = self._session, None, joined(ours, theirs)
         session.is_current = False
         if is_under_way:
             session.unsent = session.unsent + waiting[len(ours) :]
@@ -324,7 +326,7 @@ class Simulation:
         if is_ours and (not is_variable if has_ended else not model._is_under_way):
             seeds = (it.seed, it.trial) if (it := self._results) else self._session.seeds(model)
             return get_values(
-                model if name in names_of(model, part.name).params else model._for_run(0), part, name, seeds
+                model if name in names_of(model, part.name).params else model._for_run(), part, name, seeds
             )
         query = _native.Query.values(model._places[part.name], part._for_ranks, name)
         return self._call(lambda session: session.get(query)).values()

@@ -186,7 +186,7 @@ def _write_models(
     def save(model: Model, path: Path) -> None:
         unsaved = parent._unsaved if isinstance(parent, Run) else None
         start = _request.start_of(parent) if model._waiting or unsaved else 0
-        model._for_run(start, unsaved).save(path, lists=lists)
+        model._for_run(_request.point_of(parent, start), unsaved).save(path, lists=lists)
 
     # A list of synapses cannot be spelt as an override, so such points get models of their own.
     if not callable(model) and any(isinstance(it, FromArrays) for point in points for it in point.values()):

@@ -134,3 +134,55 @@ def test_the_time_step_is_that_of_the_model_that_runs() -> None:
         simulation.fire("S", 15)
         model.set("dt", 0.05)
         assert (simulation.advance(20).times.tolist(), simulation.results.committed) == ([5, 15], 20)
+
+
+def resting() -> tuple[rv.Model, rv.Population]:
+    model = rv.Model()
+    return model, model.add_population("E", 1, record_V_m=1)
+
+
+def is_kicked(fork: rv.Run) -> bool:
+    return bool(fork.voltages().values[-1] != -70)
+
+
+@EITHER_WAY
+def test_a_variable_that_ends_a_trial_does_not_begin_the_next(go: Way) -> None:
+    model, cell = resting()
+    with living(model, start_from=rv.run(model, 2, **QUIET)) as simulation:
+        for takes_steps in True, False, True:
+            assert cell.get("V_m") == -70
+            if takes_steps:
+                go(simulation, 1)
+            cell.set(V_m=-60)
+            simulation.reset()
+
+
+def test_a_variable_reaches_only_the_forks_from_where_it_was_set() -> None:
+    model, cell = resting()
+    other = rv.run(model, "other", 2, **QUIET)
+    with living(model, "store") as simulation:
+        stage = simulation.run(2)
+        cell.set(V_m=-60)
+    parents: list[Any] = [stage, "store", stage.save("backup"), stage.at(1), "store@1", other, "other"]
+    forks = [rv.run(model, 3, start_from=it, **QUIET) for it in parents]
+    assert list(map(is_kicked, forks)) == [True] * 3 + [False] * 4
+    for parent in stage, other:
+        [row] = rv.sweep(model, f"swept-{parent is stage}", 3, start_from=parent, cores=1, progress=False)
+        assert is_kicked(rv.open(row["store"])) == (parent is stage)
+        for copy in model.scaled(1), pickle.loads(pickle.dumps(model)):
+            assert is_kicked(living(copy, start_from=parent).run(1)) == (parent is stage)
+    for store in "store", "other":
+        assert is_kicked(rv.run(model, store, 3, change_at=2, **QUIET)) == (store == "store")
+    replaced = rv.run(model, "store", 2, overwrite=True, **QUIET)
+    assert living(model, start_from=replaced).get(cell, "V_m") < -61
+
+
+def test_an_earlier_copy_of_the_model_does_not_set_its_variables_again() -> None:
+    model, cell = resting()
+    with living(model) as simulation:
+        simulation.advance(1)
+        cell.set(V_m=-60)
+        copy = model.copy()
+        simulation.advance(2)
+        simulation.model = copy
+        assert simulation.get("E", "V_m") < -61

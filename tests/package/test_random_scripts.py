@@ -147,6 +147,18 @@ class Ways:
 
         self._check("pilot", before=pilot, trial=1)
 
+    def after_a_detour_that_ends_with_inputs(self) -> None:
+        point = self._draw.choice(self._steps[:-1]) + 1
+
+        def detour(at: int, names: Names) -> None:
+            if at == point:
+                warm = [(s := names["s"]).results, f"detour@{s.time}"]
+                for nth, steps in enumerate([*self._draw.sample(["advance(2)", "stage(1)"], 2), "pass"]):
+                    exec(f"{steps}; A[::2].set(V_m=-57); X.set(v=rv.Uniform(0, 4)); s.set_weights(0)", names)
+                    s.reset(f"detour-{nth}", start_from=self._draw.choice(warm))
+
+        assert self._play("detour", self._body, detour)[: len(self._body)] == self._seen[: len(self._body)]
+
     def replayed_and_repaired(self) -> None:
         run = rv.open(self._copy("repaired"))
         traced = run.populations["B"][[1, 20]]
