@@ -17,4 +17,5 @@ Rounding results to fewer bits only moves the values that differ to the edges of
 
 **Test.** `test_draws_are_the_same_on_a_cpu_without_fma` and `test_a_generator_draws_numpys_numbers` in `tests/pynn/test_portable.py`.
 
-**Cost.** Gamma and von Mises values are drawn one by one in Python, and a call for a single normal value takes some tens of microseconds.
+**Cost.** Gamma and von Mises values are drawn one by one in Python, a gamma value in 13 µs where NumPy takes 0.03. A call for a single normal value takes 23 µs, and took 4.5 (one measurement, on a loaded machine).
+What a script draws before `setup` is portable even for a store of numerics 7, which may then refuse it.

@@ -11,8 +11,9 @@
 
 **What else was tried.** A new model for each delay costs a save of the whole state each time. Holding back only the synapses of sources that have fired would be far cheaper, but only recorded spikes are known, and recording must not change a last bit.
 Background input was first given the lag of synapses, which is a step too long onto an `IF_curr_exp`: a drive takes its weight on arrival.
+A weight that the model refuses was at first refused only when it came due, and could then not be set back. The model to come is now checked at once.
 The front end for NEST has the same sum of delay and lag. All else there rests on its table of rows and its slices, so no code is shared.
 
 **Test.** `tests/pynn/test_transit.py`. The random scripts now also set weights and rates of learning between runs.
 
-**Cost.** With several delays, all weights are sent and stored once for each: 90,000 synapses took 50 ms and 1.2 MB each time, on a loaded machine. Beyond 200 million weights the run is refused. Only an engine that kept old weights beside its spikes could do without that.
+**Cost.** With several delays, all weights are sent and stored once for each: 90,000 synapses took 50 ms and 1.2 MB each time, on a loaded machine. A loop of `set` and `run(10)` with 10,000 synapses and 50 delays took about 1 s a round, and 0.06 s before. Beyond 200 million weights the run is refused. Only an engine that kept old weights beside its spikes could do without that.

@@ -1,6 +1,7 @@
 """A connector's seed decides its pairs, and each value's generator that value."""
 
 from collections.abc import Callable
+from contextlib import nullcontext
 from itertools import pairwise
 from typing import Any
 
@@ -251,3 +252,33 @@ def test_equal_connectors_connect_the_same_pairs_of_a_scattered_view(view_is_fir
     sim.run(0.1)
     targets = np.sort([it[1] for it in first])
     assert sorted(sim.get_runs()[0].model.synapses().target) == [*(20 + targets), *(5020 + chosen[targets])]
+
+
+@pytest.mark.parametrize(
+    "kind", ["rule", "read rule", "own list", "list", "listed rule", "clone", "background", "cells", "noise"]
+)
+def test_the_model_of_a_store_refuses_a_seed_that_would_repeat_its_draws(kind: str) -> None:
+    sim.setup(threads=1)
+    native = sim.RandomDistribution("uniform", (0, 1), rng=sim.NativeRNG())
+    cells = sim.Population(9, sim.IF_curr_exp(i_offset=native if kind == "cells" else 0))
+    rule = sim.Projection(cells, cells, sim.FixedProbabilityConnector(0.5))
+    match kind:
+        case "read rule":
+            rule.get("weight", "list")
+        case "own list" | "list":
+            generator = sim.NumpyRNG(1) if kind == "own list" else None
+            sim.Projection(cells, cells, sim.DistanceDependentProbabilityConnector("d / 9", rng=generator))
+        case "listed rule":
+            rule[0].weight = 1
+        case "clone":
+            sim.Projection(cells, cells, sim.CloneConnector(rule))
+        case "background":
+            sources = sim.Population(9, sim.SpikeSourcePoisson())
+            sim.Projection(sources, cells, sim.OneToOneConnector(), sim.StaticSynapse(weight=native))
+        case "noise":
+            cells.inject(noise := sim.NoisyCurrentSource())
+            noise.record()
+    sim.run(1)
+    is_taken = kind in ("rule", "read rule", "own list")
+    with nullcontext() if is_taken else pytest.raises(ranvier.RanvierError, match="seed 2 would repeat"):
+        assert ranvier.run(sim.get_runs()[0].model, 1, seed=2, threads=1, progress=False).seed == 2

@@ -139,3 +139,16 @@ def test_too_many_weights_with_different_delays_are_refused(monkeypatch: pytest.
     projection.set(weight=2)
     with pytest.raises(NotImplementedError, match="81 synapses with different delays"):
         sim.run(1)
+
+
+@pytest.mark.parametrize("source", ["SpikeSourcePoisson", "IF_curr_exp"])
+def test_a_weight_that_the_model_refuses_can_be_set_back(source: str) -> None:
+    sim.setup(threads=1)
+    ends = [sim.Population(2, getattr(sim, it)()) for it in (source, "IF_curr_exp")]
+    projection = sim.Projection(*ends, sim.OneToOneConnector(), sim.StaticSynapse(weight=1, delay=2))
+    sim.run(5)
+    projection.set(weight=1e20)
+    with pytest.raises(ranvier.ModelError, match="weight"):
+        sim.run(5)
+    projection.set(weight=2)
+    assert sim.run(5) == 10

@@ -61,10 +61,7 @@ class Drive:
             projection.delay_extremes()[0],
             self.target.celltype.native_input(projection.receptor_type),
         )
-        shared = projection.shared.get("weight")
-        weight = by_neuron(
-            way.factor * (shared if isinstance(shared, float) else projection.table.columns["weight"])
-        )
+        weight = self.native_weight(projection)
         if weight != self._weight[0]:
             self._weight = weight, now
         entries, parameters = [], self.source.parameters
@@ -76,6 +73,16 @@ class Drive:
             rate = switched_rate(RateSpan(hz * (not is_over), start + delay, stop + delay))
             entries.append(given(**rate, weight=weight, receptor=way.receptor, neurons=part(self._indices)))
         return entries
+
+    def native_weight(self, projection: Wiring) -> object:
+        """Spell the weights of its projection, or of a copy of that."""
+        shared, way = (
+            projection.shared.get("weight"),
+            self.target.celltype.native_input(projection.receptor_type),
+        )
+        return by_neuron(
+            way.factor * (shared if isinstance(shared, float) else projection.table.columns["weight"])
+        )
 
     def silent_entries(self, native: NativeProjection) -> tuple[Tree, Tree]:
         """Return the sources and their `native` projection as a model has them in which they do nothing."""

@@ -294,5 +294,6 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
             if draw >= 0:
                 key = [state.seed, state.options.get("trial", 0), state.segment_counter, self._number, draw]
                 row[:] = generator(np.random.PCG64(key)).normal(mean, stdev, len(row))
+        state.streams.has_served_script = True
         self._drawn, state.is_edited = (steps[is_new], currents), True
         return np.asarray(currents.mean(axis=1)[np.cumsum(is_new) - 1])

@@ -18,6 +18,8 @@ from ranvier._fronts.spelling import nearest_steps
 from ranvier._lists import Lists
 from ranvier._tree import Tree
 from ranvier.errors import UsageError
+from ranvier.model import Model
+from ranvier.pynn import old_runs
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
 from ranvier.pynn.protocols import CurrentSource, Population
@@ -136,7 +138,7 @@ class State(common.control.BaseState):
         for source in self.current_sources:
             source.prepare(until)
         if self.populations:
-            model = self.translation.model(self.t, self.current_sources) if self.is_edited else None
+            model = self._model() if self.is_edited else None
             if model and self.step > 0:
                 self.segment.allow_for(self.translation.silent_entries())
             weights = [it.weights_at(self.step) for it in self.translation.transits.values()]
@@ -145,6 +147,11 @@ class State(common.control.BaseState):
                 self.segment.retire_others()
             self._has_run = True
         self.step, self.is_edited = until, False
+
+    def _model(self) -> Model:
+        has_draws = self.streams.has_served_script or self.translation.may_list_draws()
+        seed = self.seed if has_draws and not old_runs.is_resumed else None
+        return self.translation.model(self.t, self.current_sources, seed)
 
     def reset(self) -> None:
         """Go back to time 0, and begin a new segment."""

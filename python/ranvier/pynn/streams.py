@@ -22,10 +22,13 @@ class Streams:
 
     PyNN draws from copies of a `NumpyRNG`, so that one state gives the same numbers each time. Its state is
     therefore all that counts. Any other generator stands for the simulator's own, which moves on at each use.
+
+    Attributes:
+        has_served_script: Whether the simulator's own generator has given numbers that the model holds.
     """
 
     def __init__(self, seed: int) -> None:
-        self._seed = seed
+        self._seed, self.has_served_script = seed, False
         self._uses: Counter[tuple[str, object]] = Counter()
 
     def of_pairs(self, connector: Any, description: object) -> int:
@@ -54,6 +57,7 @@ class Streams:
         """
         if not isinstance(generator, NativeRNG | random.NativeRNG) and generator.seed != _DEFAULT_SEED:
             return generator
+        self.has_served_script = True
         is_seeded = isinstance(generator, NumpyRNG) and generator.seed is not None
         upcoming = deepcopy(generator).next() if is_seeded else None
         stream = self.next_of("script", upcoming)

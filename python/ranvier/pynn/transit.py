@@ -57,6 +57,10 @@ class Transit:
             self._versions = kept | {step: self._wiring.copy(as_list=not self.is_in_step)}
         self.is_edited = False
 
+    def has_changed_at(self, step: int) -> bool:
+        """Say whether `note_edits` has found a change at this step."""
+        return step in self._versions
+
     def dues(self, first: int) -> list[int]:
         """Return the steps from this one on at which a change reaches some synapses."""
         return [

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 import warnings
 from collections import Counter, defaultdict
 
@@ -10,6 +11,7 @@ from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.model import Model
 from ranvier.pynn import native_projections
+from ranvier.pynn.distributions import Distribution
 from ranvier.pynn.drives import Drive, interleaved
 from ranvier.pynn.protocols import CurrentSource, Population
 from ranvier.pynn.sources import SpikeSourcePoisson, TimelyParameters
@@ -44,7 +46,7 @@ class Translation:
         self._ended: list[Drive] = []
         self._timely: defaultdict[Population, TimelyParameters] = defaultdict(TimelyParameters)
 
-    def model(self, now: float, current_sources: list[CurrentSource]) -> Model:
+    def model(self, now: float, current_sources: list[CurrentSource], drawn_with_seed: int | None) -> Model:
         """Return the network as it is `now`, in ms."""
         self._ended += [it for it in self._drives if it.is_recorded and it not in self._ended]
         replaced = {part for it in self._drives for part in (it.source, it.projection)}
@@ -81,15 +83,25 @@ class Translation:
                             f"several values of tau_minus onto {target.name}", "Give each its own population."
                         )
 
-        tree = {
-            "name": "PyNN",
-            "dt": self._dt,
-            "populations": list(entries.values()),
-            "projections": projections,
-        }
+        tree = given(
+            name="PyNN",
+            dt=self._dt,
+            populations=list(entries.values()),
+            projections=projections,
+            neuron_models=definitions or None,
+            drawn_with_seed=drawn_with_seed,
+        )
+        if any(it.is_in_step and it.has_changed_at(step) for it in self.transits.values()):
+            self._check_to_come(tree, entries)
         model = Model()
         model._lists = self._lists
-        return model._adopt(checked(given(**tree, neuron_models=definitions or None)))
+        return model._adopt(checked(tree))
+
+    def may_list_draws(self) -> bool:
+        """Say whether the model has single synapses that may stem from what a rule has drawn."""
+        has_lists = any(not self._in_model(it, sys.maxsize).rule for it in self._projections)
+        is_drawn = any(isinstance(it.projection.shared.get("weight"), Distribution) for it in self._drives)
+        return is_drawn or (has_lists and any(it.has_listed_draws for it in self._projections))
 
     def transit_of(self, projection: Wiring) -> Transit:
         """Return that of a projection which is about to be changed."""
@@ -104,6 +116,20 @@ class Translation:
         """Return what stands for a projection in the model from this step on."""
         running = list(self.running.get(projection, {}).values())
         return native_projections.of(self._in_model(projection, step), running, self._lists)
+
+    def _check_to_come(self, tree: Tree, entries: dict[Population, Tree]) -> None:
+        """Check a model with the changes that it has yet to take, while the script can still undo them."""
+        final = {
+            it: {key: value for key, value in entry.items() if key != "poisson"}
+            for it, entry in entries.items()
+        }
+        for drive in self._drives:
+            own = final[drive.target].setdefault("poisson", [])
+            own.append(
+                entries[drive.target]["poisson"][len(own)] | {"weight": drive.native_weight(drive.projection)}
+            )
+        projections = [native.entry for it in self.running for native in self.natives(it, sys.maxsize)]
+        checked({**tree, "populations": list(final.values()), "projections": projections})
 
     def _in_model(self, projection: Wiring, step: int) -> Wiring:
         return self.transits[projection].in_model(step) if projection in self.transits else projection

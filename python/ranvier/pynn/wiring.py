@@ -59,6 +59,7 @@ class Wiring:
         shared: The parameters that are not columns of a list: with a rule, all of them.
         listed: The synapses one by one. With a rule this is only a copy, which is made on demand.
         native: The projections that stood for it in the last model, until it is changed.
+        has_listed_draws: Whether its table was ever made of what a rule draws from the seed.
     """
 
     sources: CellSet
@@ -73,6 +74,7 @@ class Wiring:
     shared: dict[str, Shared] = field(default_factory=dict)
     listed: Table | None = None
     native: list[NativeProjection] | None = None
+    has_listed_draws: bool = False
     _count: int | None = None
 
     @property
@@ -93,6 +95,7 @@ class Wiring:
             sources, targets, weights, delays = map(np.concatenate, zip(*self.drawn(), strict=True))
             numbers = {name: it for name, it in self.shared.items() if isinstance(it, float)}
             self.listed = Table(sources, targets, {"weight": weights, "delay": delays, **numbers})
+            self.has_listed_draws |= hasattr(self.connector, "rng") or len(numbers) < len(self.shared)
         return self.listed
 
     def inputs(self) -> list[tuple[Input, CellSet]]:
