@@ -22,8 +22,9 @@ import ranvier.launch as launch
 from ranvier import _command, _holders, _native, _process, _progress, _request
 from ranvier._assignments import Assignment, Point
 from ranvier._clock import Clock
+from ranvier._initial import with_initial_values_of_run
 from ranvier._output import Output
-from ranvier._setting import edit_of, part_of, with_initial_values_of_run
+from ranvier._setting import edit_of, part_of
 from ranvier._temporary import TemporaryStore
 from ranvier.errors import RanvierError
 from ranvier.launch import Options, Place
@@ -134,7 +135,8 @@ class Session:
         machines = self._machines = self._machines or _Machines(to.launcher)
         if not self._controller:
             machines.make_folder(to.store)
-        path = str(launch._write_model(with_initial_values_of_run(model), machines.folder / "model.json"))
+        of_run = model if to.start else with_initial_values_of_run(model, self.seeds(model))
+        path = str(launch._write_model(of_run, machines.folder / "model.json"))
         self.changes += 1
         if self._controller:
             self._controller.use_model(path)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Mapping
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,14 +19,12 @@ from ranvier._recording import Recording, SignalTerms, by_variable, has_region, 
 from ranvier._stand_ins import MOST_RECEPTORS, SOURCES, of_few
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, as_tree, checked, given, to_json
-from ranvier._values import by_neuron, held_numbers, names_of
-from ranvier._worked_out import NOTES, forget, note_joined, note_limits, note_values
+from ranvier._values import by_neuron, held_numbers, is_left_to_the_run, names_of
+from ranvier._worked_out import forget, note_joined, note_limits, note_values
 from ranvier.errors import ModelError
 from ranvier.population import Neurons, Population, select
 from ranvier.stimulus import as_signal, share_of
 from ranvier.values import reusable
-
-_Model = TypeVar("_Model", bound=Contents)
 
 
 def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) -> None:
@@ -91,38 +89,6 @@ def set_recording(
         # All spikes are recorded unless the model says otherwise.
         note_joined(model._entries, [it for it in members if name in records[it.name]], [f"record.{name}"])
     note_limits(model._entries, neurons, members)
-
-
-def make_initial(model: Contents) -> None:
-    """Take a model without a feed back to time 0, with the variables that wait as its initial values."""
-    waiting, model._waiting, model._is_under_way = model._waiting, [], False
-    for it in waiting:
-        if part := part_of(model, it):
-            try:
-                set_values(model, part, {it.variable: it.value})
-            except ModelError:
-                # The equations work out the initial values of the other neurons.
-                model._entries[it.population].setdefault("assignments", []).append(it.entry(0.0))
-
-
-def with_initial_values_of_run(model: _Model) -> _Model:
-    """Return a model that has those among the waiting variables, marked as no part of it."""
-    if not (own := [it for it in model._waiting if it.is_initial and it.population in model._entries]):
-        return model
-    other = model._copy()
-    other._waiting = own
-    make_initial(other)
-    for name in {it.population for it in own}:
-        entry, old = other._entries[name], model._entries[name]
-        variables = {it.variable for it in own if it.population == name}
-        values = {variable: it for variable, it in entry.pop("initial", {}).items() if variable in variables}
-        entry |= given(initial=old.get("initial"), initial_of_run=values)
-        for assignment in entry.get("assignments", [])[len(old.get("assignments", [])) :]:
-            assignment["this_run_only"] = True
-        # What these values were worked out from is nothing to the model.
-        entry.pop(NOTES, None)
-        entry |= given(**{NOTES: old.get(NOTES)})
-    return other
 
 
 def part_of(model: Contents, assignment: Assignment) -> Population | None:
@@ -190,6 +156,12 @@ class _Change:
         """Return whether a living simulation can be told of it without the whole model."""
         if self.is_source and self.given.keys() == {"times"}:
             return isinstance(self.given["times"], list)
+        initial = {
+            it.variable for it in self.model._waiting if it.is_initial and it.population == self.part.name
+        }
+        if self.given and any(is_left_to_the_run(self.model, self.part.name, it) for it in initial):
+            # The run may have been given the outcome of statements that read these parameters.
+            return False
         # A list that is still one here has another length than the part, or units.
         is_plain = not any(isinstance(it, list | None) for it in self.given.values())
         # A model has no key for an item of a list by receptor, such as `tau_syn.0`.

@@ -80,6 +80,15 @@ def by_neuron(model: Contents, population: str, name: str, *, for_a_file: bool =
     return values
 
 
+def is_left_to_the_run(model: Contents, population: str, name: str) -> bool:
+    """Return whether the model has neither numbers nor a distribution for a value, but a formula."""
+    try:
+        by_neuron(model, population, name)
+    except ModelError:
+        return True
+    return False
+
+
 def held_numbers(name: str, value: Any, *, is_source: bool) -> tuple[NDArray[np.float64] | None, str]:
     """Return a number or a list of them as it is held, and its unit. Anything else gives `None`."""
     items = value if isinstance(value, list) else [value]

@@ -17,9 +17,10 @@ from ranvier import _connecting, _native, _overrides
 from ranvier._assignments import Point, acting_at, joined, with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
+from ranvier._initial import make_initial
 from ranvier._recording import Recording, SignalTerms, by_variable, recording
 from ranvier._saving import save_text
-from ranvier._setting import make_initial, set_recording, set_values
+from ranvier._setting import set_recording, set_values
 from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import holds_unit, plain
 from ranvier._values import get_values, names_of

@@ -13,10 +13,10 @@ from numpy.typing import ArrayLike, NDArray
 from ranvier import _holders, _native
 from ranvier._assignments import Assignment, acting_at, joined
 from ranvier._feed import complete
+from ranvier._initial import initial_values_of_run, make_initial
 from ranvier._inputs import chosen_synapses, factors_by_target, plain_weights, spikes_to_fire
 from ranvier._recording import recorded_neurons
 from ranvier._session import Destination, Session
-from ranvier._setting import make_initial
 from ranvier._values import get_values, names_of
 from ranvier.activity import Spikes
 from ranvier.errors import ModelError, UsageError
@@ -325,9 +325,11 @@ class Simulation:
         # Until the ranks are started, the script may still add to the network.
         if is_ours and (not is_variable if has_ended else not model._is_under_way):
             seeds = (it.seed, it.trial) if (it := self._results) else self._session.seeds(model)
-            return get_values(
-                model if name in names_of(model, part.name).params else model._for_run(), part, name, seeds
-            )
+            if model._waiting and name not in names_of(model, part.name).params:
+                model, later = model.copy(), [it for it in model._waiting if not it.is_initial]
+                model._waiting = initial_values_of_run(model, seeds) + later
+                make_initial(model)
+            return get_values(model, part, name, seeds)
         query = _native.Query.values(model._places[part.name], part._for_ranks, name)
         return self._call(lambda session: session.get(query)).values()
 

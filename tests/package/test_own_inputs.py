@@ -74,6 +74,33 @@ def test_a_variable_that_is_set_at_the_start_is_an_initial_value_of_that_run_alo
         assert voltages(cells) == voltages(rv.open("kicked").model.populations["cells"]) == [0, 0, 0]
 
 
+@pytest.mark.parametrize("reads", [False, True])
+def test_initial_statements_see_what_is_set_for_a_part_and_the_others_keep_theirs(reads: bool) -> None:
+    statements = "v = rest + rand(); h = 2*v; v += 1; n = h + rand()"
+    cell = rv.NeuronModel("cell", "v : 1; h : 1; n : 1", params={"rest": -65}, initial=statements)
+
+    def start(*, sets: bool) -> Any:
+        cells = (model := rv.Model()).add_population("cells", 4, cell)
+        with living(model, f"store-{sets}", seed=5) as simulation:
+            if sets:
+                cells[1].set(h=7)
+                cells[0].set(v=-40)
+                cells[2].set(v=rv.Uniform(1, 2))
+            if reads:
+                simulation.weights()
+            cells.set(rest=-50)
+            foreseen = [cells.get(it).tolist() for it in "vhn"]
+            simulation.advance(1)
+            assert [cells.get(it).tolist() for it in "vhn"] == foreseen
+        return np.array(foreseen)
+
+    usual, (v, h, n) = start(sets=False), start(sets=True)
+    assert v.tolist() == [-40, usual[0, 1], pytest.approx(1.5, abs=0.5), usual[0, 3]]
+    assert h.tolist() == [-80, 7, 2 * v[2], usual[1, 3]]
+    assert n - h == pytest.approx(usual[2] - usual[1])
+    assert start(sets=True)[2].tolist() == n.tolist()
+
+
 def test_a_fork_from_the_results_has_what_was_done_since_the_last_step() -> None:
     model, source, cells = counters(1)
     model.connect(source, cells.record("V_m"), rv.FromArrays([0], [0]), weight=30, delay=1)
