@@ -1,6 +1,6 @@
-//! What it takes to read the formats 1 to 3.
+//! What it takes to read the formats 1 to 3, and to take a run of format 4 further.
 //!
-//! Such a store has no run log, and its records name none before them. Its run's header is [`FIRST_RECORD`], of which
+//! A store of the first three has no run log, and its records name none before them. Its run's header is [`FIRST_RECORD`], of which
 //! format 3 keeps a copy where format 4 has its header. In formats 1 and 2 no name begins with an identity. In format 1 a
 //! share has one part at most, which has no name, and its state has no columns.
 
@@ -10,13 +10,13 @@ use serde::{Deserialize, Deserializer};
 use crate::layout::{FIRST_RECORD, record_key};
 use crate::part::SectionKind;
 use crate::seal::{corrected, unseal};
-use crate::{Part, Parts, Result, RunHeader, RunId, Store};
+use crate::{FORMAT_VERSION, Part, Parts, Result, RunHeader, RunId, Store};
 
 /// How the names of the marks begin that format 3 has left among the probes.
 pub const MARKS: [&str; 3] = ["being-removed", "discarded-by-", "run-removed"];
 
-/// The first format that has a run log.
-const FIRST_NEW_FORMAT: f64 = 4.0;
+/// The first format that has a run log. That log keeps it, so the release that has trimmed a run can always restore it.
+pub const RUN_LOG_FORMAT: u32 = 4;
 
 /// Format 3 wrote its number as `3.0` in the header.
 #[derive(Deserialize)]
@@ -70,10 +70,15 @@ impl Store {
 
 /// Whether this is a sound record of one of these formats.
 pub fn is_old_record(bytes: &[u8]) -> bool {
-    unseal(bytes).is_ok_and(|AnyFormat { format }| format < FIRST_NEW_FORMAT)
+    unseal(bytes).is_ok_and(|AnyFormat { format }| format < RUN_LOG_FORMAT.into())
 }
 
 impl RunHeader {
+    /// The format of all records of its run, whichever release adds them.
+    pub(crate) fn format(&self) -> u32 {
+        if self.tells_own_inputs() { FORMAT_VERSION } else { RUN_LOG_FORMAT }
+    }
+
     /// Whether its run tells the spikes that a script has fired from the `times` that it has set, and initial values that
     /// are the run's own from its model's.
     pub fn tells_own_inputs(&self) -> bool {

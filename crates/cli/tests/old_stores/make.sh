@@ -14,7 +14,8 @@ if [ "$format" != 1 ]; then
     change="--set populations.E.params.I_e=420"
     launch --out parent --duration 80 --change-at 40 $change --note "made by an old release"
 fi
-launch --out fork --from parent --duration 120 ${change:-}
+[ "$format" -lt 4 ] || at=@80
+launch --out fork --from "parent${at:-}" --duration 120 ${change:-}
 rm -f model.toml listed.parquet ./*/*secret
 
 for store in parent fork; do

@@ -1,4 +1,4 @@
-//! Real stores of the formats 1 to 3. `old_stores/make.sh` has made them, and has noted what their releases read.
+//! Real stores of the formats 1 to 4. `old_stores/make.sh` has made them, and has noted what their releases read.
 
 use std::fs;
 use std::path::Path;
@@ -33,7 +33,7 @@ pub fn assert_reads_as_its_release_did(lab: &Lab, format: u32) {
 
 #[test]
 fn an_old_store_opens_whole() {
-    for format in 1..=3 {
+    for format in 1..=4 {
         let lab = lab_with(format);
         assert_reads_as_its_release_did(&lab, format);
         for store in ["parent", "fork"] {
@@ -51,7 +51,7 @@ fn an_old_store_opens_whole() {
 
 #[test]
 fn an_old_run_is_retired_whole_and_restored() {
-    for format in 1..=3 {
+    for format in 1..=4 {
         let lab = lab_with(format);
         for store in ["parent", "fork"] {
             for seed in 1..=4 {
@@ -70,7 +70,7 @@ fn an_old_run_is_retired_whole_and_restored() {
 
 #[test]
 fn an_old_run_is_removed_to_its_last_file_whether_it_is_current_or_retired() {
-    for format in 1..=3 {
+    for format in 1..=4 {
         let lab = lab_with(format);
         lab.stdout("remove fork");
         assert_eq!(fs::read_dir(lab.path("fork")).unwrap().count(), 0, "format {format}");
@@ -149,5 +149,24 @@ fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
             lab.stdout(&format!("restore {store}"));
         }
         assert_reads_as_its_release_did(&lab, format);
+    }
+}
+
+#[test]
+fn a_run_of_format_4_goes_on_in_it_and_is_forked_and_repaired() {
+    let lab = lab_with(4);
+    fs::remove_dir_all(lab.path("parent/spikes/epoch-1")).unwrap();
+    lab.stdout("verify parent --repair");
+    assert_reads_as_its_release_did(&lab, 4);
+    lab.stdout("run parent --from parent@80 --out new --duration 120 --threads 1");
+    lab.stdout("run parent --out parent --duration 120 --window 2 --threads 1");
+    assert_eq!(lab.stdout("spikes new"), lab.stdout("spikes fork"));
+    assert_eq!(lab.stdout("weights parent"), lab.stdout("weights fork"));
+    assert_eq!(lab.command("verify parent").output().unwrap().stderr, b"");
+    for file in crate::removing::files(&lab.path("parent")).iter().filter(|it| it.starts_with("log")) {
+        assert!(
+            fs::read_to_string(lab.path("parent").join(file)).unwrap().contains(r#""format":4,"#),
+            "{file}"
+        );
     }
 }

@@ -76,3 +76,17 @@ fn a_mirror_that_still_has_its_parts_keeps_them_and_restores_it_on_any_machine()
     assert!(on_a_small_machine(&lab, &restore).status.success());
     assert_is_restored(&lab);
 }
+
+#[test]
+fn only_new_runs_have_a_format_that_its_release_cannot_read() {
+    let (lab, restore) = lab();
+    let new = lab.run("store", 20.0, "--overwrite --window 1");
+    lab.stdout(&restore);
+    let is_record = |file: &String| ["log", "headers/", "run-log/"].iter().any(|it| file.starts_with(it));
+    for file in files(&lab.path("store")).into_iter().filter(is_record) {
+        let record: Value =
+            serde_json::from_slice(&fs::read(lab.path("store").join(&file)).unwrap()).unwrap();
+        let is_new = file.contains(new["run_id"].as_str().unwrap());
+        assert_eq!(record["body"]["format"], if is_new { 5 } else { 4 }, "{file}");
+    }
+}

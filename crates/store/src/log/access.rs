@@ -110,7 +110,7 @@ impl Store {
         self.advance_landmark(log.summary());
         let (run, number) = (log.summary().run(), log.summary().records());
         let (key, before) = (record_key(run, number), log.summary().bookmark());
-        let ours = self.encode(number, log.summary().links.clone(), &record);
+        let ours = self.encode(log.summary().header().format(), number, log.summary().links.clone(), &record);
         let other = match self.create_or_read(&key, ours.clone()).await {
             Ok(other) => other.filter(|other| *other != ours),
             Err(error) if error.is_transient() => return Err(self.unless_gone(run, error).await),
@@ -264,11 +264,11 @@ impl Store {
     }
 
     pub(crate) fn encode_header(&self, header: RunHeader) -> Bytes {
-        self.encode(0, Links::new(), &Record::Header(header))
+        self.encode(header.format(), 0, Links::new(), &Record::Header(header))
     }
 
-    fn encode(&self, number: u64, follows: Links, record: &Record) -> Bytes {
-        let (format, writer) = (FORMAT_VERSION.into(), format!("{:016x}", self.writer));
+    fn encode(&self, format: u32, number: u64, follows: Links, record: &Record) -> Bytes {
+        let (format, writer) = (format.into(), format!("{:016x}", self.writer));
         seal(&LogEntry { format, number, writer, follows, record })
     }
 }

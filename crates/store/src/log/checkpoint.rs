@@ -15,9 +15,9 @@ use super::access::{Entry, decode};
 use super::chain::check_links;
 use super::links::{link, with_vouchers};
 use super::summary::{Numbered, RepairEntry};
-use super::{FORMAT_VERSION, LogSummary, Record, RunHeader};
+use super::{LogSummary, Record, RunHeader};
 use crate::layout::{LOG_CHECKPOINTS, checkpoint_key, parse_record_name, record_key, target_of};
-use crate::old::is_old_record;
+use crate::old::{RUN_LOG_FORMAT, is_old_record};
 use crate::seal::{checksum_of, seal, unseal};
 use crate::{Result, RunId, Store, StoreError};
 
@@ -99,7 +99,7 @@ impl Store {
             return Ok(());
         }
         let checkpoint = LogCheckpoint {
-            format: FORMAT_VERSION,
+            format: log.header().format(),
             records,
             last_record_crc32: crc32fast::hash(&last_record),
             epoch: log.epoch.as_ref().map(|it| it.record),
@@ -183,8 +183,8 @@ impl Store {
             return Ok(Restored::Deleted);
         };
         let checkpoint = match unseal::<LogCheckpoint>(&bytes) {
-            Ok(checkpoint) if (1..FORMAT_VERSION).contains(&checkpoint.format) => return Ok(Restored::Old),
-            Ok(checkpoint) if (checkpoint.format, checkpoint.records) == (FORMAT_VERSION, records) => {
+            Ok(checkpoint) if (1..RUN_LOG_FORMAT).contains(&checkpoint.format) => return Ok(Restored::Old),
+            Ok(checkpoint) if (checkpoint.format, checkpoint.records) == (header.format(), records) => {
                 checkpoint
             }
             Ok(_) => return unusable("has another format, or the wrong name"),

@@ -10,8 +10,8 @@ use serde_json::Value;
 
 use crate::{Author, EditSummary, KeepSchedule, KeptStates, RunId};
 
-/// The version of `docs/store-format.md` that this code writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 4;
+/// The version of `docs/store-format.md` that new runs have. The earlier ones are read too.
+pub const FORMAT_VERSION: u32 = 5;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,8 +15,9 @@ use super::Runs;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{RUN_LOG, header_key, record_key, record_name, target_of};
 use crate::mending::Twins;
+use crate::old::RUN_LOG_FORMAT;
 use crate::seal::{checksum_of, corrected, seal, unseal};
-use crate::{Creation, FORMAT_VERSION, Result, Store, StoreError};
+use crate::{Creation, Result, Store, StoreError};
 
 /// The end of a run log. The default is that of an empty one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -151,7 +152,7 @@ impl Store {
     pub(super) async fn record_runs(&self, runs: Runs) -> Result<bool> {
         let (key, Tip { origin, number, crc32 }) = (runs.tip.next_key(), runs.tip);
         let writer = format!("{:016x}", self.writer);
-        let bytes = seal(&Entry { format: FORMAT_VERSION, number: number + 1, writer, follows: crc32, runs });
+        let bytes = seal(&Entry { format: RUN_LOG_FORMAT, number: number + 1, writer, follows: crc32, runs });
         let is_created = self.backend.create(&key, bytes.clone()).await? == Creation::Created;
         if is_created || self.read_back(&key).await? == bytes {
             let origin = if number == 0 { checksum_of(&bytes).unwrap_or_default() } else { origin };
@@ -222,7 +223,7 @@ impl Store {
     fn decode_run_log_entry(&self, log: Tip, number: u64, bytes: &[u8]) -> Result<Entry> {
         let damaged = |why: String| self.damaged_run_log(log.key(number), &why);
         let mut entry: Entry = unseal(bytes).map_err(damaged)?;
-        if (entry.format, entry.number) != (FORMAT_VERSION, number) {
+        if (entry.format, entry.number) != (RUN_LOG_FORMAT, number) {
             return Err(damaged(format!("is record {} of format {}", entry.number, entry.format)));
         }
         let crc32 = checksum_of(bytes).unwrap_or_default();
