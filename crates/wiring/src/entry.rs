@@ -12,7 +12,7 @@ use ranvier_random::{Draws, InverseCdf, Lanes, Value};
 use ranvier_simd::{self as simd, LANES, dispatch};
 
 use crate::constants::MOST_NEURONS;
-use crate::scale::FixedPointScale;
+use crate::fixed_point::FixedPointScale;
 use crate::tails::weight_inverse_cdf;
 
 /// The bits of an entry that are its target.

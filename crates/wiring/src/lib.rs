@@ -7,7 +7,7 @@
 //! listing                  the synapses of all kinds, one by one
 //! drawn, listed, spatial   the kinds
 //! scale, entry, bands      weights and delays, with their value_keys and the bounds of indegree
-//! batch, row_index, constants
+//! batch, fixed_point, row_index, constants
 //! ```
 
 mod bands;
@@ -15,6 +15,7 @@ mod batch;
 mod constants;
 mod drawn;
 mod entry;
+mod fixed_point;
 mod indegree;
 mod listed;
 mod listing;
@@ -31,14 +32,13 @@ pub use batch::{BATCH, Detail, RowBatch, SynapseBatch, TileSynapse};
 pub use constants::{MOST_NEURONS, MOST_SYNAPSES};
 pub use drawn::{Executor, Request, RowLengths, TargetRule, Task, Tile, TileScratch, Tiling, in_turn, tiles};
 pub use entry::{ComputedWeights, TARGET_MASK, draw_counts};
+pub use fixed_point::FixedPointScale;
 pub use listed::listed_synapses;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};
 pub use old::{KNOWN_WIRINGS, wire_as_in};
 use ranvier_model::{ConnectionList, Network, Projection, Rule, SpatialRule};
 pub use row_index::RowIndex;
-pub use scale::{
-    FixedPointScale, HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, incoming, rough_scale,
-};
+pub use scale::{HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, incoming, rough_scale};
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
 pub use table::{SynapseRecords, SynapseTable};
 pub use tails::{share_lost_in_tails, weight_inverse_cdf};

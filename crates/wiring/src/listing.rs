@@ -10,8 +10,9 @@ use ranvier_simd::Instructions;
 use crate::batch::TileSynapse;
 use crate::drawn::{Tile, TileScratch, Tiling, tiles};
 use crate::entry::{TARGET_MASK, weight_counts, weights_of_entries};
+use crate::fixed_point::FixedPointScale;
 use crate::listed::listed_synapses;
-use crate::scale::{FixedPointScale, fixed_point_scale, incoming};
+use crate::scale::{fixed_point_scale, incoming};
 use crate::spatial::{SpatialScratch, SpatialWiring};
 use crate::{MOST_NEURONS, Wiring};
 

@@ -7,8 +7,8 @@ use ranvier_model::Projection;
 use ranvier_random::{Distribution, Family, InverseCdf, Value};
 
 use crate::constants::MOST_NEURONS;
+use crate::fixed_point::FixedPointScale;
 use crate::old::Numerics;
-use crate::scale::FixedPointScale;
 
 /// The least probability that the random bits of an entry can tell apart.
 const SHARE: f64 = MOST_NEURONS as f64 / (1u64 << 32) as f64;
