@@ -156,11 +156,7 @@ class _Change:
         """Return whether a living simulation can be told of it without the whole model."""
         if self.is_source and self.given.keys() == {"times"}:
             return isinstance(self.given["times"], list)
-        initial = {
-            it.variable for it in self.model._waiting if it.is_initial and it.population == self.part.name
-        }
-        if self.given and any(is_left_to_the_run(self.model, self.part.name, it) for it in initial):
-            # The run may have been given the outcome of statements that read these parameters.
+        if self.given and self._may_change_initial_values():
             return False
         # A list that is still one here has another length than the part, or units.
         is_plain = not any(isinstance(it, list | None) for it in self.given.values())
@@ -246,6 +242,13 @@ class _Change:
     def _meets(self, assignment: Assignment) -> bool:
         other = part_of(self.model, assignment) if assignment.population == self.part.name else None
         return other is not None and bool(np.isin(as_array(self.part._places), as_array(other._places)).any())
+
+    def _may_change_initial_values(self) -> bool:
+        """A run at time 0 may have been given the outcome of statements that read these parameters."""
+        model, name, feed = self.model, self.part.name, self.model._live_feed()
+        waiting = model._waiting if feed and feed.point.time == 0 else []
+        variables = {it.variable for it in waiting if it.is_initial and it.population == name}
+        return any(is_left_to_the_run(model, name, it) for it in variables)
 
     def _may_change_receptors(self) -> bool:
         """A list by receptor or a flag may change which inputs the neurons can take."""
