@@ -25,6 +25,7 @@ from ranvier._clock import Clock
 from ranvier._initial import with_initial_values_of_run
 from ranvier._output import Output
 from ranvier._setting import edit_of, part_of
+from ranvier._stopping import passing_on_stops, stopped
 from ranvier._temporary import TemporaryStore
 from ranvier.errors import RanvierError
 from ranvier.launch import Options, Place
@@ -247,6 +248,7 @@ class _Machines:
         self.display, self.output = _progress.Display(), Output()
         self._process: Popen[str] | None = None
         self._readers: list[threading.Thread] = []
+        self._is_stopping = False
         self._temporary: TemporaryStore | None = None
 
     def make_folder(self, store: str) -> None:
@@ -265,15 +267,16 @@ class _Machines:
 
     def call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         """Call a method of the controller, and raise what the machines have said if it fails."""
-        self.output = Output()
-        try:
-            return method(self, *arguments)
-        except _native.LaunchFailed as failure:
-            (code,) = failure.args
-            if code is None and self._process:
-                self._join()
-                code = self._process.returncode
-            raise self.output.failure(code) from None
+        self.output, self._is_stopping = Output(), False
+        with passing_on_stops(self._pass_on):
+            try:
+                return method(self, *arguments)
+            except _native.LaunchFailed as failure:
+                (code,) = failure.args
+                if code is None and self._process:
+                    self._join()
+                    code = self._process.returncode
+                raise self.output.failure(code) from None
 
     def finish_run(self, *, is_complete: bool) -> None:
         """Commit the run, and say in its store that it has ended. A script that failed has meant to go on."""
@@ -306,6 +309,12 @@ class _Machines:
                 self._process.wait(grace_s)
                 return
 
+    def _pass_on(self, number: int) -> None:
+        if not (self._process and self.are_machines_running()):
+            raise stopped()
+        self._is_stopping = True
+        self._process.send_signal(number)
+
     def _join(self) -> None:
         for reader in self._readers:
             reader.join(timeout=1)
@@ -329,9 +338,14 @@ class _Machines:
 
     def show(self, line: str) -> None:
         """Take in a line that a machine has printed for the present launch."""
+        earlier = self.output.progress
         if event := self.output.take(line):
             self.display.show(event)
         self.display.stand(self.output.progress)
+        # Machines that have joined by hand would go on without ours.
+        if self._is_stopping and self.output.progress is not earlier and not self.are_machines_running():
+            self._is_stopping = False
+            raise stopped()
 
     def _read(self, pipe: Any) -> None:
         with pipe:

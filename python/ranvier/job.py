@@ -14,6 +14,7 @@ from typing import Any, Self
 
 from ranvier import _command, _process, _progress
 from ranvier._output import Output
+from ranvier._stopping import passing_on_stops
 from ranvier._temporary import TemporaryStore
 from ranvier.activity import Spikes
 from ranvier.errors import StoreError
@@ -71,7 +72,15 @@ class Job:
 
     def wait(self, *, progress: bool = True) -> Run:
         """Wait for the end, and return the results. Ctrl-C aborts the run."""
-        display = _progress.display(progress)
+        with passing_on_stops(self._process.send_signal):
+            self._watch(_progress.display(progress))
+            self._raise_failure()
+        run = self._run()
+        run._log.refresh()
+        run.summary = self._output.summary | run._totals() if run._is_passed() else self._output.summary
+        return run
+
+    def _watch(self, display: _progress.Display) -> None:
         try:
             over = False
             while not over:
@@ -84,11 +93,6 @@ class Job:
             raise
         finally:
             display.close()
-        self._raise_failure()
-        run = self._run()
-        run._log.refresh()
-        run.summary = self._output.summary | run._totals() if run._is_passed() else self._output.summary
-        return run
 
     def follow(self, populations: Selection = None, start: float | None = None) -> Iterator[Spikes]:
         """Yield the spikes of each window as it is committed. If the run fails, so does this."""

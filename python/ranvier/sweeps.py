@@ -16,6 +16,7 @@ import numpy as np
 
 from ranvier import _command, _native, _progress, _request
 from ranvier._lists import Lists
+from ranvier._stopping import passing_on_stops
 from ranvier._table import Table
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, parse, to_json
@@ -235,9 +236,12 @@ def _carry_out(arguments: list[str], progress: bool) -> Table:
     command = _command.tethered([*_command.COMMAND, *arguments, "--json", "--progress=json"])
     display, other_lines = _progress.display(progress), []
     with TemporaryFile("w+") as printed:
-        with Popen(
-            command, stdin=DEVNULL, stdout=printed, stderr=PIPE, text=True, errors="replace"
-        ) as process:
+        with (
+            Popen(
+                command, stdin=DEVNULL, stdout=printed, stderr=PIPE, text=True, errors="replace"
+            ) as process,
+            passing_on_stops(process.send_signal),
+        ):
             try:
                 for line in process.stderr or ():
                     match parse(line) if line.startswith('{"event"') else {}:

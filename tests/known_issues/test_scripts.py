@@ -1,7 +1,5 @@
 """Calls of the Python package that disagree with each other, or are refused for no good reason."""
 
-import os
-import signal
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +8,7 @@ import pytest
 import ranvier as rv
 
 from .expecting import fails_with, require, require_no
-from .lab import FOR_EVER_MS, QUIET, Lab, python
+from .lab import QUIET
 from .models import learning
 
 
@@ -94,18 +92,3 @@ def test_a_script_that_calms_a_runaway_can_be_run_again(times: int) -> None:
                 simulation.run(10_000)
             cell.set(I_e=0)
             simulation.run(100)
-
-
-@fails_with("reaches_the_script", True, control=False)
-def test_sigterm_raises_an_error_in_a_script(lab: Lab, reaches_the_script: bool) -> None:
-    """Only the command handles the signal."""
-    script = f"""
-        import ranvier as rv
-        rv.run(rv.Model.from_dict({learning(20, 5)}), "store", {FOR_EVER_MS}, threads=1, progress=False)
-    """
-    job = lab.start(*python(script))
-    lab.wait_for(lab.committed)
-    for pid in [job.pid] if reaches_the_script else job.ranks():
-        os.kill(pid, signal.SIGTERM)
-    job.wait()
-    require(job.says("StoppedError"), "the script has just died")

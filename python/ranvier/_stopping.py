@@ -1,0 +1,52 @@
+"""SIGTERM and SIGUSR1 that reach a script while it waits for a command."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+
+from ranvier.errors import RanvierError, StoppedError
+
+_STOPS = signal.SIGTERM, signal.SIGUSR1
+
+
+def stopped() -> StoppedError:
+    """Return the error for a stop of which the command has said nothing."""
+    return StoppedError("stopped by a signal; the same script resumes from what is committed")
+
+
+@contextlib.contextmanager
+def passing_on_stops(send: Callable[[int], None]) -> Iterator[None]:
+    """Within this, `send` gets those signals, unless the script handles or ignores them.
+
+    After one, it ends with a `StoppedError` even if the work got done, or else the script would go on.
+    """
+    received, owner = list[int](), os.getpid()
+
+    def pass_on(number: int, _: object) -> None:
+        if os.getpid() == owner:
+            received.append(number)
+            send(number)
+        else:
+            # Another thread has forked this process meanwhile.
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+
+    is_main = threading.current_thread() is threading.main_thread()
+    taken = [it for it in _STOPS if is_main and signal.getsignal(it) is signal.SIG_DFL]
+    try:
+        for number in taken:
+            signal.signal(number, pass_on)
+        yield
+    except RanvierError as error:
+        if received and not isinstance(error, StoppedError):
+            raise stopped() from error
+        raise
+    finally:
+        for number in taken:
+            signal.signal(number, signal.SIG_DFL)
+    if received:
+        raise stopped()

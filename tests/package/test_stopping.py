@@ -1,0 +1,74 @@
+"""A script that is told to stop while it waits has its run commit, and gets a `StoppedError`."""
+
+import signal
+import subprocess
+import sys
+
+import pytest
+
+import ranvier as rv
+
+from .test_edits import QUIET
+
+# It signals itself once its run has committed something.
+SCRIPT = """
+import os, pathlib, threading, time
+import ranvier as rv
+
+def stop():
+    while not (logs := [it for it in pathlib.Path("store").glob("**/log") if ".sweep" not in it.parts]):
+        time.sleep(0.05)
+    run = rv.open(logs[0].parent, wait=True)
+    while not run.committed:
+        time.sleep(0.05)
+    os.kill(os.getpid(), {number})
+
+threading.Thread(target=stop, daemon=True).start()
+model, quiet = rv.Model(), dict(threads=1, progress=False)
+model.add_population("E", 1000, poisson=rv.Poisson(100, 1))
+try:
+    {call}
+except rv.StoppedError as error:
+    print(error)
+"""
+LIVING = "with rv.Simulation(model, 'store', **quiet) as it: it"
+
+
+def said_by(call: str, number: int = signal.SIGTERM) -> str:
+    script = SCRIPT.format(call=call, number=int(number))
+    return subprocess.check_output([sys.executable, "-c", script], text=True, timeout=300)
+
+
+@pytest.mark.parametrize(
+    ("call", "number"),
+    [
+        ("rv.run(model, 'store', 1e8, **quiet)", signal.SIGTERM),
+        (f"{LIVING}.run(1e8)", signal.SIGUSR1),
+        (f"{LIVING}.advance(1e8)", signal.SIGTERM),
+    ],
+)
+def test_the_run_has_committed_when_the_error_comes(call: str, number: int) -> None:
+    said = said_by(call, number)
+    assert f"stopped with {rv.open('store').committed:g} ms committed" in said
+
+
+def test_a_sweep_stops_too() -> None:
+    assert "stopped" in said_by("rv.sweep(model, 'store', 1e8, cores=1, **quiet)")
+
+
+def test_a_machine_that_has_joined_by_hand_does_not_keep_the_script_waiting() -> None:
+    with subprocess.Popen([sys.executable, "-m", "ranvier", "join", "store", "--address=127.0.0.1"]) as guest:
+        try:
+            call = LIVING.replace("**quiet", "machines=2, address='127.0.0.1', **quiet")
+            assert "stopped" in said_by(f"{call}.run(1e8)")
+        finally:
+            guest.kill()
+
+
+def test_the_handlers_of_a_script_stay(model: rv.Model) -> None:
+    before = signal.getsignal(signal.SIGTERM), signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+    try:
+        rv.run(model, 1, **QUIET)
+    finally:
+        own = signal.signal(signal.SIGUSR1, before[1])
+    assert (signal.getsignal(signal.SIGTERM), own) == (before[0], signal.SIG_IGN)
