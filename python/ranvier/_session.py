@@ -27,7 +27,7 @@ from ranvier._output import Output
 from ranvier._setting import edit_of, part_of
 from ranvier._stopping import passing_on_stops, stopped
 from ranvier._temporary import TemporaryStore
-from ranvier.errors import RanvierError
+from ranvier.errors import RanvierError, StoreUnavailableError
 from ranvier.launch import Options, Place
 from ranvier.model import Model
 from ranvier.reading import Run
@@ -58,6 +58,25 @@ class Destination:
         self.forks_at = _request.point_of(parent, self.start)
         self.unsaved = parent._unsaved if isinstance(parent, Run) else None
         self._parents_temporary = parent and TemporaryStore.holding(_request.place_of(parent))
+        self._parents_seeds = _request.patiently(lambda: self._seeds_of(parent)) if parent else None
+
+    def seeds(self, model: Model) -> tuple[int, int]:
+        """Return the seed and the trial of a run of this model."""
+        seed, trial = (
+            int(it if self.what[name] is None else self.what[name])
+            for name, it in zip(("seed", "trial"), self._parents_seeds or (model._seed, 0), strict=True)
+        )
+        return seed, trial
+
+    def _seeds_of(self, parent: Run | Place) -> tuple[int, int]:
+        try:
+            run = parent if isinstance(parent, Run) else Run(_request.place_of(parent))
+        except StoreUnavailableError:
+            raise
+        except RanvierError:
+            # Its start is known, so the fork exists and stands for its parent.
+            run = Run(self.store)
+        return run.seed, run.trial
 
 
 class Session:
@@ -112,18 +131,6 @@ class Session:
         """That of the run."""
         return Clock(self._running().controller.dt)
 
-    def seeds(self, model: Model) -> tuple[int, int]:
-        """Return the seed and the trial of a run of this model."""
-        what, defaults = self.destination.what, (model._seed, 0)
-        if (parent := what["start_from"]) and None in (what["seed"], what["trial"]):
-            parent = parent if isinstance(parent, Run) else Run(_request.place_of(parent))
-            defaults = parent.seed, parent.trial
-        seed, trial = (
-            int(it if what[name] is None else what[name])
-            for name, it in zip(("seed", "trial"), defaults, strict=True)
-        )
-        return seed, trial
-
     def latest_inputs(self) -> str | None:
         """Return the weights and the spikes that the store cannot pass on to a fork."""
         return self._running().controller.latest_inputs()
@@ -136,7 +143,7 @@ class Session:
         machines = self._machines = self._machines or _Machines(to.launcher)
         if not self._controller:
             machines.make_folder(to.store)
-        of_run = model if to.start else with_initial_values_of_run(model, self.seeds(model))
+        of_run = model if to.start else with_initial_values_of_run(model, to.seeds(model))
         path = str(launch._write_model(of_run, machines.folder / "model.json"))
         self.changes += 1
         if self._controller:
@@ -217,7 +224,7 @@ class Session:
         earlier, self._ending, to = self._ending, weakref.finalize(self, machines.end), self.destination
         if earlier:
             earlier.detach()
-        what: dict[str, Any] = to.what | ({} if to.what["start_from"] else {"seed": self.seeds(model)[0]})
+        what: dict[str, Any] = to.what | ({} if to.what["start_from"] else {"seed": to.seeds(model)[0]})
         ports = re.fullmatch(r"(\d+)-(\d+)", str(to.how.get("ports")))
         options = {
             "request": _request.spelt(path, to.store, None, **what),

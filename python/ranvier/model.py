@@ -72,6 +72,8 @@ class Model(Contents):
 
     # Its one simulation. The script decides how long that lives, and with it its processes.
     _simulation: weakref.ref[_Simulation] | None = None
+    # The seed and the trial of that one's run, which outlast it.
+    _simulated_seeds: tuple[int, int]
 
     def __init__(
         self, name: str = "model", *, dt: float = DEFAULT_DT, rate_limit: float | None = None
@@ -401,7 +403,7 @@ class Model(Contents):
         if self._simulation and self._is_under_way and name in names_of(self, part.name).variables:
             raise UsageError(f"{name} went with this model's simulation; keep that in a variable to read it")
         model = self._for_run() if name in names_of(self, part.name).variables else self
-        return get_values(model, part, name, (self._seed, 0))
+        return get_values(model, part, name, self._simulated_seeds if self._simulation else (self._seed, 0))
 
     def _set(self, neurons: Neurons, values: Mapping[str, object]) -> None:
         set_values(self, neurons, values)

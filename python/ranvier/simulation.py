@@ -247,7 +247,7 @@ class Simulation:
             model._waiting = waiting[len(ours) :]
             make_initial(model)
             model._waiting = kept
-        model._is_under_way = is_under_way
+        model._is_under_way, model._simulated_seeds = is_under_way, session.destination.seeds(model)
         self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(session)
 
     def _end(self, why: str) -> None:
@@ -324,7 +324,7 @@ class Simulation:
         has_ended = self._why_ended or self._session.is_inherited
         # Until the ranks are started, the script may still add to the network.
         if is_ours and (not is_variable if has_ended else not model._is_under_way):
-            seeds = (it.seed, it.trial) if (it := self._results) else self._session.seeds(model)
+            seeds = (it.seed, it.trial) if (it := self._results) else self._session.destination.seeds(model)
             if model._waiting and name not in names_of(model, part.name).params:
                 model, later = model.copy(), [it for it in model._waiting if not it.is_initial]
                 model._waiting = initial_values_of_run(model, seeds) + later

@@ -33,15 +33,6 @@ def test_rates_and_statistics_round_a_bin_alike(model: rv.Model, bin_ms: float) 
     require(run.rates(bin=bin_ms).edges[1] == of_statistics, "the bins differ")
 
 
-@fails_with("seed", 5, control=1)
-def test_a_closed_fork_tells_the_parameters_of_its_network(seed: int) -> None:
-    model = rv.Model()
-    neurons = model.add_population("E", 10, params={"I_e": rv.Uniform(0, 9)})
-    with rv.Simulation(model, start_from=rv.run(model, 10, seed=seed, **QUIET), **QUIET):
-        drawn = neurons.get("I_e").tolist()
-    require(neurons.get("I_e").tolist() == drawn, "these are the values of seed 1")
-
-
 @fails_with("time_ms", 0, control=5)
 def test_the_weights_of_any_committed_time_can_be_exported(model: rv.Model, time_ms: float) -> None:
     """They come from a fork that ends at that time."""

@@ -1,6 +1,7 @@
 """Variables, weights and fired spikes belong to one run and its forks. All else is the model's."""
 
 import pickle
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -213,3 +214,18 @@ def test_an_earlier_copy_of_the_model_does_not_set_its_variables_again() -> None
         simulation.advance(2)
         simulation.model = copy
         assert simulation.get("E", "V_m") < -61
+
+
+def test_a_model_tells_the_drawn_parameters_of_its_simulation_when_that_is_gone() -> None:
+    cells = (model := rv.Model()).add_population("E", 3, params={"I_e": rv.Uniform(0, 9)})
+    warm = rv.run(model, "warm", 1, seed=5, **QUIET)
+    expected = warm.model.populations["E"].get("I_e").tolist()
+    assert cells.get("I_e").tolist() != expected
+    ways: list[dict[str, Any]] = [{"seed": 5}, {"start_from": warm}, {"start_from": "warm"}]
+    for options in ways:
+        living(model, **options).close()
+        assert cells.get("I_e").tolist() == expected
+    rv.run(model, "fork", 2, start_from="warm", **QUIET)
+    shutil.rmtree("warm")
+    living(model, "fork", start_from="warm").close()
+    assert cells.get("I_e").tolist() == expected
