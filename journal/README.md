@@ -151,6 +151,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A script steers ranks that stay alive, and keeps what is not yet committed](staying-alive.md)
 - [The PyNN backend](pynn-backend.md)
 - [NEST's scripts run through a front that keeps NEST's picture of the network](nest-scripts.md)
+- [NEST's synapses and neurons, key by key](nests-synapses-and-neurons.md)
 - [Running a cell again](running-again.md)
 - [Matrices, and neurons in any order, end in Python](arrays-and-order.md)
 - [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)

@@ -15,3 +15,4 @@ Working the earlier weights out from the last one was rejected: it would repeat 
 **Test.** The first three of `tests/pynest/test_weights.py`.
 
 **Cost.** A fork, 0.15 s or more, for each further spike of a step. 1,000 recorded sources at 15 Hz have about 11 of those a second at 0.1 ms.
+To take one again after a `set`, the run is computed again from time 0.

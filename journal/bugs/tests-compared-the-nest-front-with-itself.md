@@ -8,6 +8,6 @@
 the front end as its oracle. Both sides then wrote the same file, and nearly all other comparisons passed without comparing anything. Uninitialised
 memory in NEST and delays that outlast `ResetKernel` were wrong guesses.
 
-**Fix.** That file gives the name back, and the fixture of the comparisons insists on the real NEST.
+**Fix.** That file is gone, and the fixture of the comparisons insists on the real NEST.
 
 **Test.** The assertion in `tests/pynest/conftest.py`. Running the two files in that order showed the failure each time.

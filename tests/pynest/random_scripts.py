@@ -28,9 +28,13 @@ class Nodes(NamedTuple):
 
 
 class Writer:
-    """Writes one script. Unless it `has_noise`, NEST gives the same for any seed."""
+    """Writes one script. Unless it `has_noise`, NEST gives the same for any seed.
 
-    def __init__(self, seed: int, *, has_noise: bool = False) -> None:
+    One that `is_wide` also has bursts into parrots, sampled currents, and more kinds of edits.
+    """
+
+    def __init__(self, seed: int, *, has_noise: bool = False, is_wide: bool = False) -> None:
+        self.is_wide, self.learners = is_wide, list[tuple[str, str]]()
         self.random, self.has_noise, self.now = random.Random(seed), has_noise, 0.0
         self.dt = self.random.choice([0.1, 0.1, 0.01, 0.03, 0.125, 0.25, 0.3, 0.5, 1.0])
         self.shortest = self.random.choice([self.dt, self.time(0.5, 1)])
@@ -56,6 +60,7 @@ class Writer:
                 self.set_recorder,
                 self.look,
             ]
+            edits += [self.set_learning, self.set_learning, self.count] * is_wide
             for edit in self.random.choices([*edits, self.add_current, self.add_meter, self.connect], k=3):
                 edit()
         self.simulate()
@@ -91,6 +96,7 @@ class Writer:
     def signal(self, model: str) -> dict[str, Any]:
         times, sine = self.times(), {"frequency": self.number(5, 200), "phase": self.number(0, 360)}
         if model in LISTED:
+            times = sorted(times + times[::2] * self.is_wide)
             factors = self.random.choice([[], [], [[2.0, -0.5][at % 2] for at in range(len(times))]])
             has_factors = model == "spike_generator" and not self.now
             return {"spike_times": times} | ({"spike_weights": factors} if has_factors else {})
@@ -125,6 +131,13 @@ class Writer:
 
     def cell_params(self, model: str) -> dict[str, Any]:
         own = {"tau_m": self.number(8, 20), "t_ref": self.number(0, 3), "E_L": self.number(-72, -64)}
+        if self.is_wide:
+            own |= {
+                "C_m": self.number(150, 300),
+                "V_th": self.number(-57, -52),
+                "V_reset": self.number(-75, -60),
+            }
+            own |= {it: self.number(1, 5) for it in ("tau_syn_ex", "tau_syn_in") if "delta" not in model}
         params = {"I_e": NEURONS[model][1] * self.number(0.6, 1.6), "V_m": self.number(-70, -58)}
         return params | self.some_of({"d": self.number(2, 8)} if model == "izhikevich" else own)
 
@@ -142,6 +155,10 @@ class Writer:
             self.lines.append(
                 f"nest.Connect({source.name}[0], {parrots.name}[{at}], syn_spec={self.delay()})"
             )
+        for source in self.random.choices(self.cells + self.senders, k=2) if self.is_wide else ():
+            self.lines.append(
+                f"nest.Connect({source.name}[0], {self.part(parrots)}, syn_spec={self.delay()})"
+            )
         self.senders.append(parrots)
 
     def add_current(self) -> None:
@@ -153,8 +170,10 @@ class Writer:
 
     def add_meter(self) -> None:
         grid = self.some_of({"interval": self.time(self.dt, 2), "offset": self.time(0, 3)}, 0.5)
+        cells = [it for it in self.cells if self.is_wide and it.model.endswith(("exp", "alpha"))]
+        grid |= {"record_from": ["V_m", "I_syn_ex", "I_syn_in"]} if cells else {}
         self.recorders.append(meter := self.create("voltmeter", [grid | self.span()]))
-        self.lines.append(f"nest.Connect({meter.name}, {self.part(self.random.choice(self.cells))})")
+        self.lines.append(f"nest.Connect({meter.name}, {self.part(self.random.choice(cells or self.cells))})")
 
     def add_recorder(self, senders: Nodes) -> None:
         self.recorders.append(recorder := self.create("spike_recorder", [self.span()]))
@@ -180,13 +199,19 @@ class Writer:
         models = ["static_synapse"] * 3 + ["tsodyks_synapse", "tsodyks2_synapse", *PLASTIC]
         model = models[0] if "generator" in sources.model else self.random.choice(models)
         synapse: dict[str, Any] = {"Wmax": 2 * strength} if model in PLASTIC else {}
-        if model in PLASTIC and self.random.random() < 0.4:
+        rate = {"stdp_triplet_synapse": "Aminus", "vogels_sprekeler_synapse": "eta"}.get(model, "lambda")
+        if (
+            model in PLASTIC
+            and self.random.random() < 0.4
+            and not (self.is_wide and "parrot" in sources.model)
+        ):
             self.recorders.append(recorder := self.create("weight_recorder", [self.span()]))
             self.lines.append(
                 f"nest.CopyModel({model!r}, {recorder.name!r}, dict(weight_recorder={recorder.name}))"
             )
             model = recorder.name
         self.link(sources, targets, strength, synapse | {"synapse_model": model})
+        self.learners += [(self.links[-1][0], rate)] * ("Wmax" in synapse)
 
     def simulate(self) -> None:
         length = self.time(self.dt, self.random.choice([2, 20, 20]))
@@ -205,6 +230,16 @@ class Writer:
     def set_weights(self) -> None:
         connections, strength = self.random.choice(self.links)
         self.lines.append(f"{connections}.weight = {strength * self.number(0.1, 1)}")
+
+    def set_learning(self) -> None:
+        for connections, rate in self.random.sample(self.learners, min(len(self.learners), 1)):
+            model = connections.rpartition(" ")[2]
+            self.lines.append(
+                f"nest.GetConnections(synapse_model={model}.set({ {rate: self.number(0, 0.1)} })"
+            )
+
+    def count(self) -> None:
+        self.lines.append("see(nest.local_spike_counter)")
 
     def set_recorder(self) -> None:
         self.lines.append(f"{self.random.choice(self.recorders).name}.set({self.span() or {'n_events': 0}})")

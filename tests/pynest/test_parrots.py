@@ -8,6 +8,7 @@ import pytest
 from ranvier.errors import RanvierError
 
 from .comparing import Both, assert_same, assert_same_law, counters, recorded, synapses, watch
+from .random_scripts import PLASTIC
 
 
 def test_neighbours_with_different_inputs(both: Both) -> None:
@@ -101,7 +102,7 @@ def test_the_ranks_follow_a_changing_rate_by_themselves(nest: Any, model: str) -
 
 @pytest.mark.parametrize("port", [0, 1])
 @pytest.mark.parametrize(
-    "model", ["stdp_synapse", "stdp_triplet_synapse", "vogels_sprekeler_synapse", "tsodyks2_synapse"]
+    "model", [*PLASTIC, "stdp_nn_symm_synapse", "stdp_nn_pre_centered_synapse", "tsodyks2_synapse"]
 )
 def test_a_parrot_that_is_a_target_repeats_all_spikes_of_a_step(both: Both, model: str, port: int) -> None:
     def script(nest: Any) -> Any:

@@ -11,8 +11,8 @@ from .random_scripts import NEURONS, Writer, play
 SCRIPTS = int(os.environ.get("SCRIPTS", 60))
 
 
-def lines_of(seed: int, *, has_noise: bool = False) -> list[str]:
-    lines = Writer(seed, has_noise=has_noise).lines
+def lines_of(seed: int, **kinds: bool) -> list[str]:
+    lines = Writer(seed, **kinds).lines
     print(*lines, sep="\n")
     return lines
 
@@ -20,6 +20,12 @@ def lines_of(seed: int, *, has_noise: bool = False) -> list[str]:
 @pytest.mark.parametrize("seed", range(SCRIPTS))
 def test_a_script_gives_nests_answer(both: Both, seed: int) -> None:
     lines = lines_of(seed)
+    assert_same(*both(lambda nest: play(nest, lines)), within=1e-6)
+
+
+@pytest.mark.parametrize("seed", range(SCRIPTS // 3))
+def test_so_does_a_wider_one(both: Both, seed: int) -> None:
+    lines = lines_of(seed, is_wide=True)
     assert_same(*both(lambda nest: play(nest, lines)), within=1e-6)
 
 

@@ -16,6 +16,8 @@ cue = nest.Create("spike_generator", params={"spike_times": [30.0]})
 precise = nest.Create("spike_generator", params={"spike_times": [3.33], "precise_times": True})
 gamma, poisson = (nest.Create(f"{it}_generator", params={"rate": 20.0}) for it in ("gamma_sup", "poisson"))
 parrots, meter = nest.Create("parrot_neuron", 101), nest.Create("multimeter", params={"record_from": ["I"]})
+wang, adapting = nest.Create("iaf_bw_2001"), nest.Create("gif_psc_exp")
+nest.Connect(cells, clopath := nest.Create("aeif_psc_delta_clopath"), syn_spec="clopath_synapse")
 nest.CopyModel("static_synapse", "watched", {"weight_recorder": nest.Create("weight_recorder")})
 nest.Connect(cue + gamma, cells)
 nest.Connect(poisson, parrots)
@@ -38,6 +40,8 @@ AT_ANY_TIME = [
     "noise.set(std=2.0, std_mod=1.0)",
     "nest.Connect(nest.Create('pulsepacket_generator'), cells, syn_spec='tsodyks_synapse')",
     "volume.start = 5.0",
+    "nest.Connect(cells, cells, syn_spec={'synapse_model': 'stdp_synapse', 'lambda': -0.01})",
+    "nest.Connect(wang, wang, syn_spec={'synapse_model': 'stdp_synapse', 'receptor_type': 3})",
 ]
 AFTER_SIMULATE = [
     "nest.Connect(cells, cells, syn_spec='stdp_synapse')",
@@ -54,6 +58,8 @@ AFTER_SIMULATE = [
     "nest.GetConnections(synapse_model='stdp_synapse').alpha = -1.0",
     "nest.SetDefaults('stdp_synapse_hom', {'lambda': -0.5})",
     "cells.Ca",
+    "clopath.theta_minus = -60.0",
+    "adapting.set(tau_sfa=[20.0], q_sfa=[3.0])",
 ]
 
 

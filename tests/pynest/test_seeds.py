@@ -6,6 +6,8 @@ from typing import Any
 import numpy as np
 import pytest
 
+import ranvier as rv
+
 from .comparing import Both, assert_same, recorded, synapses
 from .test_laws import GENERATORS
 
@@ -67,3 +69,39 @@ def test_the_same_seed_gives_two_spatial_rules_the_same_pairs(both: Both) -> Non
 
     for left, right in both(script):
         assert_same(left, right)
+
+
+def test_the_seed_before_simulate_decides_the_noise_and_no_synapse(both: Both) -> None:
+    def voltages(nest: Any, wiring: int, noise: int) -> Any:
+        nest.ResetKernel()
+        nest.rng_seed = wiring
+        sources, *targets = (nest.Create("iaf_psc_exp", 100) for _ in range(5))
+        (noisy, wired, depressed, failing), sources.I_e = targets, 900.0
+        nest.Connect(nest.Create("poisson_generator", params={"rate": 900.0}), noisy)
+        nest.Connect(
+            sources, wired, {"rule": "fixed_indegree", "indegree": 30}, {"weight": nest.random.uniform()}
+        )
+        nest.Connect(
+            sources[0], depressed, syn_spec={"synapse_model": "tsodyks_synapse", "U": nest.random.uniform()}
+        )
+        if may_fail:
+            nest.Connect(sources, failing, syn_spec={"synapse_model": "bernoulli_synapse", "p_transmit": 0.5})
+        nest.rng_seed = noise
+        nest.Simulate(10.0)
+        return [it.V_m for it in targets]
+
+    def agreements(nest: Any) -> Any:
+        first, *others = (voltages(nest, *it) for it in ((1, 9), (2, 9), (1, 8)))
+        return [[a == b for a, b in zip(first, it, strict=True)] for it in others]
+
+    for may_fail in False, True:
+        ours, theirs = both(agreements)
+        assert ours[0][:3] == theirs[0][:3] == [True, False, False]
+        assert ours[1] == theirs[1] == [False, True, True, not may_fail]
+
+
+def test_a_stored_model_refuses_another_seed_if_its_script_has_drawn_values(nest: Any) -> None:
+    nest.Create("iaf_psc_exp", 2, {"V_m": nest.random.uniform(-70, -60)})
+    nest.Simulate(1.0)
+    with pytest.raises(rv.RanvierError, match="seed"):
+        rv.run(nest.get_run().model, duration=1, seed=2, threads=1, progress=False)

@@ -42,6 +42,8 @@ def test_a_set_in_the_slice_of_a_burst_holds_for_all_its_spikes(both: Both, time
         weights = recorded_weights(nest, source)
         nest.Simulate(time)
         nest.GetConnections(source).set(change)
+        if "alpha" in change:
+            nest.Create("iaf_psc_delta")
         nest.Simulate(5.0)
         return weights()
 

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from ranvier.nest import _connecting, _pairings, _properties, _synapse_collection
-from ranvier.nest._catalog import Role
+from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import Layer
 from ranvier.nest._kernel import kernel
@@ -145,7 +145,7 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
             if name in ("weight_recorder", "volume_transmitter"):
                 refuse(f"a new {name} after Simulate", "set it before")
             check_synapses(kind, name)
-        if network.has_run:
+        if learns(kind.base):
             check_params(kind.with_values(shared), network.dt)
     found.defaults |= values
     if "weight" in shared:

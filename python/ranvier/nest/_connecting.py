@@ -15,12 +15,13 @@ from ranvier import _native
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._tree import Tree, given, to_json
 from ranvier.errors import ModelError
-from ranvier.nest import _pairings, _pairs
+from ranvier.nest import _old_runs, _pairings, _pairs
 from ranvier.nest._arrays import Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import is_oversized, mask_of
 from ranvier.nest._laws import native_value
+from ranvier.nest._limits import check_params
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
 from ranvier.nest._pairs import ConnSpec, End
@@ -138,6 +139,14 @@ def _check_models(network: Network, ends: list[tuple[Model, Model]], synapses: l
     """Refuse synapses that cannot join these models, and tell whether any of those is no neuron."""
     for (source, target), synapse in product(ends, synapses):
         _pairings.check_models(network, source, synapse.model, target)
+        if learns(synapse.model.base) and (port := target.fixed.get("receptor_types", {}).get("NMDA")):
+            ports = synapse.values["receptor_type"]
+            if not isinstance(ports, Parameter) and np.any(ports == port):
+                refuse(f"a {synapse.model.name} onto an NMDA receptor", "use a static_synapse there")
+    for synapse in (it for it in synapses if learns(it.model.base)):
+        varying = {name for name, it in synapse.values.items() if isinstance(it, Parameter | np.ndarray)}
+        if varying <= set(_OF_EVERY_SYNAPSE):
+            check_params(synapse.kind(dict.fromkeys(varying, 0)), network.dt)
     return any(source.role > Role.PARROT or target.role > Role.NEURON for source, target in ends)
 
 
@@ -231,7 +240,7 @@ def _columns(
             arrays[name] = value.ravel()[kept]
         elif isinstance(value, Parameter):
             try:
-                drawn_by_ranks[name] = _drawn_by_ranks(synapse, name)
+                drawn_by_ranks[name] = _drawn_by_ranks(network, synapse, name)
             except ModelError:
                 arrays[name] = evaluate(value, sites)[kept]
     weight, delay = (arrays.pop(name, synapse.values[name]) for name in ("weight", "delay"))
@@ -244,12 +253,14 @@ def _columns(
     return weight, 0 if is_empty else network.delay_steps(delay), kinds
 
 
-def _drawn_by_ranks(synapse: SynSpec, name: str) -> str:
+def _drawn_by_ranks(network: Network, synapse: SynSpec, name: str) -> str:
     """Spell a parameter of short-term plasticity, which is the only kind that ranks draw for each synapse."""
     value = synapse.values[name]
     if name in _OF_EVERY_SYNAPSE or not synapse.model.base.startswith("tsodyks") or value.is_spatial():
         raise ModelError(f"{name} differs between the synapses")
-    return to_json(native_value(value))
+    law = to_json(native_value(value))
+    network.seeds_of_laws[law] = 0 if _old_runs.is_resumed else network.later_seed
+    return law
 
 
 def _add_rules(
@@ -286,7 +297,7 @@ def _add_rules(
         varying = [
             name for name, it in synapse.values.items() if isinstance(it, Parameter) and name not in own
         ]
-        kind = synapse.kind({name: _drawn_by_ranks(synapse, name) for name in varying})
+        kind = synapse.kind({name: _drawn_by_ranks(network, synapse, name) for name in varying})
         _cut_tails(own, kind, network.dt, expected)
         # Collocated synapses share their pairs, and draw their values apart.
         streams = {"pairs": stream, "weight": stream_of(), "delay": stream_of()}
@@ -295,7 +306,9 @@ def _add_rules(
             it.keys["stream"] == own["stream"] for it in network.rules
         ):
             raise ModelError("synapses that fail have the seed of earlier ones")
-        rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.run_seed)
+        rule = Rule(
+            pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.wiring_seed
+        )
         rule.twin = _twin_of(network, rule)
         rule.shortest = min(it for it, _ in _native.delay_steps(to_json(rule.alone(is_for_check=True))))
         rule.check_weights()

@@ -55,6 +55,11 @@ class Feeds:
     def __bool__(self) -> bool:
         return bool(self._outlets or self._shared)
 
+    @property
+    def are_random(self) -> bool:
+        """Whether any of the trains that go somewhere is drawn."""
+        return any("spike_times" not in it.block.values for it in self._outlets)
+
     def add(
         self, senders: Ints, *, neuron: Any = -1, tap: Any = -1, delay: Any = 0, factor: Any = np.nan
     ) -> None:

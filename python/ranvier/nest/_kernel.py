@@ -264,7 +264,7 @@ class Kernel:
         if self._owner != os.getpid():
             # The script has forked, and the processes are its parent's.
             self._idle, self._owner = None, os.getpid()
-        options = {"progress": self.settings["print_time"], "seed": network.run_seed, "trial": network.trial}
+        options = {"progress": self.settings["print_time"], **network.seeds}
         if "ranks" not in self.options:
             options["threads"] = self._threads and min(self._threads, len(os.sched_getaffinity(0)))
         store, self.segments = segments.place_of(self.folder, self.segments), self.segments + 1

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Collection
+from functools import lru_cache
 
 import numpy as np
 
@@ -21,6 +22,13 @@ from ranvier.nest._translation import Translation
 OF_TRACES = {"tau_minus", "tau_minus_triplet"}
 """The properties of a neuron that only its synapses use."""
 
+# The properties of a neuron that the state of synapses depends on, if their model has this in its name.
+_OF_LEARNING = {
+    "tau_minus": "",
+    "tau_minus_triplet": "triplet",
+    "theta_minus": "clopath",
+    "delay_u_bars": "clopath",
+}
 _OF_PROCESSES = {"n_proc", "gamma_shape", "dead_time"}
 
 
@@ -33,6 +41,7 @@ def check_synapses(kind: Kind, name: str) -> None:
         refuse(f"a new {name} for these {kind.model} after Simulate", "set it before")
 
 
+@lru_cache
 def check_params(kind: Kind, dt: float) -> None:
     """Refuse those of synapses that the ranks would, which would end the simulation."""
     cell = {
@@ -77,12 +86,15 @@ class Limits:
         """Refuse to give these nodes the values that their copies have under these names."""
         (block, indices, _), network, table = part, self._network, self._table
         ids = block.first + indices
-        for name in OF_TRACES.intersection(names):
+        for name in _OF_LEARNING.keys() & names:
             changed = ids[block.differs(name, indices, copies)]
             kinds = [table.kinds[it] for it in np.unique(table.kind[table.between(None, changed)])]
             kinds += [it.kind for it in network.rules if it.may_join(None, changed)]
-            if any(learns(it.base) and (name == "tau_minus" or "triplet" in it.base) for it in kinds):
+            if any(learns(it.base) and _OF_LEARNING[name] in it.base for it in kinds):
                 refuse(f"a new {name} after Simulate, where synapses learn", "set it before")
+        for name in names if block in self._placement.blocks and block.model.role == Role.NEURON else ():
+            if np.size(block.value(name, indices[0])) != np.size(copies.value(name, 0)):
+                refuse(f"another length of {name} after Simulate", "set it before")
         if block.model.role != Role.SPIKE_GENERATOR or block.first > network.simulated_nodes:
             return
         for name in _OF_PROCESSES.intersection(names):

@@ -14,7 +14,7 @@ import numpy as np
 
 from ranvier._clock import Clock
 from ranvier._fronts.spelling import mixed
-from ranvier.nest import _parameters
+from ranvier.nest import _old_runs, _parameters
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Catalog
 from ranvier.nest._errors import NESTErrors
@@ -39,6 +39,7 @@ class Network:
         changed_weights: The same for rows of the table.
         are_kinds_changed: The same for the parameters of any synapses.
         measured_synapses: How many have been drawn only to find their shortest and their longest delay.
+        seeds_of_laws: For each distribution that ranks draw for a list, the `later_seed` of its `Connect`.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
     """
 
@@ -51,39 +52,69 @@ class Network:
         self.are_kinds_changed = False
         self.delay_limits: tuple[int, int] | None = None
         self._delays: tuple[int, int] | None = None
-        self._run_seed: int | None = None
+        self._wiring_seed: int | None = None
         self._streams = 0
         self._known_streams: dict[tuple[bytes, int], int] = {}
         self.measured_synapses = 0.0
-        self.reseed(_NESTS_SEED)
+        self.seeds_of_laws: dict[str, int] = {}
+        self.rng_seed, self._drawn_since_seed, self._has_drawn = _NESTS_SEED, b"", False
+        _parameters.reseed(_NESTS_SEED)
 
     def reseed(self, seed: int) -> None:
         """Take a new `rng_seed`."""
+        self._has_drawn = self.has_drawn
         self.rng_seed, self._drawn_since_seed = seed, b""
         _parameters.reseed(seed)
 
     @property
-    def run_seed(self) -> int:
-        """The seed of the run. It is the `rng_seed` of the first rule, whose synapses a script may read."""
-        self._run_seed = self._run_seed or self.rng_seed
-        return self._run_seed
+    def has_drawn(self) -> bool:
+        """Whether the script's process has drawn any random number."""
+        return self._has_drawn or not _parameters.is_fresh(self.rng_seed)
 
     @property
-    def trial(self) -> int:
-        """The trial of the run. A seed that is set after the first rule keys the noise through this."""
-        return 0 if self.rng_seed == self.run_seed else self.rng_seed
+    def wiring_seed(self) -> int:
+        """That of all rules. It is the `rng_seed` of the first, whose synapses a script may read."""
+        self._wiring_seed = self._wiring_seed or self.rng_seed
+        return self._wiring_seed
 
-    def new_stream(self) -> int:
-        """Return a number that keys the draws of one rule."""
+    @property
+    def later_seed(self) -> int:
+        """The `rng_seed` if it has been changed since the first rule, or else 0."""
+        return 0 if self.rng_seed == self.wiring_seed else self.rng_seed
+
+    @property
+    def seeds(self) -> dict[str, int]:
+        """The `seed` and the `trial` of the run. As in NEST, the last `rng_seed` alone decides the noise."""
+        if _old_runs.is_resumed:
+            return {"seed": self.wiring_seed, "trial": self.later_seed}
+        # The failures of a rule follow from the seed of its pairs, and from the trial.
+        may_fail = any(it.kind.base == "bernoulli_synapse" for it in self.rules)
+        return {"seed": self.rng_seed, "trial": self.later_seed * may_fail}
+
+    def wired_by(self, stream: Any) -> Any:
+        """Spell a stream so that it follows the `wiring_seed`."""
+        if _old_runs.is_resumed or not self.later_seed:
+            return stream
+        return (stream if isinstance(stream, dict) else {"pairs": stream}) | {"seed": self.wiring_seed}
+
+    def new_stream(self, later_seed: int) -> int:
+        """Return a number that keys the draws of one projection, which was made under this `later_seed`."""
         self._streams += 1
-        return (self._streams + (self.trial and mixed(self.trial))) % 2**32
+        return (self._streams + (later_seed and mixed(later_seed))) % 2**32
+
+    def stream_of_list(self, kind: Kind) -> Any:
+        """Return a new one for listed synapses. It keys their failures, or the parameters that ranks draw."""
+        if _old_runs.is_resumed:
+            return self.new_stream(self.later_seed)
+        drawn = [self.seeds_of_laws[it] for _, it in kind.params if isinstance(it, str)]
+        return self.wired_by(self.new_stream(drawn[0])) if drawn else self.new_stream(0)
 
     def streams_of(self, rule: object) -> Callable[[], int]:
         """Return what gives the streams of a rule. As in NEST, the same draws after the same seed agree."""
         draws = self._drawn_since_seed, _parameters.generator.bit_generator.state, rule
         self._drawn_since_seed = name = sha256(repr(draws).encode()).digest()
         numbers = count()
-        return lambda: self._known_streams.setdefault((name, next(numbers)), self.new_stream())
+        return lambda: self._known_streams.setdefault((name, next(numbers)), self.new_stream(self.later_seed))
 
     def kinds_of(self, model: str) -> list[Kind]:
         """Return those of the connections that have this synapse model."""

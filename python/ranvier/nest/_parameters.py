@@ -26,6 +26,11 @@ def reseed(seed: int) -> None:
     generator.bit_generator.state = np.random.PCG64(seed).state
 
 
+def is_fresh(seed: int) -> bool:
+    """Tell whether none has been drawn since they began with this seed."""
+    return generator.bit_generator.state == np.random.PCG64(seed).state
+
+
 class Sites(NamedTuple):
     """So many nodes or synapses, with any rows of `pos`, `source_pos`, `target_pos` or `offset`."""
 

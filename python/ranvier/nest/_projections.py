@@ -82,6 +82,7 @@ class Projections:
             return None
         rule.projection = self._add(rule.kind, rule).number
         keys = {"source": ends[0], "target": ends[1], **rule.keys, **self._model_keys(rule.kind)}
+        keys["stream"] = self._network.wired_by(keys["stream"])
         return given(**keys, receptor=receptors.pop())
 
     def add_rows(self, rows: Ints) -> list[Tree]:
@@ -228,7 +229,11 @@ class Projections:
 
     def _add_list(self, kind: Kind, listed: FromArrays, ends: Tree, receptor: str | int | None) -> Tree:
         self._add(kind)
-        keys = {"rule": self.lists.add(listed), "stream": self._network.new_stream(), "receptor": receptor}
+        keys = {
+            "rule": self.lists.add(listed),
+            "stream": self._network.stream_of_list(kind),
+            "receptor": receptor,
+        }
         return given(**ends, **keys, **self._model_keys(kind))
 
     def _whole_populations(self, numbers: Ints) -> tuple[list[str], Ints]:

@@ -35,12 +35,13 @@ _MOST_WITHOUT_COMMIT = 10**8
 class Mark(NamedTuple):
     """A run and its model just before some actions, with the places of those in the history.
 
-    At time 0 there is no run yet, and the model is the first.
+    At time 0 there is no run yet. `starts` tells how often the simulation had been started.
     """
 
     run: Run | None
     model: Model
     actions: slice
+    starts: int
 
 
 class Ranks:
@@ -63,7 +64,7 @@ class Ranks:
         self._history: list[Callable[[Simulation], Any]] = []
         # Whether the simulation has all of the tree and of the history, and whether it has ever had any.
         self._is_current = self.has_begun = False
-        self._step = 0
+        self._step = self._starts = 0
         # A fork that goes a few steps further, and whether it has begun at the present step.
         self._scout: Simulation | None = None
         self.is_looking_ahead = False
@@ -74,6 +75,10 @@ class Ranks:
             self._tree["populations"] += populations
             self._tree["projections"] += projections
             self._lists, self._is_current = lists, False
+
+    def keep_seed(self) -> None:
+        """Have the stored model refuse other seeds, with which it would repeat what the script has drawn."""
+        self._tree["drawn_with_seed"] = self._options["seed"]
 
     def limit_weights(self, number: int, most: float) -> None:
         """Give a projection another `Wmax`, from time 0 on."""
@@ -91,6 +96,7 @@ class Ranks:
         for action in self._history:
             action(self.simulation)
         self._is_current = self.has_begun = True
+        self._starts += 1
         if digest and digest != self.results().digest:
             refuse("this addition after Simulate, with which the past came out differently", "make it before")
 
@@ -175,15 +181,18 @@ class Ranks:
         """Call `fire` with each of these, and return what `instead` needs to leave them out."""
         assert self.simulation
         run, first = self.results() if self._step else None, len(self._history)
-        model = self.simulation.model.copy() if self._step else self._first_model()
+        model = self.simulation.model.copy()
         for it in spikes:
             self.fire(*it)
-        return Mark(run, model, slice(first, len(self._history)))
+        return Mark(run, model, slice(first, len(self._history)), self._starts)
 
     @contextmanager
     def instead(self, mark: Mark, spikes: Iterable[tuple[str, Ints, Ints]], until: int) -> Iterator[None]:
         """Within this, `weights` tells those of a later step, had these spikes been the marked ones."""
-        scout, before = self._fork(mark.run, mark.model), self._history[: mark.actions.start * (not mark.run)]
+        if mark.run and mark.starts == self._starts:
+            scout, before = self._fork(mark.run, mark.model), []
+        else:
+            scout, before = self._fork(None, self._first_model()), self._history[: mark.actions.start]
         for action in [*before, *(_firing(*it) for it in spikes), *self._history[mark.actions.stop :]]:
             action(scout)
         scout.advance(until * self._dt - scout.time)

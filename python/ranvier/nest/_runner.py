@@ -161,6 +161,8 @@ class Runner:
                 names = [it for it in block.model.defaults if not is_structural(block, it)]
                 network.changed_nodes[block] = {it: [np.arange(block.size)] for it in names}
             self.weights.change_rows(added.synapses)
+        if network.has_drawn or network.later_seed or self._translation.feeds.are_random:
+            self.ranks.keep_seed()
         self.ranks.start()
         network.has_run, network.simulated_nodes = True, network.nodes.count
 
