@@ -223,6 +223,11 @@ impl Epoch {
         self.metadata.recovery.as_ref().map_or(self.start, |recovery| recovery.reached)
     }
 
+    /// Whether its machines cannot hold the model, and only save it for a stop.
+    pub(crate) fn takes_turns(&self) -> bool {
+        self.metadata.plan.as_ref().is_some_and(|plan| plan.turns.is_some())
+    }
+
     /// Has it carry all that the `last` epoch still does, and the `shares` so far of machines with these ids.
     pub(crate) fn carry(&mut self, last: &Self, committed: Step, shares: &[(u64, &Saved)]) {
         self.carried = last.carried.clone().filter(|carried| carried.end > committed);

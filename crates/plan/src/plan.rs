@@ -27,6 +27,10 @@ pub struct Plan {
     /// Those that losses have left since the last plan that was made afresh, the latest last.
     #[serde(default)]
     pub(crate) vacancies: Vec<Vacancy>,
+    /// Set if the machines cannot hold their neurons, and only save them for a stop. Each rank then takes turns between those
+    /// that it has kept and so many [lots](crate::neurons_in_lots) of the others.
+    #[serde(default)]
+    pub turns: Option<u32>,
 }
 
 /// A plan in figures, for people.
@@ -108,6 +112,7 @@ impl Plan {
                     layout,
                     scheme: *scheme,
                     vacancies: Vec::new(),
+                    turns: None,
                 },
                 machine,
             )
@@ -118,7 +123,19 @@ impl Plan {
     pub(crate) fn of(forecaster: &Forecaster, layout: Layout, options: &Options) -> Self {
         let &Forecaster { graph, machines, costs, .. } = forecaster;
         let scheme = Scheme::choose(graph, machines, &layout, options);
-        Self { machines: machines.to_vec(), costs: costs.clone(), layout, scheme, vacancies: Vec::new() }
+        Self {
+            machines: machines.to_vec(),
+            costs: costs.clone(),
+            layout,
+            scheme,
+            vacancies: Vec::new(),
+            turns: None,
+        }
+    }
+
+    /// The same with these [`turns`](Self::turns).
+    pub fn with_turns(self, turns: Option<u32>) -> Self {
+        Self { turns, ..self }
     }
 
     /// Adds a machine without neurons after the others, whose ranks and routes stay as they are.

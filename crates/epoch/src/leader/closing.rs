@@ -16,7 +16,7 @@ use crate::windows::WindowScheduler;
 use crate::{OPEN_END, Schedule};
 
 /// A window of a fixed length gets this fraction of the grace period to reach its end. The rest is for saving it.
-const PATIENCE_DIVISOR: u32 = 5;
+pub(super) const PATIENCE_DIVISOR: u32 = 5;
 
 /// An epoch's way to its last commit. There is no way back.
 #[derive(Debug)]
@@ -44,8 +44,13 @@ impl Closing {
         let reason = match (leaving.is_empty(), gone.is_empty()) {
             (false, _) => format!("{leaving} left"),
             (true, false) => format!("{gone} left or died"),
+            (true, true) if epoch.takes_turns() => "the machines cannot hold the model".into(),
             (true, true) => return None,
         };
+        if epoch.takes_turns() {
+            scheduler.cut_short(owed(&epoch), view.now);
+            return Some(Self { reason, cut_short_at: None, last_at_work: Duration::ZERO });
+        }
         scheduler.close(owed(&epoch), view.now);
         let cut_short_at = Some(view.now + view.settings.grace / PATIENCE_DIVISOR);
         Some(Self { reason, cut_short_at, last_at_work: Duration::ZERO })

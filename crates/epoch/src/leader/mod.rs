@@ -68,8 +68,17 @@ pub(crate) enum Succession<'a> {
 }
 
 /// Gives a plan for some machines, or says why they cannot hold the model, once that has been worked out. If it is
-/// given the step that survivors have reached, they keep their neurons if that can be done.
-pub(crate) type PlanFor<'p> = dyn FnMut(&[&Heartbeat], Option<Step>) -> Poll<Result<Plan, String>> + 'p;
+/// told what survivors have kept, they keep their neurons if that can be done.
+pub(crate) type PlanFor<'p> = dyn FnMut(&[&Heartbeat], Option<Kept>) -> Poll<Result<Plan, String>> + 'p;
+
+/// The work of the survivors of a loss.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kept {
+    /// The step that they have reached.
+    pub reached: Step,
+    /// They cannot hold the model, and are to save that work in [turns](Plan::turns).
+    pub in_turns: bool,
+}
 
 /// What a leader remembers. Any machine can take over without it.
 #[derive(Debug, Default)]
@@ -378,10 +387,10 @@ impl Leader {
 fn plan_with_reserve(
     selection: &mut MemberSelection,
     plan_for: &mut PlanFor,
-    reached: Option<Step>,
+    kept: Option<Kept>,
 ) -> Poll<Result<Plan, String>> {
     loop {
-        let plan = ready!(plan_for(&selection.chosen, reached));
+        let plan = ready!(plan_for(&selection.chosen, kept));
         if plan.is_ok() || !selection.add_from_reserve(selection.chosen.len() + 1) {
             return Poll::Ready(plan);
         }

@@ -3,10 +3,11 @@
 use std::task::Poll;
 use std::time::Duration;
 
+use super::closing::PATIENCE_DIVISOR;
 use super::quarantine::Eligibility;
 use super::selection::MemberSelection;
 use super::view::LeaderView;
-use super::{Decision, Leader, PlanFor, Succession, plan_with_reserve};
+use super::{Decision, Kept, Leader, PlanFor, Succession, plan_with_reserve};
 use crate::Settings;
 use crate::detector::Liveness;
 use crate::epoch::names;
@@ -83,17 +84,28 @@ impl Leader {
                 "for machines: {present} here, {min_machines} needed{missing}"
             )));
         }
-        let reached = self.recovery(view, &selection.chosen).map(|it| it.reached);
-        let mut plan = plan_with_reserve(&mut selection, plan_for, reached);
+        let kept =
+            self.recovery(view, &selection.chosen).map(|it| Kept { reached: it.reached, in_turns: false });
+        let mut plan = plan_with_reserve(&mut selection, plan_for, kept);
         // The side that a partition left at work may be too small, and the other large enough by itself.
         let side = self
             .quarantine
             .other_side(&selection.chosen, &selection.reserve)
             .filter(|side| side.len() >= min_machines);
         if let Some(side) = side.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
-            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, reached)
+            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, kept)
         {
             (plan, selection.chosen) = (alone, side);
+        }
+        // Turns are slow, so a machine that may only have paused gets a moment to come back.
+        let has_waited =
+            !may_get_more || view.detector.store_time() - since >= view.settings.grace / PATIENCE_DIVISOR;
+        if let (Poll::Ready(Err(_)), Some(kept)) = (&plan, kept)
+            && (only_saves && has_waited && self.has_work_to_save && kept.reached > view.committed)
+            && let in_turns @ (Poll::Pending | Poll::Ready(Ok(_))) =
+                plan_for(&selection.chosen, Some(Kept { in_turns: true, ..kept }))
+        {
+            plan = in_turns;
         }
         self.planned_for = plan.is_pending().then(|| selection.chosen.iter().map(|it| it.id()).collect());
         let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };
@@ -105,7 +117,7 @@ impl Leader {
             }
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
             Err(lack) => {
-                // No step can be committed without the lost neurons, and nobody has room to compute those.
+                // No step can be committed without the lost neurons, and nobody computes those unless a stop asks for it.
                 self.has_work_to_save &= may_get_more;
                 Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}")))
             }

@@ -161,8 +161,8 @@ impl<'a> Leadership<'a> {
         if was_sound {
             check_for_lost_messages(&view)?;
         }
-        let decision = leader.decide(&view, &mut |members, reached| {
-            self.planner.plan_for(members, view.epoch, reached.map(|it| view.committed..it))
+        let decision = leader.decide(&view, &mut |members, kept| {
+            self.planner.plan_for(members, view.epoch, view.committed, kept)
         });
         if let Err(fault) = check_coverage(&decision, known) {
             leader.roll_back(&view, fault.to_string());

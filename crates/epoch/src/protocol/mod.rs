@@ -38,6 +38,9 @@ use crate::intervals::SHORTEST_POLL;
 use crate::rate_limit::RateLimit;
 use crate::{Epoch, Error, Event, OPEN_END, Timing, address};
 
+const TAKES_TURNS: &str = "the machines that are left cannot hold the model, so they save it in turns, by way of files in \
+    TMPDIR; that is slow, and Ctrl-C gives up the steps since the last commit";
+
 pub(crate) struct Protocol<'a> {
     pub known: Knowledge<'a>,
     pub membership: Membership,
@@ -164,6 +167,9 @@ impl<'a> Protocol<'a> {
                 member: self.membership.is_member(),
                 reason: epoch.metadata.reason.clone(),
             });
+        }
+        if epoch.takes_turns() && self.membership.is_member() {
+            known.report(Event::Warning(TAKES_TURNS.into()));
         }
         self.leadership.enter(known, epoch);
         known.choose_whom_to_watch(&epoch.metadata.leader, predecessor);

@@ -1,7 +1,7 @@
 //! What the leader asks of [planning](crate::planning): plans for new members, and better ones from measured costs.
 
 use std::collections::BTreeMap;
-use std::ops::{AddAssign, Range};
+use std::ops::AddAssign;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::effort::{Efforts, measured_between};
 use crate::epoch::Epoch;
 use crate::heartbeat::Heartbeat;
-use crate::leader::{LeaderView, surviving_place};
+use crate::leader::{Kept, LeaderView, surviving_place};
 use crate::planning::{Answer, Loss, Question};
 use crate::{Effort, Settings, Timing};
 
@@ -30,9 +30,9 @@ pub(crate) struct Planner<'a> {
     pub question: Option<Question>,
     /// There is one question at a time, so that none waits until it is out of date.
     open: Option<OpenQuestion>,
-    /// By the ids of their machines, and by whether they are for a recovery: those that were made to follow the epoch with
+    /// By the ids of their machines, and for a recovery by whether it takes turns: those that were made to follow the epoch with
     /// the number `plans_follow`.
-    plans: BTreeMap<(Vec<u64>, bool), Plan>,
+    plans: BTreeMap<(Vec<u64>, Option<bool>), Result<Plan, String>>,
     plans_follow: Option<u64>,
     /// Sets of machines found too small. A waiting leader asks at every poll, and planning is not free.
     refused: BTreeMap<Vec<u64>, String>,
@@ -53,7 +53,8 @@ struct OpenQuestion {
     epoch: Option<u64>,
     /// Of the machines for which a plan was asked.
     ids: Vec<u64>,
-    is_for_recovery: bool,
+    /// Set for a recovery.
+    in_turns: Option<bool>,
 }
 
 impl<'a> Planner<'a> {
@@ -79,7 +80,8 @@ impl<'a> Planner<'a> {
         &mut self,
         members: &[&Heartbeat],
         last: Option<&Epoch>,
-        kept: Option<Range<Step>>,
+        committed: Step,
+        kept: Option<Kept>,
     ) -> Poll<Result<Plan, String>> {
         let ids: Vec<_> = members.iter().map(|heartbeat| heartbeat.id()).collect();
         if let Some(lack) = self.refused.get(&ids) {
@@ -89,22 +91,23 @@ impl<'a> Planner<'a> {
         let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
         let is_for_them = |plan: &&Plan| plan.machines().iter().eq(members.iter().map(|it| &it.capacity));
         let first = self.first_plan.filter(|_| last_plan.is_none()).filter(is_for_them);
-        let is_for_recovery = kept.is_some();
-        let made = self.plans.get(&(ids.clone(), is_for_recovery)).filter(|_| self.plans_follow == epoch);
-        if let Some(plan) = first.or(made) {
-            return Poll::Ready(Ok(plan.clone()));
+        let in_turns = kept.map(|kept| kept.in_turns);
+        let made = self.plans.get(&(ids.clone(), in_turns)).filter(|_| self.plans_follow == epoch);
+        if let Some(plan) = first.cloned().map(Ok).or_else(|| made.cloned()) {
+            return Poll::Ready(plan);
         }
         if self.open.is_none() {
             let place = |heartbeat: &Heartbeat| last.and_then(|last| last.place_of(heartbeat.id()));
-            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids, is_for_recovery });
+            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids, in_turns });
             self.question = Some(Question::Plan {
                 members: members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect(),
                 listeners: members.iter().filter_map(|heartbeat| heartbeat.listeners.clone()).collect(),
                 last: last_plan.cloned(),
                 loss: kept.zip(last).map(|(kept, last)| Loss {
                     members: members.iter().map(|it| (it.capacity, surviving_place(last, it))).collect(),
-                    behind: kept.end - kept.start,
-                    left: last.until.saturating_sub(kept.end),
+                    behind: kept.reached - committed,
+                    left: last.until.saturating_sub(kept.reached),
+                    in_turns: kept.in_turns,
                 }),
             });
         }
@@ -122,23 +125,22 @@ impl<'a> Planner<'a> {
             && let Some(question) = question()
         {
             let epoch = present.map(|present| present.number);
-            self.open =
-                Some(OpenQuestion { since: Instant::now(), epoch, ids: Vec::new(), is_for_recovery: false });
+            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids: Vec::new(), in_turns: None });
             self.question = Some(question);
         }
     }
 
     /// Keeps a plan. Any other answer is given back, if it is about the `present` epoch.
     pub(super) fn handle_answer(&mut self, answer: Answer, present: Option<&Epoch>) -> Option<Answer> {
-        let OpenQuestion { since, epoch, ids, is_for_recovery } = self.open.take()?;
+        let OpenQuestion { since, epoch, ids, in_turns } = self.open.take()?;
         match answer {
-            Answer::Plan(Ok(plan)) => {
+            Answer::Plan(Err(lack)) if in_turns != Some(true) => _ = self.refused.insert(ids, lack),
+            Answer::Plan(plan) => {
                 if std::mem::replace(&mut self.plans_follow, epoch) != epoch {
                     self.plans.clear();
                 }
-                self.plans.insert((ids, is_for_recovery), plan);
+                self.plans.insert((ids, in_turns), plan);
             }
-            Answer::Plan(Err(lack)) => _ = self.refused.insert(ids, lack),
             Answer::Proposal(_) | Answer::Room(_) => {
                 if matches!(answer, Answer::Proposal(_)) {
                     self.rests_until = since + REST * since.elapsed();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::Protocol;
+use super::{Knowledge, Protocol};
 use crate::{Event, Interrupt};
 
 /// A recovery that fails again and again seems to make progress each time. After so many epochs that counts no more.
@@ -12,6 +12,14 @@ const MOST_EPOCHS_IN_A_STOP: u32 = 5;
 
 /// A follower hears of progress at most so much later than its leader.
 const DELAY_OF_NEWS: Duration = Duration::from_secs(2);
+
+/// A silent leader takes one timeout to be given up, and its successor needs as long to give up the others and to gather the rest.
+const TIMEOUTS_IN_A_GRACE: u32 = 3;
+
+/// How long a stop waits for a sign of progress.
+fn grace(known: &Knowledge) -> Duration {
+    known.settings.grace.max(TIMEOUTS_IN_A_GRACE * known.intervals().timeouts.store)
+}
 
 /// What leaders have said of the way to a stop's last commit.
 #[derive(Default)]
@@ -42,13 +50,13 @@ impl Protocol<'_> {
     pub fn handle_stop_request(&mut self, interrupt: Interrupt) {
         let known = &mut self.known;
         known.heartbeat.has_lost_controller |= interrupt == Interrupt::ControllerLost;
-        self.stop_deadline.get_or_insert(Instant::now() + known.settings.grace);
+        self.stop_deadline.get_or_insert(Instant::now() + grace(known));
         (known.heartbeat.leaving, known.news.is_unwritten) = (true, true);
     }
 
     /// A large state takes longer to save than the grace, which therefore begins anew with each sign of progress.
     pub(super) fn extend_stop(&mut self) {
-        let (known, grace) = (&self.known, self.known.settings.grace);
+        let (known, grace) = (&self.known, grace(&self.known));
         let leader = known.log.leader().and_then(|leader| known.view().heartbeat(leader.id));
         // A machine that cannot read the log may have been left out since, and must not wait for the stops of others.
         let leader = leader.filter(|it| it.epoch == known.log.latest_epoch);

@@ -1,6 +1,7 @@
 //! What this machine lends to the making of plans: a thread, and its knowledge of ranks and of the network.
 
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{BoxFuture, LocalBoxFuture, pending};
 use ranvier_epoch::{Listeners, Survey};
-use ranvier_model::Network;
+use ranvier_model::{Network, NeuronId};
 use ranvier_plan::{Memory, Plan};
 
 use super::latency;
@@ -39,6 +40,10 @@ impl Memory for MachineSurvey {
 }
 
 impl Survey for MachineSurvey {
+    fn holds_in_a_turn(&self, plan: &Plan, machine: usize, neurons: &[Vec<Range<NeuronId>>]) -> bool {
+        self.memory().holds_only(plan, machine, neurons)
+    }
+
     fn latency(&self, machines: &[Listeners]) -> Option<Duration> {
         let own_ip = self.ip?;
         let others = machines.iter().filter(|listeners| listeners.ip != own_ip);

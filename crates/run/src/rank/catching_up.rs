@@ -2,7 +2,8 @@
 //! inherits from the last commit to the same step. There the two are joined. After another loss a third comes behind them.
 
 use std::ops::Range;
-use std::{iter, mem};
+use std::time::Duration;
+use std::{iter, mem, thread};
 
 use ranvier_engine::{BuildError, Config, Tally};
 use ranvier_epoch::Assignment;
@@ -15,6 +16,9 @@ use super::context::{Interruption, RankContext};
 use super::recorder::Recorder;
 use crate::control::{Phase, Setup};
 use crate::resources::{kept_spike_bytes, piece_bytes};
+
+/// How often a rank that has nothing else to do looks for room in its outbox.
+const POLL: Duration = Duration::from_millis(1);
 
 /// What a rank is told of its neurons' spikes when an epoch begins.
 pub enum KnownSpikes {
@@ -88,7 +92,8 @@ impl Computation {
         let staying = neurons_among(&self.neurons, owned);
         if count(&staying) < count(&self.neurons) {
             let (Setup { network, seeds, resources, .. }, step) = (&context.setup, self.engine.step());
-            self.engine.restart(self.engine.network(), *seeds, &staying, &self.config, step, true)?;
+            let edited = self.engine.network();
+            self.engine.restart(edited, *seeds, &staying, &self.config, step, true)?;
             let in_flight = self.recorder.in_flight_of(step, &staying).in_flight;
             let piece_bytes = piece_bytes(&resources.machine);
             self.recorder =
@@ -96,6 +101,28 @@ impl Computation {
             self.kept.retain(&staying);
             self.neurons = staying;
         }
+        Ok(())
+    }
+
+    /// Moves all its neurons out of memory, once it has finished any save that they are in the middle of. `meanwhile` is called
+    /// while that waits for the store.
+    pub fn free_memory(
+        &mut self,
+        context: &RankContext,
+        config: &Config,
+        meanwhile: &mut dyn FnMut() -> Result<(), Interruption>,
+    ) -> Result<(), Interruption> {
+        if let Some(waiting) = &mut self.waiting {
+            waiting.free_memory(context, config, meanwhile)?;
+        }
+        while self.is_saving() {
+            if !self.end_window(context, LinkCounts::default) {
+                meanwhile()?;
+                thread::sleep(POLL);
+            }
+            context.watch.check_in();
+        }
+        self.engine.free_memory(context, &self.neurons, config);
         Ok(())
     }
 
@@ -144,14 +171,10 @@ impl Computation {
                 ..self.config.clone()
             },
         };
-        let mut inherited = mem::replace(&mut self.engine, waiting.engine);
-        // At step 0 the state follows from the network.
-        let states = if step > 0 { inherited.save(&self.neurons) } else { Vec::new() };
-        let (edited, tally) = (inherited.network(), inherited.tally());
-        drop(inherited);
-        let failed = |error: BuildError| Interruption::of_build(self.rank, &error);
-        self.engine.restart(edited, *seeds, &neurons, &config, step, true).map_err(failed)?;
-        self.engine.load(&states).map_err(|error| failed(error.into()))?;
+        let inherited = mem::replace(&mut self.engine, waiting.engine);
+        let tally = inherited.tally();
+        let joined = self.engine.join((inherited, &self.neurons), *seeds, &neurons, &config);
+        joined.map_err(|error| Interruption::of_build(self.rank, &error))?;
 
         let in_flight = [self.recorder.in_flight(), waiting.recorder.in_flight()].concat();
         let piece_bytes = piece_bytes(&resources.machine);

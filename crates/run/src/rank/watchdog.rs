@@ -24,6 +24,7 @@ const SHORTEST_STALL: Duration = LONGEST_WAIT.saturating_add(HEARTBEAT_INTERVAL)
 pub struct Watchdog(Arc<Mutex<Vec<Watched>>>);
 
 /// A thread is watched for as long as it keeps this.
+#[derive(Clone)]
 pub struct WatchHandle(Arc<WatchFlags>);
 
 #[derive(Default)]

@@ -8,11 +8,12 @@ mod lead;
 mod memory;
 mod steps;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ranvier_engine::{Config, SynapseMode, awaited_ms_each, footprint};
 use ranvier_epoch::WINDOWS_AHEAD;
-use ranvier_model::{Network, Step};
+use ranvier_model::{Network, NeuronId, Step};
 use ranvier_plan::{Balancer, Carrier, Costs, Machine, Memory, Options, Plan, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -146,7 +147,8 @@ impl Resources {
     /// How to build a rank of this machine.
     pub fn engine_config(&self, network: &Network, plan: &Plan, rank: Rank, steps_left: Step) -> Config {
         let owned = &plan.owned(network, rank);
-        let mut config = self.even_config(plan, rank, steps_left, self.output_memory(network, plan, rank));
+        let mut config =
+            self.even_config(plan, rank, steps_left, self.output_memory(network, plan, rank, owned));
         // The ranks fit together, so one that needs more than an even share may have it.
         config.memory_bytes = match self.synapses {
             SynapseMode::Auto => config.memory_bytes.max(footprint(network, owned, &config).drawn_bytes),
@@ -165,11 +167,17 @@ impl Resources {
         StateSizes::of(network, plan.rates_hz(), &self.awaited_ms)
     }
 
-    fn output_memory(&self, network: &Network, plan: &Plan, rank: Rank) -> OutputMemory {
+    fn output_memory(
+        &self,
+        network: &Network,
+        plan: &Plan,
+        rank: Rank,
+        owned: &[Range<NeuronId>],
+    ) -> OutputMemory {
         let machine = &plan.machines()[plan.machine_of(rank)];
-        let (owned, sizes) = (plan.owned(network, rank), self.state_sizes(network, plan));
+        let sizes = self.state_sizes(network, plan);
         let steps = [self.window_steps, self.window_steps.saturating_mul(WINDOWS_AHEAD).min(self.end)];
-        let output = OutputMemory::of(network, machine, plan.rates_hz(), &sizes, &owned, steps);
+        let output = OutputMemory::of(network, machine, plan.rates_hz(), &sizes, owned, steps);
         let working = plan.working_machines().into_iter().filter(|&works| works);
         if working.count() > 1 { output.with_kept_state(machine) } else { output }
     }
@@ -184,10 +192,21 @@ impl Resources {
     }
 
     pub fn need(&self, network: &Network, plan: &Plan, steps_left: Step, rank: Rank) -> Need {
-        let owned = plan.owned(network, rank);
-        let output = self.output_memory(network, plan, rank);
+        self.need_for(network, plan, steps_left, rank, &plan.owned(network, rank))
+    }
+
+    /// The same while the rank has built only the `owned` neurons.
+    fn need_for(
+        &self,
+        network: &Network,
+        plan: &Plan,
+        steps_left: Step,
+        rank: Rank,
+        owned: &[Range<NeuronId>],
+    ) -> Need {
+        let output = self.output_memory(network, plan, rank, owned);
         let config = self.even_config(plan, rank, steps_left, output);
-        let engine = footprint(network, &owned, &config);
+        let engine = footprint(network, owned, &config);
         let (least, expected, stored_share) = match self.synapses {
             SynapseMode::Auto => (engine.drawn_bytes, engine.auto_bytes, engine.auto_stored_share),
             SynapseMode::Stored => (engine.stored_bytes, engine.stored_bytes, 1.0),
