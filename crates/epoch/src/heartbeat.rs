@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::effort::Efforts;
 use crate::recovery::Paused;
-use crate::{Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
+use crate::{DeadEnd, Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +48,9 @@ pub(crate) struct Heartbeat {
     /// Set during a change of leader, if its ranks have work to keep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paused: Option<Paused>,
+    /// The first that its ranks have met.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dead_end: Option<DeadEnd>,
     /// The latest epoch that it has seen. The fields from here to `dismissed` speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
@@ -76,6 +79,9 @@ pub(crate) struct Heartbeat {
     /// One of its ranks was to keep its work, and cannot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_roll_back: bool,
+    /// Each of its ranks has met a dead end, or has come to that of the schedule without one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_heard_all_ranks: bool,
     #[serde(default)]
     pub standstill: Standstill,
     /// The ranks to which a connection has broken.
@@ -187,6 +193,8 @@ impl Heartbeat {
             must_build_again: false,
             must_roll_back: false,
             paused: None,
+            dead_end: None,
+            has_heard_all_ranks: false,
             standstill: Standstill::default(),
             unreachable: Vec::new(),
             unanswered: Vec::new(),
@@ -230,7 +238,7 @@ impl Heartbeat {
     }
 
     pub fn enter(&mut self, epoch: u64) {
-        (self.loaded_share, self.must_roll_back) = (None, false);
+        (self.loaded_share, self.must_roll_back, self.has_heard_all_ranks) = (None, false, false);
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
         (self.standstill, self.must_load_again, self.must_build_again) =
             (Standstill::default(), false, false);

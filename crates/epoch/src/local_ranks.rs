@@ -348,6 +348,11 @@ pub enum RankEvent {
     },
     /// A step has no valid result, here or on any other machine.
     DeadEnd(DeadEnd),
+    /// A rank has come as far as the [dead end](Schedule::dead_end) of another, and has met none itself.
+    NoDeadEnd {
+        /// From the assignment.
+        epoch: u64,
+    },
     /// Trying again cannot help: the model cannot be built, or a rank is lost where none can be restarted.
     Fatal {
         /// For the user.
@@ -368,6 +373,7 @@ impl RankEvent {
             | Self::LinkBroken { epoch, .. }
             | Self::BuildFailed { epoch, .. }
             | Self::CannotKeep { epoch, .. }
+            | Self::NoDeadEnd { epoch }
             | Self::Probed { epoch, .. } => Some(epoch),
             Self::Ready(_)
             | Self::Refused { .. }

@@ -143,11 +143,15 @@ pub struct Cost {
 }
 
 /// A step that the model cannot take, as when a neuron's variable becomes NaN in it. Any machine would meet the same.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+/// The least of several is the one that a single rank would meet.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 #[error("{reason}")]
 pub struct DeadEnd {
     /// A run that ends before this step is not concerned.
     pub step: Step,
+    /// The first neuron that cannot take it.
+    #[serde(default)]
+    pub neuron: ranvier_model::NeuronId,
     /// For the user.
     pub reason: String,
 }

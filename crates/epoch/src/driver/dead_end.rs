@@ -14,7 +14,7 @@ use crate::{DeadEnd, HintSocket, LocalRanks};
 const TIMEOUTS_TO_TRY: u32 = 32;
 
 impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
-    /// Returns at once unless this machine's ranks have met a dead end, and there can be others to tell.
+    /// Returns at once unless this machine has settled on a dead end, and there can be others to tell.
     pub(super) async fn tell_of_dead_end(&mut self) {
         let known = &self.protocol.known;
         let Some(dead_end) = self.dead_end.take().filter(|_| !known.is_standalone()) else { return };

@@ -149,7 +149,7 @@ struct Driver<'a, R, S> {
     host: &'a Host<S>,
     ranks: &'a mut R,
     on_event: &'a mut dyn FnMut(Event),
-    /// One that this machine's own ranks have met.
+    /// One that this machine has to tell the others of.
     dead_end: Option<DeadEnd>,
 }
 
@@ -165,6 +165,9 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             self.handle_rank_event(event)?;
         }
         loop {
+            if let Some(dead_end) = self.protocol.settled_dead_end() {
+                return Err(Error::DeadEnd(self.dead_end.insert(dead_end).clone()));
+            }
             self.carry_out_actions();
             let Self { protocol, requests, hints, host, .. } = self;
             let intervals = protocol.known.intervals();
@@ -178,7 +181,8 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             requests.append_or_read_log(protocol, &mut hints.announced_records, host.unix_ms())?;
             requests.try_store(protocol);
             if protocol.update(requests.calls.trouble(intervals)) {
-                return Ok(Ending::Stopped);
+                self.dead_end = protocol.settled_dead_end();
+                return self.dead_end.clone().map(Error::DeadEnd).map_or(Ok(Ending::Stopped), Err);
             }
             requests.write_heartbeat(&mut protocol.known, host.unix_ms());
             requests.read_heartbeats(protocol);
@@ -207,9 +211,6 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
     }
 
     fn handle_rank_event(&mut self, event: RankEvent) -> Result<(), Error> {
-        if let RankEvent::DeadEnd(dead_end) = &event {
-            self.dead_end = Some(dead_end.clone());
-        }
         self.protocol.membership.handle_rank_event(&mut self.protocol.known, event)
     }
 

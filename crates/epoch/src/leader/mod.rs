@@ -165,6 +165,7 @@ impl Leader {
             self.closing = Closing::begin(view, epoch, scheduler);
             self.change.take_if(|_| self.closing.is_some());
         }
+        scheduler.note_dead_end(view.first_dead_end().map(|it| it.step));
         let has_trouble = |id| view.heartbeat(id).is_some_and(|it| it.store_trouble.is_some());
         scheduler.update(&Situation {
             now: view.now,

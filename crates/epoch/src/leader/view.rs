@@ -13,7 +13,7 @@ use crate::detector::{FailureDetector, Liveness, StoreAccess};
 use crate::epoch::{Epoch, Member};
 use crate::heartbeat::{Heartbeat, Saved};
 use crate::intervals::Intervals;
-use crate::{Position, Settings};
+use crate::{DeadEnd, Position, Settings};
 
 /// All that a decision depends on.
 pub(crate) struct LeaderView<'a> {
@@ -86,6 +86,19 @@ impl<'a> LeaderView<'a> {
         let handing_over = self.epoch.filter(|epoch| self.committed <= epoch.start);
         self.is_member(id)
             || handing_over.is_some_and(|it| it.metadata.relieved.iter().any(|it| it.process.id == id))
+    }
+
+    /// The first that this machine or any worker of the last epoch has told of.
+    pub fn first_dead_end(&self) -> Option<&'a DeadEnd> {
+        let workers = self.epoch.into_iter().flat_map(Epoch::workers).map(|member| member.process.id);
+        // A heartbeat may be left over from a launch with another model.
+        let living =
+            workers.filter(|&id| self.detector.has_shown_life(id)).filter_map(|id| self.heartbeat(id));
+        living
+            .chain([self.me])
+            .filter_map(|it| it.dead_end.as_ref())
+            .filter(|it| it.step <= self.me.until)
+            .min()
     }
 
     /// Of all who work in `epoch`, once they have all begun.

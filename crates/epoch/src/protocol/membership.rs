@@ -47,6 +47,8 @@ struct Participation {
     stall: Stall,
     /// When it learnt of a stop, its own or another's.
     asked_at: Option<Instant>,
+    /// How many ranks have said whether they have met a dead end.
+    ranks_heard: usize,
 }
 
 impl Membership {
@@ -129,6 +131,7 @@ impl Membership {
             schedule: schedule.clone(),
             stall: Stall::beginning_an_epoch(last.is_some_and(|last| last.start >= start)),
             asked_at: None,
+            ranks_heard: 0,
         });
         known.command(Command::Begin(Box::new(Assignment {
             run: known.log.summary.run(),
@@ -294,7 +297,13 @@ impl Membership {
                 known.report(Event::Warning(format!("{reason}; starting this machine's ranks afresh")));
             }
             (RankEvent::Refused { machine }, _) => known.detector.note_refusal(machine),
-            (RankEvent::DeadEnd(dead_end), _) => return Err(Error::DeadEnd(dead_end)),
+            (RankEvent::DeadEnd(dead_end), current) => {
+                known.heartbeat.dead_end =
+                    known.heartbeat.dead_end.take().into_iter().chain([dead_end]).min();
+                known.news.is_unwritten = true;
+                current.into_iter().for_each(|current| current.note_last_word_of_a_rank(known));
+            }
+            (RankEvent::NoDeadEnd { .. }, Some(current)) => current.note_last_word_of_a_rank(known),
             (RankEvent::Fatal { reason }, _) => return Err(Error::LocalRanks(reason)),
             // A recovery goes on with the windows of earlier epochs.
             (RankEvent::Piece(piece), current) => {
@@ -371,6 +380,13 @@ impl Membership {
 }
 
 impl Participation {
+    fn note_last_word_of_a_rank(&mut self, known: &mut Knowledge) {
+        self.ranks_heard += 1;
+        if self.ranks_heard == self.epoch.ranks_of(self.place).len() {
+            (known.heartbeat.has_heard_all_ranks, known.news.is_unwritten) = (true, true);
+        }
+    }
+
     fn only_hands_over(&self) -> bool {
         self.epoch.members[self.place].hands_over
     }

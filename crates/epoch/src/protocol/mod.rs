@@ -5,6 +5,7 @@
 //! the [`Action`]s. The parts share nothing but the machine's [`Knowledge`].
 
 mod fault_search;
+mod first_fault;
 mod kept_work;
 mod knowledge;
 mod leadership;
@@ -50,6 +51,8 @@ pub(crate) struct Protocol<'a> {
     /// When to leave, once it has been asked to stop, unless the last commit comes nearer by then.
     pub stop_deadline: Option<Instant>,
     closing_progress: ClosingProgress,
+    /// In which epoch it first heard of a dead end, and when.
+    dead_end_heard: Option<(u64, Instant)>,
 }
 
 impl<'a> Protocol<'a> {
@@ -60,6 +63,7 @@ impl<'a> Protocol<'a> {
             maintenance: Maintenance::new(&known.log.summary),
             rate_limit,
             stop_deadline: None,
+            dead_end_heard: None,
             closing_progress: ClosingProgress::default(),
             known,
         }

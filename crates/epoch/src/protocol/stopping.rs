@@ -17,7 +17,7 @@ const DELAY_OF_NEWS: Duration = Duration::from_secs(2);
 const TIMEOUTS_IN_A_GRACE: u32 = 3;
 
 /// How long a stop waits for a sign of progress.
-fn grace(known: &Knowledge) -> Duration {
+pub(super) fn grace(known: &Knowledge) -> Duration {
     known.settings.grace.max(TIMEOUTS_IN_A_GRACE * known.intervals().timeouts.store)
 }
 

@@ -117,6 +117,9 @@ pub struct Schedule {
     /// A machine wants to leave, so the epoch ends with the next agreed end. There is no use in proposing a step ahead.
     #[serde(default)]
     pub is_last: bool,
+    /// A rank cannot take this step. The others go just that far, and say whether they have met an earlier dead end.
+    #[serde(default)]
+    pub dead_end: Option<Step>,
 }
 
 /// Where some ranks stand.

@@ -157,6 +157,11 @@ impl WindowScheduler {
         self.close(earliest, now);
     }
 
+    /// See [`Schedule::dead_end`].
+    pub fn note_dead_end(&mut self, step: Option<Step>) {
+        self.schedule.dead_end = self.schedule.dead_end.into_iter().chain(step).min();
+    }
+
     /// The step at which they will stand still, once it is agreed.
     pub fn held_at(&self) -> Option<Step> {
         matches!(self.hold, Hold::At { .. }).then_some(self.schedule.limit)

@@ -44,6 +44,7 @@ pub struct WindowTracker {
     answer_times: [Duration; 2],
     speedometer: Speedometer,
     told: Option<Position>,
+    has_come_to_dead_end: bool,
     /// See [`Position::is_short_of_room`].
     pub is_short_of_room: bool,
     /// What the controller permits and asks for, if the run is open-ended.
@@ -75,6 +76,7 @@ impl WindowTracker {
             answer_times: earlier.map_or([Duration::MAX; 2], |earlier| earlier.answer_times),
             speedometer: Speedometer::new(start),
             told: None,
+            has_come_to_dead_end: false,
             is_short_of_room: false,
             instructions: (until == OPEN_END).then(|| InstructionQueue::new(start)),
         }
@@ -113,6 +115,12 @@ impl WindowTracker {
     pub fn pauses_at(&mut self, step: Step) -> bool {
         let is_there = self.schedule.awaits_handover && step == self.schedule.limit;
         is_there && step > self.start && !self.ends_at(step) && self.paused_at.replace(step) != Some(step)
+    }
+
+    /// Says once that a rank which has taken `step` has come as far as another's [dead end](Schedule::dead_end).
+    pub fn comes_to_dead_end(&mut self, step: Step) -> bool {
+        self.schedule.dead_end.is_some_and(|it| it <= step)
+            && !std::mem::replace(&mut self.has_come_to_dead_end, true)
     }
 
     /// The rank keeps neurons that have taken `step` under an `earlier` tracker.
@@ -199,8 +207,9 @@ impl WindowTracker {
     fn scheduled_stop(&self) -> Step {
         let promised = self.proposal.filter(|_| self.schedule.request.is_some());
         let permitted = self.instructions.as_ref().map_or(Step::MAX, InstructionQueue::permitted);
-        promised
-            .map_or(permitted, |(proposal, _)| proposal.step.min(permitted))
+        // A rank that has met a dead end answers no request any more, and has proposed no earlier step.
+        (self.schedule.dead_end.or(promised.map(|(proposal, _)| proposal.step)))
+            .map_or(permitted, |step| step.min(permitted))
             .min(self.limit())
             .min(self.next_end())
     }

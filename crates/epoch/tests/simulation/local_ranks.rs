@@ -291,6 +291,9 @@ impl RunningRanks {
             if !worker.has_caught_up() {
                 worker.position = worker.windows.poll_position(step, Instant::now()).or(worker.position);
             }
+            if worker.windows.comes_to_dead_end(step) {
+                machine.report(RankEvent::NoDeadEnd { epoch: worker.epoch });
+            }
             let ends_here = worker.windows.ends_at(step);
             let is_one_short = ends_here && is_late && step < self.assignment.until;
             if worker.windows.is_at_odds(step) {
@@ -310,8 +313,11 @@ impl RunningRanks {
                     && worker.neurons.states.contains_key(&0)
                 {
                     worker.is_broken = true;
-                    return machine
-                        .report(RankEvent::DeadEnd(DeadEnd { step: step + 1, reason: "NaN".into() }));
+                    return machine.report(RankEvent::DeadEnd(DeadEnd {
+                        step: step + 1,
+                        neuron: 0,
+                        reason: "NaN".into(),
+                    }));
                 }
                 if !worker.kept.is_replaying() && !worker.owned.is_empty() && step < worker.windows.carried()
                 {

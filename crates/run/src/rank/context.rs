@@ -73,7 +73,7 @@ impl Interruption {
 
 impl From<NeuronFault> for Interruption {
     fn from(fault: NeuronFault) -> Self {
-        Self::DeadEnd(DeadEnd { step: fault.step, reason: fault.to_string() })
+        Self::DeadEnd(DeadEnd { step: fault.step, neuron: fault.neuron, reason: fault.to_string() })
     }
 }
 

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use ranvier_epoch::InstructionQueue;
+use ranvier_epoch::{InstructionQueue, RankEvent};
 use ranvier_exchange::Exchange;
 use ranvier_model::{Payload, Spike, Step};
 
@@ -15,7 +15,7 @@ use super::lock::lock;
 use super::progress::LinkDriver;
 use super::steered::is_recorded;
 use super::watchdog::LONGEST_WAIT;
-use crate::control::Phase;
+use crate::control::{Message, Phase};
 use crate::resources::piece_bytes;
 
 /// How long the engine may keep a rank from its links when it forwards others' spikes without a progress thread.
@@ -78,6 +78,21 @@ impl<'a> Stepper<'a> {
     }
 
     pub fn run(&mut self) -> Result<Infallible, Interruption> {
+        let dead_end = match self.take_steps() {
+            Err(Interruption::DeadEnd(dead_end)) => dead_end,
+            other => return other,
+        };
+        self.context.send(Message::Event(RankEvent::DeadEnd(dead_end)));
+        // Another rank may have an earlier one, and need the spikes that this one forwards to get there.
+        loop {
+            self.context.watch.check_in();
+            let received = self.progress.receive(LONGEST_WAIT);
+            self.context.obey(&mut self.computation.windows, self.computation.engine.step())?;
+            received?;
+        }
+    }
+
+    fn take_steps(&mut self) -> Result<Infallible, Interruption> {
         self.progress.transmit()?;
         self.feed_engine();
         self.context.watch.set_building(false);
@@ -94,6 +109,10 @@ impl<'a> Stepper<'a> {
             if !self.computation.has_caught_up() {
                 self.computation.report_position(self.context);
                 self.computation.report_effort(self.context, || self.progress.take_round_trips());
+            }
+            if self.computation.windows.comes_to_dead_end(self.step()) {
+                self.computation.engine.settle()?;
+                self.context.send(Message::Event(RankEvent::NoDeadEnd { epoch: self.computation.epoch }));
             }
             let (step, stop) = (self.step(), self.computation.stop(self.context));
             let limit = self.limit.min(stop).min(self.computation.kept.limit());
