@@ -11,10 +11,16 @@ use crate::effort::Efforts;
 use crate::recovery::Paused;
 use crate::{DeadEnd, Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
+/// Machines work together only if they agree on this. It rises when one could get round a check of the other's.
+const PROTOCOL_VERSION: u32 = 1;
+
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub process: Process,
+    /// Its [`PROTOCOL_VERSION`].
+    #[serde(default)]
+    pub protocol: u32,
     /// Grows with each write.
     #[serde(rename = "beat")]
     pub number: u64,
@@ -162,6 +168,7 @@ impl Heartbeat {
     pub fn new<S>(host: &Host<S>, settings: &Settings) -> Self {
         Self {
             process: host.process.clone(),
+            protocol: PROTOCOL_VERSION,
             number: 0,
             unix_ms: 0,
             run_size: settings.machines,
@@ -214,6 +221,10 @@ impl Heartbeat {
 
     pub fn id(&self) -> u64 {
         self.process.id
+    }
+
+    pub fn is_of_another_release(&self) -> bool {
+        self.protocol != PROTOCOL_VERSION
     }
 
     /// Its share of the window after `start`, as a member of that epoch.

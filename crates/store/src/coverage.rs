@@ -60,15 +60,6 @@ impl Add for Area {
 }
 
 impl Coverage {
-    /// That of a share from an earlier release, which does not say. Any sum with it is unknown too.
-    pub(crate) fn unknown() -> Self {
-        Self { events: Area { strays: u64::MAX, ..Area::default() }, inputs: Area::default() }
-    }
-
-    fn is_unknown(self) -> bool {
-        self.events.strays == u64::MAX
-    }
-
     pub(crate) fn without_inputs(self) -> Self {
         Self { inputs: Area::default(), ..self }
     }
@@ -104,8 +95,7 @@ impl RankOutput {
 
 impl LogSummary {
     /// Whether these `shares` hold each step of each neuron exactly once, from the end of what is committed or carried through
-    /// the step `end`. If a controller `is_steering`, the same goes for its inputs. Nothing can be told while a
-    /// machine of an earlier release takes part.
+    /// the step `end`. If a controller `is_steering`, the same goes for its inputs.
     pub fn check_coverage<'a>(
         &self,
         shares: impl IntoIterator<Item = &'a Share>,
@@ -114,9 +104,6 @@ impl LogSummary {
     ) -> Result<(), LogViolation> {
         let steps = self.carried().map_or(self.committed(), |carried| carried.end)..end;
         let found = shares.into_iter().map(|share| share.coverage).fold(Coverage::default(), Add::add);
-        if found.is_unknown() {
-            return Ok(());
-        }
         let fault = if found.events.strays > 0 || found.inputs.strays > 0 {
             "has events that belong to other steps or neurons"
         } else if found.events != Area::of(&(0..self.header().neuron_count()), &steps) {

@@ -31,6 +31,7 @@ impl<'a> MemberSelection<'a> {
         let mut last_resorts = Vec::new();
         let others = view.detector.heartbeats().filter(|heartbeat| {
             heartbeat.id() != view.me.id()
+                && !heartbeat.is_of_another_release()
                 && heartbeat.controller == view.me.controller
                 && heartbeat.role != MachineRole::Standalone
                 && view.me.role != MachineRole::Standalone

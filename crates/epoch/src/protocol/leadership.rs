@@ -1,5 +1,6 @@
 //! Turning the leader's decisions into records, and taking over from a leader that is gone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ranvier_model::Step;
@@ -26,6 +27,8 @@ pub(crate) struct Leadership<'a> {
     pub(super) held_up: Option<String>,
     /// How often this machine has refused the members' output since the last commit.
     refusals: u32,
+    /// The machines of another release that it has warned of.
+    left_out: BTreeSet<u64>,
 }
 
 /// What is next offered to the log.
@@ -56,7 +59,13 @@ impl NextRecord {
 
 impl<'a> Leadership<'a> {
     pub(super) fn new(known: &Knowledge<'a>) -> Self {
-        Self { leader: None, planner: Planner::new(known.settings), held_up: None, refusals: 0 }
+        Self {
+            leader: None,
+            planner: Planner::new(known.settings),
+            held_up: None,
+            refusals: 0,
+            left_out: BTreeSet::new(),
+        }
     }
 
     pub(super) fn enter(&mut self, known: &Knowledge, epoch: &Epoch) {
@@ -137,6 +146,7 @@ impl<'a> Leadership<'a> {
         known: &mut Knowledge,
         is_member: bool,
     ) -> Result<Option<NextRecord>, Error> {
+        self.check_releases(known)?;
         let mut candidate = None;
         if self.leader.is_none() {
             let stays = !known.heartbeat.leaving || known.view().has_unsaved_steps(&known.heartbeat);
@@ -198,6 +208,25 @@ impl<'a> Leadership<'a> {
             known.detector.note_failed_epoch();
         }
         Ok(record)
+    }
+
+    /// Fails under a leader of another release. A leader says whom it leaves out for that.
+    fn check_releases(&mut self, known: &mut Knowledge) -> Result<(), Error> {
+        let others =
+            known.detector.heartbeats().filter(|it| it.is_of_another_release() && !known.is_standalone());
+        let living =
+            others.filter(|it| known.detector.has_shown_life(it.id()) && it.role != MachineRole::Standalone);
+        for other in Vec::from_iter(living.map(|it| it.process.clone())) {
+            let fault = "runs another release of Ranvier, and all machines of a run need the same";
+            if known.log.leader().is_some_and(|leader| leader.id == other.id) {
+                return Err(Error::LocalRanks(format!(
+                    "{other}, the leader, {fault}; stop the run, and launch it again"
+                )));
+            } else if known.leads() && self.left_out.insert(other.id) {
+                known.report(Event::Warning(format!("{other} is left out: it {fault}")));
+            }
+        }
+        Ok(())
     }
 
     fn note_refusal(&mut self, known: &mut Knowledge, fault: &LogViolation) -> Result<(), Error> {

@@ -403,7 +403,7 @@ pub struct Share {
     /// The window's last step.
     pub end: Step,
     /// Which steps of which neurons it stands for. The heartbeats that earlier releases have left do not say.
-    #[serde(default = "crate::Coverage::unknown")]
+    #[serde(default)]
     pub coverage: crate::Coverage,
     /// Its spikes and samples, if any are kept.
     pub spikes: Vec<Part>,
