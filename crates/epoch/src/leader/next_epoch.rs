@@ -117,8 +117,8 @@ impl Leader {
             }
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
             Err(lack) => {
-                // No step can be committed without the lost neurons, and nobody computes those unless a stop asks for it.
-                self.has_work_to_save &= may_get_more;
+                // No step can be committed without the lost neurons, and a stop has found no room for those even in turns.
+                self.has_work_to_save &= may_get_more || !only_saves;
                 Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}")))
             }
         }

@@ -74,11 +74,11 @@ fn a_scripts_inputs_are_there_exactly_once() {
 }
 
 #[test]
-fn a_share_of_an_earlier_release_is_not_taken_for_an_empty_one() {
+fn a_share_of_an_earlier_release_can_be_read_but_not_committed() {
     let log = LogSummary::new(Script::new(&[NEURONS], 0, 0.5).header());
     let empty = ShareBuilder::new(RUN, Author::Epoch(1), 0, 0, PART_BYTES).finish().0;
     let mut old = serde_json::to_value(&empty).unwrap();
     old.as_object_mut().unwrap().remove("coverage");
     assert!(log.check_coverage([&empty, &empty], END, false).is_err());
-    assert!(log.check_coverage([&empty, &serde_json::from_value(old).unwrap()], END, false).is_ok());
+    assert!(log.check_coverage([&empty, &serde_json::from_value(old).unwrap()], END, false).is_err());
 }
