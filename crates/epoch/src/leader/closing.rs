@@ -67,12 +67,12 @@ impl Closing {
         }
     }
 
-    /// Grows with the parts that the workers write, and in a recovery with their steps and the time that they work.
+    /// Grows with the parts that the workers write, with their steps, and in a recovery with the time that they work.
     pub fn progress(&self, view: &LeaderView, epoch: &Epoch) -> u64 {
-        let replayed = |it: &Heartbeat| it.furthest_step().unwrap_or(0).clamp(epoch.start, epoch.reached());
+        let step =
+            |it: &Heartbeat| it.furthest_step().filter(|_| it.epoch == epoch.number).unwrap_or(epoch.start);
         let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
-        self.last_at_work.as_secs()
-            + heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum::<u64>()
+        self.last_at_work.as_secs() + heartbeats.map(|it| it.parts_written + u64::from(step(it))).sum::<u64>()
     }
 
     /// Gives the reason for the next epoch, once this one has nothing more to commit.

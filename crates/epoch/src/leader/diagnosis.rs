@@ -38,6 +38,8 @@ struct NextWindow {
     began: Duration,
     /// When most members had saved it.
     mostly_saved: Option<Duration>,
+    /// How many parts the others have written, and since when.
+    late_parts: (u64, Duration),
 }
 
 impl FailureDiagnosis {
@@ -156,7 +158,12 @@ impl FailureDiagnosis {
         let (saved, mut late): (Vec<_>, Vec<_>) =
             epoch.workers().map(|member| member.process.id).partition(|&id| has_saved(id));
         self.next_window.take_if(|window| window.start != start);
-        let window = self.next_window.get_or_insert(NextWindow { start, began: now, mostly_saved: None });
+        let window = self.next_window.get_or_insert(NextWindow {
+            start,
+            began: now,
+            mostly_saved: None,
+            late_parts: (0, now),
+        });
         if saved.len() < late.len() {
             return Vec::new();
         }
@@ -170,7 +177,14 @@ impl FailureDiagnosis {
         let since = *window.mostly_saved.get_or_insert(now);
         // The late ones get as long as a machine whose hints arrive and whose heartbeats do not. On a slow store they
         // get as long as the others took, since going on without them means computing and saving the window again.
-        let is_overdue = now - since >= (2 * view.intervals.timeouts.store).max(since - window.began);
+        let patience = 2 * view.intervals.timeouts.store;
+        let parts = late.iter().filter_map(|&id| view.heartbeat(id)).map(|it| it.parts_written).sum();
+        if parts != window.late_parts.0 {
+            window.late_parts = (parts, now);
+        }
+        // A stop would give up before that, unless they write a part now and then.
+        let holds_up_a_stop = view.is_stopping() && now - since.max(window.late_parts.1) >= patience;
+        let is_overdue = holds_up_a_stop || now - since >= patience.max(since - window.began);
         if !is_overdue || !may_do_without(view, &late, quarantine) {
             return Vec::new();
         }
@@ -182,13 +196,14 @@ impl FailureDiagnosis {
 /// Whether enough others are at hand, spares included, that have not been `late` with this window themselves.
 fn may_do_without(view: &LeaderView, late: &[u64], quarantine: &Quarantine) -> bool {
     let was_late = |id| quarantine.has_left_unsaved(id, view.committed);
+    let stays = |it: &Heartbeat| !it.leaving || view.takes_part(it.id());
     let is_willing =
-        |it: &&Heartbeat| it.role != MachineRole::Standalone && !it.leaving && it.until > view.committed;
+        |it: &&Heartbeat| it.role != MachineRole::Standalone && stays(it) && it.until > view.committed;
     let at_hand = view.present().filter(is_willing).map(Heartbeat::id);
     let others = Vec::from_iter(at_hand.filter(|&id| !late.contains(&id) && !was_late(id)));
     // One that was left out and then taken again is needed for its memory, until another machine comes.
     let is_needed = late.iter().all(|&id| was_late(id)) && others.iter().all(|&id| view.is_member(id));
-    others.len() >= view.settings.min_machines && !is_needed
+    others.len() >= view.machines_needed() && !is_needed
 }
 
 fn loss(view: &LeaderView, member: &Member, has_broken_connection: bool) -> Option<&'static str> {

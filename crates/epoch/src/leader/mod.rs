@@ -205,9 +205,8 @@ impl Leader {
 
     /// Whether those who are left of the last epoch have uncommitted steps, or have yet to tell this leader.
     fn may_find_work(&self, view: &LeaderView) -> bool {
-        let present = Vec::from_iter(view.present());
-        present.iter().any(|it| it.epoch < self.since && view.is_member(it.id()))
-            || self.recovery(view, &present).is_some_and(|it| it.reached > view.committed)
+        view.present().any(|it| it.epoch < self.since && view.is_member(it.id()))
+            || self.recovery(view, &view.possible_heirs()).is_some_and(|it| it.reached > view.committed)
     }
 
     /// Ends the epoch, and has all begin again at the last commit.

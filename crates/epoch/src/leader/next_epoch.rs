@@ -28,12 +28,10 @@ impl Leader {
         let last =
             view.epoch.filter(|_| self.has_work_to_save).map(|it| it.while_handing_over(view.committed));
         let detained = Vec::from_iter(last.iter().flat_map(|last| last.ids()));
-        let kept = self.recovery(view, &Vec::from_iter(view.present())).map_or(0, |it| it.reached);
+        let kept = self.recovery(view, &view.possible_heirs()).map_or(0, |it| it.reached);
         let eligibility = |id| match self.eligibility(view, id, None) {
             // An epoch ends with its shortest launch, so this one would cost the survivors their work.
-            Eligibility::Eligible
-                if view.heartbeat(id).is_some_and(|it| it.until < kept.min(view.me.until)) =>
-            {
+            Eligibility::Eligible if view.heartbeat(id).is_some_and(|it| it.until < kept) => {
                 Eligibility::LastResort { since: Duration::ZERO }
             }
             other => other,

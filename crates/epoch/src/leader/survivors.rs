@@ -26,7 +26,7 @@ pub(super) fn recovery(
     // No window can end within the output that is carried.
     let carried = last.carried.as_ref().map_or(0, |carried| carried.end);
     let has_same_windows = (view.settings.window.steps, &view.settings.keep) == (last.window, &last.keep)
-        && members.iter().chain([&view.me]).all(|it| it.until > carried);
+        && members.iter().all(|it| it.until > carried);
     if carried > view.committed && !has_same_windows {
         return None;
     }

@@ -44,18 +44,26 @@ impl<'a> LeaderView<'a> {
         self.detector.heartbeats().filter(|it| self.liveness(it.id()) < Liveness::Silent).chain([self.me])
     }
 
-    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can, of which
-    /// a stop needs only one.
+    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can.
     pub(super) fn is_shut_out(&self, id: u64) -> bool {
         let able = || self.present().filter(|it| !it.cannot_use_store).count();
-        let needed = || {
-            if self.present().any(|it| it.leaving && self.takes_part(it.id())) {
-                1
-            } else {
-                self.settings.min_machines.max(1)
-            }
-        };
-        self.access.is_at_fault(id) && able() >= needed()
+        self.access.is_at_fault(id) && able() >= self.machines_needed()
+    }
+
+    /// Whether a machine that takes part has been asked to stop.
+    pub(super) fn is_stopping(&self) -> bool {
+        self.present().any(|it| it.leaving && self.takes_part(it.id()))
+    }
+
+    /// For the next epoch. One is enough to save the work for a stop.
+    pub(super) fn machines_needed(&self) -> usize {
+        if self.is_stopping() { 1 } else { self.settings.min_machines.max(1) }
+    }
+
+    /// Those that are present, without any whose launch ends within the output that the log carries.
+    pub(super) fn possible_heirs(&self) -> Vec<&'a Heartbeat> {
+        let carried = self.epoch.and_then(|epoch| epoch.carried.as_ref()).map_or(0, |carried| carried.end);
+        self.present().filter(|it| it.until > carried).collect()
     }
 
     /// Whether more machines say that they cannot use the store than do not.

@@ -259,7 +259,11 @@ impl<'a> Leadership<'a> {
     ) -> NextRecord {
         let handover = if let Succession::Handover { step, .. } = succession { Some(step) } else { None };
         let Knowledge { settings, log, .. } = known;
-        let until = members.iter().map(|heartbeat| heartbeat.until).fold(settings.until, Ord::min);
+        // A leader whose own end the survivors have passed leaves with their next commit.
+        let is_passed = matches!(&succession, Succession::Recovery(it) if it.reached >= settings.until);
+        let ends =
+            members.iter().map(|heartbeat| heartbeat.until).chain((!is_passed).then_some(settings.until));
+        let until = ends.min().unwrap_or(settings.until);
         let longest = longest_until(known, members);
         let mut members: Vec<_> = members.iter().filter_map(|heartbeat| Member::of(heartbeat)).collect();
         let givers: Vec<_> = log.workers().map(|member| member.process.id).collect();
