@@ -84,14 +84,14 @@ impl<'a> Planner<'a> {
         kept: Option<Kept>,
     ) -> Poll<Result<Plan, String>> {
         let ids: Vec<_> = members.iter().map(|heartbeat| heartbeat.id()).collect();
-        if let Some(lack) = self.refused.get(&ids) {
+        let in_turns = kept.map(|kept| kept.in_turns);
+        if let Some(lack) = self.refused.get(&ids).filter(|_| in_turns != Some(true)) {
             return Poll::Ready(Err(lack.clone()));
         }
         let epoch = last.map(|last| last.number);
         let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
         let is_for_them = |plan: &&Plan| plan.machines().iter().eq(members.iter().map(|it| &it.capacity));
         let first = self.first_plan.filter(|_| last_plan.is_none()).filter(is_for_them);
-        let in_turns = kept.map(|kept| kept.in_turns);
         let made = self.plans.get(&(ids.clone(), in_turns)).filter(|_| self.plans_follow == epoch);
         if let Some(plan) = first.cloned().map(Ok).or_else(|| made.cloned()) {
             return Poll::Ready(plan);
