@@ -24,9 +24,7 @@ Now it does not wait for those, and progress counts in at most five epochs (`a_s
 Likewise, machines that could write no part took over from each other, and each waited 25 s. An epoch that follows a whole grace without progress now earns no time.
 The same tester showed that a pause of 3 s lost the window if the machine's memory was needed. A stop now waits for one that has only just fallen silent.
 
-**Still open.** A spare that is stopped before it has stepped in leaves at once, even if its memory is needed. With a `--timeout` of over 25 s, a stop gives up before a silent machine is given up.
-If the machines that are left have no room for the lost neurons, a stop commits nothing. They say what is not committed.
-A commit needs all neurons at one step. The survivors stand at different steps and cannot go back, and to go on they need the lost neurons beside them, step by step.
+**Left open then.** Survivors without room for the lost neurons, a spare that left too soon, and a long `--timeout`. [A later fix](a-stop-needed-room-for-the-whole-model.md) has those.
 
 **Tried in vain.** All on paper. Taking turns through the store would save and load the state once for each shortest delay. Computing all neurons again in parts, from the kept spikes, takes longer than the work that it saves.
 Going beyond `--memory` helps only where that is lower than what the host has, and breaks the promise that a machine stays within it.

@@ -122,3 +122,38 @@ fn two_spellings_of_a_unit_are_one_unit() {
         assert!(lab.stdout(line).ends_with("\n1,0,0.0\n1,1,0.0\n"), "{line}");
     }
 }
+
+#[test]
+fn the_first_invalid_neuron_is_named_on_any_ranks_and_machines() {
+    let neuron = "[neuron_models.own]\nequations = 'x : 1'\nparams.end = 1000\nupdate = 'x = sqrt((end - t)/ms)'\n\
+        receptors.input = 'x += weight'\n\
+        [[projections]]\nsource = 'E'\ntarget = 'E'\nrule.fixed_indegree = 10\nweight = 1\ndelay = 1.5\n";
+    for first in 0..4 {
+        // Two quarters fail in the same step, and the others just after it.
+        let mut ends = [50.15, 50.35, 50.15, 50.75];
+        ends.rotate_right(first);
+        let ends = Vec::from_iter(ends.into_iter().flat_map(|end| [end; 256]));
+        let lab = Lab::with_model(&format!(
+            "{neuron}[[populations]]\nname = 'E'\nsize = 1024\nmodel = 'own'\nparams.end = {ends:?}"
+        ));
+        let line = |store: &str| {
+            format!("run model --out {store} --duration 100 --threads 1 --placement interleaved")
+        };
+        let alone = lab.refusal(&line("alone"));
+        let expected = alone.lines().find(|line| line.contains("at 50.2 ms")).unwrap();
+        for (store, layout) in [("a", "--ranks 4"), ("b", "--ranks 8 --exchange group --window 1")] {
+            let said = lab.refusal(&format!("{} {layout}", line(store)));
+            assert!(said.contains(expected), "{layout}: {said}");
+        }
+        let together = format!(
+            "{} --machines 3 --min-machines 3 --ranks 2 --address 127.0.0.1 --timeout 1000",
+            line("c")
+        );
+        std::thread::scope(|scope| {
+            for machine in [(); 3].map(|()| scope.spawn(|| lab.refusal(&together))) {
+                let said = machine.join().unwrap();
+                assert!(said.contains(expected), "{said}");
+            }
+        });
+    }
+}

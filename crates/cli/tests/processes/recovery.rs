@@ -299,3 +299,60 @@ fn a_stop_commits_the_survivors_steps_just_after_the_leaders_death_and_under_its
         assert_same_samples_and_weights(&lab);
     }
 }
+
+/// Just too little for so many `machines`.
+fn too_little_memory(lab: &Lab, machines: usize, options: &str) -> u64 {
+    let plan = format!(
+        "plan model --machines {machines} --placement interleaved --threads 1 --duration {FOR_EVER_MS}"
+    );
+    let sizes = Vec::from_iter((1..4096).map(|it| it << 14));
+    let lacks = |bytes: &u64| lab.json(&format!("{plan} --memory {bytes} {options}"))["lack"].is_string();
+    sizes[sizes.partition_point(lacks) - 1]
+}
+
+#[test]
+fn a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model() {
+    let dense = include_str!("plastic.toml").to_owned() + DENSE_PROJECTIONS;
+    for (machines, survivors, ranks) in [(2, 1, 1), (3, 2, 2), (4, 1, 1)] {
+        let (lab, options) = (Lab::with_model(&dense), format!("--window {FOR_EVER_MS} --ranks {ranks}"));
+        lab.run("store", 30.0, "");
+        let memory = too_little_memory(&lab, machines - 1, &options);
+        let mut cluster = Cluster::launch(&lab, machines, &format!("{options} --memory {memory}"));
+        let mut taken_ms = 0.0;
+        eventually("some steps", || {
+            let all = &lab.status("store")["machines"];
+            taken_ms = (0..machines)
+                .map(|it| all[it]["simulated_ms"].as_f64().unwrap_or(0.0))
+                .fold(f64::MAX, f64::min);
+            taken_ms > 50.0
+        });
+        cluster.machines.truncate(survivors);
+        cluster.stop();
+        assert!(
+            cluster.last_epoch().metadata.plan.unwrap().turns >= Some((machines - survivors).min(2) as u32)
+        );
+        assert!(lab.committed_ms("store") >= taken_ms);
+        cluster.compare();
+        assert_same_samples_and_weights(&lab);
+    }
+}
+
+/// Synapses that take most of a machine's memory, and spikes with payloads.
+const DENSE_PROJECTIONS: &str = r#"
+[[projections]]
+source = "E"
+target = "E"
+rule = { fixed_indegree = 8000 }
+weight = 0.01
+delay = 2
+synapse_model = "stdp_synapse"
+params = { Wmax = 0.02 }
+
+[[projections]]
+source = "E"
+target = "I"
+rule = { fixed_indegree = 10 }
+weight = 1
+delay = 8
+synapse_model = "tsodyks2_synapse"
+"#;

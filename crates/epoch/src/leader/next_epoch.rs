@@ -32,7 +32,7 @@ impl Leader {
         let eligibility = |id| match self.eligibility(view, id, None) {
             // An epoch ends with its shortest launch, so this one would cost the survivors their work.
             Eligibility::Eligible if view.heartbeat(id).is_some_and(|it| it.until < kept) => {
-                Eligibility::LastResort { since: Duration::ZERO }
+                Eligibility::LastResort { since: Duration::ZERO, suspicion: (0, 0) }
             }
             other => other,
         };

@@ -52,6 +52,8 @@ pub(crate) enum Eligibility {
     /// Only if the run cannot go on without it. Its quarantine began at this time.
     LastResort {
         since: Duration,
+        /// Decides among those that were blamed together: how often it was in this window, and from how many it was cut.
+        suspicion: (u32, usize),
     },
     Quarantined,
 }
@@ -136,7 +138,17 @@ impl Quarantine {
             self.records.get(&it.id()).is_some_and(|other| !other.cut_from.is_disjoint(&record.cut_from))
         };
         let candidates = chosen.iter().chain(reserve.iter().filter(shares_a_cut)).copied();
-        Some(candidates.filter(|it| !record.cut_from.contains(&it.id())).collect())
+        // They may be cut from each other too. Those with the most such cuts stay out.
+        let mut side = Vec::from_iter(candidates.filter(|it| !record.cut_from.contains(&it.id())));
+        let blame = |it: &Heartbeat, side: &[&Heartbeat]| {
+            let record = self.records.get(&it.id())?;
+            let cuts = side.iter().filter(|other| record.cut_from.contains(&other.id())).count();
+            (cuts > 0).then_some((cuts, record.since, it.id()))
+        };
+        while let Some((.., id)) = side.iter().filter_map(|it| blame(it, &side)).max() {
+            side.retain(|it| it.id() != id);
+        }
+        Some(side)
     }
 
     fn count_failure(&mut self, id: u64) -> &mut FailureRecord {
@@ -166,8 +178,14 @@ impl Quarantine {
         committed: Option<Step>,
         timeouts: Timeouts,
     ) -> Eligibility {
-        let Some(&FailureRecord { failures, since: Some((since, step)), in_window, unsaved, .. }) =
-            self.records.get(&id)
+        let Some(&FailureRecord {
+            failures,
+            since: Some((since, step)),
+            in_window,
+            unsaved,
+            ref cut_from,
+            ..
+        }) = self.records.get(&id)
         else {
             return Eligibility::Eligible;
         };
@@ -176,7 +194,7 @@ impl Quarantine {
         if now >= since + timeouts.store * (1 << failures.min(6)) && has_gone_on {
             Eligibility::Eligible
         } else if now >= since.max(self.last_cut.unwrap_or_default()) + timeouts.direct / 2 {
-            Eligibility::LastResort { since }
+            Eligibility::LastResort { since, suspicion: (in_window.1, cut_from.len()) }
         } else {
             Eligibility::Quarantined
         }
@@ -268,8 +286,8 @@ mod tests {
             quarantine.eligibility(2, seconds * SECOND, Some(committed), Timeouts::default())
         };
         assert_eq!(after(0, 200), Eligibility::Quarantined);
-        assert_eq!(after(15, 200), Eligibility::LastResort { since: Duration::ZERO });
-        assert_eq!(after(1000, 100), Eligibility::LastResort { since: Duration::ZERO });
+        assert_eq!(after(15, 200), Eligibility::LastResort { since: Duration::ZERO, suspicion: (1, 0) });
+        assert_eq!(after(1000, 100), Eligibility::LastResort { since: Duration::ZERO, suspicion: (1, 0) });
         assert_eq!(after(16, 200), Eligibility::Eligible);
         assert_ne!(quarantine.eligibility(2, 16 * SECOND, None, Timeouts::default()), Eligibility::Eligible);
     }

@@ -48,7 +48,9 @@ impl<'a> MemberSelection<'a> {
                 (Eligibility::Quarantined, ..) | (Eligibility::LastResort { .. }, false, _) => {
                     selection.quarantined.push(heartbeat)
                 }
-                (Eligibility::LastResort { since }, true, _) => last_resorts.push((since, heartbeat)),
+                (Eligibility::LastResort { since, suspicion }, true, _) => {
+                    last_resorts.push(((since, suspicion), heartbeat))
+                }
                 (Eligibility::Eligible, false, _) => selection.undecided.push(heartbeat),
                 (Eligibility::Eligible, true, MachineRole::Spare) => selection.reserve.push(heartbeat),
                 (Eligibility::Eligible, true, _) => selection.chosen.push(heartbeat),
@@ -57,7 +59,7 @@ impl<'a> MemberSelection<'a> {
         selection.reserve.sort_by_key(|spare| !view.is_member(spare.id()));
         selection.add_from_reserve(view.settings.machines);
         // They take turns, so that one which is still cut off does not keep out one which no longer is.
-        last_resorts.sort_by_key(|&(since, _)| since);
+        last_resorts.sort_by_key(|&(turn, _)| turn);
         selection.reserve.extend(last_resorts.into_iter().map(|(_, heartbeat)| heartbeat));
         selection.add_from_reserve(view.settings.min_machines.max(1));
         selection

@@ -68,3 +68,22 @@ fn a_stop_ends_between_two_machines_that_need_each_other() {
         });
     }
 }
+
+#[test]
+fn the_sound_machines_are_found_whichever_links_are_lost() {
+    let some_of_one: &[_] = &[(0, 1), (0, 2), (0, 3)];
+    for (count, min_machines, cuts) in
+        [(6, 5, some_of_one), (5, 3, &[(0, 2), (0, 3), (0, 4), (1, 3), (2, 3)])]
+    {
+        for seed in 1..=24 {
+            scenario_with(seed, Physics { until: 20_000, ..CLUSTER }, async |world| {
+                let mut machines =
+                    running(world, &Settings { min_machines, until: 20_000, ..settings(count) }).await;
+                world.rng.borrow_mut().shuffle(&mut machines);
+                let cuts = cuts.iter().map(|&(a, b): &(usize, usize)| (machines[a].index, machines[b].index));
+                world.cuts.borrow_mut().extend(cuts.flat_map(|(a, b)| [(a, b), (b, a)]));
+                assert!(goes_on(world).await);
+            });
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ranvier_epoch::{Epoch, Interrupt, Settings, WindowLength};
+use ranvier_epoch::{Epoch, Interrupt, Settings, Timeouts, WindowLength};
 use ranvier_model::Step;
 use ranvier_plan::{Options, Placement};
 use tokio::time::sleep;
@@ -224,5 +224,66 @@ fn machines_that_can_write_no_part_do_not_each_wait_out_the_grace_in_turn() {
             sleep(SECOND).await;
         }
         assert!(world.within(25 * SECOND, || world.alive().is_empty()).await);
+    });
+}
+
+#[test]
+fn a_stop_waits_until_a_silent_machine_is_given_up() {
+    for is_leader in [false, true] {
+        scenario(ENDLESS, async |world| {
+            at_work(world, &Settings { timeouts: Timeouts::all(200 * SECOND), ..in_one_window(2) }).await;
+            let silent = leader(world).await.index ^ usize::from(!is_leader);
+            world.machine(silent).set_paused(true);
+            let taken = stop(&[world.machine(silent ^ 1)]);
+            assert!(world.within(500 * SECOND, || world.committed() >= taken).await);
+        });
+    }
+}
+
+#[test]
+fn a_stop_of_all_leaves_out_a_machine_whose_save_hangs() {
+    scenario(ENDLESS, async |world| {
+        let window = WindowLength { steps: None, time: Some(3600 * SECOND) };
+        at_work(world, &Settings { window, min_machines: 3, ..in_one_window(3) }).await;
+        sleep(40 * SECOND).await;
+        let stuck = world.machine((leader(world).await.index + 1) % 3);
+        world.medium.disk().weather.stuck_uploads.extend([stuck.process.id]);
+        let taken = stop(&world.alive());
+        world.settle().await;
+        assert!(world.committed() >= taken);
+    });
+}
+
+#[test]
+fn a_shorter_launch_that_takes_the_lead_costs_a_stop_no_step() {
+    scenario(ENDLESS, async |world| {
+        at_work(world, &in_one_window(2)).await;
+        let spare = world.launch(&Settings { spare: true, until: 100, ..in_one_window(2) });
+        sleep(5 * SECOND).await;
+        let survivor = world.machine(leader(world).await.index ^ 1);
+        survivor.set_paused(true);
+        leader(world).await.end(Fate::Killed);
+        while leader(world).await.index != spare.index {
+            sleep(SECOND / 50).await;
+        }
+        survivor.set_paused(false);
+        let taken = stop(&[survivor]);
+        world.settle().await;
+        assert!(world.committed() >= taken);
+    });
+}
+
+#[test]
+fn a_stop_waits_for_ranks_that_have_become_slow_on_their_way_to_the_last_step() {
+    scenario(ENDLESS, async |world| {
+        let plan = Options { placement: Placement::Area, ..Options::default() };
+        at_work(world, &Settings { plan, ..in_one_window(3) }).await;
+        let slow = world.alive().into_iter().min_by_key(|machine| machine.reached.get().1).unwrap();
+        slow.slowness.set(400);
+        sleep(2 * SECOND).await;
+        let (taken, began) = (stop(&world.alive()), world.now());
+        world.settle().await;
+        assert!(world.committed() >= taken);
+        assert!(world.now() - began > 30 * SECOND, "it was not that far behind");
     });
 }

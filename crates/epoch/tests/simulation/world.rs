@@ -141,7 +141,8 @@ pub fn simulate_with<T>(
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {
-        let mut rng = Rng::with_seed(seed);
+        // `SHIFT` gives each story other latencies and another model, to show which tests rest on their seeds.
+        let mut rng = Rng::with_seed(seed + (crate::seeded::number("SHIFT").unwrap_or(0) << 40));
         let (experiment, medium) = (experiment(&mut rng), Medium::new(rng.u64(..)));
         medium.disk().bug = bug;
         medium.disk().weather.latency_ms = physics.store_latency_ms;
