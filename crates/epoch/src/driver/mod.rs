@@ -181,8 +181,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             requests.append_or_read_log(protocol, &mut hints.announced_records, host.unix_ms())?;
             requests.try_store(protocol);
             if protocol.update(requests.calls.trouble(intervals)) {
-                self.dead_end = protocol.settled_dead_end();
-                return self.dead_end.clone().map(Error::DeadEnd).map_or(Ok(Ending::Stopped), Err);
+                return Ok(Ending::Stopped);
             }
             requests.write_heartbeat(&mut protocol.known, host.unix_ms());
             requests.read_heartbeats(protocol);

@@ -25,7 +25,11 @@ pub(super) struct Closing {
     reason: String,
     /// When the last window is to end wherever the ranks are. `None` once that has been asked for.
     cut_short_at: Option<Instant>,
-    /// When ranks were last seen at work on a recovery, counted from the leader's launch.
+    /// From when on steps count as progress. A rank that has become slow can be minutes behind, and any other is done by then.
+    steps_count_from: Instant,
+    /// The sum of the steps that the workers had last reached.
+    steps: u64,
+    /// When ranks were last seen at work on those or on a recovery, counted from the leader's launch.
     last_at_work: Duration,
 }
 
@@ -47,13 +51,13 @@ impl Closing {
             (true, true) if epoch.takes_turns() => "the machines cannot hold the model".into(),
             (true, true) => return None,
         };
-        if epoch.takes_turns() {
-            scheduler.cut_short(owed(&epoch), view.now);
-            return Some(Self { reason, cut_short_at: None, last_at_work: Duration::ZERO });
+        let cut_short_at = (!epoch.takes_turns()).then(|| view.now + view.settings.grace / PATIENCE_DIVISOR);
+        match cut_short_at {
+            Some(_) => scheduler.close(owed(&epoch), view.now),
+            None => scheduler.cut_short(owed(&epoch), view.now),
         }
-        scheduler.close(owed(&epoch), view.now);
-        let cut_short_at = Some(view.now + view.settings.grace / PATIENCE_DIVISOR);
-        Some(Self { reason, cut_short_at, last_at_work: Duration::ZERO })
+        let steps_count_from = view.now + view.settings.grace / 2;
+        Some(Self { reason, cut_short_at, steps_count_from, steps: 0, last_at_work: Duration::ZERO })
     }
 
     pub fn update(&mut self, view: &LeaderView, epoch: &Epoch, scheduler: &mut WindowScheduler) {
@@ -62,17 +66,23 @@ impl Closing {
         if is_under_way && self.cut_short_at.take_if(|at| view.now >= *at).is_some() {
             scheduler.cut_short(owed(epoch), view.now);
         }
-        if is_recovering(view, epoch) {
+        let steps = epoch
+            .workers()
+            .filter_map(|it| view.heartbeat(it.process.id)?.furthest_step())
+            .map(u64::from)
+            .sum();
+        let has_stepped = std::mem::replace(&mut self.steps, steps) < steps;
+        if is_recovering(view, epoch) || has_stepped && view.now >= self.steps_count_from {
             self.last_at_work = view.since_launch();
         }
     }
 
-    /// Grows with the parts that the workers write, with their steps, and in a recovery with the time that they work.
+    /// Grows with the parts that the workers write, with the steps that they replay, and with the time that they are at work.
     pub fn progress(&self, view: &LeaderView, epoch: &Epoch) -> u64 {
-        let step =
-            |it: &Heartbeat| it.furthest_step().filter(|_| it.epoch == epoch.number).unwrap_or(epoch.start);
+        let replayed = |it: &Heartbeat| it.furthest_step().unwrap_or(0).clamp(epoch.start, epoch.reached());
         let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
-        self.last_at_work.as_secs() + heartbeats.map(|it| it.parts_written + u64::from(step(it))).sum::<u64>()
+        self.last_at_work.as_secs()
+            + heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum::<u64>()
     }
 
     /// Gives the reason for the next epoch, once this one has nothing more to commit.

@@ -37,6 +37,7 @@ impl Leader {
             other => other,
         };
         let mut selection = MemberSelection::of(view, self.since, &detained, eligibility);
+        let has_undecided = !selection.undecided.is_empty();
         // Among many machines, some are always a little late. Following each such change, no plan would ever be in time.
         self.planned_for.take_if(|ids| !selection.hold_to(view, ids, &detained));
         let present = selection.chosen.len();
@@ -75,7 +76,7 @@ impl Leader {
         let is_first_to_wait = view.epoch.is_some_and(|last| self.since <= last.number + 1);
         let is_recent = is_first_to_wait && view.detector.store_time() - since < view.settings.grace;
         let may_wake = is_recent && detained.iter().any(|&id| view.liveness(id) == Liveness::Silent);
-        let may_get_more = may_wake || !selection.undecided.is_empty();
+        let may_get_more = may_wake || has_undecided;
         self.has_work_to_save &= present > 0 || may_get_more;
         if present == 0 || present < min_machines && !only_saves {
             return Decision::Wait(Some(format!(

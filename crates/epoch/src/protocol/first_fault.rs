@@ -6,12 +6,11 @@
 use tokio::time::Instant;
 
 use super::Protocol;
-use super::stopping::grace;
 use crate::DeadEnd;
 use crate::heartbeat::Heartbeat;
 
 impl Protocol<'_> {
-    /// The dead end with which to end the run, once all ranks have been heard. If a machine is lost or held up before that, it is
+    /// The dead end with which to end the run, once all ranks have been heard. If a machine is lost, stopped or held up before that, it is
     /// the first that is known.
     pub fn settled_dead_end(&mut self) -> Option<DeadEnd> {
         let (known, view) = (&self.known, self.known.view());
@@ -24,8 +23,8 @@ impl Protocol<'_> {
             && known.log.workers().all(|it| view.heartbeat(it.process.id).is_some_and(has_answered));
         let is_cut_short = epoch != latest
             || self.leadership.is_epoch_over(known)
-            || since.elapsed() >= grace(known)
-            || self.may_stop();
+            || since.elapsed() >= known.settings.grace
+            || known.heartbeat.leaving;
         (is_complete || is_cut_short).then(|| first.clone())
     }
 }

@@ -297,11 +297,11 @@ impl Membership {
                 known.report(Event::Warning(format!("{reason}; starting this machine's ranks afresh")));
             }
             (RankEvent::Refused { machine }, _) => known.detector.note_refusal(machine),
-            (RankEvent::DeadEnd(dead_end), current) => {
+            (RankEvent::DeadEnd(dead_end), _) => {
                 known.heartbeat.dead_end =
                     known.heartbeat.dead_end.take().into_iter().chain([dead_end]).min();
                 known.news.is_unwritten = true;
-                current.into_iter().for_each(|current| current.note_last_word_of_a_rank(known));
+                self.current.iter_mut().for_each(|current| current.note_last_word_of_a_rank(known));
             }
             (RankEvent::NoDeadEnd { .. }, Some(current)) => current.note_last_word_of_a_rank(known),
             (RankEvent::Fatal { reason }, _) => return Err(Error::LocalRanks(reason)),
