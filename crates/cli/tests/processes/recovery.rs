@@ -312,9 +312,9 @@ fn too_little_memory(lab: &Lab, machines: usize, options: &str) -> u64 {
 
 #[test]
 fn a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model() {
-    let dense = include_str!("plastic.toml").to_owned() + DENSE_PROJECTIONS;
     for (machines, survivors, ranks) in [(2, 1, 1), (3, 2, 2), (4, 1, 1)] {
-        let (lab, options) = (Lab::with_model(&dense), format!("--window {FOR_EVER_MS} --ranks {ranks}"));
+        let (lab, options) =
+            (Lab::with_model(include_str!("dense.toml")), format!("--window {FOR_EVER_MS} --ranks {ranks}"));
         lab.run("store", 30.0, "");
         let memory = too_little_memory(&lab, machines - 1, &options);
         let mut cluster = Cluster::launch(&lab, machines, &format!("{options} --memory {memory}"));
@@ -334,25 +334,6 @@ fn a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model() {
         assert!(lab.committed_ms("store") >= taken_ms);
         cluster.compare();
         assert_same_samples_and_weights(&lab);
+        assert_same(&lab, "signal STORE mean_V");
     }
 }
-
-/// Synapses that take most of a machine's memory, and spikes with payloads.
-const DENSE_PROJECTIONS: &str = r#"
-[[projections]]
-source = "E"
-target = "E"
-rule = { fixed_indegree = 8000 }
-weight = 0.01
-delay = 2
-synapse_model = "stdp_synapse"
-params = { Wmax = 0.02 }
-
-[[projections]]
-source = "E"
-target = "I"
-rule = { fixed_indegree = 10 }
-weight = 1
-delay = 8
-synapse_model = "tsodyks2_synapse"
-"#;
