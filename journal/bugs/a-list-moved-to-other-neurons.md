@@ -13,4 +13,4 @@
 **Cost.** A model file whose list was made for the size that `--set` gives it has to name that size itself.
 
 **Found later.** A tester of the fix noted that the model of a `Run` does not know of the script's order. The list's summary now says that it was `renumbered`, so a run knows it too
-(`test_the_model_of_a_run_knows_that_its_script_counted_a_list_in_another_order`). A saved model file has its ends and its list in the model's order for all to see, and a new list counts in that.
+(`test_the_model_of_a_run_knows_that_its_script_counted_a_list_in_another_order`). A tester of that found that the runs of a sweep did not, so a saved model says it too.

@@ -70,9 +70,10 @@ class Lists:
     def copy_out(self, tree: Tree, folder: Path, home: Path) -> Tree:
         """Copy our lists to `folder`, and return the model as a file in the folder `home` should hold it."""
 
-        def name(summary: Tree) -> str:
+        def name(summary: Tree) -> object:
             path = self._keep(summary, folder) if _identity(summary) in self._sources else _own_file(summary)
-            return str(path.relative_to(home) if path.is_relative_to(home) else path)
+            file = str(path.relative_to(home) if path.is_relative_to(home) else path)
+            return {"file": file, "renumbered": True} if summary.get("renumbered") else file
 
         return _with_lists(tree, name)
 

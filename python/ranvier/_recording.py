@@ -119,7 +119,7 @@ def _traced(whose: int | Indices) -> object:
     """Spell all neurons as a slice without an end, which still holds if their number is changed."""
     if isinstance(whose, bool | np.bool_):
         return indices_tree(slice(None)) if whose else 0
-    return 0 if is_empty(whose) else ascending_tree(whose)
+    return 0 if is_empty(whose) else indices_tree(whose)
 
 
 def signal_terms(name: str, mean: str | None, total: str | None, bin: float | None) -> SignalTerms:

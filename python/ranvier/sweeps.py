@@ -137,8 +137,9 @@ def sweep(
             out,
             duration,
             start_from=start_from,
-            seed=None if start_from else seed,
-            trial=trial,
+            # What the command would choose anyway is left to it, since a point may name a run of its own.
+            seed=None if start_from or origin or seed == 1 else seed,
+            trial=None if origin else trial,
             overwrite=overwrite,
             note=note,
         )

@@ -7,7 +7,7 @@ import quantities as pq
 
 import ranvier as rv
 
-from .expecting import fails_with, require
+from .expecting import fails_with, refusal, require
 from .lab import QUIET, Lab, call
 from .models import Tree, cells, fast, network
 
@@ -23,6 +23,21 @@ def test_a_time_in_single_precision_falls_on_its_step(unit: Any) -> None:
     model.add_spike_source("S", [np.array([70_000.1], np.float32) * unit])
     times = rv.run(model, 70_001, **QUIET).spikes().times
     require(times.tolist() == [70_000.1], f"it came at {times}")
+
+
+def one_synapse(rule: Tree, times: list[float]) -> Tree:
+    source = cells("S", 1, model="spike_source", params={"times": [times]})
+    synapse = fast("S", "E", 1, weight=1, synapse_model="own")
+    return network([source, cells("E", 1)], [synapse], synapse_models={"own": rule})
+
+
+@fails_with("times", [1], control=[1, 40])
+def test_a_weight_that_drifts_past_its_sign_ends_the_run(times: list[float]) -> None:
+    """It is checked only at its synapse's events."""
+    model = one_synapse({"equations": "dw/dt = -0.1/ms : 1 (event-driven)", "on_pre": "weight = w"}, times)
+    said = refusal(lambda: simulate(model, 50))
+    require(said, "a negative weight was committed")
+    assert "its synapse from neuron 0" in said
 
 
 @fails_with("changed", "weight", control="delay")

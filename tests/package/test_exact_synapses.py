@@ -163,34 +163,29 @@ def test_a_long_list_may_begin_at_zero() -> None:
     assert rv.run(model, duration=2, **QUIET).voltages().values.ravel()[-1] == pytest.approx(-1070)
 
 
-@pytest.mark.parametrize("window", [3, 50])
-@pytest.mark.parametrize(("trains", "fires_at"), [([1], []), ([1, 40], []), ([1], [30])])
-def test_a_weight_that_drifts_past_its_sign_ends_the_run_at_that_time(
-    trains: list[float], fires_at: list[float], window: float
-) -> None:
-    rule = rv.SynapseModel(
-        "own", "dw/dt = -0.099/ms : 1 (event-driven)", on_pre="weight = w", on_post="w += 5"
-    )
-    with pytest.raises(rv.RanvierError, match=r"at 11.2 ms: .*synapse from neuron"):
-        rv.run(pair([trains], fires_at, synapse_model=rule), "store", 50, window=window, **QUIET)
-    assert rv.open("store").committed < 11.2
+def chain(taus: Sequence[float]) -> rv.SynapseModel:
+    """Traces that follow each other. The weight is the integral of the last."""
+    drives = ["0", *(f"x{k}" for k in range(len(taus)))]
+    lines = [f"dx{k}/dt = ({drives[k]} - x{k})/({tau}*ms) : 1 (event-driven)" for k, tau in enumerate(taus)]
+    lines.append(f"dw/dt = {drives[-1]}/ms : 1 (event-driven)")
+    return rv.SynapseModel("own", "\n".join(lines), on_pre="x0 += 1; weight = w")
+
+
+@pytest.mark.parametrize("taus", [(20.004, 20, 20, 20, 20), (21, 21, 20, 20, 21, 21)])
+def test_a_chain_that_would_lose_its_digits_is_refused(taus: tuple[float, ...]) -> None:
+    with pytest.raises(rv.ModelError, match="nearly equal"):
+        pair([[5]], synapse_model=chain(taus))
 
 
 @pytest.mark.parametrize(
     "taus", [(10, 10, 10), (10, 10, 10, 10, 10), (10, 10, 4), (4, 10, 10, 10), (10, 10, 10, 3, 3)]
 )
 def test_a_chain_of_traces_may_repeat_its_time_constants(taus: tuple[int, ...]) -> None:
-    """The weight is the integral of the last."""
-    last = len(taus) - 1
-    lines = [
-        f"dx{k}/dt = ({f'x{k - 1}' if k else 0} - x{k})/({tau}*ms) : 1 (event-driven)"
-        for k, tau in enumerate(taus)
-    ]
-    lines.append(f"dw/dt = x{last}/ms : 1 (event-driven)")
-    rule = rv.SynapseModel("own", "\n".join(lines), on_pre="x0 += 1; weight = w")
     slopes = np.diag([*(-1 / np.array(taus)), 0]) + np.diag([*(1 / np.array(taus[1:])), 1], -1)
     gain = sum(expm(slopes * (49 - time))[-1, 0] for time in (5, 15))
-    assert final_weights(pair([[5, 15]], synapse_model=rule), 50) == [pytest.approx(1 + gain, rel=1e-11)]
+    assert final_weights(pair([[5, 15]], synapse_model=chain(taus)), 50) == [
+        pytest.approx(1 + gain, rel=1e-11)
+    ]
 
 
 @pytest.mark.parametrize("rule", ["fixed_indegree", "fixed_outdegree"])
@@ -218,3 +213,13 @@ def test_a_projection_with_a_seed_of_its_own_is_drawn_from_that() -> None:
         return list(model.synapses(seed=of_run).weight)
 
     assert weights(1, seed=5) == weights(5) != weights(1)
+
+
+def test_a_drifting_weight_goes_on_from_where_a_pause_of_learning_has_left_it() -> None:
+    model = pair([[1]], [5], weight=0, synapse_model="stdp_dopamine_synapse", modulator="dopamine")
+    with rv.Simulation(model, **QUIET) as simulation:
+        [before] = simulation.run(25).weights().weight
+        model.set("projections.0.learning", False)
+        assert simulation.run(30).weights().weight == [before]
+        model.set("projections.0.learning", True)
+        assert simulation.run(10).weights().weight[0] > before > 0

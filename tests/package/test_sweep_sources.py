@@ -25,7 +25,7 @@ def test_the_models_of_runs_keep_their_seeds() -> None:
     models = [runs[0].model, runs[1].model, noisy()]
     table = rv.sweep(lambda nth: models[nth], "scan", 50, vary={"nth": range(3)}, **QUIET)
     assert table.column("spike_digest") == digests
-    table = rv.sweep("run7", "stores", 50, points=[{"model": f"run{seed}"} for seed in (7, 8, 1)], **QUIET)
+    table = rv.sweep(runs[0], "stores", 50, points=[{"model": f"run{seed}"} for seed in (7, 8, 1)], **QUIET)
     assert table.column("spike_digest") == digests
 
 
@@ -36,6 +36,17 @@ def test_forks_go_on_without_their_parent() -> None:
     shutil.rmtree("warm")
     table = rv.sweep(noisy(), "scan", 150, start_from="warm@50", **QUIET)
     assert table.column("spike_digest") == [fork.digest]
+
+
+def test_but_not_if_nothing_tells_which_of_their_trials_was_the_parent_s() -> None:
+    rv.run(noisy(), "warm", 50, trial=2, **QUIET)
+    rv.sweep(noisy(), "scan", 100, start_from="warm@50", trials=[1, 2], **QUIET)
+    shutil.rmtree("warm")
+    with pytest.raises(rv.RanvierError, match="differ in their seeds or trials"):
+        rv.sweep(noisy(), "scan", 100, start_from="warm@50", **QUIET)
+    assert rv.sweep(noisy(), "scan", 110, start_from="warm@50", trials=[2], **QUIET).column("state") == [
+        "finished"
+    ]
 
 
 def test_a_sweep_goes_on_and_grows_after_its_list_was_deleted() -> None:
@@ -70,6 +81,10 @@ def test_the_model_of_a_run_knows_that_its_script_counted_a_list_in_another_orde
     run = rv.run(model, "run", 1, **QUIET)
     with pytest.raises(rv.ModelError, match="could count either way"):
         rv.sweep(run, "scan", 1, vary={"projections.0.rule": [rule]}, **QUIET)
+    model.save("model.json")
+    for saved in rv.Model.load("model.json"), rv.Model.from_dict(json.loads(Path("model.json").read_text())):
+        with pytest.raises(rv.ModelError, match="could count either way"):
+            saved.set("projections.0.rule", rule)
     changed = run.model.set("projections.1.rule", rv.FromArrays([2], [0], weight=[-40]))
     assert sorted(changed.synapses().source) == [2, 4, 5]
 

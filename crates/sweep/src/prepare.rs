@@ -5,7 +5,7 @@ use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
 use ranvier_model::{Model, Network, Seeds};
-use ranvier_request::{ModelSource, RunName, RunRequest};
+use ranvier_request::{ModelSource, Parent, RunName, RunRequest};
 use ranvier_run::{Error, LayoutRequest, RunEstimate};
 use ranvier_store::{RunHeader, Store};
 use tokio::sync::OnceCell;
@@ -22,6 +22,7 @@ impl Sweep {
         mut on_event: impl FnMut(SweepEvent),
     ) -> Result<Self, Error> {
         let asked = &mut request.runs;
+        asked.check_names().await?;
         asked.out = absolute(&asked.out)?;
         if Store::open(&asked.out)?.header().await?.is_some() {
             return Err(Error::Refused(format!(
@@ -116,6 +117,19 @@ impl EarlierRuns {
         Ok(self.stores.get_or_try_init(find).await?)
     }
 
+    /// Those that began from where this `parent` was, with their seeds.
+    async fn forks_of(&self, parent: &Parent) -> Result<Vec<(&String, Seeds)>, Error> {
+        let mut forks = Vec::new();
+        for store in self.stores().await? {
+            if let Ok(Some(header)) = Store::open(store)?.header().await
+                && header.parent.as_ref().is_some_and(|recorded| parent.is_where(recorded))
+            {
+                forks.push((store, header.seeds()));
+            }
+        }
+        Ok(forks)
+    }
+
     async fn model(&self, name: &RunName) -> Result<ModelSource, Error> {
         if let Ok(source) = ModelSource::named(name, &[]).await {
             return Ok(source);
@@ -169,9 +183,24 @@ impl SweepRequest {
         let (parent, mut asked) = (self.runs.parent()?, self.runs.clone());
         if let Some(parent) = &parent
             && !matches!(parent.store.header().await, Ok(Some(_)))
-            && let Some(fork) = earlier.stores().await?.first()
         {
-            asked.out.clone_from(fork);
+            let forks = earlier.forks_of(parent).await?;
+            let differ = |pair: &[(&String, Seeds)]| {
+                let [first, second] = [pair[0].1, pair[1].1].map(|Seeds { seed, trial }| {
+                    self.design.all_seeds(Seeds {
+                        seed: asked.seed.unwrap_or(seed),
+                        trial: asked.trial.unwrap_or(trial),
+                    })
+                });
+                first != second
+            };
+            if forks.windows(2).any(differ) {
+                return Err(Error::Refused(format!(
+                    "there is no run in {} any more, and its forks differ in their seeds or trials; give those that you mean",
+                    parent.store
+                )));
+            }
+            forks.first().into_iter().for_each(|(fork, _)| asked.out.clone_from(fork));
         }
         let (usual, mut all) = (asked.seeds(&sources.shared, parent.as_ref()).await?, Vec::new());
         for point in points {

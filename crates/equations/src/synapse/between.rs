@@ -12,6 +12,8 @@ use crate::system::StateVariable;
 
 /// A difference of two exponentials is kept apart only if their rates differ by this share, or it would lose its digits.
 const LEAST_GAP: f64 = 1e-4;
+/// In a chain that repeats a time constant, terms that cancel may be so many times their sum.
+const MOST_CANCELLATION: f64 = 1e6;
 const MOST_TERMS: usize = 64;
 const INSTEAD: &str =
     "let on_pre and on_post make the change, with a post_event if the target's state decides when";
@@ -22,6 +24,8 @@ struct Term {
     factor: Id,
     power: u32,
     rate: Id,
+    /// About how many times larger it is than the sum that it is part of.
+    cancellation: f64,
 }
 
 /// A sum of terms.
@@ -29,7 +33,7 @@ type Exponentials = Vec<Term>;
 
 impl Term {
     fn exponential(factor: Id, rate: Id) -> Self {
-        Self { factor, power: 0, rate }
+        Self { factor, power: 0, rate, cancellation: 1.0 }
     }
 
     fn after(self, graph: &mut Graph, elapsed_ms: Id) -> Id {
@@ -133,6 +137,7 @@ fn integrate(
         }
         course = course.zip(response(graph, rate, term)).map(|(mut course, (terms, at_start))| {
             at_start.into_iter().for_each(|it| course[0].factor = graph.subtract(course[0].factor, it));
+            course[0].cancellation = course[0].cancellation.max(terms[0].cancellation);
             [course, terms].concat()
         });
     }
@@ -147,15 +152,18 @@ fn response(graph: &mut Graph, rate: Id, term: Term) -> Option<(Exponentials, Op
     if term.rate == rate || sizes.is_some_and(|(gap, rate)| gap <= 4.0 * f64::EPSILON * rate) {
         let power = term.power + 1;
         let factor = graph.multiply(term.factor, f64::from(power).recip());
-        return Some((vec![Term { factor, power, rate }], None));
+        return (term.cancellation <= MOST_CANCELLATION)
+            .then(|| (vec![Term { factor, power, rate, ..term }], None));
     }
-    sizes.filter(|(gap, rate)| {
-        (0..term.power).fold(*gap, |product, _| product * gap / rate) > LEAST_GAP * rate
-    })?;
+    let (size, own) = sizes.filter(|(gap, rate)| *gap > LEAST_GAP * rate)?;
+    let cancellation = (0..=term.power).fold(term.cancellation, |product, _| product * (own / size).max(1.0));
+    if term.power > 0 && cancellation > MOST_CANCELLATION {
+        return None;
+    }
     let (mut terms, mut factor) = (Vec::new(), term.factor);
     for power in (0..=term.power).rev() {
         let part = graph.divide_roughly(factor, gap);
-        terms.push(Term { factor: part, power, ..term });
+        terms.push(Term { factor: part, power, cancellation, ..term });
         factor = graph.multiply(part, -f64::from(power));
     }
     let at_start = terms.last().map(|it| it.factor);
@@ -207,6 +215,7 @@ fn exponentials(
                         factor: graph.multiply(a.factor, b.factor),
                         power: a.power + b.power,
                         rate: graph.add(a.rate, b.rate),
+                        cancellation: a.cancellation * b.cancellation,
                     })
                     .collect()
             }

@@ -199,7 +199,7 @@ fn stdp(
         (timing(node, network, wiring, delay_ms)?, is_learning(node)?);
     let mut stdp =
         Stdp { rule, bounds: (min, max), axonal_steps, latency_steps, is_learning, records: Vec::new() };
-    if least < min || greatest > max {
+    if (least < min || greatest > max) && *wiring != Rule::PairwiseBernoulli(0.0) {
         let found = reaches(weight, if least < min { least } else { greatest });
         let StdpRule::Traces(rule) = &stdp.rule else {
             return node.get("weight").unwrap_or(node).refuse(

@@ -119,7 +119,8 @@ pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Re
     for index in 0..model["projections"].as_array().map_or(0, Vec::len) {
         let pointer = format!("/projections/{index}/rule/list");
         let Some(list) = Node::root(model).find(&pointer) else { continue };
-        let old_file = list.json["file"].as_str().filter(|_| which != Summarise::New);
+        let old_file =
+            list.json["file"].as_str().filter(|_| which != Summarise::New || list.get("digest").is_none());
         let Some(file) = list.json.as_str().or(old_file) else { continue };
         if let Summarise::Existing(earlier) = which
             && !folder.join(file).exists()

@@ -37,11 +37,6 @@ impl Lanes {
         Self { numbers, len }
     }
 
-    /// The number of the synapse in a `lane`.
-    pub fn number(&self, lane: usize) -> usize {
-        self.numbers[lane] as usize
-    }
-
     #[inline(always)]
     fn in_fours(&self) -> &[[u32; 4]] {
         self.numbers[..self.len + 3].as_chunks().0

@@ -1,15 +1,15 @@
-//! Finding the weights that have left their bounds, or become NaN.
+//! Finding the weights that events have taken out of their bounds, or made NaN.
 
 use std::ops::Range;
 
-use ranvier_equations::{LANES, Register};
+use ranvier_equations::Register;
 use ranvier_model::{NeuronId, Step};
 use ranvier_simd::dispatch;
 
 use super::EquationRule;
 use crate::FaultKind;
 use crate::ordered::stdp::batch::Targets;
-use crate::ordered::stdp::program::{BoundProgram, Lanes};
+use crate::ordered::stdp::program::BoundProgram;
 use crate::ordered::stdp::synapses::PlasticSynapses;
 
 impl PlasticSynapses {
@@ -32,50 +32,6 @@ impl PlasticSynapses {
         for ((synapse, clock), &weight) in events.zip(weights).filter(|(_, weight)| !is_within(**weight)) {
             let earliest = if rule.is_lazy { targets.coming - 1 } else { 0 };
             self.note_stray_weight(rule, (synapse as usize, weight), clock, earliest);
-        }
-    }
-
-    /// Notes a fault if the weight of one of some `synapses` has drifted out of its bounds by the step that its lane is
-    /// `brought_to`. The fault is in the step in which it left them, so it does not matter when anything looks.
-    pub(super) fn check_drift(
-        &mut self,
-        rule: &EquationRule,
-        synapses: &Lanes,
-        brought_to: impl Fn(usize) -> Step,
-        registers: &mut Vec<Register>,
-    ) {
-        let Some([show, _]) = rule.drifting.as_ref().filter(|_| rule.may_drift_away) else { return };
-        let (records, lanes) = (&self.table.records, 0..synapses.len);
-        let mut weights_at = |steps: &[Step; LANES]| {
-            show.make_room(registers);
-            show.event_step.into_iter().for_each(|register| registers[register].0 = steps.map(f64::from));
-            show.read(records, synapses, registers);
-            show.run(registers, synapses.len);
-            registers[show.result.expect("it shows a weight")].0
-        };
-        let is_within = |weight: f64| (rule.weight_bounds.0..=rule.weight_bounds.1).contains(&weight);
-        let by_lane =
-            |step: &dyn Fn(usize) -> Step| std::array::from_fn(|lane| step(lane.min(lanes.end - 1)));
-        let mut outside = by_lane(&brought_to);
-        let mut weights = weights_at(&outside);
-        let strays = Vec::from_iter(lanes.clone().filter(|&lane| !is_within(weights[lane])));
-        if strays.is_empty() {
-            return;
-        }
-        let mut inside: [Step; LANES] =
-            by_lane(&|lane| records.value(synapses.number(lane), rule.clock) as Step);
-        while strays.iter().any(|&lane| inside[lane] + 1 < outside[lane]) {
-            let middle = by_lane(&|lane| inside[lane].midpoint(outside[lane] + 1));
-            let found = weights_at(&middle);
-            for &lane in &strays {
-                match is_within(found[lane]) {
-                    true => inside[lane] = middle[lane],
-                    false => (outside[lane], weights[lane]) = (middle[lane], found[lane]),
-                }
-            }
-        }
-        for lane in strays {
-            self.note_stray_weight(rule, (synapses.number(lane), weights[lane]), outside[lane], 0);
         }
     }
 

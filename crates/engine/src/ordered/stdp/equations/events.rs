@@ -83,9 +83,12 @@ impl PlasticSynapses {
                 program.into_iter().flat_map(|it| (0..len).step_by(LANES).map(move |first| (it, first)))
             {
                 let slots = first..len.min(first + LANES);
-                self.run_on_slots((rule, program, times), slots.clone(), batch, own, targets);
-                let events = slots.map(|at| (batch.slots.number(at), batch.fired[at]));
-                self.check_events((rule, program), &own.registers, events, targets);
+                self.run_on_slots((program, times), slots.clone(), batch, own, targets);
+                // A read leaves `w` as it was, and after a pause of learning that is no weight which the synapse has had.
+                if !matches!(event, Event::Read | Event::ReadAsIfLearning) {
+                    let events = slots.map(|at| (batch.slots.number(at), batch.fired[at]));
+                    self.check_events((rule, program), &own.registers, events, targets);
+                }
             }
 
             if matches!(event, Event::Read | Event::ReadAsIfLearning) && program.is_some() {
@@ -197,9 +200,6 @@ impl PlasticSynapses {
     ) {
         let lanes = pairings.keys[round.clone()].chunks(LANES).zip(pairings.lags[round].chunks(LANES));
         for ((keys, lags), indices) in lanes.zip(indices.chunks(LANES)) {
-            let synapses = Lanes::new(keys.iter().map(|&key| slots.number(place_and_slot(key).1)));
-            let step_of = |lane: usize| (seen[place_and_slot(keys[lane]).1] + f64::from(lags[lane])) as Step;
-            self.check_drift(rule, &synapses, step_of, registers);
             let steps = &mut registers[on_post.event_step.expect("an event sets the clock")].0;
             for ((step, &key), &lag) in steps.iter_mut().zip(keys).zip(lags) {
                 *step = seen[place_and_slot(key).1] + f64::from(lag);
@@ -209,6 +209,7 @@ impl PlasticSynapses {
                     *lane = targets.variables.at_event(variable, place_and_slot(key).0, index);
                 }
             }
+            let synapses = Lanes::new(keys.iter().map(|&key| slots.number(place_and_slot(key).1)));
             on_post.read(&self.table.records, &synapses, registers);
             on_post.run(registers, synapses.len);
             on_post.write(&mut self.table.records, &synapses, registers);
@@ -223,14 +224,12 @@ impl PlasticSynapses {
     /// Runs a `program` so many `times` on some `slots` of a batch. Its results become the batch's weights.
     fn run_on_slots(
         &mut self,
-        (rule, program, times): (&EquationRule, &BoundProgram, usize),
+        (program, times): (&BoundProgram, usize),
         slots: Range<usize>,
         batch: &mut Batch,
         EquationBatch { registers, .. }: &mut EquationBatch,
         targets: &Targets,
     ) {
-        let synapses = Lanes::new(batch.slots.numbers()[slots.clone()].iter().copied());
-        self.check_drift(rule, &synapses, |lane| batch.fired[slots.start + lane], registers);
         let whole = || slots.start..slots.start + LANES;
         if let Some(register) = program.event_step {
             dispatch!(self.level, _ => registers[register].0.iter_mut().zip(&batch.fired[whole()]).for_each(|(lane, &step)| *lane = step.into()));
@@ -242,6 +241,7 @@ impl PlasticSynapses {
                 *lane = targets.variables.at_step(variable, batch.places[at] as usize, step);
             }
         }
+        let synapses = Lanes::new(batch.slots.numbers()[slots.clone()].iter().copied());
         program.read(&self.table.records, &synapses, registers);
         (0..times).for_each(|_| program.run(registers, synapses.len));
         program.write(&mut self.table.records, &synapses, registers);

@@ -46,8 +46,6 @@ pub struct EquationRule {
     pub idle: BoundProgram,
     /// Those of a [weight that drifts](ranvier_equations::DriftingWeight), in the order of its fields.
     drifting: Option<[BoundProgram; 2]>,
-    /// Whether `w` can leave its bounds between two events, since it is not clipped to them.
-    may_drift_away: bool,
     modulators: Vec<Modulator>,
 }
 
@@ -123,7 +121,6 @@ impl EquationRule {
             on_modulator: compiled.on_modulator.as_ref().map(bind),
             idle: bind(&compiled.idle),
             drifting: compiled.drifting.as_ref().map(|it| [&it.show, &it.as_if_learning].map(bind)),
-            may_drift_away: drifts && stdp_of(listing).is_learning && compiled.bounds.contains(&None),
             modulators: modulators.collect(),
         };
         let mut synapses =
