@@ -40,6 +40,27 @@ impl RunName {
         self.at_ms.is_some() || self.location.to_string_lossy().contains("://") || self.location.is_dir()
     }
 
+    /// Refuses `STORE@MS` on S3 if a store has that whole name, which [`Self::parse`] cannot see there.
+    pub async fn check_is_clear(&self) -> Result<(), Error> {
+        let location = self.location.to_string_lossy();
+        let is_typed = self.run_id.is_none() && self.fingerprint.is_none();
+        let Some(ms) = self.at_ms.filter(|_| {
+            is_typed
+                && location.contains("://")
+                && location.matches('/').count() > 2
+                && !location.ends_with('/')
+        }) else {
+            return Ok(());
+        };
+        match Store::open(&format!("{location}@{ms}"))?.run_id().await {
+            Ok(Some(_)) => Err(Error::Refused(format!(
+                "{location}@{ms} is both a store and a time of another; write {location}@{ms}/ or {location}/@{ms}"
+            ))),
+            Err(error) if error.is_transient() => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// A handle that reads the run which is meant.
     pub fn open(&self) -> Result<Store, Error> {
         let run = self.run_id.as_deref().map(str::parse).transpose().map_err(Error::Refused)?;

@@ -85,6 +85,7 @@ pub struct ResolvedRequest {
 impl RunRequest {
     /// Reads the model, and fills in the defaults.
     pub async fn resolve(&self) -> Result<ResolvedRequest, Error> {
+        self.check_names().await?;
         let out = Store::open(&self.out)?;
         let (mut source, mut warnings) = self.source(&out).await?;
         let mut parent = self.parent()?;
@@ -141,6 +142,14 @@ impl RunRequest {
             warnings,
             downloads,
         })
+    }
+
+    /// Refuses a model or a parent whose name can mean two runs.
+    pub async fn check_names(&self) -> Result<(), Error> {
+        for name in self.parent.iter().chain([&self.model]) {
+            name.check_is_clear().await?;
+        }
+        Ok(())
     }
 
     /// The run to start from.

@@ -187,7 +187,7 @@ impl Store {
         // The list may be a colleague's, who can make its name a link to a private file at any moment. So the file is
         // opened once, and what is checked and then copied for all readers is that very file.
         let file = File::open(&list.path).map_err(|error| BackendError::unreadable(&list.path, &error))?;
-        let opened = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        let opened = path_of(&file);
         let stamp = || file.metadata().ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()));
         // An upload that is tried again must find the file as the last check did.
         let known = Mutex::new(stamp());
@@ -263,12 +263,17 @@ fn holds(path: &Path, id: &ListId) -> Result<bool> {
     if id.is_in(path) {
         return Ok(true);
     }
-    // The reader of lists does not tell a failed read from bad bytes. So see that the bytes can be read, and ask again.
-    match File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink())) {
-        Ok(_) => Ok(id.is_in(path)),
+    // The reader of lists does not tell a failed read from bad bytes. So see that the bytes can be read, and ask again
+    // while that very file is open.
+    match File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink()).map(|_| file)) {
+        Ok(file) => Ok(id.is_in(&path_of(&file))),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Err(error) => Err(BackendError::unreadable(path, &error).into()),
     }
+}
+
+fn path_of(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 fn is_same_file(a: &Path, b: &Path) -> bool {

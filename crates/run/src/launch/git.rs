@@ -15,7 +15,8 @@ use ranvier_store::GitState;
 pub fn git_state(folder: &Path) -> Option<GitState> {
     let no_ceilings: [&Path; 0] = [];
     let repository = Repository::open_ext(folder, RepositoryOpenFlags::FROM_ENV, no_ceilings).ok()?;
-    let commit = repository.head().ok()?.target()?.to_string();
+    // `HEAD` may be a link to a private file, whose digits name no commit.
+    let commit = repository.head().ok()?.peel_to_commit().ok()?.id().to_string();
     // libgit2 cannot read a split or a sparse index.
     let changes = repository.statuses(Some(StatusOptions::new().include_untracked(false))).ok();
     let modified =

@@ -156,8 +156,17 @@ pub enum BackendError {
 }
 
 impl BackendError {
-    /// The fault lies with a file that was to be uploaded, so waiting for the medium does not help.
+    /// The fault lies with a file that was to be uploaded. Waiting helps only if its file server is away.
     pub(crate) fn unreadable(file: &Path, error: &std::io::Error) -> Self {
-        Self::Permanent(format!("cannot read {}: {error}", file.display()))
+        use std::io::ErrorKind::{
+            HostUnreachable, Interrupted, NotConnected, StaleNetworkFileHandle, TimedOut, WouldBlock,
+        };
+        let why = format!("cannot read {}: {error}", file.display());
+        match error.kind() {
+            StaleNetworkFileHandle | TimedOut | Interrupted | WouldBlock | HostUnreachable | NotConnected => {
+                Self::Transient(why)
+            }
+            _ => Self::Permanent(why),
+        }
     }
 }

@@ -29,12 +29,12 @@ pub fn write(mut file: &File, chunks: &[Bytes]) -> io::Result<()> {
             let length = (&mut aligned[filled..]).write(rest)?;
             (rest, filled) = (&rest[length..], (filled + length) % LEAST_BYTES);
             if filled == 0 {
-                file.write_all(&aligned)?;
+                transfer(file, |mut file| file.write_all(&aligned))?;
             }
         }
     }
     let (blocks, tail) = aligned[..filled].split_at(filled - filled % BLOCK_BYTES);
-    file.write_all(blocks)?;
+    transfer(file, |mut file| file.write_all(blocks))?;
     fcntl(file, FcntlArg::F_SETFL(OFlag::empty()))?;
     file.write_all(tail)
 }
@@ -46,7 +46,7 @@ pub fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     let (mut aligned, mut filled) = (PooledBuffer::new(wanted.end.next_multiple_of(BLOCK_BYTES)), 0);
     ask_for_direct_transfers(file);
     while filled < wanted.end {
-        match file.read_at(&mut aligned[filled..], start + filled as u64) {
+        match transfer(file, |file| file.read_at(&mut aligned[filled..], start + filled as u64)) {
             Ok(0) => break,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             length => filled += length?,
@@ -58,6 +58,17 @@ pub fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
 /// It is only advice. A file system that refuses it moves the same bytes through its cache.
 fn ask_for_direct_transfers(file: &File) {
     _ = fcntl(file, FcntlArg::F_SETFL(OFlag::O_DIRECT));
+}
+
+/// An overlay takes that advice, and then refuses the transfer if the layer below it would not.
+fn transfer<T>(file: &File, mut call: impl FnMut(&File) -> io::Result<T>) -> io::Result<T> {
+    match call(file) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            fcntl(file, FcntlArg::F_SETFL(OFlag::empty()))?;
+            call(file)
+        }
+        outcome => outcome,
+    }
 }
 
 #[cfg(test)]

@@ -86,11 +86,11 @@ impl Failure {
         let why = || code.map_or_else(|| root_cause(error), String::from);
         match (status, code) {
             (_, Some("NoSuchBucket")) => Self::NoBucket,
-            (_, Some("NoSuchKey")) => Self::NoKey,
+            (_, Some("NoSuchKey" | "NoSuchVersion")) => Self::NoKey,
             (_, Some("RequestTimeTooSkewed")) => Self::WrongTime,
             (_, Some("ExpiredToken" | "TokenRefreshRequired")) => Self::ExpiredToken,
             (_, Some("NoSuchUpload" | "InvalidPart")) => Self::NoUpload,
-            (Some(507), _) | (_, Some("QuotaExceeded")) => Self::Full,
+            (Some(507), _) | (_, Some("QuotaExceeded" | "XMinioAdminBucketQuotaExceeded")) => Self::Full,
             (Some(408 | 409 | 429), _) | (_, Some("RequestTimeout" | "IncompleteBody")) => {
                 Self::Unanswered(why())
             }

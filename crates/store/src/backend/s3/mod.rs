@@ -21,15 +21,20 @@ use object_store::{
     Attributes, ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode,
     PutOptions, PutPayload, RetryConfig,
 };
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use self::gateways::{Failure, Gateways, root_cause};
 use self::signing::Signer;
 use super::{Backend, BackendError, Creation, FileCheck, Landmark};
 use crate::backend::CALLS_IN_FLIGHT;
+use crate::layout::PROBES;
 
 /// A busy service refuses a request now and then, and expects another try. A command makes those for so long.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// So does a launch for this long, if the refusal has one of these codes. It would otherwise begin its whole task again.
+const PATIENCE_WITH_REFUSALS: Duration = Duration::from_millis(500);
+const PASSING_REFUSALS: [&str; 3] = ["SlowDown", "TooManyRequests", "InternalError"];
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 
 /// The objects under a prefix. It needs a runtime with I/O and time enabled.
@@ -43,6 +48,8 @@ pub struct S3 {
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
     landmark: Option<Arc<Landmark>>,
+    /// It is found out once an answer names a version.
+    keeps_versions: Arc<OnceCell<bool>>,
 }
 
 impl S3 {
@@ -101,6 +108,7 @@ impl S3 {
             has_key,
             patience: Duration::ZERO,
             landmark: None,
+            keeps_versions: Arc::default(),
         })
     }
 
@@ -143,6 +151,12 @@ impl S3 {
             match self.gateways.call(bytes, &request).await {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Unanswered(_)) if began.elapsed() + pause < self.patience => sleep(pause).await,
+                Err(Failure::Unanswered(why))
+                    if PASSING_REFUSALS.iter().any(|code| why.contains(code))
+                        && began.elapsed() + pause < PATIENCE_WITH_REFUSALS =>
+                {
+                    sleep(pause).await
+                }
                 Err(failure) => break failure,
             }
             pause *= 2;
@@ -215,6 +229,9 @@ impl S3 {
             Some(created) if created.version.as_deref().is_none_or(|it| it == "null") => {
                 Ok(Creation::Created)
             }
+            Some(_) if !*self.keeps_versions.get_or_try_init(|| self.test_versions()).await? => {
+                Ok(Creation::Created)
+            }
             // Ceph also ignores `If-None-Match` there. A launch finds this out with its probe, but an operator can turn
             // versioning on at any time.
             Some(_) => Err(BackendError::Permanent(format!(
@@ -223,6 +240,27 @@ impl S3 {
                 self.bucket
             ))),
         }
+    }
+
+    /// Whether an object that was replaced may still be there. Cloudflare R2 names versions, and keeps none.
+    async fn test_versions(&self) -> Result<bool, BackendError> {
+        let key = format!("{PROBES}/{:016x}", fastrand::u64(..));
+        let path = &self.path(&key);
+        let version = self.call(0, |s3| s3.put(path, "first".into())).await?.version;
+        self.call(0, |s3| s3.put(path, "second".into())).await?;
+        let first = &GetOptions { version, ..GetOptions::default() };
+        let is_kept = self.call(0, |s3| async move {
+            match async { s3.get_opts(path, first.clone()).await?.bytes().await }.await {
+                Ok(bytes) => Ok(bytes != "second"),
+                Err(error) => match Failure::of(&error) {
+                    Failure::NoKey | Failure::Rejected(_) => Ok(false),
+                    Failure::Denied(_) => Ok(true),
+                    _ => Err(error),
+                },
+            }
+        });
+        let is_kept = is_kept.await;
+        self.delete_object(&key).await.and(is_kept)
     }
 
     /// The folder's names that sort after `after`, up to the `last` one if that is given.

@@ -246,7 +246,16 @@ mod tests {
         let client = signer.attach(settings, services).build().unwrap();
         let gateways = Gateways::new(vec![("gateway".into(), client)], "ping".into()).into();
         let (bucket, prefix, patience) = ("bucket".into(), "run".into(), Default::default());
-        let s3 = S3 { bucket, prefix, gateways, signer, has_key: false, patience, landmark: None };
+        let s3 = S3 {
+            bucket,
+            prefix,
+            gateways,
+            signer,
+            has_key: false,
+            patience,
+            landmark: None,
+            keeps_versions: Arc::default(),
+        };
         s3.create("key", "text".into()).await.map(drop)
     }
 
