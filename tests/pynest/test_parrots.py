@@ -147,3 +147,20 @@ def test_what_a_parrot_cannot_do_is_an_error(nest: Any, spikes: int, message: st
     nest.Connect(parrot, cells[0], syn_spec="stdp_synapse")
     with pytest.raises(RanvierError, match=message):
         nest.Simulate(20.0)
+
+
+def test_many_poisson_parrots_take_any_later_input(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        nest.Connect(
+            poisson := nest.Create("poisson_generator", 1, {"rate": 20.0}),
+            parrots := nest.Create("parrot_neuron", 150),
+        )
+        read = recorded(nest, parrots)
+        nest.Simulate(5.0)
+        poisson.rate = 20_000.0
+        nest.Connect(nest.Create("poisson_generator", 1, {"rate": 20_000.0}), parrots)
+        nest.Connect(nest.Create("spike_generator", 1, {"spike_times": [7.0] * 30}), parrots)
+        nest.Simulate(5.0)
+        return [np.unique(read()["senders"], return_counts=True)[1]]
+
+    assert_same_law(*both(script))
