@@ -27,6 +27,15 @@ pub fn neurons_without(set: &[Range<NeuronId>], others: &[Range<NeuronId>]) -> V
     neurons_among(set, &Vec::from_iter(starts.zip(ends).map(|(start, end)| start..end)))
 }
 
+/// Cuts some `neurons` into so many `lots`, each with an even share of every range.
+pub fn neurons_in_lots(neurons: &[Range<NeuronId>], lots: u32) -> Vec<Vec<Range<NeuronId>>> {
+    let cut =
+        |range: &Range<NeuronId>, nth| range.start + (range.len() as u64 * nth / u64::from(lots)) as NeuronId;
+    let lot =
+        |nth| neurons.iter().map(|it| cut(it, nth)..cut(it, nth + 1)).filter(|it| !it.is_empty()).collect();
+    (0..u64::from(lots)).map(lot).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -38,13 +47,4 @@ mod tests {
         assert_eq!(neurons_without(&set, &others), [1..3, 6..9, 13..20]);
         assert!((0..40).filter(|&neuron| has_neuron(&set, neuron)).eq(set.iter().cloned().flatten()));
     }
-}
-
-/// Cuts some `neurons` into so many `lots`, each with an even share of every range.
-pub fn neurons_in_lots(neurons: &[Range<NeuronId>], lots: u32) -> Vec<Vec<Range<NeuronId>>> {
-    let cut =
-        |range: &Range<NeuronId>, nth| range.start + (range.len() as u64 * nth / u64::from(lots)) as NeuronId;
-    let lot =
-        |nth| neurons.iter().map(|it| cut(it, nth)..cut(it, nth + 1)).filter(|it| !it.is_empty()).collect();
-    (0..u64::from(lots)).map(lot).collect()
 }
