@@ -6,6 +6,6 @@
 
 **Cause.** Both were spelt for the model as Python had them. A slice of a `range` can end beyond it.
 
-**Fix.** A part ends within what it is taken from, and recorded indices are sorted.
+**Fix.** A part ends within what it is taken from, and the indices of a signal are sorted.
 
 **Test.** The last two of `tests/package/test_parts.py`.

@@ -75,7 +75,8 @@ def set_recording(
     members, variables, records = model._members(neurons), by_variable(variables), {}
     for part in select(model._populations, members):
         entry = model._entries[part.name]
-        record = with_recording(entry, variables, part._spelt, interval)["record"]
+        indices = (part._ascending() if terms else part)._spelt
+        record = with_recording(entry, variables, indices, interval)["record"]
         if terms:
             known = names_of(model, part.name)
             record |= {it: record[it] | more for it, more in terms(known.variables | known.params).items()}
