@@ -2,8 +2,6 @@
 
 import json
 import os
-import shutil
-import signal
 
 from .expecting import fails_with, require
 from .lab import RANVIER, Lab, call, execute, ranvier
@@ -30,17 +28,13 @@ def status(lab: Lab, field: str) -> object:
     return json.loads(done.stdout)[field]
 
 
-@fails_with("ending", signal.SIGKILL, control=signal.SIGTERM)
-def test_a_run_that_has_lost_its_last_record_does_not_pass_for_a_shorter_one(lab: Lab, ending: int) -> None:
-    """Only `verify` looks for a copy beyond the log's end."""
-    machine = lab.launch(pair(20), "--window", 1000, "--timeout", 600)
-    lab.wait_for(lambda: len(lab.records("commit")) > 1)
-    machine.send(ending)
-    machine.wait()
-    before = status(lab, "committed_ms")
-    assert before
-    max(lab.store.glob("log/*.json")).unlink()
-    require(status(lab, "committed_ms") in (None, before), "it reads as a shorter run")
+@fails_with("folders", "log*", control="log")
+def test_a_run_that_has_lost_its_last_record_does_not_pass_for_a_shorter_one(lab: Lab, folders: str) -> None:
+    """A kill between a record and its copy leaves none, and neither did the last release."""
+    lab.run(pair(20), "--window", 10, duration_ms=20)
+    for file in lab.store.glob(f"{folders}/*-0000000003.json"):
+        file.unlink()
+    require(status(lab, "committed_ms") in (None, 20), "it reads as a shorter run")
 
 
 @fails_with("lost", "*", control="json")
@@ -52,18 +46,3 @@ def test_a_restore_whose_record_is_lost_without_a_copy_is_not_undone(lab: Lab, l
     for file in lab.store.glob(f"run-log/*-0000000003.{lost}"):
         file.unlink()
     require(status(lab, "seed") in (None, 1), "the replaced run is current again")
-
-
-@fails_with("was_removed", True, control=False)
-def test_a_backup_that_was_put_back_outlasts_one_lost_file(lab: Lab, was_removed: bool) -> None:
-    """The run log still calls it deleted, since `with_unrecorded` revives it only in memory."""
-    lab.run(pair(20), duration_ms=50)
-    shutil.copytree(lab.store, "backup")
-    (lab.store / "report.html").touch()
-    if was_removed:
-        ranvier("remove", lab.store)
-        shutil.copytree("backup", lab.store, dirs_exist_ok=True)
-    lab.run(pair(20), duration_ms=100)
-    next(lab.store.glob("headers/*")).unlink()
-    call("remove", lab.store, "--retired")
-    require(list(lab.store.glob("spikes/*/*")), "all its spikes were deleted")

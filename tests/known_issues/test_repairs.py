@@ -21,7 +21,7 @@ def test_a_damaged_list_is_repaired_from_its_recompressed_file(lab: Lab, compres
 
 def back_up(lab: Lab, meanwhile: Callable[[], object]) -> None:
     """In the order that the manual gives."""
-    first = ["run-log", "headers", "log"]
+    first = ["run-log", "headers", "log", "log-copies"]
     for name in first:
         shutil.copytree(lab.store / name, Path("backup", name), ignore=shutil.ignore_patterns("*~*"))
     meanwhile()
@@ -57,11 +57,3 @@ def test_a_store_that_has_been_repaired_resumes(lab: Lab, emptied: str) -> None:
     next(lab.store.glob(emptied)).write_bytes(b"")
     ranvier("verify", "--repair", lab.store)
     require_success(call(*lab.words(pair(20), duration_ms=10)), "secret")
-
-
-@fails_with("is_extended", True, control=False)
-def test_a_backup_is_read_although_its_run_has_ended_during_the_copy(lab: Lab, is_extended: bool) -> None:
-    """It has copies of later records and no heartbeat, as a log that has lost its end does."""
-    lab.run(pair(20), duration_ms=50)
-    back_up(lab, lambda: lab.run(pair(20), duration_ms=100 if is_extended else 50))
-    require_success(call("spikes", "backup"), ".json is missing")

@@ -60,9 +60,27 @@ pub enum StoreError {
     },
     /// The place holds the rest of a run whose removal has not ended.
     #[error(
-        "{0} holds the rest of a run whose removal was cut short, or is still at work; `ranvier remove {0}` deletes it"
+        "{0} holds the rest of a run whose removal was cut short, or is still at work; `ranvier remove {0}` deletes it. If \
+         that is a backup, unpack it into an empty place"
     )]
     HalfRemoved(String),
+    /// A run was used between the checks of its removal and its deletion.
+    #[error(
+        "a run in {0} has been launched, extended or given a note since this command was given, so nothing was removed"
+    )]
+    UsedMeanwhile(String),
+    /// Nothing shows that the run log has not lost its end.
+    #[error(
+        "an earlier release has written the run log of {location}, and nothing shows that it has not lost a `restore`; see \
+         which run `ranvier status {location}` calls current, confirm the right one as in `ranvier restore {location} {run}`, \
+         and give this command again"
+    )]
+    Unconfirmed {
+        /// The directory or URL.
+        location: String,
+        /// The run that seems to be current.
+        run: String,
+    },
     /// A run has come back while it was being deleted.
     #[error(
         "the removal has stopped, since a copy of the run was put into {0} meanwhile; check it with `ranvier verify {0}`"

@@ -36,12 +36,37 @@ impl Flaw {
 }
 
 impl Store {
-    /// Copies the record that has been written to `key`. A launch must not wait for that, and [does it on the side](Store::write_copies).
+    /// Copies the record that has been written to `key`. If that fails, it is [owed](Store::write_copies).
     pub(crate) async fn keep_copy(&self, key: String, copy_key: String, record: Bytes) {
         self.seen().uncopied.insert(copy_key, (key, record));
-        if !self.is_of_a_launch {
+        if self.copies_at_once() {
             self.write_copies().await;
         }
+    }
+
+    /// A launch leaves the copies alone on a medium where no landmark keeps it from writing them into a backup.
+    pub(crate) fn copies_at_once(&self) -> bool {
+        !self.is_of_a_launch || self.backend.landmark().is_some()
+    }
+
+    /// For a launch that is about to add to `log`: makes sure that one lost file will not undo what came before. The last
+    /// writer may have died before it made its copy, or have been of a release that made none.
+    pub async fn safeguard(&self, log: &LogSummary) -> Result<()> {
+        if !self.copies_at_once() {
+            return Ok(());
+        }
+        self.record_what_is_found().await?;
+        let twins_of = |number| Twins {
+            keys: vec![record_key(log.run(), number), record_copy_key(log.run(), number)],
+            needed: 1,
+        };
+        let twins = [0, log.records() - 1].map(twins_of).into_iter().chain(self.run_log_twins().await?.pop());
+        for flaw in self.flaws(twins.collect()).await? {
+            if flaw.why.is_none() {
+                _ = self.mend(&flaw).await;
+            }
+        }
+        Ok(())
     }
 
     /// Tries to write the copies that this handle and its clones owe. A record counts whatever becomes of its copy, so that is not synced.
@@ -63,9 +88,13 @@ impl Store {
         self.mend_flaws(|flaw| flaw.why.is_some()).await
     }
 
-    /// Makes the copies of those records anew that are lacking or damaged.
+    /// Makes the copies anew that are lacking or damaged, also those of retired runs.
     pub async fn renew_copies(&self) -> Result<()> {
-        self.mend_flaws(|_| true).await.map(drop)
+        self.record_what_is_found().await?;
+        for run in Vec::from_iter(self.runs().await?.all()) {
+            self.of_run(run).mend_flaws(|flaw| flaw.why.is_none()).await?;
+        }
+        Ok(())
     }
 
     async fn mend_flaws(&self, is_chosen: fn(&Flaw) -> bool) -> Result<Vec<Damage>> {
@@ -122,14 +151,13 @@ impl Store {
         if let Some(run) = owner_of(name_in(&flaw.key)).filter(|_| flaw.why.is_some())
             && let runs = self.runs().await?
             && runs.knows(run) != runs.has(run)
+            && !(runs.has_lost_its_headers(run) && *source == record_copy_key(run, 0))
         {
             return Err(self.gone());
         }
         let guarded = self.guarded_by(source, checksum_of(record).unwrap_or_default());
-        match guarded.backend.put(&flaw.key, vec![record.clone()]).await {
-            Err(error) if flaw.why.is_some() => Err(error.into()),
-            _ => Ok(true),
-        }
+        guarded.backend.put(&flaw.key, vec![record.clone()]).await?;
+        Ok(true)
     }
 
     /// The damage that readers of this `log` may get past.
@@ -154,19 +182,21 @@ impl Store {
 
     /// The record that these hold, which is sound if it can be had at all, after the key that it is from. `None` if none is there.
     pub(crate) async fn best_of(&self, twins: &Twins) -> Result<Option<(String, Bytes)>> {
-        let mut damaged = None;
+        let (mut damaged, mut mended) = (None, None);
         for key in &twins.keys {
             let Some(mut bytes) = self.get_sealed(key).await? else { continue };
             // A flipped bit can make a zero of a space, and that ends the reading of a text.
             if bytes.iter().filter(|&&byte| byte == 0).count() == 1 {
                 bytes = self.backend.get_range(key, 0..MOST_RECORD_BYTES).await?.unwrap_or(bytes);
             }
-            if let Some(sound) = corrected(&bytes) {
-                return Ok(Some((key.clone(), sound)));
+            if is_sound(&bytes) {
+                return Ok(Some((key.clone(), bytes)));
             }
+            // In a long record, several flipped bits can look like one.
+            mended = mended.or_else(|| Some((key.clone(), corrected(&bytes)?)));
             damaged.get_or_insert((key.clone(), bytes));
         }
-        Ok(damaged)
+        Ok(mended.or(damaged))
     }
 
     async fn flaws(&self, all: Vec<Twins>) -> Result<Vec<Flaw>> {

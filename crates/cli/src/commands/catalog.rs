@@ -92,8 +92,11 @@ pub async fn set_note(NoteArgs { store, text, run_id }: NoteArgs) -> Result<Exit
 /// conditions too. The error is the reason to keep the store.
 async fn plan(current: &CatalogEntry, filter: &Filter, trust_clocks: bool) -> Result<(Store, Removal)> {
     let store = Store::open(&current.store)?.pinned().await?;
-    let removal = store.plan_removal(Scope::All).await?;
+    let removal = store.plan_removal(Scope::All).await?.unless_used(&store).await?;
     ensure!(removal.current() == Some(current.run), "another run has replaced it");
+    // Only what is read from here on holds until the deletion.
+    let current = &CatalogEntry::at(&store).await?;
+    ensure!(filter.chooses(current), "it no longer meets the conditions");
     if let Some(why) = reason_to_keep(current, filter, trust_clocks).await {
         bail!(why);
     }

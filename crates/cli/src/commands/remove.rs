@@ -13,6 +13,7 @@ use crate::output::note;
 pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs, given: Instant) -> Result<Exit> {
     let store = Store::open(&store)?.pinned().await?;
     let removal = store.plan_removal(if retired { Scope::Retired } else { Scope::All }).await?;
+    let removal = removal.unless_used(&store).await?;
     if let Some(run) = removal.current()
         && store.is_newer_than(run, given.elapsed()).await
     {

@@ -54,7 +54,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
         store.collect(&verification.history).await?;
     }
     if args.repair {
-        store.of_run(verification.history.run()).renew_copies().await?;
+        patient.of_run(verification.history.run()).renew_copies().await?;
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));

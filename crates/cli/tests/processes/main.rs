@@ -9,6 +9,7 @@ mod clocks;
 mod colleagues;
 mod damaged_frames;
 mod equations;
+mod evidence;
 mod exports;
 mod faults;
 mod following;

@@ -123,9 +123,10 @@ fn a_fork_whose_first_state_is_damaged_is_repaired_from_a_kept_one() {
 }
 
 #[test]
-fn any_record_that_is_lost_or_torn_is_an_error_until_it_is_made_anew_from_its_copy() {
+fn any_record_that_is_lost_or_torn_changes_no_result_until_it_is_made_anew_from_its_copy() {
     let lab = Lab::new();
     let expected = lab.run("store", 20.0, "--window 10 --keep-state-every 10");
+    let (spikes, last) = (lab.stdout("spikes store"), files(&lab.path("store/log")).pop().unwrap());
     // So it is in a run that has been saved.
     fs::remove_dir_all(lab.path("store/run-log")).unwrap();
     for file in
@@ -134,7 +135,12 @@ fn any_record_that_is_lost_or_torn_is_an_error_until_it_is_made_anew_from_its_co
         for is_lost in [true, false] {
             let path = lab.path("store").join(file);
             if is_lost { fs::remove_file(path) } else { fs::write(path, "{") }.unwrap();
-            lab.refusal("spikes store");
+            if is_lost && file.ends_with(&last) {
+                assert_eq!(lab.stdout("spikes store"), spikes);
+            } else {
+                lab.refusal("spikes store");
+            }
+            lab.refusal("verify store");
             assert_eq!(results(&lab.json("verify store --repair")), results(&expected), "{file}");
         }
     }
@@ -150,5 +156,7 @@ fn a_backup_of_a_live_run_is_read_though_it_has_copies_of_later_records() {
     crate::old_stores::copy_into(&lab.path("store"), &lab.path("backup"));
     let log = lab.path("backup/log");
     files(&log)[2..].iter().for_each(|name| fs::remove_file(log.join(name)).unwrap());
+    let spikes = lab.path("backup/spikes");
+    files(&spikes)[1..].iter().for_each(|name| fs::remove_file(spikes.join(name)).unwrap());
     assert_eq!(lab.committed_ms("backup"), 10.0);
 }

@@ -196,6 +196,14 @@ impl<'a, S> Opening<'a, S> {
             match self.next_step(current, *unreadable, on_event).await {
                 Ok(Some(opened)) => return Ok(opened),
                 Ok(None) => {}
+                // A run is not retired for a record that can be mended.
+                Err(Error::Store(StoreError::DamagedLog { .. } | StoreError::LostLog { .. }))
+                    if self.may_replace.get()
+                        && unreadable.is_none()
+                        && !self.store.mend_records().await?.is_empty() =>
+                {
+                    *current = None
+                }
                 // A run that cannot be read cannot be resumed either, but it can be retired.
                 Err(Error::Store(StoreError::LostLog { run, .. }))
                     if self.may_replace.get()
@@ -309,6 +317,7 @@ impl<'a, S> Opening<'a, S> {
     async fn test_store(&self, log: &LogSummary) -> Result<(), StoreError> {
         if !self.is_tested.get() {
             test_store(&self.store, log).await?;
+            self.store.safeguard(log).await?;
             self.is_tested.set(true);
         }
         Ok(())

@@ -51,6 +51,11 @@ pub trait FileSystem: Send + Sync {
         Ok(None)
     }
 
+    /// Whether the dates of a folder and of its files show that none has left it since its last record came.
+    async fn has_lost_no_file(&self, _folder: &str) -> Result<bool, BackendError> {
+        Ok(false)
+    }
+
     /// Whether the medium still finds an object, but says that it has lost some of its contents. That is no outage.
     async fn has_bad_sector(&self, _key: &str) -> bool {
         false

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Number;
 
 use super::links::{Links, OF_ANOTHER_BRANCH, link};
-use super::{FORMAT_VERSION, History, LogFold, LogSummary, Record, RunHeader};
+use super::{FORMAT_VERSION, History, LogFold, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::error::unless_damaged;
 use crate::layout::{FIRST_RECORD, LOG, parse_record_name, record_copy_key, record_key, record_name};
@@ -49,7 +49,7 @@ impl Store {
         let listed = self.listed_records(history.run(), 1).await?;
         self.read_through(&mut history, listed).await?;
         // The listing is too short if a removal was under way.
-        self.confirm_opened(&history).await?;
+        self.confirm_opened(&mut history).await?;
         Ok(Some(history))
     }
 
@@ -177,19 +177,36 @@ impl Store {
     }
 
     /// Makes sure that the `log` which has just been read is all that the run has, and is the [expected](Store::expecting) one.
-    pub(super) async fn confirm_opened(&self, log: &LogSummary) -> Result<()> {
-        if log.records() == 1 {
-            self.check_no_epoch_is_lost(log).await?;
+    /// Copies stand in for its last records, and a launch puts them back.
+    pub(super) async fn confirm_opened(&self, log: &mut impl LogFold) -> Result<()> {
+        let (run, bookmark) = (log.summary().run(), self.expected.map_or((0, 0), |it| it.bookmark));
+        loop {
+            let summary = log.summary();
+            let copy =
+                async { if self.copies_at_once() { self.record_in_copy(summary).await } else { Ok(None) } };
+            let ((), Some(copy)) = try_join(self.confirm_bookmark(run, bookmark), copy).await? else { break };
+            let number = log.summary().records();
+            if self.is_of_a_launch {
+                let guarded =
+                    self.guarded_by(&record_copy_key(run, number), checksum_of(&copy).unwrap_or_default());
+                guarded.backend.create(&record_key(run, number), copy).await?;
+                self.read_through(log, number + 1).await?;
+            } else {
+                self.apply_read(log, decode(run, number, &copy)?).await?;
+            }
         }
-        let bookmark = self.expected.map_or((0, 0), |expected| expected.bookmark);
-        // A launch compares the log with the parts, and computes lost commits again.
-        let lost = async { if self.is_of_a_launch { Ok(None) } else { self.lost_last_record(log).await } };
-        let ((), lost) = try_join(self.confirm_bookmark(log.run(), bookmark), lost).await?;
-        // A backup of a live run has its heartbeats, and may have copies of records that came after its log was copied.
-        if lost.is_some() && self.heartbeat_names(log.run()).await?.is_empty() {
-            return Err(self.unless_gone(log.run(), damaged(log.run(), log.records(), "is missing")).await);
+        if log.summary().records() == 1 {
+            self.check_no_epoch_is_lost(log.summary()).await?;
         }
         Ok(())
+    }
+
+    /// For a reader, the copy of a record that lies beyond the end of the log.
+    pub(super) async fn stand_in(&self, run: RunId, number: u64) -> Result<Option<Entry>> {
+        if self.is_of_a_launch {
+            return Ok(None);
+        }
+        Ok(self.get_sealed(&record_copy_key(run, number)).await?.and_then(|it| decode(run, number, &it).ok()))
     }
 
     pub(crate) async fn sync_record(&self, run: RunId, key: &str) -> Result<()> {
@@ -246,6 +263,9 @@ impl Store {
         }
         // A file server's crash may take back a last record that was seen before it was synced.
         let error = if self.listed_records(run, number).await? <= number {
+            if let Some(copy) = self.stand_in(run, number).await? {
+                return Ok(copy);
+            }
             self.vanished(&record_key(run, number))
         } else if let Some(record) = self.entry(run, number).await? {
             return Ok(record);

@@ -51,13 +51,15 @@ impl Store {
         }
         let head = async { Ok(self.backend.get_range(&record_key(run, number), HEAD).await?) };
         let ((), head) = try_join(self.confirm(run), head).await?;
-        let is_same = head.is_some_and(|head| checksum_of(&head) == Some(crc32));
-        // A record that is damaged, or missing while a later one is there, is reported as that.
-        let has_record = async || Result::<_>::Ok(self.listed_records(run, number).await? > number);
-        if is_same || has_record().await? && self.existing_entry(run, number).await?.crc32 == crc32 {
+        if head.is_some_and(|head| checksum_of(&head) == Some(crc32)) {
             return Ok(());
         }
-        Err(self.gone())
+        // A record that is damaged, or missing while a later one is there, is reported as that.
+        let found = match self.listed_records(run, number).await? > number {
+            true => Some(self.existing_entry(run, number).await?),
+            false => self.stand_in(run, number).await?,
+        };
+        if found.is_some_and(|it| it.crc32 == crc32) { Ok(()) } else { Err(self.gone()) }
     }
 
     /// Passes on the `outcome` of a read, unless it has failed because the store no longer has this `log`.

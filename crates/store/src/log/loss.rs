@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 
 use super::access::{Entry, decode};
@@ -82,8 +83,9 @@ impl Store {
             Some(folder) if !self.has_grown_since(log).await? => {
                 let why = format!(
                     "has lost the end of its log, for `{folder}` belongs to no epoch in it; restore `log` from a \
-                     backup, or delete the folders of that epoch and later ones from `{SPIKES}` and `{STATE}` to \
-                     compute their windows again"
+                     backup unless `ranvier verify --repair` mends it, or delete the files `{}-*` in the folders of that \
+                     epoch and later ones, in `{SPIKES}` and `{STATE}`, to compute their windows again",
+                    log.run()
                 );
                 Err(StoreError::LostLog { run: log.run(), location: self.to_string(), why })
             }
@@ -115,6 +117,19 @@ impl Store {
         Ok(entry.follows.get(&number).is_none_or(|&it| it == crc32) && !are_there.contains(&false))
     }
 
+    /// The record after the last of `log`, if only its copy is there, and the spikes that it names. The log has then lost its end,
+    /// or is that of a backup whose run went on while it was copied.
+    pub(super) async fn record_in_copy(&self, log: &LogSummary) -> Result<Option<Bytes>> {
+        let (run, number) = (log.run(), log.records());
+        if self.lost_last_record(log).await?.is_none() {
+            return Ok(None);
+        }
+        let Some(copy) = self.get_sealed(&record_copy_key(run, number)).await? else { return Ok(None) };
+        let Record::Commit(commit) = decode(run, number, &copy)?.record else { return Ok(Some(copy)) };
+        let keys = Vec::from_iter(commit.spikes.files(SPIKES).map(|(key, _)| key));
+        Ok((!try_join_all(keys.iter().map(|key| self.exists(key))).await?.contains(&false)).then_some(copy))
+    }
+
     /// A live run also has new epochs and deletes old state, but then its log has grown since we read it.
     async fn has_grown_since(&self, log: &LogSummary) -> Result<bool> {
         let listed = self.listed_records(log.run(), log.records()).await?;
@@ -143,6 +158,17 @@ impl Store {
             && self.exists(&format!("{LOG}/{name}")).await?
         {
             return Err(self.lost_header(run, &format!("{LOG}/{name}")));
+        }
+        // A removal deletes the copy of a header first, so such a run has been put back.
+        for name in &names {
+            if let Some(run) = owner_of(name)
+                && runs.has_lost_its_headers(run)
+                && Some(run) != self.replaced
+                && parse_record_name(name) == Some(2)
+                && self.exists(&record_copy_key(run, 0)).await?
+            {
+                return Err(self.lost_header(run, &format!("{LOG}/{name}")));
+            }
         }
         // Parts prove nothing on a medium where no landmark keeps the machines of a removed run from writing on.
         if self.replaced.is_some() || self.backend.with_landmark().is_none() {

@@ -11,7 +11,19 @@ impl Runs {
         self.drafts.remove(&run);
         self.deleted.extend(&self.drafts);
         self.retire_current();
-        (self.current, self.is_in_doubt) = (Some(run), false);
+        (self.current, self.is_in_doubt, self.is_confirmed) = (Some(run), false, true);
+    }
+
+    /// Undoes the record of a removal that has deleted nothing. These were the runs `before` it.
+    pub(super) fn take_back(&mut self, before: &Self) {
+        for id in before.all() {
+            if self.deleting.remove(&id) && self.deleted.remove(&id) {
+                match before.kept_of(id) {
+                    None if self.current.is_none() => self.current = Some(id),
+                    kept => self.retired.push(RetiredRun { id, kept: kept.unwrap_or(Kept::Whole) }),
+                }
+            }
+        }
     }
 
     pub(super) fn retire_current(&mut self) {
@@ -76,7 +88,8 @@ impl Store {
     pub async fn restore(&self, run: RunId, replacing: Option<RunId>) -> Result<Option<RunId>> {
         let restore = |runs: &mut Runs| {
             match runs.kept_of(run) {
-                _ if runs.current != replacing || runs.current == Some(run) => {}
+                _ if runs.current == Some(run) => runs.is_confirmed |= !runs.retired.is_empty(),
+                _ if runs.current != replacing => {}
                 None if runs.awaits(run) => runs.make_current(run),
                 None => return Err(self.gone()),
                 Some(Kept::Trimmed) => {
@@ -137,7 +150,7 @@ impl Store {
     pub(super) async fn change_runs(&self, change: impl Fn(&mut Runs) -> Result<()>) -> Result<Runs> {
         loop {
             let before = self.runs().await?;
-            let mut runs = before.clone();
+            let mut runs = Runs { is_outdated: false, ..before.clone() };
             change(&mut runs)?;
             if runs == before {
                 return Ok(runs);

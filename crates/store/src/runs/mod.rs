@@ -5,6 +5,7 @@
 //! its identity. So runs lie side by side, and no call for one can touch another, however late it comes.
 
 mod changing;
+mod evidence;
 mod log;
 mod objects;
 mod removal;
@@ -40,6 +41,9 @@ pub struct Runs {
     /// A launch has written objects for these, and has not begun them. Those that are also deleted have been given up.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     drafts: BTreeSet<RunId>,
+    /// Whether no lost record can have chosen another current run. The release of format 4 made no copies, and leaves this out.
+    #[serde(default, rename = "confirmed", skip_serializing_if = "std::ops::Not::not")]
+    is_confirmed: bool,
     /// The record that says so.
     #[serde(skip)]
     tip: Tip,
@@ -49,6 +53,9 @@ pub struct Runs {
     /// Whether nothing tells which run is current. All are then listed as retired.
     #[serde(skip)]
     is_in_doubt: bool,
+    /// Whether that record still calls one of these runs deleted, which has been put back since.
+    #[serde(skip)]
+    is_outdated: bool,
 }
 
 /// A run that another has replaced.
@@ -98,6 +105,11 @@ impl Runs {
     /// Whether the run is current, retired, deleted or a draft.
     pub(crate) fn knows(&self, run: RunId) -> bool {
         self.has(run) || self.deleted.contains(&run) || self.drafts.contains(&run)
+    }
+
+    /// Whether its removal has got past its header and the copy of that. If either is there now, it has been put back.
+    pub(crate) fn has_lost_its_headers(&self, run: RunId) -> bool {
+        self.deleted.contains(&run) && !self.deleting.contains(&run) && !self.drafts.contains(&run)
     }
 
     /// Whether it is a draft that may still become current.

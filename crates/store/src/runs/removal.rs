@@ -9,12 +9,13 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Runs;
+use super::evidence::Usage;
 use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
     FIRST_RECORD, FORK_MARK, HEADERS, LISTS, LOG, LOG_COPIES, PROBES, PROVENANCE, RUN_LOG, author_of,
-    header_key, is_header, owner_of,
+    header_key, is_header, owner_of, record_copy_key,
 };
 use crate::{Author, Result, RunId, Store, StoreError, old};
 
@@ -38,9 +39,19 @@ pub struct Removal {
     pub scope: Scope,
     /// `None` if the run log cannot be read.
     seen: Option<Runs>,
+    usages: Vec<(RunId, Usage)>,
 }
 
 impl Removal {
+    /// The same removal, which deletes nothing if one of its runs is used from now on. So what is checked after this still holds
+    /// when the first file goes, however long the process is paused.
+    pub async fn unless_used(mut self, store: &Store) -> Result<Self> {
+        for &run in &self.continuable {
+            self.usages.push((run, store.usage(run).await?));
+        }
+        Ok(self)
+    }
+
     /// The store's current run, if one is known to be that.
     pub fn current(&self) -> Option<RunId> {
         self.seen.as_ref()?.current
@@ -53,12 +64,18 @@ impl Store {
         let seen = match self.runs().await {
             Err(StoreError::DamagedRunLog { .. }) if scope == Scope::All => {
                 let runs = Vec::from_iter(self.objects_by_run().await?.into_keys());
-                return Ok(Removal { continuable: runs.clone(), runs, scope, seen: None });
+                return Ok(Removal {
+                    continuable: runs.clone(),
+                    runs,
+                    scope,
+                    seen: None,
+                    usages: Vec::new(),
+                });
             }
             seen => seen?,
         };
-        if scope == Scope::Retired && seen.current.is_none() {
-            self.check_holds_no_run(&seen).await?;
+        if scope == Scope::Retired {
+            self.check_current_is_known(&seen).await?;
         }
         let runs = Vec::from_iter(seen.all().filter(|&run| scope == Scope::All || Some(run) != seen.current));
         let mut continuable = Vec::new();
@@ -67,7 +84,7 @@ impl Store {
                 continuable.push(run);
             }
         }
-        Ok(Removal { runs, continuable, scope, seen: Some(seen) })
+        Ok(Removal { runs, continuable, scope, seen: Some(seen), usages: Vec::new() })
     }
 
     /// Carries out a removal. Whoever still writes or reads one of its runs gets [`StoreError::RunGone`]. Tells whether there was
@@ -77,7 +94,7 @@ impl Store {
             Some(seen) => seen.clone(),
             None => self.runs_after_damaged_run_log(removal).await?,
         };
-        let had_any = self.delete_runs(&seen, removal.scope).await?;
+        let had_any = self.delete_runs(&seen, removal).await?;
         let mut left_over = Vec::new();
         if removal.scope == Scope::All {
             self.delete_unused_run_log(had_any).await?;
@@ -172,8 +189,9 @@ impl Store {
         }
     }
 
-    /// Deletes the runs of this `scope`, provided that they are still as they were `seen`.
-    async fn delete_runs(&self, seen: &Runs, scope: Scope) -> Result<bool> {
+    /// Deletes the runs of this `removal`, provided that they are still as they were `seen`.
+    async fn delete_runs(&self, seen: &Runs, removal: &Removal) -> Result<bool> {
+        let scope = removal.scope;
         let is_meant =
             |run: &RunId| scope == Scope::All || seen.kept_of(*run).is_some() || seen.deleted.contains(run);
         let mut objects = self.objects_by_run().await?;
@@ -183,6 +201,7 @@ impl Store {
             return Ok(false);
         }
         self.check_may_delete(&objects).await?;
+        self.check_is_unused(&removal.usages).await?;
         let delete = |runs: &mut Runs| {
             if runs.current.is_some() && runs.current != seen.current || runs.all().any(|run| !seen.has(run))
             {
@@ -208,6 +227,15 @@ impl Store {
             outcome => {
                 let tip = outcome?.tip;
                 let tied = self.tied_to_tip(tip).await?;
+                // Whoever uses a run from now on learns that it is gone.
+                if let Err(error) = self.check_is_unused(&removal.usages).await {
+                    self.change_runs(|runs| {
+                        runs.take_back(seen);
+                        Ok(())
+                    })
+                    .await?;
+                    return Err(error);
+                }
                 // A machine that was taken for dead may have added records and parts since they were listed.
                 let (mut objects, runs) = (self.objects_by_run().await?, self.runs().await?);
                 objects.retain(|run, _| doomed.contains(run) && runs.deleted.contains(run));
@@ -253,11 +281,12 @@ impl Store {
         let named = BTreeSet::from_iter(objects.keys().copied().filter(|run| !run.is_old()));
         let (mut headers, mut rest) = (Vec::new(), Vec::new());
         for (run, mut keys) in objects {
-            let is_its_header =
-                |key: &mut String| !run.is_old() && (*key == header_key(run) || key == FIRST_RECORD);
+            let its_headers = [header_key(run), record_copy_key(run, 0), FIRST_RECORD.into()];
+            let is_its_header = |key: &mut String| !run.is_old() && its_headers.contains(key);
             headers.extend(keys.extract_if(.., is_its_header));
             rest.append(&mut keys);
         }
+        self.delete_all(headers.extract_if(.., |key| key.starts_with(LOG_COPIES)).collect()).await?;
         self.delete_all(headers).await?;
         self.record_headers_are_gone(named.clone()).await?;
         rest.sort_unstable();

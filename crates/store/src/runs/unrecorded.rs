@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use futures::future::{try_join, try_join_all};
 
 use super::{Kept, RetiredRun, Runs};
-use crate::layout::{PROVENANCE, header_key, record_key};
+use crate::layout::{PROVENANCE, header_key, record_copy_key, record_key};
 use crate::{Result, RunId, Store};
 
 struct Unrecorded {
@@ -45,7 +45,7 @@ impl Store {
             (None, []) => false,
         };
         for run in &found {
-            runs.deleted.remove(&run.id);
+            runs.is_outdated |= runs.deleted.remove(&run.id) && !runs.is_in_doubt;
             runs.drafts.remove(&run.id);
         }
         if runs.is_in_doubt {
@@ -73,7 +73,11 @@ impl Store {
     async fn unrecorded(&self, runs: &Runs, id: RunId, old: Option<RunId>) -> Result<Option<Unrecorded>> {
         let (first, second) =
             try_join(self.exists(&record_key(id, 1)), self.exists(&record_key(id, 2))).await?;
-        let records = if second { 2 } else { u8::from(first) };
+        // One that has been put back may have lost its second record since.
+        let may_lack_it = first && !second && runs.deleted.contains(&id);
+        let has_more = may_lack_it
+            && (self.exists(&record_key(id, 3)).await? || self.exists(&record_copy_key(id, 2)).await?);
+        let records = if second || has_more { 2 } else { u8::from(first) };
         let has_begun = if runs.deleted.contains(&id) {
             // Late calls can add a header and a record. And the header that was listed may have been deleted since.
             records == 2 && (self.exists(&header_key(id)).await? || self.old_run().await? == Some(id))
@@ -93,6 +97,10 @@ impl Store {
     async fn may_any_have_replaced(&self, current: RunId, found: &[Unrecorded], runs: &Runs) -> Result<bool> {
         for run in found {
             if run.records == 0 || run.has_old_format || runs.deleted.contains(&run.id) {
+                continue;
+            }
+            // The release of format 4 did not record its drafts.
+            if self.names_of(run.id, PROVENANCE).await?.is_empty() && !runs.is_confirmed {
                 continue;
             }
             match try_join(self.launched_unix_ms(run.id), self.launched_unix_ms(current)).await? {

@@ -24,6 +24,11 @@ const LOSSES: [Errno; 3] = [Errno::EIO, Errno::EBADMSG, Errno::EUCLEAN];
 /// A `chmod` may find one new file in the microseconds before its maker looks at it, but not so many in a row.
 const LOOKS_AT_NEW_FILES: usize = 16;
 
+/// A folder's date may be so much later than the last change of its newest file, and than the writing of that. A copy of
+/// the folder has only the latter.
+const LINKING_MS: i64 = 10;
+const SYNCING_MS: i64 = 2000;
+
 #[async_trait]
 impl FileSystem for Directory {
     fn local_path(&self, key: &str) -> Option<PathBuf> {
@@ -96,6 +101,27 @@ impl FileSystem for Directory {
             folder.as_file().metadata()?.modified()
         };
         Ok(Some(unix_ms(self.at("touch", folder, date).await?)))
+    }
+
+    async fn has_lost_no_file(&self, folder: &str) -> Result<bool, BackendError> {
+        let ms = |seconds: i64, nanoseconds: i64| {
+            seconds.saturating_mul(1000).saturating_add(nanoseconds / 1_000_000)
+        };
+        self.at("read", folder, move |this, names| {
+            let Some(folder) = if_found(this.open_folder(names))? else { return Ok(false) };
+            let changed = folder.as_file().metadata().map(|it| ms(it.mtime(), it.mtime_nsec()))?;
+            for name in folder.try_clone()?.names(false)? {
+                if name.ends_with(".json")
+                    && let Some(file) = if_found(folder.open_file(&name).and_then(|it| it.metadata()))?
+                    && changed.saturating_sub(ms(file.ctime(), file.ctime_nsec())) <= LINKING_MS
+                    && changed.saturating_sub(ms(file.mtime(), file.mtime_nsec())) <= SYNCING_MS
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+        .await
     }
 
     async fn has_bad_sector(&self, key: &str) -> bool {

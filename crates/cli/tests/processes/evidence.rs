@@ -1,0 +1,128 @@
+//! One lost file, or a pause, never lets a command take a run for another or for a shorter one.
+
+use std::fs;
+
+use ranvier_store::{Scope, Store, StoreError};
+
+use crate::lab::{Lab, results};
+use crate::mending::lose_copies;
+use crate::old_stores::{copy_into, lab_with_copy_of};
+use crate::removing::files;
+use crate::retiring::overwrite_with;
+
+fn lose_the_last(lab: &Lab, folder: &str) {
+    fs::remove_file(lab.path(folder).join(files(&lab.path(folder)).pop().unwrap())).unwrap();
+}
+
+#[test]
+fn a_backup_that_was_put_back_outlasts_one_lost_file() {
+    for (folder, name) in [("store/headers", "0000000000.json"), ("store/log", "0000000002.json")] {
+        for end_ms in [10.0, 20.0] {
+            let lab = Lab::new();
+            lab.run("store", 10.0, "");
+            copy_into(&lab.path("store"), &lab.path("backup"));
+            fs::write(lab.path("store/report.html"), "").unwrap();
+            lab.stdout("remove store");
+            copy_into(&lab.path("backup"), &lab.path("store"));
+            let expected = lab.run("store", end_ms, "");
+            let is_recorded = files(&lab.path("store/run-log")).iter().any(|it| it.ends_with("4.json"));
+            assert_eq!(is_recorded, end_ms > 10.0);
+            fs::remove_file(lab.of_run(folder, name)).unwrap();
+            lab.command("remove store --retired").output().unwrap();
+            assert_eq!(results(&lab.json("verify store --repair")), results(&expected));
+        }
+    }
+}
+
+/// A store of the release that made no copies. A file has left its run log long after the last one came.
+fn lab_that_may_have_lost_a_restore() -> Lab {
+    let lab = lab_with_copy_of("trimmed");
+    for name in files(&lab.path("store/run-log")) {
+        let file = fs::File::open(lab.path("store/run-log").join(name)).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    lab
+}
+
+#[test]
+fn retired_runs_stay_while_a_restore_may_be_lost() {
+    let lab = lab_that_may_have_lost_a_restore();
+    lab.stdout("verify store --repair");
+    let said = lab.refusal("remove store --retired");
+    assert_eq!(lab.status("store")["retired"].as_array().unwrap().len(), 3);
+    lab.stdout(said.rsplit('`').nth(1).unwrap().strip_prefix("ranvier ").unwrap());
+    lab.stdout("remove store --retired");
+    assert_eq!(lab.status("store")["retired"], serde_json::json!([]));
+}
+
+#[test]
+fn a_launch_copies_the_last_records_that_have_no_copy() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "--seed 1");
+    overwrite_with(&lab, [2]);
+    let run = lab.stdout("restore store");
+    lose_copies(&lab, "store");
+    let expected = lab.run("store", 20.0, "--seed 1");
+    fs::remove_file(lab.of_run("store/run-log", "0000000003.json")).unwrap();
+    fs::remove_file(lab.path(&format!("store/headers/{}-0000000000.json", run.trim()))).unwrap();
+    assert_eq!(results(&lab.json("verify store --repair")), results(&expected));
+}
+
+#[test]
+fn a_repair_also_copies_the_records_of_retired_runs() {
+    let lab = Lab::new();
+    overwrite_with(&lab, [1, 2]);
+    let copies = files(&lab.path("store/log-copies"));
+    lose_copies(&lab, "store");
+    lab.stdout("verify store --repair");
+    assert_eq!(files(&lab.path("store/log-copies")), copies);
+}
+
+#[test]
+fn a_lost_last_record_is_read_from_its_copy_and_a_launch_puts_it_back() {
+    let lab = Lab::new();
+    let run = lab.run("store", 20.0, "--window 10");
+    // A machine that was killed leaves its heartbeat.
+    fs::create_dir_all(lab.path("store/notices")).unwrap();
+    fs::write(lab.path(&format!("store/notices/{0}-{0}", run["run_id"].as_str().unwrap())), "").unwrap();
+    let spikes = lab.stdout("spikes store");
+    lose_the_last(&lab, "store/log");
+    assert_eq!(lab.stdout("spikes store"), spikes);
+    lab.refusal("verify store");
+    assert_eq!(lab.run("store", 30.0, "")["simulated_ms"], 10.0);
+    lab.stdout("verify store");
+}
+
+#[test]
+fn a_backup_whose_run_went_on_after_its_log_was_copied_is_read_and_resumes() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    copy_into(&lab.path("store/log"), &lab.path("log"));
+    lab.run("store", 30.0, "--window 10");
+    copy_into(&lab.path("store"), &lab.path("backup"));
+    fs::remove_dir_all(lab.path("backup/log")).unwrap();
+    fs::rename(lab.path("log"), lab.path("backup/log")).unwrap();
+    assert_eq!(lab.stdout("spikes backup"), lab.stdout("spikes store"));
+    assert_eq!(results(&lab.run("backup", 40.0, "")), results(&lab.run("store", 40.0, "")));
+}
+
+#[test]
+fn a_run_is_not_retired_for_a_record_that_has_a_copy() {
+    let lab = Lab::new();
+    lab.run("store", 20.0, "--window 10");
+    fs::remove_file(lab.of_run("store/log", "0000000002.json")).unwrap();
+    assert_eq!(lab.run("store", 30.0, "--overwrite")["simulated_ms"], 10.0);
+}
+
+#[tokio::test]
+async fn a_removal_spares_a_run_that_has_been_used_since_its_checks() {
+    for line in ["note store figure", "run store --out store --duration 20 --threads 1"] {
+        let lab = Lab::new();
+        lab.run("store", 10.0, "");
+        let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
+        let removal = store.plan_removal(Scope::All).await.unwrap().unless_used(&store).await.unwrap();
+        lab.stdout(line);
+        assert!(matches!(store.remove(&removal).await, Err(StoreError::UsedMeanwhile(_))));
+        lab.stdout("verify store");
+    }
+}
