@@ -68,6 +68,13 @@ Another model, which wrote none of these tests, took what the first two had left
 | SONATA's spikes of another population | three warnings became errors, and two cases name a population that exists | **Stricter.** The warning keeps a case for each kind of file |
 | copies of a script under `srun` (`test_copies.py`) | took the place of one case for NEST | **Stricter.** It has four kinds of script, each with a control. It sets all variables of a real step, where the old one set only one |
 | `a_row_ends_with_the_sweep_however_far_its_run_has_gone` | a shorter sweep with `--overwrite` must keep a right run, and no longer retire it | **Stricter.** The manual of dba2d284 retires only runs that differ, and fails such a row. The old comparison of digests stays, for a run that does differ |
+| times in single precision (`test_units.py`) | expects a refusal, where it expected the late step | **Stricter.** The expected failure has moved to a time that the refusal misses, and its entry says so |
+| the export of an empty signal (`test_signal_files.py`) | no SONATA file for a span without a bin | **Sound.** It never read that file, which libsonata could not. The refusal has its own test |
+| a share of an earlier release (`coverage.rs`) | must be refused, and no longer pass | **Stricter** |
+| four refusals of the NEST front end | deleted | **Sound.** NEST takes those calls, and so does Ranvier now |
+| two refusals of PyNN | come at the projection, or in PyNN's words | **Sound** |
+| PyNN's random scripts | draw more kinds of edits, so each seed means another script | **Sound.** No tolerance changed. They leave out a new `tau_syn` of an `IF_curr_alpha`, which differs from NEST's for a spike that arrives just then |
+| the seeds of a sweep's points (`test_sweep_sources.py`) | a `Run` took the place of a path | **Was weaker.** It has both now |
 
 **The expected failures.** We ran `tests/known_issues` without its marks, and read each message. All 81 triggers failed with their own bug's, and all controls passed. A control runs the same check as its trigger, so it can fail. These were too lax, and are mended:
 

@@ -22,6 +22,11 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Lost runs and results
 
+- [A stop gave up on machines that worked](a-stop-gave-up-on-machines-that-worked.md)
+- [A stop needed room for the whole model](a-stop-needed-room-for-the-whole-model.md)
+- [After one flipped bit, `prune` deleted a colleague's run](prune-took-the-second-launch-for-the-first.md)
+- [Passing errors in reading a connection list ended a launch](a-stale-handle-ended-a-launch.md)
+- [A script that got SIGTERM just died](sigterm-killed-a-script.md)
 - [Removals went ahead when they could not tell what they deleted](removals-went-ahead-in-doubt.md)
 - [`prune` deleted retired runs that did not meet its conditions](prune-ignored-retired-runs.md)
 - [`prune` deleted a store in which a run was being computed again](prune-deleted-a-store-under-a-computation.md)
@@ -89,6 +94,12 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## One run's results for another's, and false reports
 
+- [`get` told the parameters of another seed once a simulation was gone](a-model-forgot-its-simulations-seed.md)
+- [A report did not say that a closed loop had changed the model](a-report-hid-a-script-s-edits.md)
+- [On S3, `--from warm@50` forked `warm` although a store was called `warm@50`](a-store-named-like-a-time-on-s3.md)
+- [A sweep differed from the launches that it stands for](a-sweep-differed-from-its-launches.md)
+- [A variable that ended a trial began the next](a-variable-reached-another-runs-fork.md)
+- [Several ranks named another invalid neuron](ranks-named-another-invalid-neuron.md)
 - [A copy of an old run's model listed another network](a-copy-of-an-old-model-listed-other-synapses.md)
 - [A late deletion let a second run begin beside a new one](a-late-deletion-let-a-second-run-begin.md)
 - [A lost record of the run log made the replaced run current](a-lost-record-changed-the-current-run.md)
@@ -140,6 +151,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers
 
+- [A mix of releases passed the commit unchecked](a-mix-of-releases-passed-the-commit.md)
+- [`initial` statements did not see a value that was set for a part](initial-statements-missed-a-part.md)
+- [Light weights lost their digits in a long list](the-quantum-followed-a-whole-list.md)
 - [Spikes were committed twice after a join and losses in a row](spikes-were-committed-twice.md)
 - [Synapses kept their target's old parameter](synapses-kept-their-targets-old-parameter.md)
 - [A live run's own inputs were lost, repeated or passed on](a-run-had-four-copies-of-its-model.md)
@@ -227,6 +241,12 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Scripts for NEST
 
+- [A changing rate made many parrots slow](a-changing-rate-slowed-many-parrots.md)
+- [An `rng_seed` just before `Simulate` did not decide the noise alone](a-late-seed-did-not-decide-the-noise.md)
+- [A parrot that was a target fired at most once in a step](a-parrot-fired-once-in-a-step.md)
+- [More small answers of the NEST front end](more-small-answers-of-the-nest-front.md)
+- [NEST scripts no longer resumed stores whose results were right](nest-scripts-lost-their-old-stores.md)
+- [A weight recorder gave random spikes of one step the same weight](random-spikes-of-a-step-had-one-weight.md)
 - [Defaults and roundings were NEST's only at a resolution of 0.1 ms](nests-defaults-at-other-resolutions.md)
 - [Any `set` of a `noise_generator` drew its noise anew](a-set-drew-the-noise-anew.md)
 - [A generator's spikes depended on its targets and its neighbours](a-generator-had-several-processes.md)
@@ -243,6 +263,14 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers in PyNN and SONATA
 
+- [A sweep over the seeds of a PyNN store repeated its lists and values](pynn-a-sweep-over-seeds-repeated-its-lists.md)
+- [PyNN's draws depended on the CPU](pynn-draws-depended-on-the-cpu.md)
+- [Equal PyNN connectors connected other pairs on a scattered view](pynn-equal-connectors-differed-on-scattered-views.md)
+- [PyNN refused parameters of synapses only at the next run](pynn-refused-synapses-only-at-the-next-run.md)
+- [In PyNN a spike on its way took a weight that was set meanwhile](pynn-spikes-on-their-way-took-new-weights.md)
+- [PyNN's stores of the last release did not resume from their scripts](pynn-stores-of-the-last-release-did-not-resume.md)
+- [A SONATA table that was cut short gave defaults](sonata-a-table-that-was-cut-short-gave-defaults.md)
+- [libsonata could not read the export of a signal without bins](libsonata-could-not-read-an-empty-signal.md)
 - [PyNN's noise changed between two of its draws](pynn-noise-changed-between-its-draws.md)
 - [Spaces after a value kept SONATA nodes out of a node set](sonata-spaces-kept-nodes-out-of-a-set.md)
 - [PyNN's learnt weights lacked the spikes of the last delay](pynn-learnt-weights-lacked-the-last-delay.md)
@@ -285,6 +313,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Security
 
+- [A link as `.git/HEAD` published a private file](a-link-as-git-head-published-a-token.md)
+- [A population's name was a formula in the CSV of a signal](a-name-was-a-formula-in-csv.md)
 - [A file of holes filled the memory of `list` and `status`](a-file-of-holes-filled-the-memory.md)
 - [Idle connections got a building machine evicted](a-full-backlog.md)
 - [A colleague's link on the way to a store was followed](a-link-on-the-way-to-a-store.md)
@@ -308,6 +338,10 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [A launch barely began if S3 asked some requests to slow down](a-busy-service-kept-a-launch-from-beginning.md)
+- [No large part could be written or read on an overlay without direct transfers](an-overlay-refused-direct-transfers.md)
+- [A MinIO bucket over its quota ended the run](minio-s-quota-ended-the-run.md)
+- [One machine with some lost links halted the run](one-machine-with-some-cuts-halted-the-run.md)
 - [The leader chose members with which the run could not go on](the-leader-chose-the-wrong-members.md)
 - [A closed loop waited for ever after a link to its script broke](a-closed-loop-outwaited-a-broken-link.md)
 - [Copies of a Python or PyNN script waited for ever](copies-of-a-script-waited-for-ever.md)
@@ -375,6 +409,12 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [A synapse with three traces of one time constant was refused](a-chain-of-equal-time-constants-was-refused.md)
+- [One fork's lost first state failed all new runs of its sweep](a-damaged-fork-failed-its-sweep.md)
+- [A pair of populations that was out of reach limited a union's axonal delay](a-pair-out-of-reach-limited-the-axonal-delay.md)
+- [Forks of numerics 7 did not know their parent once it was made again](forks-did-not-know-a-parent-that-was-made-again.md)
+- [Two valid ways to choose neurons were refused](valid-parts-were-refused.md)
+- [A service that sends version ids was refused for keeping versions](version-ids-passed-for-versioning.md)
 - [A repair gave up at a damaged first state, and a late deletion took a repaired list](a-repair-gave-up-too-soon.md)
 - [The changelog's recipe for old runs was refused for some rules](the-recipe-for-old-runs-kept-a-ban.md)
 - [Neo and libsonata refused some exports](exports-that-their-readers-refused.md)
@@ -446,6 +486,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Tests that failed now and then
 
+- [Tests could compare the NEST front end with itself](tests-compared-the-nest-front-with-itself.md)
 - [A test of PyNN's COBA network rested on one chaotic seed](a-test-rested-on-one-chaotic-seed.md)
 - [A kept state met another kind of rule](a-kept-state-met-another-kind-of-rule.md)
 - [A test of the secret's renewal waited in vain](a-test-of-the-secret-waited-for-ever.md)

@@ -25,8 +25,9 @@ def test_the_models_of_runs_keep_their_seeds() -> None:
     models = [runs[0].model, runs[1].model, noisy()]
     table = rv.sweep(lambda nth: models[nth], "scan", 50, vary={"nth": range(3)}, **QUIET)
     assert table.column("spike_digest") == digests
-    table = rv.sweep(runs[0], "stores", 50, points=[{"model": f"run{seed}"} for seed in (7, 8, 1)], **QUIET)
-    assert table.column("spike_digest") == digests
+    points = [{"model": f"run{seed}"} for seed in (7, 8, 1)]
+    assert rv.sweep(runs[0], "stores", 50, points=points, **QUIET).column("spike_digest") == digests
+    assert rv.sweep("run7", "paths", 50, points=points, **QUIET).column("spike_digest") == digests
 
 
 def test_forks_go_on_without_their_parent() -> None:
