@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, cast
 
@@ -57,8 +57,12 @@ class Contents:
         self._is_under_way = False
         # The variables that were set since its last step.
         self._waiting: list[Assignment] = []
-        # How many distributions each parameter has been given, by population and name.
+        # The next `draw` of each parameter and each value of a stimulus, by population and name.
         self._draws: dict[tuple[str, str], int] = {}
+        # Whether a simulation of it has ever taken a step, and the values of stimuli set since the last.
+        self._was_simulated, self._new_patterns = False, set[tuple[str, str]]()
+        # Whether its simulation goes on with a run of numerics 7, whose stimuli kept their numbers.
+        self._is_in_old_run: Callable[[], bool] = bool
         self._lists = Lists()
         # The model of a run reads its lists from that run's store, which must stay even if it is temporary.
         self._lists_store: object = None
@@ -108,6 +112,7 @@ class Contents:
     def _copy(self) -> Self:
         other = copy.copy(self)
         other._waiting, other._draws = list(self._waiting), dict(self._draws)
+        other._new_patterns = set(self._new_patterns)
         return other._adopt(copy.deepcopy(self._tree))
 
     def _add_entry(self, entry: Tree) -> Population:

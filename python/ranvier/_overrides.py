@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import re
 from collections.abc import Callable, Mapping
+from fnmatch import fnmatchcase
 from functools import partial
 from itertools import groupby
 from typing import Any
@@ -12,6 +14,7 @@ from ranvier import _native
 from ranvier._assignments import Assignment, gained, with_assignments
 from ranvier._contents import Contents, names_at
 from ranvier._feed import complete
+from ranvier._patterns import Draws, draw_pattern, note_patterns
 from ranvier._setting import draw_anew, next_draw
 from ranvier._tree import Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import is_timed_array
@@ -34,6 +37,7 @@ def override(model: Contents, changes: Mapping[str, object]) -> None:
         for path, it in spelt(model._tree, changes).items()
     }
     draws = _drawn_anew(model, values) if model._is_under_way else {}
+    patterns = _new_patterns(model, values)
     overrides = [f"{path}={to_json(it)}" for path, it in values.items()]
     waiting = [it for it in model._waiting if not _gives_initial_value(model, overrides, it)]
     # If that fails, the whole model says what is wrong, and where.
@@ -49,6 +53,7 @@ def override(model: Contents, changes: Mapping[str, object]) -> None:
         model._note_change()
         change()
         model._waiting, model._draws = waiting, model._draws | draws
+        note_patterns(model, patterns)
 
     complete(note)
 
@@ -180,6 +185,22 @@ def _drawn_anew(model: Contents, values: Tree) -> dict[tuple[str, str], int]:
             names = [it] if (it := head.removeprefix("populations.")) in model._entries else model._entries
             draw = draw_anew(value, max(next_draw(model, it, name) for it in names))
             draws |= {(it, name): draw for it in names}
+    return draws
+
+
+def _new_patterns(model: Contents, values: Tree) -> Draws:
+    """The same for the values of stimuli."""
+    draws = Draws()
+    for path, value in values.items():
+        if found := re.fullmatch(r"populations\.(.+)\.(currents|poisson)\.(\d+|\*)\.(\w+).*", path):
+            places = [
+                (name, found[2], place)
+                for name, entry in model._entries.items()
+                if name == found[1] or fnmatchcase(name, found[1])
+                for place in range(len(entry.get(found[2], [])))
+                if found[3] in ("*", str(place))
+            ]
+            draws |= draw_pattern(model, places, found[4], value)
     return draws
 
 

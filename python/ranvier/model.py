@@ -372,6 +372,10 @@ class Model(Contents):
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_simulation": None, "_feed": None}
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        # What an earlier release has pickled lacks some attributes.
+        vars(self).update(vars(Contents({"populations": []})) | state)
+
     def _spelt(self, changes: Mapping[str, object]) -> Tree:
         """Return values by path, each as its place in this model means it."""
         return _overrides.spelt(self._tree, changes)

@@ -176,7 +176,7 @@ class Population(Recordable):
         """Return a parameter or a variable for each neuron, be it given, drawn or the default.
 
         If the model has a `Simulation`, these are its present values. Otherwise they are those with which a
-        run begins, and drawn ones are those of the seed of `Model.synapses`.
+        run begins, and drawn ones are those of its last simulation, or else of the seed of `Model.synapses`.
         """
         return self._own_model()._get(self, name)
 

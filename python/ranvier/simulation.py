@@ -248,6 +248,7 @@ class Simulation:
             make_initial(model)
             model._waiting = kept
         model._is_under_way, model._simulated_seeds = is_under_way, session.destination.seeds(model)
+        model._is_in_old_run = session.destination.old_run.exists
         self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(session)
 
     def _end(self, why: str) -> None:
@@ -288,10 +289,13 @@ class Simulation:
         session = self._current()
         _holders.hold(session.destination.place, session)
         before = session.step
+        if not before:
+            session.before_read = self._model._waiting
 
         def note_steps() -> None:
             if session.step != before:
                 self._model._waiting, self._model._is_under_way = [], True
+                self._model._was_simulated, self._model._new_patterns = True, set()
                 self._results, session.changes = None, 0
 
         try:

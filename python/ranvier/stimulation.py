@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import fields, replace
 from typing import Any, Self
 
 from ranvier import _native
+from ranvier._by_neuron import distributions_in
 from ranvier._contents import Contents
 from ranvier._feed import complete
 from ranvier._indices import from_tree
+from ranvier._patterns import Draws, draw_pattern, note_patterns
 from ranvier._tree import Tree, as_tree, to_json
 from ranvier._worked_out import note_apart, note_joined, note_limits
 from ranvier.errors import ModelError, UnknownNameError
@@ -32,7 +34,7 @@ class Stimulation:
         if not isinstance(stimulus, Poisson | Current):
             raise ModelError(f"a {type(stimulus).__name__} is no stimulus; give one Current or one Poisson")
         self._model, self._key = model, "poisson" if isinstance(stimulus, Poisson) else "currents"
-        named = model._members(target)
+        named, self._entries = model._members(target), []
         # The neurons of a union count once each.
         joined = select(model._populations, named) if len(named) > 1 else named
         self._has_repeats = sum(map(len, joined)) < sum(map(len, named))
@@ -43,7 +45,7 @@ class Stimulation:
             + sum(other.name == it.name for other in self._members[:at])
             for at, it in enumerate(self._members)
         ]
-        self._give(stimulus)
+        self._give(stimulus, [it.name for it in fields(stimulus)])
         if self._has_repeats:
             note_joined(model._entries, named, [self._key])
         else:
@@ -53,7 +55,7 @@ class Stimulation:
     def set(self, **changes: Any) -> Self:
         """Change it in the model, as in `drive.set(rate=2000)` or `pulse.set(amplitude=0)`.
 
-        The names are those of its `Poisson` or `Current`.
+        The names are those of its `Poisson` or `Current`. A distribution draws anew if the last was used.
         """
         names = [it.name for it in fields(self.stimulus)]
         for name in changes.keys() - names:
@@ -62,18 +64,26 @@ class Stimulation:
         for entries, place, entry in zip(lists, self._places, self._entries, strict=True):
             if entries[place : place + 1] != [entry]:
                 raise ModelError("`Model.set` has replaced this stimulus; go on changing it in that way")
-        self._give(replace(self.stimulus, **changes))
+        self._give(replace(self.stimulus, **changes), changes)
         return self
 
     def __repr__(self) -> str:
         return f"<Stimulation: a {type(self.stimulus).__name__} for {sum(map(len, self._members)):,} neurons>"
 
-    def _give(self, stimulus: Poisson | Current) -> None:
-        entries = self._shares(stimulus)
-        placed = zip(self._members, self._places, entries, strict=True)
+    def _give(self, stimulus: Poisson | Current, changed: Collection[str]) -> None:
+        entries, draws = self._shares(stimulus), Draws()
+        for entry, earlier in zip(entries, self._entries, strict=False):
+            entry |= {
+                name: it for name, it in earlier.items() if name not in changed and distributions_in(it)
+            }
+        placed = list(zip(self._members, self._places, entries, strict=True))
+        for member, place, entry in placed:
+            for name in changed:
+                draws |= draw_pattern(self._model, [(member.name, self._key, place)], name, entry.get(name))
 
         def keep() -> None:
             self._entries, self.stimulus = entries, stimulus
+            note_patterns(self._model, draws)
 
         put_stimuli(self._model, [(it.name, self._key, place, entry) for it, place, entry in placed], keep)
 

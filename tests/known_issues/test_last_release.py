@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from .expecting import fails_with, require_no, require_success
+from .expecting import fails_with, require_success
 from .lab import call, ranvier
 from .last_release import scripts
 
@@ -20,15 +20,6 @@ def test_an_old_run_goes_on_whose_weight_is_clipped_only_at_a_spike_of_its_sourc
     require_success(
         call("run", "store", "--out", "store", "--duration=40", "--threads=1"), "its synapse from"
     )
-
-
-@fails_with("name", "read_and_set", control="only_set")
-def test_an_old_script_that_reads_before_it_sets_a_variable_is_run_again(name: str) -> None:
-    """That was an assignment at time 0, and is now an initial value."""
-    unpack(name)
-    with require_no("a different run"):
-        old, new = (scripts.set_first(out, reads=name == "read_and_set") for out in ("store", "new"))
-    assert old.digest == new.digest
 
 
 @fails_with("seed", 1, control=2)

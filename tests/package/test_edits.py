@@ -247,3 +247,25 @@ def test_a_term_of_a_refractory_period_can_be_switched_on_and_off(values: tuple[
         return list(simulation.results.spikes().times)
 
     assert times(0) == times(1e-30)
+
+
+@pytest.mark.parametrize("by_path", [False, True])
+def test_a_stimulus_draws_anew_when_it_is_set_to_a_distribution_again(by_path: bool) -> None:
+    cell = rv.NeuronModel("cell", "dq/dt = I_stim/pA/ms : 1")
+    cells = (model := rv.Model()).add_population("cells", 3, cell)
+    light = model.stimulate(cells, rv.Current(drawn := rv.Uniform(0, 100)))
+
+    def pattern(**changes: Any) -> tuple[float, ...]:
+        if by_path:
+            model.set({f"populations.c*.currents.0.{name}": it for name, it in changes.items()})
+        else:
+            light.set(**changes)
+        cells.set(q=0)
+        simulation.advance(1)
+        return tuple(cells.get("q"))
+
+    with living(model) as simulation:
+        seen = [pattern(stop=99), *(pattern(amplitude=it) for it in (drawn, drawn, 0, drawn))]
+        assert pattern(stop=90) == seen[-1]
+        simulation.reset()
+        assert len({*seen, pattern(amplitude=drawn)}) == 6

@@ -18,15 +18,6 @@ def network(**statements: Any) -> rv.Model:
     return model
 
 
-def set_first(out: str, *, reads: bool) -> rv.Run:
-    model = network(on_pre="w += 1*pA")
-    with rv.Simulation(model, out, **QUIET) as simulation:
-        if reads:
-            simulation.weights()
-        model.populations["cells"].set(V_m=-60)
-        return simulation.run(20)
-
-
 def trimmed(out: str) -> None:
     """The runs of the seeds 1 and 2 are trimmed. The first has an edit of a parameter that synapses read."""
     for seed, edit in (1, {"I_e": 800}), (2, {"C_m": 200}):
@@ -44,8 +35,6 @@ if __name__ == "__main__":
         shutil.rmtree(store.parent)
     for name, on_post in DEPRESSIONS.items():
         rv.run(network(on_pre="w = clip(w, 0*pA, 9*pA)", on_post=on_post), name, 20, **QUIET)
-    set_first("read_and_set", reads=True)
-    set_first("only_set", reads=False)
     trimmed("trimmed")
     for folder in Path().glob("*/provenance"):
         shutil.rmtree(folder)
