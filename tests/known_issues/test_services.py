@@ -42,19 +42,6 @@ def test_a_slow_reader_gets_the_weights_of_a_live_run(lab: Lab, bucket: Bucket, 
 
 
 @fails_with("arrives", True, control=False)
-def test_a_late_deletion_leaves_a_newer_note(lab: Lab, bucket: Bucket, arrives: bool) -> None:
-    """All notes of a run have one key, and an empty one deletes it. A deletion may arrive a second time."""
-    ranvier(*on_s3(lab, pair(20), 5), "--note", "draft")
-    deleted: list[str] = []
-    bucket.intercept = lambda method, key: deleted.append(key) if method == "DELETE" else None
-    ranvier("note", URL, "")
-    ranvier("note", URL, "figure 2")
-    for key in deleted if arrives else []:
-        bucket.objects.pop(key, None)
-    require("figure 2" in ranvier("status", URL), "the note is gone")
-
-
-@fails_with("arrives", True, control=False)
 def test_a_deletion_that_is_on_its_way_spares_a_backup(lab: Lab, bucket: Bucket, arrives: bool) -> None:
     """A backup has the same names, and this service takes no condition on a deletion."""
     ranvier(*on_s3(lab, pair(20), 5))

@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 import pytest
-from known_issues.bucket import Bucket, error
+from known_issues.bucket import Answer, Bucket, error
 from known_issues.faults import with_library
 from known_issues.lab import RANVIER, Lab, call, execute, python, ranvier
 from known_issues.models import Tree, learning, listed, pair
@@ -113,3 +113,24 @@ def test_a_name_that_is_both_a_store_and_a_time_of_another_is_refused(lab: Lab) 
     assert "both a store and a time" in call(*launch, "fork", "--duration=10", "--from", f"{URL}@5").stderr
     for seed, name in (1, f"{URL}/@5"), (2, f"{URL}@5/"):
         assert json.loads(ranvier(*launch, f"fork{seed}", "--duration=10", "--from", name))["seed"] == seed
+
+
+def test_requests_that_arrive_a_second_time_leave_a_newer_note(lab: Lab, bucket: Bucket) -> None:
+    ranvier(*on_s3(lab, pair(20), 5), "--note", "draft")
+    put, deleted, written = bucket.put, list[str](), list[tuple[str, bytes, bool]]()
+
+    def put_and_keep(key: str, body: bytes, must_be_new: bool) -> Answer:
+        written.append((key, body, must_be_new))
+        return put(key, body, must_be_new)
+
+    bucket.intercept = lambda method, key: deleted.append(key) if method == "DELETE" else None
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(bucket, "put", put_and_keep)
+        ranvier("note", URL, "first")
+        ranvier("note", URL, "")
+    ranvier("note", URL, "figure 2")
+    for request in written:
+        put(*request)
+    for key in deleted:
+        bucket.objects.pop(key, None)
+    assert "figure 2" in ranvier("status", URL)

@@ -39,7 +39,7 @@ pub const FOLDERS: [&str; 12] = [
 
 /// The run header of the formats 1 to 3.
 pub const FIRST_RECORD: &str = "log/0000000000.json";
-/// The name of the run's note, in the folder [`PROVENANCE`].
+/// Begins the names of the run's note, in the folder [`PROVENANCE`]. Earlier releases had this name, and the next two.
 pub const NOTE: &str = "note";
 /// The last note that came with a launch. If the run's note is another, it was written by hand.
 pub const LAUNCH_NOTE: &str = "launch-note";

@@ -1,56 +1,54 @@
 //! A run's note, which a person writes by hand, or which comes with a launch.
 //!
-//! A store has no compare-and-swap, and a launch must never replace a note by hand. So a launch may create the note, but
-//! never writes over it. It says beside it which text is outdated, and which counts in its place.
+//! Each change creates the next of its numbered versions, and the last counts. So a request that arrives late changes nothing,
+//! and a launch never replaces a note by hand that it has not seen.
 
-use bytes::Bytes;
 use futures::future::try_join3;
+use serde::{Deserialize, Serialize};
 
-use crate::layout::{LAUNCH_NOTE, NOTE, OUTDATED_NOTE, PROVENANCE};
-use crate::{Result, RunId, Store};
+use crate::layout::{LAUNCH_NOTE, NOTE, OUTDATED_NOTE, PROVENANCE, bare};
+use crate::seal::{corrected, seal, unseal};
+use crate::{Creation, Result, RunId, Store};
 
-/// What the files of a note hold.
-struct Notes {
-    written: Option<Bytes>,
-    of_last_launch: Option<Bytes>,
-    outdated: Option<Bytes>,
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Note {
+    text: Option<String>,
+    is_by_hand: bool,
+    /// The last that came with a launch, even if it was turned down.
+    offered: Option<String>,
 }
 
-impl Notes {
-    fn is_outdated(&self) -> bool {
-        self.written.is_some() && self.written == self.outdated
-    }
+/// The number of a version, from its name without the run.
+pub(crate) fn version_of_note(name: &str) -> Option<u32> {
+    name.strip_prefix(NOTE)?.strip_prefix('-')?.parse().ok()
+}
 
-    fn text(&self) -> Option<String> {
-        let bytes = if self.is_outdated() { &self.of_last_launch } else { &self.written };
-        bytes.as_ref().map(|bytes| String::from_utf8_lossy(bytes).trim_end().to_owned())
-    }
+fn key_of(run: RunId, version: u32) -> String {
+    run.key(PROVENANCE, &format!("{NOTE}-{version}"))
+}
+
+fn text_of(note: &str) -> Option<String> {
+    (!note.is_empty()).then(|| note.trim_end().to_owned())
 }
 
 impl Store {
     /// Replaces the run's note. An empty one removes it.
     pub async fn set_note(&self, run: RunId, note: &str) -> Result<()> {
-        // The empty line tells it from a launch's note with the same words.
-        self.write_note(run, NOTE, (!note.is_empty()).then(|| format!("{note}\n\n").into())).await
+        let by_hand = |old| Note { text: text_of(note), is_by_hand: !note.is_empty(), ..old };
+        self.change_note(run, by_hand).await.map(drop)
     }
 
     /// Gives the run the note that came with a launch, unless it has one that was written by hand. Launches are repeated,
     /// so there is a warning for the user only the first time that this note is turned down.
     pub async fn offer_note(&self, run: RunId, note: &str) -> Result<Option<String>> {
-        let text = (!note.is_empty()).then(|| note.trim_end().to_owned());
-        let offered = text.as_ref().map(|text| Bytes::from(format!("{text}\n")));
-        let notes = self.notes(run).await?;
-        // A repeated note may have been removed by hand since, and one that is there already may have been written so.
-        if offered == notes.of_last_launch || text == notes.text() {
-            return Ok(None);
-        }
-        if let (None, Some(offered)) = (&notes.written, &offered) {
-            self.backend.create(&run.key(PROVENANCE, NOTE), offered.clone()).await?;
-        } else if notes.written == notes.of_last_launch {
-            self.write_note(run, OUTDATED_NOTE, notes.written).await?;
-        }
-        self.write_note(run, LAUNCH_NOTE, offered).await?;
-        Ok((self.note(run).await? != text).then(|| {
+        let text = text_of(note);
+        let offer = |old: Note| match old {
+            // A repeated note may have been removed by hand since, and one that is there already may have been written so.
+            _ if text == old.offered || text == old.text => old,
+            Note { is_by_hand: true, .. } => Note { offered: text.clone(), ..old },
+            _ => Note { text: text.clone(), is_by_hand: false, offered: text.clone() },
+        };
+        Ok(self.change_note(run, offer).await?.filter(|new| new.text != text).map(|_| {
             format!(
                 "the run keeps its note, which was written by hand; `ranvier note {self} TEXT` replaces it"
             )
@@ -58,22 +56,51 @@ impl Store {
     }
 
     pub(crate) async fn note(&self, run: RunId) -> Result<Option<String>> {
-        Ok(self.notes(run).await?.text())
+        self.note_among(run, &self.names_of(run, PROVENANCE).await?).await
     }
 
-    async fn notes(&self, run: RunId) -> Result<Notes> {
-        let read = async |name| self.backend.get_text(&run.key(PROVENANCE, name)).await;
-        let (written, of_last_launch, outdated) =
-            try_join3(read(NOTE), read(LAUNCH_NOTE), read(OUTDATED_NOTE)).await?;
-        Ok(Notes { written, of_last_launch, outdated })
+    /// The same, for a caller that has listed the `names` of the run's provenance.
+    pub(crate) async fn note_among(&self, run: RunId, names: &[String]) -> Result<Option<String>> {
+        Ok(self.last_note(run, names).await?.1.text)
     }
 
-    /// An empty note has no file.
-    async fn write_note(&self, run: RunId, name: &str, bytes: Option<Bytes>) -> Result<()> {
-        let key = run.key(PROVENANCE, name);
-        match bytes {
-            Some(bytes) => Ok(self.backend.put(&key, vec![bytes]).await?),
-            None => Ok(self.backend.delete(&key).await?),
+    /// Gives the new note, if it is another.
+    async fn change_note(&self, run: RunId, change: impl Fn(Note) -> Note) -> Result<Option<Note>> {
+        loop {
+            let (version, old) = self.last_note(run, &self.names_of(run, PROVENANCE).await?).await?;
+            let (key, new) = (key_of(run, version.saturating_add(1)), change(old.clone()));
+            if new == old {
+                return Ok(None);
+            } else if self.backend.create(&key, seal(&new)).await? == Creation::Created {
+                return Ok(Some(new));
+            } else if version == u32::MAX {
+                return Err(self.unfit(format!("its `{key}` is damaged; delete that file")));
+            }
         }
+    }
+
+    async fn last_note(&self, run: RunId, names: &[String]) -> Result<(u32, Note)> {
+        let Some(version) = names.iter().filter_map(|name| version_of_note(bare(name))).max() else {
+            let has_old = names.iter().any(|name| [NOTE, LAUNCH_NOTE].contains(&bare(name)));
+            return Ok((0, if has_old { self.unnumbered_note(run).await? } else { Note::default() }));
+        };
+        let bytes = self.get_sealed(&key_of(run, version)).await?;
+        let note = bytes.and_then(|bytes| unseal(&corrected(&bytes)?).ok());
+        // It still keeps the run from being pruned.
+        let damaged =
+            || Note { text: Some("(this note is damaged)".into()), is_by_hand: true, offered: None };
+        Ok((version, note.unwrap_or_else(damaged)))
+    }
+
+    /// Releases before format 5 kept the note, the last launch's, and the text that was outdated by that.
+    async fn unnumbered_note(&self, run: RunId) -> Result<Note> {
+        let read = async |name| self.backend.get_text(&run.key(PROVENANCE, name)).await;
+        let (written, offered, outdated) =
+            try_join3(read(NOTE), read(LAUNCH_NOTE), read(OUTDATED_NOTE)).await?;
+        let written = if written.is_some() && written == outdated { offered.clone() } else { written };
+        let is_by_hand = written.is_some() && written != offered;
+        let [text, offered] =
+            [written, offered].map(|it| it.and_then(|bytes| text_of(&String::from_utf8_lossy(&bytes))));
+        Ok(Note { text, is_by_hand, offered })
     }
 }

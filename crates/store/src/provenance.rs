@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{NOTE, PROVENANCE, bare, parse_record_name, record_name};
+use crate::layout::{PROVENANCE, parse_record_name, record_name};
 use crate::seal::{seal, unseal};
 use crate::{Result, RunId, Store};
 
@@ -71,16 +71,12 @@ impl Store {
     /// Reads the launches and the note. A launch whose record is damaged is left out.
     pub async fn provenance(&self, run: RunId) -> Result<Provenance> {
         let mut names = self.names_of(run, PROVENANCE).await?;
-        let has_note = names.iter().any(|name| bare(name) == NOTE);
+        let note = self.note_among(run, &names).await?;
         names.retain(|name| parse_record_name(name).is_some());
         names.sort_unstable();
         let read = async |name: String| self.get_sealed(&format!("{PROVENANCE}/{name}")).await;
         let records: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
         let launches = Vec::from_iter(records.iter().flatten().filter_map(|bytes| unseal(bytes).ok()));
-        Ok(Provenance {
-            lacks_a_launch: launches.len() < records.len(),
-            launches,
-            note: if has_note { self.note(run).await? } else { None },
-        })
+        Ok(Provenance { lacks_a_launch: launches.len() < records.len(), launches, note })
     }
 }

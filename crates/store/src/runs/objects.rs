@@ -129,6 +129,7 @@ fn is_provenance(name: &str) -> bool {
             .strip_prefix("end-")
             .is_some_and(|step| step.trim_end_matches("-before-inputs").parse::<u32>().is_ok())
         || name.strip_prefix(FAREWELL).is_some_and(is_random_id)
+        || crate::note::version_of_note(name).is_some()
 }
 
 fn is_list(name: &str) -> bool {
