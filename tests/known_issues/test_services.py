@@ -1,7 +1,7 @@
 """Stores that keep to what is assumed of them, and on which a command fails all the same."""
 
 from .bucket import Bucket
-from .expecting import fails_with, require, require_success
+from .expecting import fails_with, require_success
 from .lab import FOR_EVER_MS, RANVIER, Lab, call, ranvier
 from .models import Tree, learning, pair
 

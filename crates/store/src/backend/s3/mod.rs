@@ -47,6 +47,7 @@ pub struct S3 {
     has_key: bool,
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
+    patience_with_refusals: Duration,
     landmark: Option<Arc<Landmark>>,
     /// It is found out once an answer names a version.
     keeps_versions: Arc<OnceCell<bool>>,
@@ -108,6 +109,7 @@ impl S3 {
             has_key,
             patience: Duration::ZERO,
             landmark: None,
+            patience_with_refusals: Duration::ZERO,
             keeps_versions: Arc::default(),
         })
     }
@@ -153,7 +155,7 @@ impl S3 {
                 Err(Failure::Unanswered(_)) if began.elapsed() + pause < self.patience => sleep(pause).await,
                 Err(Failure::Unanswered(why))
                     if PASSING_REFUSALS.iter().any(|code| why.contains(code))
-                        && began.elapsed() + pause < PATIENCE_WITH_REFUSALS =>
+                        && began.elapsed() + pause < self.patience_with_refusals =>
                 {
                     sleep(pause).await
                 }
@@ -327,7 +329,12 @@ impl Backend for S3 {
     }
 
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { patience: Duration::ZERO, landmark: Some(Arc::default()), ..self.clone() }))
+        Some(Arc::new(Self {
+            patience: Duration::ZERO,
+            patience_with_refusals: PATIENCE_WITH_REFUSALS,
+            landmark: Some(Arc::default()),
+            ..self.clone()
+        }))
     }
 
     fn with_landmark(&self) -> Option<Arc<dyn Backend>> {

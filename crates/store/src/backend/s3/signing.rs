@@ -220,7 +220,9 @@ mod tests {
             }
             let token = request.headers()["x-amz-security-token"].to_str().unwrap().parse().unwrap();
             let (status, (name, value), code) = self.0(token);
-            let mut response = HttpResponse::new(format!("<Error><Code>{code}</Code></Error>").into());
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            let mut response = HttpResponse::new(body.clone().into());
+            response.headers_mut().insert("content-length", body.len().into());
             *response.status_mut() = status.try_into().unwrap();
             response.headers_mut().insert("etag", "tag".try_into().unwrap());
             response.headers_mut().insert(name, value.try_into().unwrap());
@@ -254,6 +256,7 @@ mod tests {
             has_key: false,
             patience,
             landmark: None,
+            patience_with_refusals: Duration::ZERO,
             keeps_versions: Arc::default(),
         };
         s3.create("key", "text".into()).await.map(drop)

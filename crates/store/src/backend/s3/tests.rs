@@ -52,6 +52,7 @@ pub fn client_of(gateways: usize, service: impl HttpConnector + Clone) -> S3 {
         has_key: true,
         patience: Duration::ZERO,
         landmark: None,
+        patience_with_refusals: Duration::ZERO,
         keeps_versions: Arc::default(),
     }
 }
