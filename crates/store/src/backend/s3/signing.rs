@@ -256,7 +256,7 @@ mod tests {
             has_key: false,
             patience,
             landmark: None,
-            patience_with_refusals: Duration::ZERO,
+            patience_with_refusals: patience,
             keeps_versions: Arc::default(),
         };
         s3.create("key", "text".into()).await.map(drop)
