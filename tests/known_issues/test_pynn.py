@@ -52,7 +52,8 @@ def test_a_store_refuses_a_seed_that_would_repeat_what_its_script_has_worked_out
         import numpy as np, ranvier.pynn as sim
         sim.setup(store="store", threads=1, rng_seed=1)
         cells = sim.Population(20, sim.IF_curr_exp())
-        inputs = sim.Projection(cells, cells, sim.FixedProbabilityConnector(0.5), sim.StaticSynapse(weight=0.1))
+        connector = sim.FixedProbabilityConnector(0.5)
+        inputs = sim.Projection(cells, cells, connector, sim.StaticSynapse(weight=0.1))
         counted = lambda: np.nansum(inputs.get("weight", "array"), axis=0)
         drawn = lambda: sim.RandomDistribution("uniform", (0, 1), rng=sim.NativeRNG())
         cells.set(i_offset={values}())
