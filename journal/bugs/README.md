@@ -246,6 +246,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A parrot that was a target fired at most once in a step](a-parrot-fired-once-in-a-step.md)
 - [More small answers of the NEST front end](more-small-answers-of-the-nest-front.md)
 - [NEST scripts no longer resumed stores whose results were right](nest-scripts-lost-their-old-stores.md)
+- [Two spikes of a parrot in one step ended a run with a weight recorder](a-burst-of-a-parrot-ended-a-recorded-run.md)
 - [A weight recorder gave random spikes of one step the same weight](random-spikes-of-a-step-had-one-weight.md)
 - [Defaults and roundings were NEST's only at a resolution of 0.1 ms](nests-defaults-at-other-resolutions.md)
 - [Any `set` of a `noise_generator` drew its noise anew](a-set-drew-the-noise-anew.md)

@@ -48,18 +48,6 @@ def test_dopamine_gives_nest_s_voltage(interval: int) -> None:
     require(voltages("ranvier.nest") == pytest.approx(voltages("nest"), abs=1e-8, rel=0), "they differ")
 
 
-@fails_with("sources", 2, control=1)
-def test_a_weight_recorder_follows_a_burst_of_a_parrot_behind_neurons(nest: Any, sources: int) -> None:
-    """The script can take only those spikes of a step one by one that it makes itself."""
-    cells, parrot = nest.Create("iaf_psc_exp", sources, {"I_e": 900.0}), nest.Create("parrot_neuron")
-    nest.Connect(cells, parrot)
-    nest.SetDefaults("stdp_synapse", {"weight_recorder": (recorder := nest.Create("weight_recorder"))})
-    nest.Connect(parrot, nest.Create("iaf_psc_exp"), syn_spec="stdp_synapse")
-    with require_no("not only generators"):
-        nest.Simulate(10.0)
-    assert recorder.n_events == sources
-
-
 @fails_with("weight", 1e-6, control=1.0)
 def test_a_power_law_synapse_learns_any_weight(nest: Any, weight: float) -> None:
     """The engine needs a bound, and gets it from the initial weights."""

@@ -34,6 +34,46 @@ def test_a_recorder_has_the_weight_of_each_random_spike_of_a_step(both: Both, si
     assert len(set(times)) < len(times)
 
 
+def test_a_recorder_follows_poisson_parrots_that_learn_from_each_other(both: Both) -> None:
+    trains = list[Any]()
+
+    def script(nest: Any) -> Any:
+        parrots = nest.Create("parrot_neuron", 2)
+        # NEST comes second, and is given the spikes that Ranvier has drawn.
+        listed = "spike_generator", 2, [{"spike_times": it - 1} for it in trains]
+        drawn = "poisson_generator", 2, {"rate": 1200.0, "start": 5.0}
+        nest.Connect(nest.Create(*(listed if trains else drawn)), parrots, "one_to_one")
+        nest.SetDefaults("stdp_synapse", {"weight_recorder": (recorder := nest.Create("weight_recorder"))})
+        nest.Connect(parrots, parrots, syn_spec={"synapse_model": "stdp_synapse", "receptor_type": 1})
+        spikes = [recorded(nest, it) for it in parrots]
+        nest.Simulate(60.0)
+        trains[:] = [it()["times"] for it in spikes]
+        return in_order(recorder.events)
+
+    assert_same(*both(script))
+    assert all(len(set(it)) < len(it) for it in trains)
+
+
+@pytest.mark.parametrize("time", [20.2, 20.7, 21.2])
+def test_a_recorder_follows_bursts_of_a_parrot_behind_neurons_through_changes(
+    both: Both, time: float
+) -> None:
+    def script(nest: Any) -> Any:
+        cells, parrot = nest.Create("iaf_psc_exp", 3, {"I_e": 900.0}), nest.Create("parrot_neuron")
+        cue = nest.Create("spike_generator", params={"spike_times": [19.5, 19.5, 19.6, 19.6]})
+        nest.Connect(cells + cue, parrot)
+        weights = recorded_weights(nest, parrot)
+        nest.Simulate(time)
+        early = weights()
+        nest.GetConnections(parrot).weight, cells.I_e = 30.0, 1200.0
+        nest.Simulate(10.0)
+        nest.Create("iaf_psc_delta")
+        nest.Simulate(10.0)
+        return early, weights()
+
+    assert_same(*both(script))
+
+
 @pytest.mark.parametrize("time", [20.2, 20.7], ids=["before", "after"])
 @pytest.mark.parametrize("change", [{"weight": 30.0}, {"alpha": 3.0}], ids=str)
 def test_a_set_in_the_slice_of_a_burst_holds_for_all_its_spikes(both: Both, time: float, change: Any) -> None:

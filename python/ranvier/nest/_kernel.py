@@ -116,7 +116,7 @@ class Kernel:
         if self.runner:
             self._idle = self.runner.ranks.simulation
             if self._owner == os.getpid():
-                self.runner.ranks.dismiss_scout()
+                self.runner.ranks.dismiss_copies()
                 if self.folder and self.runner.ranks.has_begun and not self._failure:
                     self.runner.ranks.results()
         self.network, self.runner, self.is_prepared = Network(), None, False

@@ -22,6 +22,9 @@ from ranvier.nest._nodes import Block
 TOO_MANY_FOR_A_PARROT = "spikes_in_one_step"
 """The variable that ends a run of numerics 7, by becoming NaN, if a parrot has to fire twice in a step."""
 
+ARRIVED = "arrived"
+"""The variable in which a parrot counts the spikes that it is about to repeat."""
+
 # Unlike the library's, it has NEST's second port, whose spikes only synapses see.
 _PARROT = {
     "equations": "arrived : 1\nspikes : 1",

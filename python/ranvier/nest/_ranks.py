@@ -22,7 +22,7 @@ from ranvier.errors import RanvierError
 from ranvier.model import Model
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import UnsupportedNow, refuse
-from ranvier.nest._placement import neuron_models
+from ranvier.nest._placement import ARRIVED, neuron_models
 from ranvier.nest._stimuli import Stimulus
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
@@ -42,6 +42,18 @@ class Mark(NamedTuple):
     model: Model
     actions: slice
     starts: int
+
+
+class _Advance(NamedTuple):
+    """The action that goes from one step through another."""
+
+    start: int
+    until: int
+    is_launch: bool
+
+    def __call__(self, simulation: Simulation) -> Any:
+        go_on = simulation.run if self.is_launch else simulation.advance
+        return go_on((self.until - self.start) * simulation.model.dt)
 
 
 class Ranks:
@@ -68,6 +80,9 @@ class Ranks:
         # A fork that goes a few steps further, and whether it has begun at the present step.
         self._scout: Simulation | None = None
         self.is_looking_ahead = False
+        # A copy that stays behind, for forks from the past, and the place in the history at which it goes on.
+        self._trailer: Simulation | None = None
+        self._trailed = 0
 
     def extend(self, populations: list[Tree], projections: list[Tree], lists: Lists) -> None:
         """Add to the model."""
@@ -97,6 +112,7 @@ class Ranks:
             action(self.simulation)
         self._is_current = self.has_begun = True
         self._starts += 1
+        self._dismiss_trailer()
         if digest and digest != self.results().digest:
             refuse("this addition after Simulate, with which the past came out differently", "make it before")
 
@@ -147,13 +163,13 @@ class Ranks:
 
     def advance(self, until: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32]] | None:
         """Go on through this step. Return the spikes' steps and neurons, unless only the store has them."""
-        steps, self._step = until - self._step, until
+        start, self._step = self._step, until
         self.is_looking_ahead = False
         size = sum(it["size"] for it in self._tree["populations"])
-        if size and (steps * size > _MOST_WITHOUT_COMMIT or (self._store and steps == until)):
-            self._do(lambda simulation: simulation.run(steps * self._dt))
+        if size and ((until - start) * size > _MOST_WITHOUT_COMMIT or (self._store and not start)):
+            self._do(_Advance(start, until, is_launch=True))
             return None
-        spikes = self._do(lambda simulation: simulation.advance(steps * self._dt))
+        spikes = self._do(_Advance(start, until, is_launch=False))
         return (np.empty(0, np.uint32),) * 2 if spikes is None else (spikes.steps, spikes.neurons)
 
     def values(self, population: str, name: str) -> Floats:
@@ -170,7 +186,7 @@ class Ranks:
             assert self._scout
             self._scout.advance(until * self._dt - self._scout.time)
         except RanvierError as error:
-            self.dismiss_scout()
+            self.dismiss_copies()
             raise UnsupportedNow(
                 "reading learnt weights between two multiples of min_delay takes a copy of the network "
                 f"on this machine, which failed ({error.message}); simulate up to such a multiple first"
@@ -200,17 +216,55 @@ class Ranks:
         yield
         self.is_looking_ahead = False
 
+    @contextmanager
+    def without(self, step: int, spikes: Iterable[tuple[str, Ints]], until: int) -> Iterator[None]:
+        """Like `instead`, had parrots not fired these spikes of a past step. Calls go forward in time."""
+        self._trailer = self._trailer or Simulation(self._first_model(), **self._options_of_copies())
+        self._trailed = self._play(self._trailer, self._trailed, step - 1)
+        scout = self._fork(self._trailer.results, self._trailer.model)
+        for name, neurons in spikes:
+            arrived = scout.get(name, ARRIVED)
+            scout.set(name, {ARRIVED: arrived - np.bincount(neurons, minlength=len(arrived))})
+        self._play(scout, self._trailed, until)
+        self._take_to(scout, until)
+        self.is_looking_ahead = True
+        yield
+        self.is_looking_ahead = False
+
+    def _play(self, copy: Simulation, first: int, until: int) -> int:
+        """Give a copy the history from this place on and through this step. Return where it has to go on."""
+        for place, action in enumerate(self._history[first:], first):
+            if not isinstance(action, _Advance):
+                action(copy)
+                continue
+            self._take_to(copy, min(action.until, until))
+            if action.until > until:
+                return place
+        return len(self._history)
+
+    def _take_to(self, copy: Simulation, step: int) -> None:
+        if steps := step - round(copy.time / self._dt):
+            copy.advance(steps * self._dt)
+
+    def _options_of_copies(self) -> dict[str, Any]:
+        return {it: self._options.get(it) for it in ("seed", "trial", "threads")} | {"progress": False}
+
     def _fork(self, run: Run | None, model: Model) -> Simulation:
-        options = {it: self._options.get(it) for it in ("seed", "trial", "threads")}
-        options |= {"progress": False, "start_from": run}
+        options = self._options_of_copies() | {"start_from": run}
         self._scout = segments.begin(model.copy(), None, options, self._scout)
         return self._scout
 
-    def dismiss_scout(self) -> None:
-        """End the processes that have looked ahead, if there are any."""
+    def dismiss_copies(self) -> None:
+        """End the processes that have looked ahead or back, if there are any."""
         scout, self._scout, self.is_looking_ahead = self._scout, None, False
         if scout:
             scout.close()
+        self._dismiss_trailer()
+
+    def _dismiss_trailer(self) -> None:
+        trailer, self._trailer, self._trailed = self._trailer, None, 0
+        if trailer:
+            trailer.close()
 
     def weights(self, choice: Any) -> tuple[NDArray[np.uint32], NDArray[np.uint32], Floats, Floats]:
         """Return the sources, the targets, the weights and the delays of the chosen synapses."""

@@ -73,6 +73,7 @@ class Runner:
             )
             self._advance(stop)
             network.step, self._fresh = stop, set()
+            self.weights.look_back(stop)
             for tap in self._recorders.weight_taps:
                 tap.read(stop, self.weights.between)
             self._make_due_changes()

@@ -12,10 +12,9 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ranvier.nest._arrays import Floats, Ints, among, groups, join
-from ranvier.nest._errors import refuse
 from ranvier.nest._network import NEVER
 from ranvier.nest._outputs import Output
-from ranvier.nest._synapses import ends_of, pair_keys
+from ranvier.nest._synapses import ends_of
 
 Reader = Callable[[int, Ints, Ints | None], tuple[Ints, Floats]]
 """Gives the ascending pairs and the weights of a projection between some sources and targets."""
@@ -73,13 +72,6 @@ class WeightTap:
         pairs, weights = reader(self.projection, np.unique(senders), self.targets)
         sources, targets = ends_of(pairs)
         spikes, at = join(senders, sources)
-        keys, counts = np.unique(pair_keys(senders, steps - steps[0])[np.unique(spikes)], return_counts=True)
-        bursts = zip(*ends_of(keys[counts > 1]), strict=True)
-        if not self.drifts and any((sender, steps[0] + lag) not in self.interim for sender, lag in bursts):
-            refuse(
-                "a weight_recorder for two spikes in a step of a parrot that not only generators lead to",
-                "leave that parrot out of its senders",
-            )
         senders, steps, weights = senders[spikes], steps[spikes], weights[at]
         for sender, step in [it for it in self.interim if it[1] <= now - self.latency]:
             known = np.concatenate(self.interim.pop((sender, step)))

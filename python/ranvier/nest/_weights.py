@@ -12,13 +12,13 @@ from functools import partial
 
 import numpy as np
 
-from ranvier.nest._arrays import Floats, Ints, groups
+from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import learns
 from ranvier.nest._errors import refuse
 from ranvier.nest._network import Network
 from ranvier.nest._projections import Projection
 from ranvier.nest._ranks import Ranks
-from ranvier.nest._synapses import Kind, pair_keys
+from ranvier.nest._synapses import Kind, ends_of, pair_keys
 from ranvier.nest._translation import Translation
 from ranvier.nest._weight_recorders import WeightTap
 
@@ -60,10 +60,35 @@ class Weights:
         now, end = self._network.step, self._network.slice_end
         if self._ranks.is_looking_ahead:
             return
+        self.look_back(end)
         while now < end:
             self._ranks.look_ahead(now := min([end, *(it.next_stop(now) for it in self._taps)]))
             for tap in self._taps:
                 tap.read(now, self.between)
+
+    def look_back(self, now: int) -> None:
+        """Give the taps the weights within those bursts of the ranks' own parrots that show by now."""
+        taps = [it for it in self._taps if not (it.drifts or it.is_foreseen) and len(it.steps) > 1]
+        placement, latency, counts = self._placement, self._network.delay_extremes[0], dict[int, int]()
+        for tap in taps:
+            keys = pair_keys(tap.steps, tap.senders)[tap.steps <= now - latency]
+            keys, each = np.unique(keys, return_counts=True)
+            counts.update(zip(keys[each > 1].tolist(), each[each > 1].tolist(), strict=True))
+        if not counts:
+            return
+        spikes = np.sort(np.repeat(list(counts), list(counts.values())))
+        (steps, senders), nth = ends_of(spikes), repeats_before(spikes)
+        for step in np.unique(steps).tolist():
+            for count in range(1, nth[steps == step].max() + 1):
+                later = senders[(steps == step) & (nth >= count)]
+                if not len(later := later[placement.have_model(later, "parrot_neuron")]):
+                    break
+                neurons = np.sort(placement.numbers(later))
+                left_out = [(it.name, neurons[at] - it.first) for it, at in placement.by_population(neurons)]
+                with self._ranks.without(step, left_out, step + latency):
+                    for tap in taps:
+                        if len(own := np.intersect1d(later, tap.sources)):
+                            tap.take_interim(own, step, count, self.between)
 
     def read_rows(self, rows: Ints) -> None:
         """Put the present weights of these rows into the table, as far as they learn."""
