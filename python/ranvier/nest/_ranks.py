@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from itertools import takewhile
 from typing import Any, NamedTuple
 
@@ -44,7 +45,8 @@ class Mark(NamedTuple):
     starts: int
 
 
-class _Advance(NamedTuple):
+@dataclass(frozen=True)
+class _Advance:
     """The action that goes from one step through another."""
 
     start: int
