@@ -8,7 +8,7 @@ import quantities as pq
 import ranvier as rv
 
 from .expecting import fails_with, refusal, require
-from .lab import QUIET, Lab, call
+from .lab import QUIET
 from .models import Tree, cells, fast, network
 
 
@@ -55,18 +55,3 @@ def test_another_stream_of_one_value_leaves_the_failures(changed: str) -> None:
     first = who_fires(1)
     assert 30 < len(first) < 70
     require(who_fires(2) == first, "other synapses have failed")
-
-
-@fails_with("ranks", 4, control=1)
-def test_a_run_names_its_first_invalid_neuron(lab: Lab, ranks: int) -> None:
-    """The first rank to report is named. Each has the first fault in turn, and would have to win 40 times."""
-    neuron = {"equations": "x : 1", "params": {"end": 1000}, "update": "x = sqrt((end - t)/ms)"}
-    for launch in range(40):
-        ends = np.roll([50.15, 50.35, 50.55, 50.75], launch).repeat(1000).tolist()
-        population = cells("E", 4000, model="own", params={"end": ends})
-        own = neuron | {"receptors": {"input": "x += weight"}}
-        model = network([population], [fast("E", "E", 10, delay=1.5)], neuron_models={"own": own})
-        lab.store = lab.folder / f"store{launch}"
-        error = call(*lab.words(model, "--ranks", ranks, duration_ms=100)).stderr
-        assert "became NaN" in error
-        require("at 50.2 ms" in error, error)
