@@ -36,22 +36,29 @@ class Clock:
 
     def end_of(self, duration: float) -> float:
         """Return the time at which a run of this duration ends, which the command rounds up to the grid."""
-        steps = math.ceil(duration / self.dt - 1e-6)
-        return self.ms(steps) if 0 <= steps < 2**32 else duration
+        step = self.step_until(duration)
+        return self.ms(step) if duration >= 0 and step < 2**32 - 1 else duration
+
+    def step_until(self, time: float) -> int:
+        """Return the first step that ends at this time or later."""
+        return int(self.steps_until([time])[0])
 
     def steps_until(self, times: ArrayLike) -> NDArray[np.uint32]:
-        """Return the first step that ends at each time or later, which is the one that fires a spike."""
-        return np.ceil(np.asarray(times, np.float64) / self.dt - 1e-6).clip(0, 2**32 - 1).astype(np.uint32)
+        """The same for each of these times. That is the step that fires a spike."""
+        return _native.first_steps_from(self.dt, np.asarray(times, np.float64))
+
+    def nearest_steps(self, length: float) -> int:
+        """Return the number of steps that is nearest to a length, such as that of a bin."""
+        return _native.nearest_steps(self.dt, length)
 
     def whole_steps(self, duration: float) -> int:
         """Return the steps of one stage of a run. Rounding it would add up over the stages."""
-        steps = round(duration / self.dt)
-        if abs(duration / self.dt - steps) > 1e-3:
+        if (steps := _native.whole_steps(self.dt, abs(duration))) is None:
             raise UsageError(
-                f"{duration:g} ms is not a whole number of steps of {self.dt:g} ms; "
-                f"run for {max(steps, 1) * self.dt:g} ms, or change the time step"
+                f"{duration:.15g} ms is not a whole number of steps of {self.dt:g} ms; "
+                f"run for {self.ms(max(self.nearest_steps(duration), 1)):.15g} ms, or change the time step"
             )
-        return steps
+        return steps if duration >= 0 else -steps
 
     def span(self, start: float | None, stop: float | None, first: int, last: int) -> tuple[int, int]:
         """Return the steps that bound the times in (start, stop], as far as they lie in (first, last]."""

@@ -122,7 +122,7 @@ def _count_spikes(
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     if not bin_ms > 0:
         raise UsageError(f"bin={bin_ms} holds no time; give a length in ms above 0")
-    width = max(round(bin_ms / run.dt), 1)
+    width = max(run._clock.nearest_steps(bin_ms), 1)
     edges = np.append(np.arange(after, through, width), through)
     counts = np.zeros((len(chosen), len(edges) - 1), np.int64)
     # A window at a time, so that memory does not grow with the run.

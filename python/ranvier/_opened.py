@@ -64,13 +64,13 @@ class OpenedRun:
 
     def _ending_at(self, time: float | None) -> Self:
         """Have these results end at this time, in ms, or else wherever the store has come to."""
-        self._end = None if time is None else self._clock.ms(round(time / self.dt))
+        self._end = None if time is None else self._clock.ms(self._clock.nearest_steps(time))
         return self
 
     @property
     def _step_limit(self) -> int:
         """The last step that these results can ever have."""
-        return 2**32 - 1 if self._end is None else round(self._end / self.dt)
+        return 2**32 - 1 if self._end is None else self._clock.nearest_steps(self._end)
 
     def _last_step(self) -> int:
         """Return the last step that these results have now."""

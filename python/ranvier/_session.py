@@ -251,6 +251,7 @@ class Session:
             "flags": [*_command.flags(to.how), "--json", "--progress=json"],
             "folder": str(machines.folder),
             "is_remote": bool(to.launcher) or to.how.get("machines", 1) > 1,
+            "address": str(to.how.get("address")),
             "ports": ports and (int(ports[1]), int(ports[2])),
             "inputs": to.unsaved and to.unsaved.inputs,
         }

@@ -6,7 +6,7 @@ import os
 from datetime import UTC, datetime
 from typing import Any, Literal
 
-from ranvier import _command
+from ranvier import _command, _holders
 from ranvier._table import Table
 from ranvier._tree import parse
 from ranvier.errors import StoreError, UsageError
@@ -86,6 +86,7 @@ def remove(store: str | os.PathLike[str], *, retired: bool = False, force: bool 
         force: Whether machines that fell silent without signing off have ended, and are not just paused.
     """
     flags = _command.flags({"retired": retired, "force": force})
+    _holders.release(_command.location(store))
     _command.call(["remove", _command.location(store), *flags], StoreError)
 
 

@@ -13,7 +13,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from ranvier import _command
+from ranvier import _command, _holders
 from ranvier._counting import rates_of, statistics_of
 from ranvier._learning import LearningRun
 from ranvier._lists import point_to_store
@@ -281,6 +281,9 @@ class Run(LearningRun, ReplayableRun):
             start: Only those later than this.
             until: Asked now and then, in the place of whether the run is finished.
         """
+        if until is None and self._end is None:
+            # A script must not wait for itself.
+            _holders.release(self.store)
         named = None if populations is None else terms(populations)
         self._with_spikes(named, 0, self._last_step())
         after, _ = self._clock.span(start, None, self._first, self._step_limit)

@@ -102,9 +102,9 @@ class Simulation:
         return self._run_to(self._step_after(duration))
 
     def run_until(self, time: float) -> Run:
-        """The same up to this time, which is rounded to the grid."""
+        """The same up to this time, which is rounded up to the grid, as a `duration` is."""
         clock = self._current().clock
-        return self._run_to(self._later(round(clock.time(time) / clock.dt)))
+        return self._run_to(self._later(clock.step_until(clock.time(time))))
 
     def advance(self, duration: float) -> Spikes:
         """Simulate so many more ms without waiting for a commit, and return their recorded spikes."""

@@ -17,22 +17,6 @@ def model() -> rv.Model:
     return rv.Model.from_dict(learning(20, 5))
 
 
-@fails_with("duration_ms", 10.00005, control=10)
-def test_a_time_ends_a_stage_and_a_run_at_one_step(model: rv.Model, duration_ms: float) -> None:
-    """`Clock.whole_steps` allows a thousandth of a step, and all other places a millionth."""
-    of_a_run = rv.run(model, duration_ms, **QUIET).committed
-    with rv.Simulation(model, **QUIET) as simulation:
-        require(simulation.run(duration_ms).committed == of_a_run, "the stage ends a step earlier")
-
-
-@fails_with("bin_ms", 0.25, control=0.3)
-def test_rates_and_statistics_round_a_bin_alike(model: rv.Model, bin_ms: float) -> None:
-    """Python rounds halves to even, and Rust up."""
-    run = rv.run(model, 100, **QUIET)
-    of_statistics = run.statistics(spectrum_bin=bin_ms).binning["spectrum_bin_ms"]
-    require(run.rates(bin=bin_ms).edges[1] == of_statistics, "the bins differ")
-
-
 @fails_with("time_ms", 0, control=5)
 def test_the_weights_of_any_committed_time_can_be_exported(model: rv.Model, time_ms: float) -> None:
     """They come from a fork that ends at that time."""

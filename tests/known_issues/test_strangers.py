@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from .expecting import fails_with, require, require_success
-from .lab import PATIENCE_S, RANVIER, Lab, execute, output, python
+from .lab import PATIENCE_S, RANVIER, Lab, execute
 from .models import pair
 
 
@@ -30,33 +30,6 @@ def test_a_rank_answers_its_peers_through_a_flood(lab: Lab, is_outpaced: bool) -
             socket.create_connection(address, timeout=2 if is_outpaced else PATIENCE_S).close()
         except TimeoutError:
             require(False, "its peers would take its host for gone")
-
-
-@fails_with("callers", 1100, control=100)
-def test_idle_connections_to_its_port_do_not_end_a_script(callers: int) -> None:
-    """`accept` keeps any number of silent callers for an hour, and they take the usual 1,024 descriptors."""
-    script = f"""
-        import os, resource, socket, ranvier as rv
-        from contextlib import suppress
-        most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (4096, most))
-        model = rv.Model()
-        model.add_population("E", 1)
-        simulation = rv.Simulation(model, "store", threads=1, progress=False)
-        simulation.advance(1)
-        for descriptor in map(int, os.listdir("/proc/self/fd")):
-            with suppress(OSError), socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as it:
-                if it.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
-                    address = it.getsockname()
-        callers = []
-        for _ in range({callers}):
-            callers.append(socket.create_connection(address))
-            simulation.advance(1)
-        print(len(os.listdir("/proc/self/fd")) - len(callers))
-        simulation.close()
-    """
-    held = int(output(*python(script)))
-    require(held < 1000, f"the script holds {held} descriptors")
 
 
 def container_with_link(target: str, owner: int) -> list[str]:

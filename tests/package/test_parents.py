@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -51,6 +52,9 @@ def test_a_fork_goes_on_after_the_same_script_has_extended_its_parent() -> None:
     rv.run(cell(), "fork", 6, start_from=warm, **QUIET)
     rv.run(cell(), "warm", 4, **QUIET)
     assert rv.run(cell(), "fork", 8, start_from=warm, **QUIET).start == 2
+    with pytest.raises(rv.DifferentRunError, match="warm@2"):
+        rv.run(cell(), "fork", 9, start_from=rv.open("warm"), **QUIET)
+    rv.run(cell(), "warm", 2, **QUIET)
     assert rv.run(cell(), "fork", 9, start_from=rv.open("warm"), **QUIET).start == 2
     shutil.rmtree("warm")
     assert rv.run(cell(), "fork", 10, start_from=warm, **QUIET).start == 2
@@ -76,8 +80,9 @@ def test_a_notebook_does_not_get_the_fork_of_its_old_warm_up(
 
 def test_a_script_takes_up_a_forked_simulation_again_after_it_has_extended_the_parent() -> None:
     for end in 2, 4:
-        rv.run(cell(), "warm", end, **QUIET)
+        rv.run(cell(), "warm", 2, **QUIET)
         assert rv.Simulation(cell(), "fork", start_from="warm", **QUIET).run(end).start == 2
+        rv.run(cell(), "warm", 4, **QUIET)
 
 
 @pytest.mark.parametrize("stages_before", [0, 1])
@@ -105,12 +110,6 @@ def test_a_fork_passes_on_an_assignment_that_its_model_has() -> None:
     tree["populations"][0]["assignments"] = [{"time": 5, "variable": "V_m", "value": -40}]
     fork = rv.run(rv.Model.from_dict(tree), 6, start_from=warm, **QUIET)
     assert rv.run(fork.model, 6, start_from=warm, **QUIET).spikes().times.tolist() == [5.1]
-
-
-def test_a_fork_of_a_run_that_the_script_has_not_made_resumes_when_that_has_gone_on() -> None:
-    for end in 2, 4:
-        rv.run(cell(), "warm", end, **QUIET)
-        assert rv.run(cell(), "fork", 10, start_from="warm", **QUIET).start == 2
 
 
 @by_run_or_path
@@ -190,3 +189,47 @@ def test_the_model_of_a_run_keeps_its_seed() -> None:
     assert (
         rv.run(first.model, 30, seed=1, **QUIET).digest == rv.run(model, 30, **QUIET).digest != first.digest
     )
+
+
+def fork_of_bare_store(kind: str) -> float:
+    if kind == "sweep":
+        [row] = rv.sweep(cell(), "swept", 10, start_from="warm", overwrite=True, cores=1, progress=False)
+        if row["state"] != "finished":
+            raise rv.RanvierError(row["error"])
+        return rv.open(row["store"]).start
+    if kind == "simulation":
+        return rv.Simulation(cell(), "fork", start_from="warm", overwrite=True, **QUIET).run_until(10).start
+    return rv.run(cell(), "fork", 10, start_from="warm", overwrite=kind == "overwrite", **QUIET).start
+
+
+@pytest.mark.parametrize("kind", ["run", "overwrite", "simulation", "sweep"])
+def test_a_bare_store_gives_its_old_fork_only_to_the_unchanged_script(kind: str) -> None:
+    for _ in range(2):
+        rv.run(cell(), "warm", 2, **QUIET)
+        assert fork_of_bare_store(kind) == 2
+        for _ in range(2):
+            rv.run(cell(), "warm", 4, **QUIET)
+            with pytest.raises(rv.RanvierError, match=r"several ends.*warm@4"):
+                fork_of_bare_store(kind)
+
+
+def test_so_it_does_if_the_warm_up_is_a_closed_loop() -> None:
+    def script(warm_up_ms: float) -> float:
+        with rv.Simulation(cell(), "warm", **QUIET) as simulation:
+            simulation.advance(warm_up_ms)
+        return fork_of_bare_store("run")
+
+    for _ in range(2):
+        assert script(2) == 2
+        with pytest.raises(rv.DifferentRunError, match=r"warm@4.*warm@2"):
+            script(4)
+
+
+def test_a_new_warm_up_that_has_lost_a_file_does_not_pass_for_a_purged_one() -> None:
+    rv.run(cell(), "warm", 2, **QUIET)
+    rv.run(cell(), "fork", 10, start_from="warm@2", **QUIET)
+    [old] = Path("warm/headers").iterdir()
+    rv.run(cell(500), "warm", 2, overwrite=True, **QUIET)
+    next(it for it in old.parent.iterdir() if it != old).unlink()
+    with pytest.raises(rv.StoreError, match="header"):
+        rv.run(cell(), "fork", 10, start_from="warm@2", **QUIET)

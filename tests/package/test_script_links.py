@@ -1,6 +1,8 @@
 """Faults of the connections between a script and its machines."""
 
 import os
+import resource
+import select
 import socket
 import subprocess
 import sys
@@ -69,3 +71,33 @@ def test_a_loop_goes_on_if_any_one_of_its_connections_breaks(tmp_path: Path, pla
 
 def test_a_machine_leaves_if_it_cannot_reach_its_script(tmp_path: Path) -> None:
     assert_goes_on(tmp_path, "cut_until_the_machine_leaves()")
+
+
+def crowd(simulation: rv.Simulation) -> list[socket.socket]:
+    """More idle callers than its backlog takes, while the script accepts none."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4096, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+    address = tcp_sockets()[0].getsockname()
+    callers = [socket.create_connection(address) for _ in range(1500)]
+    # It accepts in order, so it has met all of them when it greets the last.
+    while not is_readable(callers[-1]):
+        simulation.scale_weights(1)
+        simulation.get("E", "V_m")
+    assert len(list(Path("/proc/self/fd").iterdir())) - len(callers) < 200
+    return callers
+
+
+def is_readable(connection: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(connection, select.POLLIN)
+    return bool(poll.poll(0))
+
+
+def test_idle_connections_to_its_port_neither_end_nor_hang_a_script(tmp_path: Path) -> None:
+    assert_goes_on(tmp_path, "callers = crowd(simulation)")
+
+
+def test_a_script_listens_only_on_its_address() -> None:
+    with rv.Simulation(firing(), "store", launcher=["env"], address="127.0.0.7", threads=1) as simulation:
+        simulation.advance(1)
+        ports = [it for it in tcp_sockets() if it.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)]
+        assert {it.getsockname()[0] for it in ports} - {"127.0.0.1"} == {"127.0.0.7"}

@@ -2,6 +2,9 @@
 
 use crate::Step;
 
+/// A time counts as on the grid if arithmetic has moved it off by no more than this share of a step.
+const MARGIN: f64 = 1e-6;
+
 /// Turns steps into the times that a person would type. Messages, summaries, exports and Python all use it,
 /// so one step has the same time everywhere, to the last bit.
 ///
@@ -9,6 +12,7 @@ use crate::Step;
 /// would miss. So a step is held as a decimal fraction, and a time is rounded once, by the division.
 #[derive(Clone, Copy, Debug)]
 pub struct TimeGrid {
+    dt_ms: f64,
     ticks_per_step: f64,
     ticks_per_ms: f64,
 }
@@ -18,8 +22,8 @@ impl TimeGrid {
     pub fn new(dt_ms: f64) -> Self {
         let mut scales = (0..=9).map(|digits| f64::from(10u32.pow(digits)));
         match scales.find(|scale| (dt_ms * scale).round() / scale == dt_ms) {
-            Some(scale) => Self { ticks_per_step: (dt_ms * scale).round(), ticks_per_ms: scale },
-            None => Self { ticks_per_step: dt_ms, ticks_per_ms: 1.0 },
+            Some(scale) => Self { dt_ms, ticks_per_step: (dt_ms * scale).round(), ticks_per_ms: scale },
+            None => Self { dt_ms, ticks_per_step: dt_ms, ticks_per_ms: 1.0 },
         }
     }
 
@@ -36,7 +40,22 @@ impl TimeGrid {
     /// The last step that ends no later than `ms`, where a time that rounding left a hair short counts as
     /// on the grid. Times beyond either end give the first or the last step.
     pub fn last_step_by(self, ms: f64) -> Step {
-        (ms * self.ticks_per_ms / self.ticks_per_step + 1e-6).floor() as Step
+        (ms * self.ticks_per_ms / self.ticks_per_step + MARGIN).floor() as Step
+    }
+
+    /// The first step that ends at `ms` or later. That is what an end time or the time of a spike means.
+    pub fn first_step_from(self, ms: f64) -> Step {
+        (ms / self.dt_ms - MARGIN).ceil() as Step
+    }
+
+    /// The number of steps that is nearest to a length, such as a delay or a bin. Halves go up.
+    pub fn nearest_steps(self, ms: f64) -> Step {
+        ranvier_equations::nearest_steps(ms, self.dt_ms) as Step
+    }
+
+    /// The same, if the length is a whole number of steps.
+    pub fn whole_steps(self, ms: f64) -> Option<Step> {
+        Some(self.nearest_steps(ms)).filter(|&steps| (ms / self.dt_ms - f64::from(steps)).abs() <= MARGIN)
     }
 }
 

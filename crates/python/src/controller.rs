@@ -37,17 +37,20 @@ struct Options {
     flags: Vec<String>,
     folder: OsString,
     is_remote: bool,
+    address: String,
     ports: Option<(u16, u16)>,
     inputs: Option<String>,
 }
 
 impl Options {
     fn read(self) -> Result<ControllerOptions> {
-        let Self { request, flags, folder, is_remote, ports, inputs } = self;
+        let Self { request, flags, folder, is_remote, address, ports, inputs } = self;
         let (request, inputs) =
             (parsed(&request)?, inputs.as_deref().map(parsed).transpose()?.unwrap_or_default());
+        // The machines say what is wrong with one.
+        let address = address.parse().ok();
         let ports = ports.map(|(first, last)| first..=last);
-        Ok(ControllerOptions { request, flags, folder: folder.into(), is_remote, ports, inputs })
+        Ok(ControllerOptions { request, flags, folder: folder.into(), is_remote, address, ports, inputs })
     }
 }
 

@@ -59,7 +59,7 @@ mod native {
     #[pymodule_export]
     use crate::text::event_lines;
     #[pymodule_export]
-    use crate::time_grid::{last_step_by, time_ms, times_ms};
+    use crate::time_grid::{first_steps_from, last_step_by, nearest_steps, time_ms, times_ms, whole_steps};
     #[pymodule_export]
     use crate::weights::ChosenWeights;
 

@@ -23,3 +23,23 @@ pub fn time_ms(dt_ms: f64, step: Step) -> f64 {
 pub fn last_step_by(dt_ms: f64, ms: f64) -> Step {
     TimeGrid::new(dt_ms).last_step_by(ms)
 }
+
+#[pyfunction]
+pub fn first_steps_from<'py>(
+    py: Python<'py>,
+    dt_ms: f64,
+    times_ms: PyReadonlyArray1<f64>,
+) -> Bound<'py, PyArray1<Step>> {
+    let grid = TimeGrid::new(dt_ms);
+    times_ms.as_array().mapv(|ms| grid.first_step_from(ms)).into_pyarray(py)
+}
+
+#[pyfunction]
+pub fn nearest_steps(dt_ms: f64, ms: f64) -> Step {
+    TimeGrid::new(dt_ms).nearest_steps(ms)
+}
+
+#[pyfunction]
+pub fn whole_steps(dt_ms: f64, ms: f64) -> Option<Step> {
+    TimeGrid::new(dt_ms).whole_steps(ms)
+}

@@ -19,8 +19,8 @@ pub struct Parent {
     pub store: Store,
     /// Its path or URL, for messages.
     pub location: String,
-    /// The time that is meant. Without one, a new fork begins at the parent's one end, and one that exists stays where
-    /// it began.
+    /// The time that is meant. Without one, it is the parent's one end. For a fork that exists it may also be the
+    /// end that the parent's latest launch has asked for.
     pub at_ms: Option<f64>,
     /// The [fingerprint](Store::fingerprint) that it must have through that time.
     pub fingerprint: Option<Digest>,
@@ -152,7 +152,7 @@ impl Parent {
         if self.fingerprint.is_some() && self.fingerprint == recorded.fingerprint {
             return Ok(None);
         }
-        let Some(log) = self.remaining_log().await? else {
+        let Some(log) = self.remaining_log(recorded).await? else {
             // A fork has its own copy of the state, so the same command resumes it after the parent is deleted.
             if self.fingerprint.is_none() && self.is_where(recorded) {
                 return Ok(Some(format!(
@@ -184,12 +184,20 @@ impl Parent {
                 ms(step)
             ));
         }
-        Ok((log.committed() > step).then(|| {
-            format!(
-                "this run began from {origin}, although that run has since gone on to {} ms",
-                ms(log.committed())
-            )
-        }))
+        // A script that is run again has just asked for that end again. One whose warm-up was lengthened has not.
+        if self.store.latest_passed_end(&log).await? == Some(step) {
+            let now_ms = ms(log.committed());
+            return Ok(Some(format!(
+                "this run began from {origin}, although that run has since gone on to {now_ms} ms"
+            )));
+        }
+        let advice = format!("to go on with the fork that is there, name {location}@{}", ms(step));
+        match self.one_end(&log).await {
+            Ok(end) if end == step => Ok(None),
+            Ok(end) => differs(format!("it began from {origin}, not at {} ms; {advice}", ms(end))),
+            Err(Error::Parent { reason, .. }) => Err(self.refusal(format!("{reason}; {advice}"))),
+            Err(error) => Err(error),
+        }
     }
 
     /// Whether this is the place from which a fork began.
@@ -197,10 +205,18 @@ impl Parent {
         Path::new(&self.store.to_string()) == Path::new(&recorded.location)
     }
 
-    /// Its log, unless it has been deleted in whole or in part. A scratch file system purges a warm-up first.
-    pub(crate) async fn remaining_log(&self) -> Result<Option<LogSummary>, StoreError> {
+    /// Its log, unless the `recorded` run has been deleted in whole or in part. A scratch file system purges a warm-up first.
+    async fn remaining_log(&self, recorded: &ParentRun) -> Result<Option<LogSummary>, StoreError> {
         match self.store.summary().await {
-            Err(StoreError::LostLog { .. } | StoreError::DamagedLog { .. }) => Ok(None),
+            Err(damage @ (StoreError::LostLog { .. } | StoreError::DamagedLog { .. })) => {
+                let is_replaced = match self.store.runs().await {
+                    Ok(runs) if recorded.run.is_none() => !runs.retired.is_empty(),
+                    Ok(runs) => runs.current.is_some() && runs.current != recorded.run,
+                    Err(error) if error.is_transient() => return Err(error),
+                    Err(_) => false,
+                };
+                if is_replaced { Err(damage) } else { Ok(None) }
+            }
             Err(StoreError::RunGone(_)) if self.store.run_id().await?.is_none() => Ok(None),
             log => log,
         }

@@ -165,6 +165,5 @@ pub(crate) fn committed_step(store: &Store, log: &LogSummary, ms: f64) -> Result
 
 /// The first step of a run that ends at `ms` or later.
 pub(crate) fn step_at(header: &RunHeader, ms: f64) -> Step {
-    // The margin is for a time that arithmetic has moved off the grid.
-    (ms / header.dt_ms - 1e-6).ceil() as Step
+    header.time_grid().first_step_from(ms)
 }

@@ -14,7 +14,7 @@ pub struct TimeBins {
 
 impl TimeBins {
     pub fn new(grid: TimeGrid, span: &Range<Step>, width_ms: f64) -> Self {
-        let width = ((width_ms / grid.ms(1)).round() as Step).max(1);
+        let width = grid.nearest_steps(width_ms).max(1);
         Self { start: span.start, width, count: (span.end - span.start) / width }
     }
 

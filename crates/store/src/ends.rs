@@ -1,21 +1,40 @@
 //! The ends that launches have asked of a run. A fork that names no time begins at the only one.
 //!
 //! An epoch has the end of the launch that it belongs to. A launch that finds its end committed begins no epoch, and leaves
-//! a mark beside the log instead.
+//! a mark beside the log instead. Another mark says so if the latest launch has asked for an end that the run has passed.
 
 use std::collections::BTreeSet;
 
 use ranvier_model::Step;
 
 use crate::layout::{PROVENANCE, bare};
+use crate::seal::{seal, unseal};
 use crate::{History, LogSummary, Result, RunId, Store};
 
 /// Begins the name of a mark, which ends with the step.
 const MARK: &str = "end-";
 /// Follows that in the name of another mark.
 const UNSTORED: &str = "-before-inputs";
+/// The name of the mark of the latest launch.
+const LATEST: &str = "end-latest";
 
 impl Store {
+    /// Notes that a launch for this `end` has finished, and has left this `log`.
+    pub async fn note_latest_end(&self, log: &LogSummary, end: Step) -> Result<()> {
+        let (key, passed) = (log.run().key(PROVENANCE, LATEST), (end < log.committed()).then_some(end));
+        if passed == self.latest_passed_end(log).await? {
+            return Ok(());
+        }
+        Ok(self.backend.overwrite(&key, seal(&(passed, log.records()))).await?)
+    }
+
+    /// The end that the latest launch has asked for, if the run had passed that. Any later record voids the mark.
+    pub async fn latest_passed_end(&self, log: &LogSummary) -> Result<Option<Step>> {
+        let mark = self.get_sealed(&log.run().key(PROVENANCE, LATEST)).await?;
+        let mark: Option<(Option<Step>, u64)> = mark.and_then(|bytes| unseal(&bytes).ok());
+        Ok(mark.and_then(|(end, records)| end.filter(|_| records == log.records())))
+    }
+
     /// Notes that a launch has asked for an end that the run had reached already.
     pub async fn note_asked_end(&self, run: RunId, end: Step) -> Result<()> {
         Ok(self.backend.put(&mark_key(run, end), vec!["\n".into()]).await?)
@@ -61,4 +80,10 @@ impl Store {
 
 fn mark_key(run: RunId, end: Step) -> String {
     run.key(PROVENANCE, &format!("{MARK}{end}"))
+}
+
+/// Whether this is the bare name of any of these marks.
+pub(crate) fn is_mark(name: &str) -> bool {
+    let step = name.strip_suffix(UNSTORED).unwrap_or(name).strip_prefix(MARK);
+    name == LATEST || step.is_some_and(|step| step.parse::<Step>().is_ok())
 }

@@ -65,10 +65,24 @@ impl Store {
     /// Leaves word that this process computes `run` again, or takes that back if there is no `worker`. It is no machine of the run,
     /// and so has no heartbeat.
     pub async fn mark_work(&self, run: RunId, worker: Option<&impl Serialize>) -> Result<()> {
-        let key = run.key(PROBES, &format!("{WORK_MARK}{:016x}", self.writer));
+        self.set_mark(&run.key(PROBES, &format!("{WORK_MARK}{:016x}", self.writer)), worker).await
+    }
+
+    /// The same for the `script` that takes `run` forward, which has no machine at work between two stages. A run has one
+    /// such mark, so a script that is run again replaces that of one that was killed.
+    pub async fn mark_script(&self, run: RunId, script: Option<&impl Serialize>) -> Result<()> {
+        self.set_mark(&script_key(run), script).await
+    }
+
+    /// The script that has left that mark, and has not closed the run since.
+    pub async fn script<T: DeserializeOwned>(&self, run: RunId) -> Result<Option<T>> {
+        Ok(self.get_sealed(&script_key(run)).await?.and_then(|bytes| unseal(&bytes).ok()))
+    }
+
+    async fn set_mark(&self, key: &str, worker: Option<&impl Serialize>) -> Result<()> {
         match worker {
-            Some(worker) => Ok(self.backend.overwrite(&key, seal(worker)).await?),
-            None => Ok(self.backend.delete(&key).await?),
+            Some(worker) => Ok(self.backend.overwrite(key, seal(worker)).await?),
+            None => Ok(self.backend.delete(key).await?),
         }
     }
 
@@ -97,4 +111,8 @@ impl Store {
     pub async fn lacks_farewell(&self, run: RunId, machine: &str) -> Result<bool> {
         Ok(!run.is_old() && self.backend.get_text(&farewell_key(run, machine)).await?.is_none())
     }
+}
+
+fn script_key(run: RunId) -> String {
+    run.key(PROBES, &format!("{WORK_MARK}script"))
 }

@@ -50,6 +50,7 @@ impl Sweep {
         if has_unasked_end {
             _ = store.note_asked_end(log.run(), end).await;
         }
+        _ = store.note_latest_end(&log, end).await;
         let warnings = warnings.into_iter().filter(|_| log.committed() == end);
         warnings
             .chain(self.offer_note(&store, &log).await)

@@ -105,7 +105,9 @@ class State(common.control.BaseState):
 
     def step_at(self, time: float) -> int:
         """Return the step at which a run up to this time ends. That must take whole steps."""
-        return self.step + Clock(self.dt).whole_steps(time - self.t)
+        # As in NEST, a time may be a little off the grid.
+        is_near = abs(time / self.dt - self.steps_of(time)) <= 1e-3
+        return self.steps_of(time) if is_near else self.step + Clock(self.dt).whole_steps(time - self.t)
 
     def run_until(self, time: float) -> None:
         """Go on to this time, with the network as it is now."""

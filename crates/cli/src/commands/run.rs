@@ -193,7 +193,9 @@ async fn take_part(
     let Machine { launch, store, is_reporter, is_watched, mut progress, how_to_resume, until, json, .. } =
         machine;
     let mut provenance = is_reporter.then(|| ProvenanceWriter::new(&launch));
+    let mut was_unfinished = false;
     let on_event = |event| {
+        was_unfinished |= matches!(event, Event::Opened(_));
         provenance.iter_mut().for_each(|writer| writer.see(&event));
         progress.show(event);
     };
@@ -212,6 +214,16 @@ async fn take_part(
         Ok(outcome) => summarise(&store, &outcome, until).await.map(|summary| (outcome, summary)),
         Err(error) => Err(error),
     };
+    if let Ok((Outcome { log, .. }, summary)) = &outcome
+        && let (shown_ms, asked_ms) = (summary.results.committed_ms, log.header().time_grid().ms(until))
+        && shown_ms > asked_ms
+        && was_unfinished
+    {
+        progress.show(Event::Warning(format!(
+            "the store already holds {shown_ms} ms of this run, and this is the summary of all of it; its first \
+             {asked_ms} ms are what was asked for here"
+        )));
+    }
     let exit = match &outcome {
         Ok((Outcome { ending, .. }, _))
         | Err(ranvier_run::Error::Run(ranvier_epoch::Error::Interrupted(ending))) => exit_at(*ending),

@@ -194,6 +194,8 @@ fn a_fork_says_where_it_began_unless_the_command_does() {
         assert_eq!(warnings.lines().count(), 1);
     };
     lab.run("warm", 50.0, "");
+    assert_refused(&lab, "warm", "several ends");
+    lab.run("warm", 40.0, "");
     assert_warns("--from warm", "has since gone on to 50 ms");
     fs::remove_dir_all(lab.path("warm")).unwrap();
     assert_warns("--from warm", "is no longer there");

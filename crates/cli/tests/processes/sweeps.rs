@@ -594,6 +594,8 @@ fn a_sweep_that_is_given_again_keeps_its_runs_although_their_origin_has_gone_on(
     let line = "sweep warm --from warm --out runs --cores 2 --duration 100 --trials 1,2 --overwrite";
     let first = lab.json(line);
     lab.run("warm", 60.0, &format!("--change-at 30 --set {CURRENT}=90"));
+    assert!(!lab.command(line).output().unwrap().status.success());
+    lab.run("warm", 30.0, "");
     assert_eq!(lab.json(line), first);
     let grown = lab.command(&line.replace("1,2", "1-3")).output().unwrap();
     assert!(String::from_utf8_lossy(&grown.stderr).contains("several ends"), "{grown:?}");
@@ -623,6 +625,7 @@ fn a_sweep_finds_its_retired_runs_although_their_parent_has_gone_on() {
     let first = from("warm");
     assert_ne!(from("other"), first);
     lab.run("warm", 60.0, "");
+    lab.run("warm", 30.0, "");
     assert_eq!(from("warm"), first);
 }
 

@@ -25,7 +25,12 @@ pub struct Doorkeeper {
 }
 
 impl Doorkeeper {
-    pub fn start(mut port: TcpListener) -> io::Result<Self> {
+    /// For a `port` that does not block, and that is served only now and then.
+    pub fn beside(port: &std::net::TcpListener) -> io::Result<Self> {
+        Self::start(TcpListener::from_std(port.try_clone()?))
+    }
+
+    pub(super) fn start(mut port: TcpListener) -> io::Result<Self> {
         let mut poll = Poll::new()?;
         poll.registry().register(&mut port, CALL, Interest::READABLE)?;
         let dismissal = Waker::new(poll.registry(), DISMISSAL)?;

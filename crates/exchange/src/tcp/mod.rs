@@ -26,6 +26,7 @@ use mio::Events;
 use ranvier_plan::Rank;
 
 use self::dial::tune;
+pub use self::doorkeeper::Doorkeeper;
 use self::handshake::Credentials;
 pub use self::link::Peer;
 use self::link::{LinkContext, ReadBuffers, TcpLink};

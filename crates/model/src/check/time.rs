@@ -17,12 +17,11 @@ impl Network {
             let fix = format!("give from 0 to {} ms", self.time_ms(Self::LAST_STEP));
             return Err(ModelError::invalid(format!("{what} of {ms} ms is out of range"), fix));
         }
-        if (steps - steps.round()).abs() > 1e-6 {
+        TimeGrid::new(dt).whole_steps(ms).ok_or_else(|| {
             let [below, above] = [steps.floor(), steps.ceil()].map(|steps| self.time_ms(steps as Step));
             let problem = format!("{what} of {ms} ms is not a whole number of steps of {dt} ms");
-            return Err(ModelError::invalid(problem, format!("give {below} or {above}")));
-        }
-        Ok(steps.round() as Step)
+            ModelError::invalid(problem, format!("give {below} or {above}"))
+        })
     }
 
     /// The time at which `step` ends on this network's [`TimeGrid`].

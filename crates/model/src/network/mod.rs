@@ -272,7 +272,7 @@ impl Network {
 
     /// Rounds a time up to the grid, unless it is on it but for the error of division.
     pub fn ceil_to_steps(&self, ms: f64) -> Step {
-        (ms / self.dt_ms - 1e-6).ceil() as Step
+        crate::TimeGrid::new(self.dt_ms).first_step_from(ms)
     }
 
     /// The shortest and longest delay that a projection can have.

@@ -5,7 +5,7 @@
 //! whether the controller's host can be reached.
 
 use std::future::pending;
-use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable};
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, HostUnreachable, NetworkUnreachable, UnexpectedEof};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -32,6 +32,8 @@ const LONGEST_CALL: Duration = Duration::from_secs(20);
 /// Each further address is tried so much later, so that the likeliest is used if it works.
 const HEAD_START: Duration = Duration::from_millis(250);
 const PAUSE_BETWEEN_CALLS: Duration = Duration::from_secs(1);
+/// What hangs up so often is not the controller.
+const MOST_CALLS: u32 = 200;
 
 /// A connection ends when the other host has not answered three probes, which are so many seconds apart.
 const KEEPALIVE_S: u32 = 10;
@@ -122,6 +124,19 @@ impl Invitation {
         })
     }
 
+    /// The same, and again if the controller hangs up, as it does when too many call at once.
+    async fn call_through_crowd(&self) -> io::Result<TcpStream> {
+        for _ in 1..MOST_CALLS {
+            match self.call().await {
+                Err(error) if matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe) => {
+                    sleep(HEAD_START).await
+                }
+                answer => return answer,
+            }
+        }
+        self.call().await
+    }
+
     /// Whether the controller is there.
     pub(crate) async fn is_answered(&self) -> bool {
         self.call().await.is_ok()
@@ -178,8 +193,14 @@ impl Invitation {
                 .update(env!("CARGO_PKG_VERSION").as_bytes())
                 .finalize()
         };
-        stream.write_all(sign(ours).as_bytes()).await?;
+        // The controller has the last word, so it drops no machine as a stranger that takes itself for admitted.
+        if let Side::Machine = side {
+            stream.write_all(sign(ours).as_bytes()).await?;
+        }
         stream.read_exact(&mut proof).await?;
+        if let Side::Controller = side {
+            stream.write_all(sign(ours).as_bytes()).await?;
+        }
         // A hash compares in constant time.
         match sign(theirs) == proof {
             true => Ok(()),
@@ -246,12 +267,14 @@ impl ControllerLink {
     /// For a machine's launches. It also ends if the controller's host stays out of reach.
     pub fn for_launches(invitation: Invitation) -> Self {
         let watched = invitation.clone();
-        Self::over(async move { invitation.call().await }, |peer| watched.await_loss_of_host(peer))
+        Self::over(async move { invitation.call_through_crowd().await }, |peer| {
+            watched.await_loss_of_host(peer)
+        })
     }
 
     /// For its ranks.
     pub fn for_ranks(invitation: Invitation) -> Self {
-        Self::over(async move { invitation.call().await }, |_| pending())
+        Self::over(async move { invitation.call_through_crowd().await }, |_| pending())
     }
 
     /// In place of one for the ranks that has broken. It calls for as long as it takes: whether the controller is gone

@@ -10,11 +10,12 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{
-    CostSoFar, Ending, Event, Experiment, Host, Interrupt, OPEN_END, Outcome, Settings, Timeouts, sign_off,
+    CostSoFar, Ending, Event, Experiment, Host, Interrupt, OPEN_END, Outcome, ProcessState, Settings,
+    Timeouts, sign_off,
 };
 use ranvier_model::Network;
 use ranvier_plan::Carrier;
-use ranvier_store::{Downloads, Store};
+use ranvier_store::{Downloads, RunId, Store, StoreError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -70,11 +71,13 @@ impl CheckedLaunch {
         let (launch, controller) =
             resident.as_ref().map_or((0, None), |it| (it.launch, Some(it.controller.clone())));
         let tell_controller = |message| drop(controller.as_ref().map(|controller| controller.send(message)));
-        let on_event = |event| match event {
-            Event::Opened(run) => tell_controller(ToController::Opened(launch, run)),
-            other => on_event(other),
+        let on_event = |event| {
+            if let Event::Opened(run) = event {
+                tell_controller(ToController::Opened(launch, run));
+            }
+            on_event(event);
         };
-        let setup = self.setup(launch);
+        let (setup, until) = (self.setup(launch), self.settings.until);
         let stays = resident.is_some() && self.settings.carrier == Carrier::Tcp;
         let mut own = (RankProcesses::default(), None);
         let (ranks, tested_store) =
@@ -102,6 +105,13 @@ impl CheckedLaunch {
         let deadline = stop_deadline.into_iter().fold(Instant::now() + Duration::from_secs(3), Ord::min);
         if !outcome.as_ref().is_ok_and(|outcome| outcome.ending == Ending::Aborted) {
             _ = timeout_at(deadline, store.write_copies()).await;
+        }
+        if let Ok(Outcome { ending: Ending::Finished, log, cost }) = &outcome {
+            _ = timeout_at(deadline, store.note_latest_end(log, until)).await;
+            // Whoever has taken the run further has taken it over from any script that was killed.
+            if controller.is_none() && cost.steps > 0 {
+                _ = timeout_at(deadline, forget_script(&store, log.run())).await;
+            }
         }
         for id in former_ids {
             let signing_off = async { sign_off(&store, store.run_id().await.ok()??, id).await.ok() };
@@ -253,5 +263,15 @@ impl Launch {
             cost_so_far: None.into(),
             doubtful_joins: 0.into(),
         })
+    }
+}
+
+/// Takes down the mark of a script, unless that is known to be alive.
+async fn forget_script(store: &Store, run: RunId) -> Result<(), StoreError> {
+    match store.script(run).await? {
+        Some(script) if host::state_in(store)(&script) != ProcessState::Running => {
+            store.mark_script(run, None::<&()>).await
+        }
+        _ => Ok(()),
     }
 }

@@ -1,17 +1,18 @@
 //! The run that a script asks for, and the launches that ask for it.
 
 use std::io::Write;
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ranvier_model::{Editor, Model, Network, RunInputs, Step, TimeGrid};
 use ranvier_request::{Error as Refusal, Experiment, ModelSource, Origin, RunName, RunRequest};
-use ranvier_store::{Downloads, Store};
+use ranvier_store::{Downloads, RunId, Store};
 use tempfile::TempPath;
 
 use super::stage::Stage;
-use crate::Error;
+use crate::{Error, host};
 
 /// The pause before a store that is away is tried again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -26,6 +27,8 @@ pub struct ControllerOptions {
     pub folder: PathBuf,
     /// Whether any machine may be on another host.
     pub is_remote: bool,
+    /// If so, any address that the machines are given.
+    pub address: Option<IpAddr>,
     /// If so, the ports that those can reach.
     pub ports: Option<RangeInclusive<u16>>,
     /// What the parent's script has given it since its last step, which its store does not have.
@@ -44,6 +47,8 @@ pub struct AskedRun {
     /// Set if the model names a list that only a store has.
     lists_in: Option<Store>,
     downloads: Downloads,
+    /// The run that the store shows this script to be at work on.
+    held: Option<RunId>,
 }
 
 /// The command line of a launch.
@@ -66,7 +71,7 @@ impl AskedRun {
         let (start, dt_ms) =
             origin.map_or((0, editor.network().dt_ms), |it| (it.step, it.log.header().dt_ms));
         Ok((
-            Self { options, store, start, dt_ms, lists_in, downloads: Downloads::default() },
+            Self { options, store, start, dt_ms, lists_in, downloads: Downloads::default(), held: None },
             Stage::new(editor, start),
         ))
     }
@@ -80,6 +85,25 @@ impl AskedRun {
         }
         self.lists_in = lists_in;
         Ok(stage)
+    }
+
+    /// Shows followers and removals that the script may take this `run` further, and no other. Whoever may only read a
+    /// store still gets its results.
+    pub async fn hold(&mut self, run: Option<RunId>) {
+        if self.held == run {
+            return;
+        }
+        // This one does not wait for room in a full store.
+        let Ok(store) = Store::open(&self.options.request.out) else { return };
+        if let Some(earlier) = self.held {
+            _ = store.mark_script(earlier, None::<&()>).await;
+            self.held = None;
+        }
+        if let Some(run) = run {
+            // A call that is dropped or fails may still take effect.
+            self.held = Some(run);
+            _ = store.mark_script(run, Some(&host::this_process(0, &self.store))).await;
+        }
     }
 
     pub fn ms(&self, step: Step) -> f64 {

@@ -13,11 +13,12 @@ use bytes::Bytes;
 use ranvier_epoch::{Instruction, Interrupt, Replies, Steering, close_open_run};
 use ranvier_model::{Answer, Edit, Editor, Model, Query, RunInputs, Spike, Step};
 use ranvier_request::{RunName, RunRequest};
-use ranvier_store::{ExpectedRun, RunId, digest_of_bytes};
+use ranvier_store::{ExpectedRun, RunId, Store, digest_of_bytes};
 
 use super::asking::AskedRun;
 use super::machines::{Machines, News, Script};
 use super::past::{Past, editor_of};
+use super::port::Port;
 use super::stage::Stage;
 use super::steered::{Awaited, EditedNetwork, SteeredLaunch};
 use super::{ControlError, ControllerOptions};
@@ -71,7 +72,9 @@ impl Controller {
     /// For a run of the model in this file. It starts nothing yet.
     pub async fn new(options: ControllerOptions, model: &Path) -> Result<Self, ControlError> {
         let (asked, stage) = AskedRun::begin(options, model).await?;
-        let machines = Machines::listen(asked.options.is_remote, asked.options.ports.clone()).await?;
+        let ControllerOptions { is_remote, address, ref ports, .. } = asked.options;
+        let port = if is_remote { Port::remote(address, ports.clone()).await } else { Port::local().await };
+        let machines = Machines::new(port?);
         Ok(Self { machines, asked, stage, course: Course::default() })
     }
 
@@ -237,9 +240,13 @@ impl Controller {
         (self.course.has_followed, self.course.abandoned) = (false, None);
         self.note_unstored_inputs().await?;
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
-            close_open_run(&self.asked.store.of_run(run), self.step()).await?;
+            let store = self.asked.store.of_run(run);
+            close_open_run(&store, self.step()).await?;
+            let log = store.existing_summary().await?;
+            _ = Store::open(&self.asked.options.request.out)?.note_latest_end(&log, self.step()).await;
             self.course.is_open = false;
         }
+        self.asked.hold(None).await;
         Ok(())
     }
 
@@ -267,6 +274,7 @@ impl Controller {
         self.stage.begin_again();
         let request = RunRequest { duration_ms: Some(ms), may_be_empty: true, replaces, ..self.request() };
         self.launch(request, &model, script).await?;
+        self.asked.hold(None).await;
         Ok(self.note_unstored_inputs().await?)
     }
 
@@ -311,12 +319,14 @@ impl Controller {
                 self.machines.launch(command.words.clone());
             }
             match self.machines.next(script).await? {
+                News::Opened(run) => self.asked.hold(Some(run)).await,
                 News::Finished => break,
                 News::Failed(exit) => return Err(ControlError::Launch(exit)),
                 _ => {}
             }
         }
         let run = self.run_id();
+        self.asked.hold(run).await;
         self.course.past.take_if(|past| Some(past.history.run()) != run);
         // The machine that writes the provenance need not be the first to finish.
         self.machines.settle(script, LAST_WORDS).await

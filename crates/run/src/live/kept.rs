@@ -9,6 +9,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::ControlError;
 use super::machines::{Machines, News, Script};
+use super::port::Port;
 use crate::control::Invitation;
 use crate::host::own_command;
 
@@ -30,7 +31,7 @@ struct Launching<'a, F> {
 impl KeptMachine {
     /// It starts the `command` at its first launch.
     pub async fn new(command: Vec<OsString>) -> io::Result<Self> {
-        Ok(Self { machines: Machines::listen(false, None).await?, command, process: None })
+        Ok(Self { machines: Machines::new(Port::local().await?), command, process: None })
     }
 
     /// Carries out a command line, without the program's name, and tells `on_line` what that prints. It gives the exit code,

@@ -1,27 +1,20 @@
 //! The controller's connections to its machines, and the launch that they are serving.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ranvier_epoch::{Command, Interrupt, Joined, Reply};
 use ranvier_model::Step;
 use ranvier_store::{ExpectedRun, RunId};
-use tokio::net::TcpListener;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::task::JoinHandle;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{sleep, timeout};
 
 use super::ControlError;
-use crate::control::{FromController, Invitation, LaunchOrder, ToController, converse};
-use crate::host::address;
+use super::port::{ConnectionEvent, Port};
+use crate::control::{FromController, Invitation, LaunchOrder, ToController};
 
 /// While no machine is connected, the script is asked this often whether any is on its way.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
-/// A caller that has not proved itself by then is dropped. Time passes for this only while the controller is at work.
-const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3600);
 /// Machines that die this often without a commit will not do better next time.
 const MOST_STARTS: u32 = 5;
 
@@ -39,6 +32,8 @@ pub trait Script {
 
 /// What the machines have to say of the present launch.
 pub enum News {
+    /// The store has its model, as that of this run.
+    Opened(RunId),
     Joined(usize, Joined),
     Reply(Reply),
     Committed(Step),
@@ -57,9 +52,7 @@ pub struct Machines {
     pub run: Option<ExpectedRun>,
     /// The last that any launch has opened, even if that has failed.
     pub opened: Option<RunId>,
-    invitation: Invitation,
-    inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
-    accepting: JoinHandle<()>,
+    port: Port,
     connections: BTreeMap<usize, Connection>,
     /// The number of the latest launch.
     number: u64,
@@ -83,12 +76,6 @@ struct Launch {
     exit: Option<u8>,
 }
 
-enum ConnectionEvent {
-    Opened(UnboundedSender<FromController>),
-    Message(ToController),
-    Closed,
-}
-
 struct Connection {
     sender: UnboundedSender<FromController>,
     /// `None` for a connection that carries instructions.
@@ -106,34 +93,11 @@ struct MachineState {
 }
 
 impl Machines {
-    /// Listens on the loopback interface, or on all if machines may be `remote`. It takes the last of the `ports` that is
-    /// free, since ranks take the first.
-    pub async fn listen(remote: bool, ports: Option<RangeInclusive<u16>>) -> io::Result<Self> {
-        let ips = if remote { address::candidates() } else { Vec::new() };
-        let own: IpAddr = match ips.iter().any(IpAddr::is_ipv6) {
-            _ if !remote => Ipv4Addr::LOCALHOST.into(),
-            true => Ipv6Addr::UNSPECIFIED.into(),
-            false => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        let ports = ports.filter(|_| remote).into_iter().flatten().rev().chain([0]);
-        let listener = TcpListener::bind(&*Vec::from_iter(ports.map(|port| (own, port).into()))).await?;
-        let invitation = Invitation::new(ips, listener.local_addr()?.port())?;
-        let (events, inbox) = unbounded_channel();
-        let accepting = tokio::spawn(accept(listener, invitation.clone(), events));
-        let (connections, number, launch, most_machines, has_called, starts, run) = Default::default();
-        Ok(Self {
-            invitation,
-            inbox,
-            connections,
-            number,
-            launch,
-            most_machines,
-            has_called,
-            starts,
-            accepting,
-            run,
-            opened: None,
-        })
+    /// For those that call at this `port`.
+    pub fn new(port: Port) -> Self {
+        let (connections, number, launch, most_machines, has_called, starts, run, opened) =
+            Default::default();
+        Self { port, connections, number, launch, most_machines, has_called, starts, run, opened }
     }
 
     /// Takes note of the latest word on the run.
@@ -179,10 +143,10 @@ impl Machines {
     /// Waits for news of the present launch, and starts the machines if none is running. Dropping the future loses nothing.
     pub async fn next(&mut self, script: &mut dyn Script) -> Result<News, ControlError> {
         loop {
-            let (id, event) = if self.able_machines().next().is_none() && self.inbox.is_empty() {
+            let (id, event) = if self.able_machines().next().is_none() && self.port.inbox.is_empty() {
                 self.await_first(script).await?
             } else {
-                self.inbox.recv().await.expect("the listener never ends")
+                self.port.inbox.recv().await.expect("the listener never ends")
             };
             if let Some(news) = self.handle(id, event, script)? {
                 return Ok(news);
@@ -194,7 +158,7 @@ impl Machines {
     pub async fn settle(&mut self, script: &mut dyn Script, patience: Duration) -> Result<(), ControlError> {
         let settling = async {
             while self.machines().any(|machine| machine.given == self.number && machine.ended < self.number) {
-                let (id, event) = self.inbox.recv().await.expect("the listener never ends");
+                let (id, event) = self.port.inbox.recv().await.expect("the listener never ends");
                 self.handle(id, event, script)?;
             }
             Ok(())
@@ -216,11 +180,11 @@ impl Machines {
                 (self.most_machines, self.has_called) = (self.machines().count(), false);
                 // A start that Ctrl-C cuts short says nothing of the machines.
                 let starts = std::mem::take(&mut self.starts) + 1;
-                script.start_machines(&self.invitation)?;
+                script.start_machines(&self.port.invitation)?;
                 self.starts = starts;
             }
             tokio::select! {
-                Some(event) = self.inbox.recv() => return Ok(event),
+                Some(event) = self.port.inbox.recv() => return Ok(event),
                 () = sleep(LOOK_EVERY) => {}
             }
         }
@@ -261,6 +225,7 @@ impl Machines {
                 self.launch.iter_mut().for_each(|launch| launch.run = Some(run));
                 self.opened = Some(run);
                 self.hand_out_launch();
+                return Ok(Some(News::Opened(run)));
             }
             ToController::Line(number, line) if number == latest => script.show(&line)?,
             ToController::Ended(number, exit, run) => {
@@ -333,35 +298,5 @@ impl Machines {
         }
         let exit = self.launch.take()?.exit;
         Some(exit.map_or(News::Died, News::Failed))
-    }
-}
-
-impl Drop for Machines {
-    fn drop(&mut self) {
-        self.accepting.abort();
-    }
-}
-
-/// Serves each caller that knows the key.
-async fn accept(
-    listener: TcpListener,
-    invitation: Invitation,
-    events: UnboundedSender<(usize, ConnectionEvent)>,
-) {
-    for id in 0.. {
-        let Ok((stream, _)) = listener.accept().await else {
-            // Most likely there are no descriptors left.
-            sleep(LOOK_EVERY).await;
-            continue;
-        };
-        let (invitation, events) = (invitation.clone(), events.clone());
-        tokio::spawn(async move {
-            let Ok(Ok(stream)) = timeout(LONGEST_HANDSHAKE, invitation.answer(stream)).await else { return };
-            let (sender, queue) = unbounded_channel();
-            events.send((id, ConnectionEvent::Opened(sender))).ok();
-            converse(stream, queue, |message| drop(events.send((id, ConnectionEvent::Message(message)))))
-                .await;
-            events.send((id, ConnectionEvent::Closed)).ok();
-        });
     }
 }

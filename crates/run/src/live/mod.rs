@@ -7,6 +7,7 @@ mod guest;
 mod kept;
 mod machines;
 mod past;
+mod port;
 mod server;
 mod stage;
 mod steered;

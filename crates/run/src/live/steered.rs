@@ -97,7 +97,7 @@ impl SteeredLaunch {
                 News::Committed(step) => self.steering.handle_commit(step),
                 News::Failed(exit) => return Err(ControlError::Launch(exit)),
                 News::Overtaken => return Ok(Awaited::Overtaken),
-                News::Died | News::Finished => {}
+                News::Opened(_) | News::Died | News::Finished => {}
             }
         }
     }

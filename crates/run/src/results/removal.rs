@@ -36,7 +36,9 @@ pub async fn check_removal(store: &Store, removal: &Removal, silent: SilentMachi
             }
             _ => continue,
         };
-        return Err(Error::Refused(format!("{process} is computing a run in {store} again; {advice}")));
+        return Err(Error::Refused(format!(
+            "{process} is computing a run in {store}, or has a simulation of it open; {advice}"
+        )));
     }
     Ok(())
 }

@@ -13,6 +13,7 @@ impl ParentRun {
     pub async fn new(store: &Store, log: &LogSummary, digest: Digest, state: Parts) -> Result<Self> {
         Ok(Self {
             location: store.to_string(),
+            run: Some(log.run()),
             digest,
             fingerprint: Some(store.fingerprint(log, state.end).await?),
             meaning: store.meaning(log, state.end).await?,

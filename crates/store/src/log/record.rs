@@ -176,6 +176,9 @@ impl PopulationInfo {
 pub struct ParentRun {
     /// Where its store was. The fork does not need it any more.
     pub location: String,
+    /// Its identity then. That tells it from another run in its place whose log cannot be read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run: Option<RunId>,
     /// The digest of its spikes up to the fork.
     pub digest: Digest,
     /// The digest of its model, seed, trial, numerics version and own parent. Older stores lack it.

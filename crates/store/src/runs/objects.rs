@@ -125,9 +125,7 @@ fn is_record(name: &str) -> bool {
 fn is_provenance(name: &str) -> bool {
     [NOTE, LAUNCH_NOTE, OUTDATED_NOTE].contains(&name)
         || is_record(name)
-        || name
-            .strip_prefix("end-")
-            .is_some_and(|step| step.trim_end_matches("-before-inputs").parse::<u32>().is_ok())
+        || crate::ends::is_mark(name)
         || name.strip_prefix(FAREWELL).is_some_and(is_random_id)
         || crate::note::version_of_note(name).is_some()
 }

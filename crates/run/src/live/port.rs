@@ -1,0 +1,131 @@
+//! Where a controller listens for its machines. Anybody may call there, so those who prove nothing get little room.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{self, IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use ranvier_exchange::tcp::Doorkeeper;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::control::{FromController, Invitation, ToController, converse};
+use crate::host::address;
+
+/// How many callers may have yet to prove themselves.
+const MOST_PENDING: usize = 128;
+/// The pause after a failure to accept.
+const RETRY: Duration = Duration::from_millis(10);
+
+pub enum ConnectionEvent {
+    Opened(UnboundedSender<FromController>),
+    Message(ToController),
+    Closed,
+}
+
+/// It is closed when this is dropped.
+pub struct Port {
+    pub invitation: Invitation,
+    /// Each event comes after the number of its connection.
+    pub inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
+    accepting: JoinHandle<()>,
+    /// Nothing is accepted between two calls of a script.
+    _doorkeeper: Doorkeeper,
+}
+
+impl Port {
+    /// For machines on this host.
+    pub async fn local() -> io::Result<Self> {
+        Self::open(&[(Ipv4Addr::LOCALHOST, 0).into()], Vec::new()).await
+    }
+
+    /// For machines on any host. It listens on their `address` if this host has that, and else on all interfaces. It takes
+    /// the last of the `ports` that is free, since ranks take the first.
+    pub async fn remote(address: Option<IpAddr>, ports: Option<RangeInclusive<u16>>) -> io::Result<Self> {
+        let own = address.filter(|&ip| !ip.is_unspecified() && net::TcpListener::bind((ip, 0)).is_ok());
+        let ips = own.map_or_else(address::candidates, |ip| vec![ip]);
+        let any = if ips.iter().any(IpAddr::is_ipv6) {
+            Ipv6Addr::UNSPECIFIED.into()
+        } else {
+            Ipv4Addr::UNSPECIFIED.into()
+        };
+        let ports = ports.into_iter().flatten().rev().chain([0]);
+        Self::open(&Vec::from_iter(ports.map(|port| (own.unwrap_or(any), port).into())), ips).await
+    }
+
+    async fn open(places: &[SocketAddr], ips: Vec<IpAddr>) -> io::Result<Self> {
+        let listener = TcpListener::bind(places).await?.into_std()?;
+        let _doorkeeper = Doorkeeper::beside(&listener)?;
+        let invitation = Invitation::new(ips, listener.local_addr()?.port())?;
+        let (events, inbox) = unbounded_channel();
+        let accepting = tokio::spawn(accept(TcpListener::from_std(listener)?, invitation.clone(), events));
+        Ok(Self { invitation, inbox, accepting, _doorkeeper })
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.accepting.abort();
+    }
+}
+
+/// Serves each caller that knows the key.
+async fn accept(
+    listener: TcpListener,
+    invitation: Invitation,
+    events: UnboundedSender<(usize, ConnectionEvent)>,
+) {
+    let mut pending = PendingCallers::default();
+    for id in 0.. {
+        let Ok((stream, caller)) = listener.accept().await else {
+            // Most likely there are no descriptors left.
+            pending.evict();
+            sleep(RETRY).await;
+            continue;
+        };
+        let (invitation, events, eviction) = (invitation.clone(), events.clone(), pending.admit(caller.ip()));
+        tokio::spawn(async move {
+            let answered = tokio::select! {
+                answered = invitation.answer(stream) => answered,
+                _ = eviction => return,
+            };
+            let Ok(stream) = answered else { return };
+            let (sender, queue) = unbounded_channel();
+            events.send((id, ConnectionEvent::Opened(sender))).ok();
+            converse(stream, queue, |message| drop(events.send((id, ConnectionEvent::Message(message)))))
+                .await;
+            events.send((id, ConnectionEvent::Closed)).ok();
+        });
+        // One that was evicted gives its descriptor back.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// The hosts of those who have proved nothing yet, by order of arrival. Dropping a sender hangs up.
+#[derive(Default)]
+struct PendingCallers(Vec<(IpAddr, oneshot::Sender<()>)>);
+
+impl PendingCallers {
+    fn admit(&mut self, host: IpAddr) -> oneshot::Receiver<()> {
+        let (sender, eviction) = oneshot::channel();
+        self.0.retain(|(_, sender)| !sender.is_closed());
+        self.0.push((host, sender));
+        if self.0.len() > MOST_PENDING {
+            self.evict();
+        }
+        eviction
+    }
+
+    /// Drops the oldest of the host that has most, so that a flood crowds out only itself. A machine calls again.
+    fn evict(&mut self) {
+        let mut crowds = HashMap::<IpAddr, usize>::new();
+        self.0.iter().for_each(|(host, _)| *crowds.entry(*host).or_default() += 1);
+        if let Some(place) = (0..self.0.len()).rev().max_by_key(|&place| crowds[&self.0[place].0]) {
+            self.0.remove(place);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+"""A run whose launches ask for different ends, as the stages of a script do."""
+
+import signal
+
+import pytest
+from known_issues.lab import QUIET, RANVIER, Lab, execute, ranvier
+from known_issues.models import pair
+
+import ranvier as rv
+
+
+def test_a_follower_waits_for_a_script_between_two_stages(lab: Lab) -> None:
+    followed = lab.folder / "followed.csv"
+    with rv.Simulation(rv.Model.from_dict(pair(20)), lab.store, **QUIET) as simulation:
+        simulation.run(50)
+        follower = lab.start("sh", "-c", f"exec {RANVIER} spikes {lab.store} --follow > {followed}")
+        assert follower.exit_code(3) is None
+        simulation.run(50)
+    assert follower.wait() == 0
+    assert followed.read_text() == ranvier("spikes", lab.store)
+
+
+def test_a_script_that_follows_its_own_run_does_not_wait_for_itself(lab: Lab) -> None:
+    with rv.Simulation(rv.Model.from_dict(pair(20)), lab.store, **QUIET) as simulation:
+        spikes = simulation.run(50).spikes()
+        assert sum(map(len, rv.open(lab.store).follow())) == len(spikes)
+
+
+@pytest.mark.parametrize("flags", [[], ["--force"]])
+def test_the_run_of_a_script_is_not_removed_between_two_stages(lab: Lab, flags: list[str]) -> None:
+    with rv.Simulation(rv.Model.from_dict(pair(20)), lab.store, **QUIET) as simulation:
+        simulation.run(50)
+        assert "has a simulation of it open" in execute(RANVIER, "remove", lab.store, *flags).stderr
+        assert simulation.run(50).committed == 100
+    ranvier("remove", lab.store)
+    assert [it for it in lab.store.rglob("*") if it.is_file() and it.parent.name != "runs"] == []
+
+
+def test_a_shorter_launch_that_was_paused_warns_that_it_sums_up_a_later_time(lab: Lab) -> None:
+    shorter = lab.launch(pair(20), "--machines", 2, "--min-machines", 2, duration_ms=50)
+    lab.wait_for(lambda: lab.records("epoch"))
+    shorter.send(signal.SIGSTOP)
+    lab.run(pair(20), "--window", 100, "--timeout", 2, duration_ms=100)
+    shorter.send(signal.SIGCONT)
+    assert shorter.wait() == 0
+    assert shorter.says("already holds 100 ms"), shorter.last_words()
