@@ -122,6 +122,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [What the simulation found](simulating-faults.md)
 - [Mutation testing: can the tests fail?](mutation-testing.md)
 - [Runs of numerics 7 in numerics 8](numerics-8.md)
+- [What the fixes since dba2d284 cost](what-the-fixes-of-numerics-8-cost.md)
 - [Format 5](format-5.md)
 - [Soaking the random tests](soaking-the-random-tests.md)
 - [Searching for silent wrong answers](searching-for-wrong-answers.md)

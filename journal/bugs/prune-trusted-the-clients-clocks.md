@@ -17,3 +17,4 @@ and says that `--trust-clocks` takes them. With that option the earlier checks s
 Counting from when `prune` first saw a run would delete nothing for 90 days.
 
 **What is left.** A local disk has one clock, but if that was far behind and has since been set right, its runs seem older than they are. No second clock was there to ask.
+One is left to try: a launch could record the boot id and the uptime of its host, which tell its true age on that host until the next boot.
