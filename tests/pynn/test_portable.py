@@ -146,3 +146,10 @@ def test_draws_are_the_same_on_a_cpu_without_fma() -> None:
         for it in ({}, {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2"})
     )
     assert first == second
+
+
+def test_numpys_other_distributions_share_the_spare_normal_draw() -> None:
+    def draw(state: Any) -> list[float]:
+        return [*state.normal(size=3), *state.beta(2, 3, 5), state.chisquare(5), *state.normal(size=4)]
+
+    assert draw(sim.NumpyRNG(3)) == pytest.approx(draw(np.random.RandomState(3)))

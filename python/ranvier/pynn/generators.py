@@ -7,7 +7,8 @@ values of the same uniform draws with the engine's functions, so only last bits 
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import wraps
 from typing import Any
 
@@ -33,7 +34,8 @@ def _as_numpys(method: Callable[..., Any]) -> Any:
         if old_runs.is_resumed:
             return replaced(self, *arguments, **keywords)
         is_one = isinstance(replaced(_CHECKER, *arguments, **keywords), float)
-        values = method(self, *arguments, **keywords)
+        with self._spare_taken():
+            values = method(self, *arguments, **keywords)
         return float(values) if is_one else np.asarray(values)
 
     return draw
@@ -54,26 +56,15 @@ class PortableState(np.random.RandomState):
         made.set_state(state.get_state(legacy=False))
         return made
 
-    def seed(self, seed: Any = None) -> None:
-        """Begin again."""
-        super().seed(seed)
-        self._spare = ()
-
-    def get_state(self, legacy: bool = True) -> Any:
-        """Return it as NumPy does."""
-        if self._spare:
-            state: Any = super().get_state(legacy)  # type: ignore[call-overload]
-            spare = {"has_gauss": 1, "gauss": self._spare[0]}
-            return (*state[:3], *spare.values()) if isinstance(state, tuple) else state | spare
-        return super().get_state(legacy)  # type: ignore[call-overload]
-
-    def set_state(self, state: Any) -> None:
-        """Go to one that `get_state` has returned."""
-        super().set_state(state)
-        if not old_runs.is_resumed:
-            taken: Any = super().get_state(legacy=False)
-            self._spare = (taken["gauss"],) * taken["has_gauss"]
-            super().set_state(taken | {"has_gauss": 0, "gauss": 0.0})
+    @contextmanager
+    def _spare_taken(self) -> Iterator[None]:
+        """Between calls it is in NumPy's own state, where all its other methods look for it."""
+        state: Any = self.get_state(legacy=False)
+        self._spare = (super().standard_normal(),) if state["has_gauss"] else ()
+        yield
+        for spare in self._spare:
+            state = self.get_state(legacy=False)
+            self.set_state(state | {"has_gauss": 1, "gauss": spare})
 
     @_as_numpys
     def standard_normal(self, size: Any = None) -> Any:
@@ -88,7 +79,8 @@ class PortableState(np.random.RandomState):
     @_as_numpys
     def lognormal(self, mean: Any = 0.0, sigma: Any = 1.0, size: Any = None) -> Any:
         """Draw as NumPy does."""
-        return portable.exp(self.normal(mean, sigma, size))
+        normals = self._normals(_shape(size, mean, sigma))
+        return portable.exp(np.asarray(mean, float) + np.asarray(sigma, float) * normals)
 
     @_as_numpys
     def exponential(self, scale: Any = 1.0, size: Any = None) -> Any:
