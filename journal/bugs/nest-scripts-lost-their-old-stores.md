@@ -15,4 +15,4 @@ Of 44 of NEST's examples, all resume but three: the two with sinusoidal generato
 
 **Test.** `tests/pynest/test_old_runs.py`, with a store of that release.
 
-**Cost.** About a dozen branches. Values that a script computes before it calls `setup` have the new last bits.
+**Cost.** About a dozen branches. Values that a script computes before it calls `setup` have the new last bits. [A later fix](more-scripts-lost-their-old-stores.md) covers those, and `overwrite`.

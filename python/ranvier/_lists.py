@@ -42,6 +42,10 @@ class Lists:
             self._sources[_identity(summary)] = path.read_bytes()
         return {"list": {**summary, "file": _file_name(summary)}}
 
+    def update(self, other: "Lists") -> None:
+        """Hold those of another too."""
+        self._sources = other._sources | self._sources
+
     def of(self, tree: Tree) -> "Lists":
         """Return those that `tree` uses, and take out of it what `embed` or `point_to_store` put in."""
         used = Lists()

@@ -3,7 +3,7 @@
 from typing import Any
 
 
-def script(nest: Any, store: str, **options: Any) -> Any:
+def script(nest: Any, store: str, seed: int = 9, **options: Any) -> Any:
     nest.ResetKernel()
     nest.setup(store, threads=1, **options)
     cells, parrots = nest.Create("iaf_psc_exp", 50, {"I_e": 900.0}), nest.Create("parrot_neuron", 3)
@@ -15,7 +15,7 @@ def script(nest: Any, store: str, **options: Any) -> Any:
     for source, parrot in zip((cues[0], cells[0], parrots[0]), parrots, strict=True):
         nest.Connect(source, parrot)
     nest.Connect(meter := nest.Create("voltmeter"), cells[0])
-    nest.rng_seed = 9
+    nest.rng_seed = seed
     nest.Simulate(10.0)
     nest.Connect(cues[0], cells[0], syn_spec={"weight": 0.5})
     cells.set(V_m=cells.V_m, tau_minus=10.0)

@@ -26,12 +26,30 @@ def test_its_script_gets_its_results_and_goes_on(nest: Any) -> None:
     assert nest.get_run().committed == 25
 
 
-def test_its_script_computes_as_numpy_does(nest: Any) -> None:
-    nest.setup("old")
+def computes_as_numpy(nest: Any) -> bool:
     layer = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([999, 1]))
     values = nest.math.exp(nest.spatial.pos.x).apply(layer)
-    assert np.array_equal(values, np.exp(np.array(nest.GetPosition(layer))[:, 0]))
+    return np.array_equal(values, np.exp(np.array(nest.GetPosition(layer))[:, 0]))
 
 
-def test_overwriting_it_gives_the_results_of_a_new_store(nest: Any) -> None:
-    assert np.array_equal(script(nest, "old", overwrite=True), script(nest, "new"))
+def test_its_script_computes_as_numpy_does(nest: Any) -> None:
+    nest.setup("old")
+    assert computes_as_numpy(nest)
+
+
+def test_overwrite_keeps_it_too(nest: Any) -> None:
+    stored = rv.open("old/segment000-from-10ms").samples("V_m").values
+    assert np.array_equal(script(nest, "old", overwrite=True), stored[:-1])
+    assert nest.get_run()._numerics == 7
+
+
+def test_another_script_overwrites_it_with_the_results_of_a_new_store(nest: Any) -> None:
+    assert np.array_equal(script(nest, "old", seed=10, overwrite=True), script(nest, "new", seed=10))
+
+
+def test_it_is_known_after_a_network_without_a_store(nest: Any) -> None:
+    Path("old/segment000").rename("old/segment001")
+    nest.setup("old")
+    nest.Simulate(1.0)
+    nest.ResetKernel()
+    assert computes_as_numpy(nest)

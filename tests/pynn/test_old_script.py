@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+import old_draws
 import pytest
 from old_script import script, sim
 
@@ -13,8 +14,9 @@ import ranvier as rv
 
 @pytest.fixture
 def old(tmp_path: Path) -> Iterator[Path]:
-    with tarfile.open(Path(__file__).with_name("old_script.tar.gz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+    for name in "old_script.tar.gz", "old_draws.tar.gz":
+        with tarfile.open(Path(__file__).with_name(name)) as archive:
+            archive.extractall(tmp_path, filter="data")
     yield tmp_path / "old"
     sim.setup()
 
@@ -39,3 +41,24 @@ def test_its_script_computes_and_draws_as_numpy_does(old: Path) -> None:
 
 def test_overwriting_it_gives_the_results_of_a_new_store(old: Path) -> None:
     assert np.array_equal(script(old, overwrite=True), script(old.with_name("new")))
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_draws_before_setup_stand_for_the_stored_ones(old: Path, overwrite: bool) -> None:
+    store = old.with_name("drawn")
+    stored = [rv.open(it).samples("V_m").values for it in sorted(store.iterdir())]
+    for voltages, expected in zip(old_draws.script(store, overwrite=overwrite), stored, strict=True):
+        assert np.array_equal(np.ravel(voltages)[1:], expected)
+    assert [rv.open(it)._numerics for it in store.iterdir()] == [7, 7]
+
+
+def test_other_draws_do_not(old: Path) -> None:
+    store, mean = old.with_name("drawn"), 1.5 + 1e-13
+    with pytest.raises(rv.DifferentRunError):
+        old_draws.script(store, mean)
+    assert old_draws.script(store, mean, overwrite=True) == old_draws.script(old.with_name("new"), mean)
+
+
+def test_it_is_known_by_its_second_segment_if_its_script_begins_with_reset(old: Path) -> None:
+    (old / "segment000").rename(old / "segment001")
+    test_its_script_computes_and_draws_as_numpy_does(old)

@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import os
 import re
+from contextlib import suppress
 from typing import Any
 
 from ranvier import _command, _native
-from ranvier.catalog import list_runs
-from ranvier.errors import DamagedStoreError, NoRunError
+from ranvier.catalog import list_runs, restore
+from ranvier.errors import DamagedStoreError, NoRunError, StoreError
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
@@ -27,6 +28,18 @@ def has_numerics_7(store: str) -> bool:
         return Run(store)._numerics == 7
     except (NoRunError, DamagedStoreError):
         return False
+
+
+def restore_if_old(folder: str | os.PathLike[str] | None, segment: int) -> None:
+    """Undo `retire_all_but` for a segment that follows a run of numerics 7, so that it can be looked at."""
+    before, store = (place_of(folder, it) for it in (segment - 1, segment))
+    if not (segment and before and store and has_numerics_7(before)):
+        return
+    with suppress(StoreError):
+        try:
+            Run(store)
+        except NoRunError:
+            restore(store)
 
 
 def begin(model: Model, store: str | None, options: dict[str, Any], earlier: Simulation | None) -> Simulation:

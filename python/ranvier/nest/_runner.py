@@ -8,6 +8,7 @@ from functools import partial
 
 import numpy as np
 
+from ranvier._fronts.old_bits import is_in_its_store
 from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
 from ranvier.nest import _old_runs, _signals
@@ -77,6 +78,14 @@ class Runner:
             for tap in self._recorders.weight_taps:
                 tap.read(stop, self.weights.between)
             self._make_due_changes()
+
+    def is_in_its_store(self, until: int) -> bool:
+        """Say whether the stored run begins as a first `simulate` would. The runner is then used up."""
+        self._catch_up()
+        self._feed(min(until, _STEPS_FED_AT_ONCE))
+        self._make_due_changes()
+        self.ranks.dismiss_copies()
+        return bool(self.ranks.simulation and is_in_its_store(self.ranks.simulation))
 
     def _make_due_changes(self) -> None:
         now = self._network.step
@@ -165,6 +174,8 @@ class Runner:
         if network.has_drawn or network.later_seed or self._translation.feeds.are_random:
             self.ranks.keep_seed()
         self.ranks.start()
+        if not is_late:
+            self.ranks.take_old_bits()
         network.has_run, network.simulated_nodes = True, network.nodes.count
 
     def _later(self, step: int, change: Callable[[], None]) -> None:

@@ -79,9 +79,9 @@ def setup(
         raise ValueError("setup() takes no start_from, since a PyNN simulation begins at time 0")
     if seeds := [options[name] for name in _NAMES_OF_THE_SEED if options.get(name) is not None]:
         ours["seed"] = np.ravel(seeds[0]).tolist()[0]
-    # With `overwrite` the results must not depend on what the store had.
-    first = None if ours.get("overwrite") else place_of(store, 0)
-    old_runs.is_resumed = first is not None and segments.has_numerics_7(first)
+    # With `overwrite`, what that release got wrong is computed anew. A script may begin with `reset`.
+    firsts = [] if ours.get("overwrite") else [place_of(store, it) for it in (0, 1)]
+    old_runs.is_resumed = any(map(segments.has_numerics_7, filter(None, firsts)))
     # PyNN numbers populations without a label through the whole process. They would get other names each time
     # that a script is run in a notebook, and so the store would take it for another model.
     common.Population._nPop = 0

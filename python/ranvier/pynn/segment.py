@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier._fronts import segments
+from ranvier._fronts.old_bits import OldBits, is_in_its_store
 from ranvier._tree import Tree
 from ranvier.activity import Events, Samples
 from ranvier.errors import ModelError, UsageError
@@ -51,6 +52,7 @@ class Segment:
         self._history: dict[float, Model | Edits] = {}
         self._inputs: dict[float, list[Input]] = {}
         self._latest = Model()
+        self._old_bits: OldBits | None = None
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
         self._with_room: Run | None = None
@@ -88,7 +90,7 @@ class Segment:
 
     def run_until(self, time: float, model: Model | None, inputs: list[Input]) -> None:
         """Go on to this time with these `inputs`, and with a new `model` if the network was edited."""
-        edits = None
+        edits, model = None, model and self._with_old_bits(model)
         if model and self.time == 0:
             self._simulations = [segments.begin(model.copy(), self._store, self._options, self._built)]
         elif model and (self._with_room or self._is_closed):
@@ -147,6 +149,17 @@ class Segment:
         scout, self._scout = self._scout, None
         if scout:
             scout.close()
+
+    def _with_old_bits(self, model: Model) -> Model:
+        """With `overwrite`, a script that does not begin as the stored one did gets none of its bits."""
+        if self.time == 0:
+            store, options = self._store, {**self._options, "overwrite": False}
+            self._old_bits = OldBits(store) if store and segments.has_numerics_7(store) else None
+            if self._old_bits and self._options.get("overwrite"):
+                first = self._old_bits.given_to(model).copy()
+                if not is_in_its_store(Simulation(first, store, **options)):
+                    self._old_bits = None
+        return self._old_bits.given_to(model, self.time) if self._old_bits else model
 
     def _go_on_with(self, model: Model) -> Edits | None:
         """Give the simulation only what has changed if it can, since a whole model costs a commit."""

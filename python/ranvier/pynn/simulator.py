@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from pyNN import common
 
 from ranvier._clock import Clock
+from ranvier._fronts import segments
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._lists import Lists
 from ranvier._tree import Tree
@@ -141,6 +142,8 @@ class State(common.control.BaseState):
             source.prepare(until)
         if self.populations:
             model = self._model() if self.is_edited else None
+            if self.step == 0 and self.options.get("overwrite"):
+                segments.restore_if_old(self.store, self.segment_counter)
             if model and self.step > 0:
                 self.segment.allow_for(self.translation.silent_entries())
             weights = [it.weights_at(self.step) for it in self.translation.transits.values()]
