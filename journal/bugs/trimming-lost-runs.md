@@ -18,3 +18,6 @@ A machine that is too small names the memory that it takes.
 **Cost.** Retired runs take their full room until `remove --retired`. A restore that is killed writes all windows again.
 
 **Not done.** Making the two estimates of memory agree would have mended one case, and kept the bet.
+
+**Found later.** For a trimmed run whose results were wrong, `restore` only named the release that made it, which fails on some of them too. The message now first gives the run's own command, which makes it anew with right results.
+The wrong results themselves are gone for good where that release cannot compute them. The test is `test_a_trimmed_run_with_wrong_results_is_refused_with_the_ways_that_are_left`.

@@ -141,8 +141,11 @@ class Operator:
     def paused(self) -> None:
         """Another command comes and goes meanwhile. Either may refuse."""
         first, second = self.any_command(), self.any_command()
-        doomed, process = first.doomed() | second.doomed(), self.strike(first, signal.SIGSTOP)
+        doomed, process = first.doomed(), self.strike(first, signal.SIGSTOP)
         try:
+            # What the second is asked to delete depends on how far the first has come.
+            self.check([first], doomed)
+            doomed |= second.doomed()
             self.output(*second.words)
             self.check([first, second], doomed)
         finally:
@@ -153,7 +156,10 @@ class Operator:
 
     def put_back(self) -> None:
         """A backup is unpacked over whatever a removal has left."""
-        backup = {key: self.place.get(key) for key in self.place.listing()}
+        self.repair()
+        # A removal that was killed may have left whole runs, which would count again.
+        keys = [it for it in self.place.listing() if any(name in it for name in ["run-log/", *self.runs])]
+        backup = {key: self.place.get(key) for key in keys}
         empty = {name for name, run in self.runs.items() if run.spikes.count("\n") <= 1}
         if self.current is None or self.current in empty:
             return
@@ -163,10 +169,15 @@ class Operator:
         if self.output("status", self.store) is None:
             assert self.output("restore", self.store, self.current) is not None
         self.check([], empty)
+        self.lose_a_file()
 
     def damaged(self) -> None:
         # A process that was killed may not have made the copy of its last record.
         self.repair()
+        self.lose_a_file()
+
+    def lose_a_file(self) -> None:
+        """Before it is repaired, the retired runs may be removed."""
         if not (keys := self.lasting_keys()):
             return
         key, how = self.draw.choice(keys), self.draw.choice(["lost", "torn", "flipped"])
@@ -180,18 +191,17 @@ class Operator:
         for name, run in self.runs.items():
             chosen = [] if name == self.current else ["--run-id", name]
             assert self.output("spikes", self.store, *chosen) in (None, run.spikes)
+        if self.draw.random() < 0.3 and self.output("remove", self.store, "--retired") is not None:
+            self.runs = {name: run for name, run in self.runs.items() if name == self.current}
         self.repair()
         self.check([], set())
 
     def lasting_keys(self) -> list[str]:
-        """Return those of the runs and the run log. The last record of a killed run is a known issue."""
+        """Return those of the runs and the run log."""
         keys = [it for it in self.place.listing() if "~" not in it]
         lasting = [it for it in keys if it.startswith("run-log/") and self.runs]
         for name in self.runs:
             own = [it for it in keys if name in it]
-            if any(it.startswith("notices/") for it in own):
-                last = max((it for it in own if it.startswith("log/")), default=None)
-                own = [it for it in own if it != last]
             # A run that has only a header has nothing to lose.
             if any(it.startswith("log/") for it in own):
                 lasting += [it for it in own if not it.startswith(("notices/", "probes/"))]

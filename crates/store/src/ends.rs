@@ -61,7 +61,8 @@ impl Store {
         {
             return Ok(true);
         }
-        Ok(self.backend.get_range(&mark_key(log.run(), end), 0..1).await?.is_some())
+        // A launch that was killed before its end has left only its epoch.
+        Ok(self.exists(&mark_key(log.run(), end)).await? || self.asked_ends(log).await?.contains(&end))
     }
 
     /// All ends that launches have asked for. An epoch without an end counts as far as it has come. This reads the whole log.

@@ -162,9 +162,8 @@ fn a_run_is_removed_from_a_store_that_takes_no_new_file_and_the_next_begins_once
     lab.run("store", 10.0, "");
 }
 
-/// A known issue. A store of an earlier format has no run log either.
+/// A store of an earlier format has no run log either.
 #[test]
-#[should_panic(expected = "it holds `report.html` and no run")]
 fn so_it_does_after_a_copy_that_has_no_run_log() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");

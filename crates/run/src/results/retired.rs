@@ -134,9 +134,16 @@ async fn make_whole(store: &Store, run: RunId, mut on_window: impl FnMut(Step, S
     let on_window = |end| on_window(end, last);
     let outcome = match (other_numerics(store, &verification.history).await?, was_trimmed) {
         (Some(_), false) => Ok(()),
-        (Some(difference), true) => Err(Error::Refused(format!(
-            "only the log of that run was kept, and {difference}; restore it with the release that made it"
-        ))),
+        (Some(difference), true) => {
+            let launches = store.provenance(run).await?.launches;
+            let command = launches.first().map(|it| format!(", `{}` in {},", it.command, it.directory));
+            Err(Error::Refused(format!(
+                "only the log of that run was kept, and {difference}. For right results, give its command{} to this \
+                 release, with a new store. The release that made it can try to compute the old results, by \
+                 `ranvier restore {store} {run}`",
+                command.unwrap_or_default()
+            )))
+        }
         (None, false) => repair(store, &verification, on_window).await,
         (None, true) => rewrite_all(store, verification, on_window).await,
     };

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Runs;
@@ -14,8 +15,8 @@ use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    FIRST_RECORD, FORK_MARK, HEADERS, LISTS, LOG, LOG_COPIES, PROBES, PROVENANCE, RUN_LOG, author_of,
-    header_key, is_header, owner_of, record_copy_key,
+    FIRST_RECORD, FORK_MARK, HEADERS, LISTS, LOG, LOG_COPIES, PROBES, PROVENANCE, RUN_LOG, TEMP_MARK,
+    author_of, header_key, is_header, owner_of, record_copy_key,
 };
 use crate::{Author, Result, RunId, Store, StoreError, old};
 
@@ -139,6 +140,10 @@ impl Store {
                 tied.delete_run_log(last).await
             };
             self.is_overtaken(deletion.await, tip).await?;
+        } else if had_runs && records.is_empty() {
+            // The store was too full for a record. An empty, unfinished one takes no block.
+            let key = format!("{}{TEMP_MARK}{:016x}", Tip::default().next_key(), self.writer);
+            _ = self.backend.overwrite(&key, Bytes::new()).await;
         }
         Ok(())
     }

@@ -1,0 +1,31 @@
+"""Launches and restores that must not cost a run."""
+
+import json
+import shutil
+import zlib
+
+from known_issues.lab import ROOT, Lab, call, ranvier
+from known_issues.models import pair
+
+
+def test_a_shorter_launch_that_was_killed_and_is_repeated_leaves_its_run(lab: Lab) -> None:
+    shorter = lab.launch(pair(20), "--machines", 2, "--min-machines", 2, duration_ms=50)
+    lab.wait_for(lambda: lab.records("epoch"))
+    shorter.kill()
+    lab.run(pair(20), "--window", 100, duration_ms=100)
+    lab.run(pair(20), "--overwrite", duration_ms=50)
+    assert json.loads(ranvier("status", lab.store, "--json"))["committed_ms"] == 100
+
+
+def test_a_trimmed_run_with_wrong_results_is_refused_with_the_ways_that_are_left(lab: Lab) -> None:
+    shutil.copytree(ROOT / "tests/package/numerics_7/read_parameter", lab.store)
+    first = lab.store / "run-log/0000000001.json"
+    record = json.loads(first.read_text())["body"]
+    run = record["runs"]["current"]
+    record["runs"] |= {"current": None, "retired": [{"id": run, "kept": "trimmed"}]}
+    body = json.dumps(record)
+    first.write_text(f'{{"crc32":"{zlib.crc32(body.encode()):08x}","body":{body}}}\n')
+    shutil.rmtree(lab.store / "state")
+    said = call("restore", lab.store).stderr
+    assert "to this release, with a new store" in said
+    assert f"`ranvier restore {lab.store} {run}`" in said
