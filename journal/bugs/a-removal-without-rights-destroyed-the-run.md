@@ -27,7 +27,11 @@ It costs one call for each file in a directory, and one for each folder on S3, w
 **Found later,** by a tester of that fix. A policy on `provenance/*.json` went unnoticed if the run had a note, since only the last key of each folder was tried. Now one of each ending is, and one of each first word among the names without an ending.
 The test on Ceph has that case. It costs a few more calls.
 
-**Still open.** A policy that names single objects, or a file server whose protection `statx` does not show, still ends a removal halfway. Only the deletion itself tells of those, and it cannot be undone without a copy of all that went before it.
+**A file server's own protection** needs no deletion to show, since renaming a file takes the same right. So once its record is written, a removal renames each file but the headers away and back, and takes the record back if that is refused.
+A kill meanwhile leaves only garbage. A second link to each file would also undo real deletions, but a protected file would keep that link for good.
+The test is `a_run_stays_whole_if_its_file_server_protects_one_file`, with injected errors and no real server. It costs two renamings for each file, one after another.
+
+**Still open.** A policy on S3 that names single objects, or a protection that allows renaming, still ends a removal halfway. Only the deletion itself tells of those, and it cannot be undone without a copy of all that went before it.
 A deletion with a false `If-Match` would ask about the very key, but a service that ignores the condition would carry it out. `tests/known_issues/test_believing.py` shows it.
 
 A later tester showed that Ceph does not match `*-note` with a name that has one more hyphen. So a second key is tried, of the same shape as the real one.

@@ -19,3 +19,6 @@ A frozen file system and a full bucket take no touches either. So before it watc
 **What is left.** A machine that is cut off from the store leaves it exactly as a dead one does, so no look at the store can tell them apart, and a machine that runs alone listens to no other host. That is the question which `--force` leaves to the user.
 A lock does not help, since a server drops that of a client which it cannot reach, and keeps that of a paused one. Nor would a call to the machine's port, where the whole host is cut off.
 So `status` says of silent machines that they may be paused or unable to write. That goes for a full bucket too, but no longer for [a frozen file system](a-frozen-file-system-hid-a-live-run.md). The expected failures are in `tests/known_issues/test_live_runs.py`.
+
+**Looked at again,** without a change. A state `silent` of its own would be that of every job which a scheduler has killed, for good, and scripts that requeue `stopped` runs would miss them. `unheard_machines` tells the same.
+For `--force` to want more evidence, there would have to be some that a dead host gives and a cut-off one does not. Both give none, so it would have to refuse every killed run, or ask for a second `--force`.

@@ -10,7 +10,7 @@ from .models import cells, network, pair
 
 @fails_with("is_protected", True, control=False)
 def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(lab: Lab, is_protected: bool) -> None:
-    """Only a try tells that of such a file, or of a policy on S3 that names it."""
+    """This file may be renamed. Only a deletion tells of it, or of a policy on S3 that names it."""
     lab.run(network([cells("E", 1)], []), duration_ms=5)
     part = next(lab.store.glob("state/*/*.part"))
     fail = ["-e", "inject=unlinkat:error=EPERM", "-P", part.name] if is_protected else []

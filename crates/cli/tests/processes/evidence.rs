@@ -126,3 +126,15 @@ async fn a_removal_spares_a_run_that_has_been_used_since_its_checks() {
         lab.stdout("verify store");
     }
 }
+
+#[test]
+fn a_run_stays_whole_if_its_file_server_protects_one_file() {
+    let lab = Lab::new();
+    let expected = lab.run("store", 10.0, "");
+    let name = files(&lab.path("store/state/epoch-1")).pop().unwrap();
+    let calls = "unlinkat,/rename";
+    let protecting =
+        format!("strace -fqq -o /dev/null -P {name} -e trace={calls} -e inject={calls}:error=EPERM");
+    assert!(!lab.wrapped(&protecting, "remove store").output().unwrap().status.success());
+    assert_eq!(results(&lab.json("verify store")), results(&expected));
+}

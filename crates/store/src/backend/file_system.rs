@@ -77,6 +77,11 @@ pub trait FileSystem: Send + Sync {
         Ok(())
     }
 
+    /// Fails if an object turns out to be protected. It is out of its place for a moment, and for good if this process dies.
+    async fn rehearse_deletion(&self, _key: &str) -> Result<(), BackendError> {
+        Ok(())
+    }
+
     /// Makes all deletions so far in a folder outlive a power cut, whoever has made them. The folder need not exist.
     async fn make_deletions_durable(&self, _folder: &str) -> Result<(), BackendError> {
         Ok(())

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::Runs;
 use super::evidence::Usage;
@@ -233,7 +233,8 @@ impl Store {
                 let tip = outcome?.tip;
                 let tied = self.tied_to_tip(tip).await?;
                 // Whoever uses a run from now on learns that it is gone.
-                if let Err(error) = self.check_is_unused(&removal.usages).await {
+                let checked = self.check_is_unused(&removal.usages).and_then(|()| tied.rehearse(&objects));
+                if let Err(error) = checked.await {
                     self.change_runs(|runs| {
                         runs.take_back(seen);
                         Ok(())
@@ -278,6 +279,17 @@ impl Store {
             .await?;
         let Some(&any) = objects.keys().next() else { return Ok(()) };
         Ok(self.backend.delete(&format!("{}.none", header_key(any))).await?)
+    }
+
+    /// Finds the protection that shows only by trying. No header is tried, since one that comes back stops other removals.
+    async fn rehearse(&self, objects: &Objects) -> Result<()> {
+        let keys = Vec::from_iter(
+            objects.values().flatten().filter(|key| !key.starts_with(HEADERS) && !old::shows_its_run(key)),
+        );
+        for key in keys {
+            self.backend.file_system().rehearse_deletion(key).await?;
+        }
+        Ok(())
     }
 
     /// Deletes these `objects`, and stops if one of their runs is put back meanwhile.

@@ -17,6 +17,7 @@ use super::sharing::is_open_to_readers;
 use super::way::Intent;
 use super::{Directory, beacon, if_found, stamp, unix_ms};
 use crate::backend::{Access, Backend, BackendError, FileSystem};
+use crate::layout::{TEMP_MARK, target_of};
 
 /// What a read gives for a bad sector, and for a file system's own checksum or structure that is wrong.
 const LOSSES: [Errno; 3] = [Errno::EIO, Errno::EBADMSG, Errno::EUCLEAN];
@@ -162,6 +163,29 @@ impl FileSystem for Directory {
             self.at("remove the run, which is left as it was, from", folder, check).await?;
         }
         Ok(())
+    }
+
+    /// A file server asks for the same right to rename a file as to delete it, and a renaming can be undone.
+    async fn rehearse_deletion(&self, key: &str) -> Result<(), BackendError> {
+        let rehearse = |this: &Self, names: &[&str]| {
+            let (folder, name) = this.locate(names)?;
+            let check = || this.check_landmark(&this.open_root_to_change()?, name);
+            let aside = format!("{}{TEMP_MARK}{:016x}", target_of(name), fastrand::u64(..));
+            check()?;
+            folder.rename(name, &aside)?;
+            // Another removal may have emptied the place meanwhile.
+            match check() {
+                Err(error) if error.kind() == ErrorKind::InvalidData => folder.remove_file(&aside),
+                _ => folder.rename(&aside, name),
+            }
+        };
+        self.at("remove the run, which is left as it was, at", key, move |this, names| {
+            match rehearse(this, names) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(error),
+                _ => Ok(()),
+            }
+        })
+        .await
     }
 
     async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
