@@ -29,7 +29,7 @@ These stay, and the manual lists them:
 
 - NEST keeps the jump of an `iaf_bw_2001`'s NMDA variable in the field for a spike's offset, so its recorders show times up to 0.65 ms too early. Copying that would falsify the times.
 - NEST's transmitter updates its synapses to the end of a slice before the spikes of that slice are delivered. Each of those then takes its synapse back in time.
-  With the default `deliver_interval`, weights that began at 1 differed by up to 0.12 after 52 ms, which includes the lag of a reading. The ranks take each event in order, and cannot do that.
+  With the default `deliver_interval`, weights that began at 1 differed by up to 0.12 after 52 ms, which includes the lag of a reading. The ranks take each event in order. [A later fix](bugs/dopamine-weights-were-not-nests.md) adds what that changes for good.
 - NEST takes a weight outside its bounds, and clips it at a later spike. That is refused at the first `Simulate` and not by `Connect`, since a script may still set the weight or the bound.
 
 Afterwards 712 fresh random scripts of the wider kind gave NEST's answer. Another 144, half of them with noise, were cut short, resumed on two ranks and run once more, all to the same bits.

@@ -109,7 +109,6 @@ _DEVICES: dict[Role, dict[str, Tree]] = {
     },
     Role.SPIKE_RECORDER: {"spike_recorder": _OUTPUT},
     Role.WEIGHT_RECORDER: {"weight_recorder": {**_OUTPUT, "senders": _NONE, "targets": _NONE}},
-    # The interval says how often NEST catches up with the modulator. Ranvier takes each event at its time.
     Role.TRANSMITTER: {"volume_transmitter": {"deliver_interval": 1}},
     Role.METER: {
         "multimeter": {**_METER, "record_from": []},
@@ -177,13 +176,13 @@ class Catalog:
 
 def learns(synapse_model: str) -> bool:
     """Tell whether the weights of one of Ranvier's synapse models change."""
-    return bool(_library_synapses()[synapse_model]["learns"])
+    return bool(library_synapses()[synapse_model]["learns"])
 
 
 @cache
 def native_names(synapse_model: str) -> dict[str, str]:
     """Return Ranvier's name for each of NEST's parameters of a synapse model."""
-    params = _library_synapses()[synapse_model]["params"]
+    params = library_synapses()[synapse_model]["params"]
     return {name.removesuffix("_initial"): name for name, it in params.items() if it is not None}
 
 
@@ -218,7 +217,7 @@ def original(name: str) -> Model:
     for patterns, advice in _NEAREST.items():
         if any(fnmatchcase(str(name), it) for it in patterns.split()):
             refuse(f"the model {name}", advice)
-    known = _library_synapses() if "synapse" in str(name).removesuffix("multisynapse") else _node_names()
+    known = library_synapses() if "synapse" in str(name).removesuffix("multisynapse") else _node_names()
     raise NESTErrors.UnknownModelName(f"Ranvier lacks this: {unknown('model of NEST', name, known)}")
 
 
@@ -228,7 +227,8 @@ def _library_neurons() -> Tree:
 
 
 @cache
-def _library_synapses() -> Tree:
+def library_synapses() -> Tree:
+    """Return the facts of the library's synapse models."""
     return parse(_native.synapse_models())
 
 
@@ -239,14 +239,14 @@ def _node_names() -> list[str]:
 @cache
 def _synapse_names() -> dict[str, str]:
     """Return Ranvier's model for each name. NEST's variants only differ in how they use memory."""
-    names = {it: it for it in _library_synapses()}
+    names = {it: it for it in library_synapses()}
     names |= {"static_synapse_hom_w": "static_synapse"}
     names |= {f"{it}_hom": it for it in ("stdp_synapse", "tsodyks_synapse")}
     return {name + suffix: base for name, base in names.items() for suffix in ("", "_hpc", "_lbl")}
 
 
 def _synapse(name: str, base: str) -> Model:
-    params = {key: float(_library_synapses()[base]["params"][it]) for key, it in native_names(base).items()}
+    params = {key: float(library_synapses()[base]["params"][it]) for key, it in native_names(base).items()}
     is_modulated = "dopamine" in base
     shared = params.keys() - SYNAPSE_STATE if "_hom" in name or is_modulated else set()
     weight = 0.5 if base == "vogels_sprekeler_synapse" else 1.0

@@ -9,6 +9,7 @@ import numpy as np
 
 from ranvier._tree import checked
 from ranvier.errors import ModelError
+from ranvier.nest import _old_runs
 from ranvier.nest._arrays import Floats, Ints, among
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, Unsupported, refuse
@@ -95,7 +96,12 @@ class Limits:
         for name in names if block in self._placement.blocks and block.model.role == Role.NEURON else ():
             if np.size(block.value(name, indices[0])) != np.size(copies.value(name, 0)):
                 refuse(f"another length of {name} after Simulate", "set it before")
-        if block.model.role != Role.SPIKE_GENERATOR or block.first > network.simulated_nodes:
+        if block.first > network.simulated_nodes:
+            return
+        is_set = "deliver_interval" in names and not _old_runs.is_resumed
+        if is_set and block.differs("deliver_interval", indices, copies).any():
+            refuse("a new deliver_interval after Simulate", "set it before")
+        if block.model.role != Role.SPIKE_GENERATOR:
             return
         for name in _OF_PROCESSES.intersection(names):
             if len(table.between(ids[block.differs(name, indices, copies)], None)):

@@ -9,7 +9,7 @@ import numpy as np
 
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
-from ranvier.nest import _old_runs
+from ranvier.nest import _dopamine, _old_runs
 from ranvier.nest._arrays import Floats, Ints, among, groups, ranges
 from ranvier.nest._catalog import learns
 from ranvier.nest._errors import refuse
@@ -171,6 +171,7 @@ class Projections:
             keys["latency"] = network.ms(network.delay_extremes[0])
         if (transmitter := network.catalog[kind.model].defaults.get("volume_transmitter")) is None:
             return keys
+        keys = _dopamine.with_rule(network, int(transmitter[0]), keys) if len(transmitter) else keys
         rows = table.between(None, transmitter.astype(np.int64))
         rows = rows[np.array([it.p_transmit > 0 for it in table.kinds], bool)[table.kind[rows]]]
         if not len(rows):

@@ -22,7 +22,7 @@ from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.errors import RanvierError
 from ranvier.model import Model
-from ranvier.nest import _old_runs
+from ranvier.nest import _dopamine, _old_runs
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import UnsupportedNow, refuse
 from ranvier.nest._placement import ARRIVED, neuron_models
@@ -311,7 +311,8 @@ class Ranks:
         own = {name: it for name, it in neuron_models().items() if name in used}
         model = Model()
         model._lists = self._lists
-        return model._adopt(checked(given(**self._tree, neuron_models=own or None)))
+        rules = _dopamine.synapse_models(self._tree["projections"])
+        return model._adopt(checked(given(**self._tree, neuron_models=own or None, synapse_models=rules)))
 
     def _do(self, action: Callable[[Simulation], Any]) -> Any:
         result = action(self.simulation) if self.simulation and self._is_current else None

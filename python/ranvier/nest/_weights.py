@@ -188,5 +188,5 @@ class Weights:
         self.changed.add(projection)
 
     def _send_kind(self, projection: Projection, kind: Kind) -> None:
-        self._ranks.change_projection(projection.number, kind.native_keys())
+        self._ranks.change_projection(projection.number, {"params": kind.native_keys()["params"]})
         self.changed.add(projection)
