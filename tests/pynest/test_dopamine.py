@@ -42,3 +42,16 @@ def test_its_interval_cannot_change_later(nest: Any) -> None:
     volume.deliver_interval = 1
     with pytest.raises(NotImplementedError, match="deliver_interval"):
         volume.deliver_interval = 2
+
+
+def test_its_bounds_can_be_set_one_by_one(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        cells, volume = nest.Create("iaf_psc_exp", 2), nest.Create("volume_transmitter")
+        nest.CopyModel("stdp_dopamine_synapse", "own", {"volume_transmitter": volume, "weight": 400.0})
+        nest.Connect(cells, cells, syn_spec="own")
+        for values in {"Wmin": 300.0}, {"b": 0.1}, {"Wmax": 900.0}:
+            nest.SetDefaults("own", values)
+        nest.Simulate(5.0)
+        return synapses(nest.GetConnections())
+
+    assert_same(*both(script))

@@ -146,7 +146,8 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
                 refuse(f"a new {name} after Simulate", "set it before")
             check_synapses(kind, name)
         if learns(kind.base):
-            check_params(kind.with_values(shared), network.dt)
+            # Bounds may be set one by one, and only have to fit each other at the first `Simulate`.
+            check_params(kind.with_values(shared | {"Wmin": 0.0, "Wmax": 1.0}), network.dt)
     found.defaults |= values
     if "weight" in shared:
         GetConnections(synapse_model=model).set(weight=shared.pop("weight"))
