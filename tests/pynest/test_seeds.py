@@ -1,5 +1,6 @@
 """A seed decides the same bits on any CPU and with any NumPy."""
 
+from contextlib import nullcontext
 from hashlib import sha256
 from typing import Any
 
@@ -104,4 +105,15 @@ def test_a_stored_model_refuses_another_seed_if_its_script_has_drawn_values(nest
     nest.Create("iaf_psc_exp", 2, {"V_m": nest.random.uniform(-70, -60)})
     nest.Simulate(1.0)
     with pytest.raises(rv.RanvierError, match="seed"):
+        rv.run(nest.get_run().model, duration=1, seed=2, threads=1, progress=False)
+
+
+@pytest.mark.parametrize("time", [0.0, 1.0])
+@pytest.mark.parametrize("rule", [{"rule": "fixed_indegree", "indegree": 50}, None], ids=["drawn", "full"])
+def test_so_it_does_if_a_random_rule_has_become_a_list(nest: Any, time: float, rule: Any) -> None:
+    nest.Connect(cells := nest.Create("iaf_psc_exp", 200), cells, rule)
+    nest.Simulate(time)
+    nest.GetConnections(cells[0]).weight = 2.0
+    nest.Simulate(5.0)
+    with pytest.raises(rv.RanvierError, match="seed") if rule else nullcontext():
         rv.run(nest.get_run().model, duration=1, seed=2, threads=1, progress=False)

@@ -150,6 +150,7 @@ class Ranks:
             entry = model._tree["projections"][number]
             params = entry.get("params", {}) | keys.get("params", {})
             model._tree["projections"][number] = given(**entry | keys | {"params": params or None})
+            model._tree |= given(drawn_with_seed=self._tree.get("drawn_with_seed"))
             model._lists = self._lists
             model._note_change()
 

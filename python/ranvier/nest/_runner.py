@@ -171,7 +171,8 @@ class Runner:
                 names = [it for it in block.model.defaults if not is_structural(block, it)]
                 network.changed_nodes[block] = {it: [np.arange(block.size)] for it in names}
             self.weights.change_rows(added.synapses)
-        if network.has_drawn or network.later_seed or self._translation.feeds.are_random:
+        has_listed = any(it.rows is not None and it.is_random for it in network.rules)
+        if has_listed or network.has_drawn or network.later_seed or self._translation.feeds.are_random:
             self.ranks.keep_seed()
         self.ranks.start()
         if not is_late:

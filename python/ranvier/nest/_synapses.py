@@ -190,6 +190,12 @@ class Rule:
         return self.known_count
 
     @property
+    def is_random(self) -> bool:
+        """Whether another seed may give it other synapses."""
+        is_full = self.keys["rule"] == "all_to_all" and "p" not in self.keys
+        return not (is_full and all(isinstance(self.keys[it], float) for it in ("weight", "delay")))
+
+    @property
     def places(self) -> list[int]:
         """Where the two layers of a spatial rule have to be among the populations, which keys its draws."""
         return (

@@ -113,6 +113,8 @@ class Weights:
             rows = np.arange(rule.rows.start, rule.rows.stop)
             self._projections.adopt_rows(projection, rows, rule.first_weights)
             if not learns(rule.kind.base):
+                if rule.is_random:
+                    self._ranks.keep_seed()
                 self._ranks.change_projection(projection.number, self._projections.as_list(projection))
 
     def excesses(self) -> dict[Projection, float]:
