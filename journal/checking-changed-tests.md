@@ -75,6 +75,11 @@ Another model, which wrote none of these tests, took what the first two had left
 | two refusals of PyNN | come at the projection, or in PyNN's words | **Sound** |
 | PyNN's random scripts | draw more kinds of edits, so each seed means another script | **Sound.** No tolerance changed. They leave out a new `tau_syn` of an `IF_curr_alpha`, which differs from NEST's for a spike that arrives just then |
 | the seeds of a sweep's points (`test_sweep_sources.py`) | a `Run` took the place of a path | **Was weaker.** It has both now |
+| forks and sweeps of a bare store (`test_parents.py`, `parents.rs`, `sweeps.rs`) | expect a refusal after the warm-up was lengthened | **Sound.** They had expected the bug, and the unchanged script must still get its fork |
+| repeated scripts (`tests/repeating`) | no longer start again between a warm-up and its bare fork, if that warm-up is extended later | **Weaker, by design.** That start used to work and is now refused, which another test asserts. R10 does not promise a start after the launch of a parent |
+| a lost last record (`mending.rs`) | a reader must give all spikes, and no error | **Stricter.** `verify` must also fail in every case |
+| an operator's random sequences (`test_sequences.py`) | may lose a killed run's last record. A second command is judged by what a paused first has left, and a backup is taken after a repair, without the files of runs whose removal was killed | **Stricter** in its losses, and **weaker** in its backups: none is damaged, or holds a half-removed run |
+| `overwrite=True` on an old NEST store | must keep it for the same script | **Sound.** An edited script must still get a new store's results |
 
 **The expected failures.** We ran `tests/known_issues` without its marks, and read each message. All 81 triggers failed with their own bug's, and all controls passed. A control runs the same check as its trigger, so it can fail. These were too lax, and are mended:
 

@@ -22,6 +22,11 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Lost runs and results
 
+- [A heartbeat hid a lost last record](a-heartbeat-hid-a-lost-record.md)
+- [A request to S3 that arrived late deleted or replaced a newer note](a-late-request-took-a-newer-note.md)
+- [A paused removal took a run that had been used since](a-paused-removal-took-a-run-that-was-used-since.md)
+- [One lost file let `remove --retired` take the current run](one-lost-file-let-a-removal-take-the-current-run.md)
+- [A script between two stages seemed to be gone](a-script-between-two-stages-seemed-gone.md)
 - [A stop gave up on machines that worked](a-stop-gave-up-on-machines-that-worked.md)
 - [A stop needed room for the whole model](a-stop-needed-room-for-the-whole-model.md)
 - [After one flipped bit, `prune` deleted a colleague's run](prune-took-the-second-launch-for-the-first.md)
@@ -94,6 +99,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## One run's results for another's, and false reports
 
+- [A bare `--from STORE` gave the old forks after the warm-up was lengthened](a-bare-parent-gave-old-forks.md)
 - [`get` told the parameters of another seed once a simulation was gone](a-model-forgot-its-simulations-seed.md)
 - [A report did not say that a closed loop had changed the model](a-report-hid-a-script-s-edits.md)
 - [On S3, `--from warm@50` forked `warm` although a store was called `warm@50`](a-store-named-like-a-time-on-s3.md)
@@ -151,6 +157,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers
 
+- [A stimulus that was set to a distribution again kept its numbers](a-stimulus-kept-its-numbers.md)
+- [A time between two steps was rounded differently from place to place](times-were-rounded-in-several-places.md)
 - [A mix of releases passed the commit unchecked](a-mix-of-releases-passed-the-commit.md)
 - [`initial` statements did not see a value that was set for a part](initial-statements-missed-a-part.md)
 - [Light weights lost their digits in a long list](the-quantum-followed-a-whole-list.md)
@@ -241,6 +249,10 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Scripts for NEST
 
+- [A sweep over the seeds of a NEST store repeated a rule that had become a list](a-sweep-repeated-a-listed-nest-rule.md)
+- [Dopamine synapses did not learn NEST's weights](dopamine-weights-were-not-nests.md)
+- [More scripts for NEST and PyNN lost their stores of the last release](more-scripts-lost-their-old-stores.md)
+- [`SetDefaults` refused a `Wmin` that the next call made valid](nest-bounds-could-not-be-set-one-by-one.md)
 - [A changing rate made many parrots slow](a-changing-rate-slowed-many-parrots.md)
 - [An `rng_seed` just before `Simulate` did not decide the noise alone](a-late-seed-did-not-decide-the-noise.md)
 - [A parrot that was a target fired at most once in a step](a-parrot-fired-once-in-a-step.md)
@@ -264,6 +276,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers in PyNN and SONATA
 
+- [A `NumpyRNG` hid its spare normal draw from NumPy](pynn-hid-a-spare-normal-draw.md)
 - [A sweep over the seeds of a PyNN store repeated its lists and values](pynn-a-sweep-over-seeds-repeated-its-lists.md)
 - [PyNN's draws depended on the CPU](pynn-draws-depended-on-the-cpu.md)
 - [Equal PyNN connectors connected other pairs on a scattered view](pynn-equal-connectors-differed-on-scattered-views.md)
@@ -314,6 +327,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Security
 
+- [Idle connections ended or hung a live script](idle-callers-ended-a-script.md)
 - [A link as `.git/HEAD` published a private file](a-link-as-git-head-published-a-token.md)
 - [A population's name was a formula in the CSV of a signal](a-name-was-a-formula-in-csv.md)
 - [A file of holes filled the memory of `list` and `status`](a-file-of-holes-filled-the-memory.md)
@@ -410,6 +424,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [A full store forgot that it had been one](a-full-store-forgot-that-it-was-one.md)
+- [A shorter launch that was repeated retired its own run](a-repeated-shorter-launch-retired-its-run.md)
+- [An old script that read and then set a variable was refused by its store](an-old-script-that-read-first-was-refused.md)
 - [A synapse with three traces of one time constant was refused](a-chain-of-equal-time-constants-was-refused.md)
 - [One fork's lost first state failed all new runs of its sweep](a-damaged-fork-failed-its-sweep.md)
 - [A pair of populations that was out of reach limited a union's axonal delay](a-pair-out-of-reach-limited-the-axonal-delay.md)
