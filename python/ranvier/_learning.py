@@ -6,6 +6,7 @@ import json
 import os
 import sys
 from functools import cached_property
+from tempfile import NamedTemporaryFile
 from typing import Self
 
 import numpy as np
@@ -14,13 +15,15 @@ from ranvier import _command
 from ranvier._opened import OpenedRun
 from ranvier._temporary import TemporaryStore
 from ranvier.errors import StoreError
-from ranvier.model import Synapses
+from ranvier.model import Synapses, Unsaved
 from ranvier.population import Selection, bounds, select
 from ranvier.weights import WeightHistograms, WeightTraces
 
 
 class LearningRun(OpenedRun):
     """The part of a `Run` that reads weights."""
+
+    _unsaved: Unsaved | None = None
 
     def weights(
         self,
@@ -45,11 +48,14 @@ class LearningRun(OpenedRun):
         if self._end == 0:
             return Synapses(*self._weights(source, target, projection, variable).at_start().synapses())
         if not self._is_passed():
-            synapses = Synapses(*self._weights(source, target, projection, variable).synapses())
+            chosen = self._weights(source, target, projection, variable)
+            if self._end is None or self._last_inputs:
+                chosen = chosen.after(self._last_inputs)
+            synapses = Synapses(*chosen.synapses())
             # The store may have gone further meanwhile, and would then have given later weights.
             if not self._is_passed():
                 return synapses
-        return self._last_state.weights(source, target, projection=projection, variable=variable)
+        return self._in_last_state().weights(source, target, projection=projection, variable=variable)
 
     def weight_traces(
         self,
@@ -85,14 +91,30 @@ class LearningRun(OpenedRun):
     ) -> None:
         """Write what `weights` gives as a Parquet table, at any size."""
         if self._is_passed():
-            return self._last_state.export_weights(path, projection=projection, variable=variable)
+            return self._in_last_state().export_weights(path, projection=projection, variable=variable)
         options = {
             "out": _command.location(path),
             "projection": projection,
             "variable": variable,
             "no_later_than": self._end,
         }
-        return self._call("weights", [self.store, *_command.flags(options)])
+        arguments = [self.store, *_command.flags(options)]
+        if not self._last_inputs:
+            return self._call("weights", arguments)
+        with NamedTemporaryFile("w", encoding="utf-8", prefix="ranvier-") as file:
+            print(self._last_inputs, file=file, flush=True)
+            return self._call("weights", [*arguments, f"--inputs={file.name}"])
+
+    @property
+    def _last_inputs(self) -> str | None:
+        """What a simulation had been given since its last step, if these are its `results`."""
+        return self._unsaved.inputs if self._unsaved else None
+
+    def _in_last_state(self) -> Self:
+        """Return the same results, in a store that has not passed them."""
+        same = self._last_state._ending_at(self._end)
+        same._unsaved = self._unsaved
+        return same
 
     @cached_property
     def _last_state(self) -> Self:

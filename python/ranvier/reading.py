@@ -25,7 +25,7 @@ from ranvier._units import plain
 from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window, epochs_of, windows_of
-from ranvier.model import Model, Unsaved
+from ranvier.model import Model
 from ranvier.population import Selection, select, terms
 from ranvier.report import Report
 from ranvier.signals import BinnedSignal
@@ -54,8 +54,6 @@ class Run(LearningRun, ReplayableRun):
         summary: What `ranvier run --json` printed, if this process launched it. Its spikes, digest and rates
             are those of these results, or `None` if they end within a window of a longer run.
     """
-
-    _unsaved: Unsaved | None = None
 
     def at(self, time: float) -> Run:
         """Return the same run as it was at a committed time, to read it or to give it as `start_from`.

@@ -44,17 +44,6 @@ def test_stages_that_set_the_weights_of_a_list_take_room_in_proportion(step: str
     require(growth < 8, f"4 times the stages take {growth} times the room")
 
 
-@fails_with("is_last", True, control=False)
-def test_stored_weights_have_those_set_after_the_last_step(model: rv.Model, is_last: bool) -> None:
-    """An input is committed with the step after it."""
-    with rv.Simulation(model, "store", **QUIET) as simulation:
-        simulation.run(1)
-        simulation.set_weights(0)
-        if not is_last:
-            simulation.advance(0.1)
-    require(not rv.open("store").weights().weight.any(), "the store has the old weights")
-
-
 @fails_with("times", 2, control=1)
 def test_a_script_that_calms_a_runaway_can_be_run_again(times: int) -> None:
     for _ in range(times):

@@ -54,7 +54,7 @@ impl Options {
     }
 }
 
-fn parsed<T: DeserializeOwned>(json: &str) -> Result<T> {
+pub fn parsed<T: DeserializeOwned>(json: &str) -> Result<T> {
     serde_json::from_str(json).map_err(|error| PythonError::usage(&error.to_string()))
 }
 

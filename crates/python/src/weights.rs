@@ -3,7 +3,7 @@
 use numpy::IntoPyArray;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use ranvier_model::{NeuronId, Step, Synapse, TimeGrid};
+use ranvier_model::{NeuronId, RunInputs, Step, Synapse, TimeGrid};
 use ranvier_run::{ModelSource, is_finished};
 use ranvier_store::{LogSummary, Store};
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
@@ -17,10 +17,13 @@ type SynapseColumns = (Vec<NeuronId>, Vec<NeuronId>, Vec<f64>, Vec<f64>);
 
 /// Some of the plastic synapses of a run, at one commit.
 #[pyclass(frozen, module = "ranvier._native")]
+#[derive(Clone)]
 pub struct ChosenWeights {
     location: String,
     log: LogSummary,
     filter: SynapseFilter,
+    /// What a script has given the run after the log's last step.
+    inputs: RunInputs,
 }
 
 impl ChosenWeights {
@@ -35,6 +38,7 @@ impl ChosenWeights {
         Self {
             location,
             log,
+            inputs: RunInputs::default(),
             filter: SynapseFilter {
                 projection,
                 variable,
@@ -51,9 +55,11 @@ impl ChosenWeights {
     ) -> Result<T> {
         wait(py, async || {
             let (store, log) = (Store::open(&self.location)?, &self.log);
-            let (network, _downloads) =
-                ModelSource::of_run(&store, log.header(), log.change())?.network_for_reading().await?;
-            question(WeightReader::new(&store, log, &network, self.filter.clone())?).await
+            let (network, _downloads) = ModelSource::of_run(&store, log.header(), log.change())?
+                .with_weights(&self.inputs)
+                .network_for_reading()
+                .await?;
+            question(WeightReader::new(&store, log, &network, self.filter.clone())?.after(&self.inputs)).await
         })
     }
 
@@ -73,11 +79,18 @@ impl ChosenWeights {
 impl ChosenWeights {
     /// The same before the run's first commit.
     fn at_start(&self) -> Self {
-        Self {
-            location: self.location.clone(),
-            log: LogSummary::new(self.log.header().clone()),
-            filter: self.filter.clone(),
-        }
+        Self { log: LogSummary::new(self.log.header().clone()), ..self.clone() }
+    }
+
+    /// The same after `inputs` that a controller has spelt, or else after those that the store has for its end.
+    fn after(&self, py: Python, inputs: Option<&str>) -> Result<Self> {
+        let stored = async || {
+            Ok(Store::open(&self.location)?.last_inputs(self.log.run(), self.log.committed()).await?)
+        };
+        Ok(Self {
+            inputs: inputs.map_or_else(|| wait(py, stored), crate::controller::parsed)?,
+            ..self.clone()
+        })
     }
 
     /// The columns of the synapses.

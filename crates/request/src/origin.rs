@@ -90,12 +90,14 @@ impl RunRequest {
         &self,
         parent: Option<&Parent>,
     ) -> Result<(RunInputs, Inherited), Error> {
+        let mut last = RunInputs::default();
         let origin = match self.change_at_ms {
             Some(_) if self.run_id.is_some() => return Ok((RunInputs::default(), Inherited::Needless)),
             Some(ms) => {
                 let store = Store::open(&self.out)?;
                 match store.summary().await?.map(|log| (step_at(log.header(), ms), log)) {
                     Some((step, log)) if step <= log.committed() => {
+                        last = store.last_inputs(log.run(), step).await?;
                         Some(Origin::read(&store, log, step).await?)
                     }
                     _ => None,
@@ -104,6 +106,6 @@ impl RunRequest {
             None => self.fork_origin(parent).await?,
         };
         let Some(origin) = origin else { return Ok((RunInputs::default(), Inherited::Nothing)) };
-        Ok((origin.inputs()?, Inherited::From(origin.step, origin.fingerprint)))
+        Ok((origin.inputs()?.followed_by(last), Inherited::From(origin.step, origin.fingerprint)))
     }
 }

@@ -87,6 +87,10 @@ impl RunRequest {
     pub async fn resolve(&self) -> Result<ResolvedRequest, Error> {
         self.check_names().await?;
         let out = Store::open(&self.out)?;
+        if let Some(ms) = self.end_with_inputs(&out).await? {
+            return Box::pin(Self { change_at_ms: Some(ms), overwrite: false, ..self.clone() }.resolve())
+                .await;
+        }
         let (mut source, mut warnings) = self.source(&out).await?;
         let mut parent = self.parent()?;
         // The model and the state are of one run, even if another takes its place meanwhile.
@@ -150,6 +154,28 @@ impl RunRequest {
             name.check_is_clear().await?;
         }
         Ok(())
+    }
+
+    /// The end from which this extends the store's own run, if a script has given that inputs there. Those are a change.
+    async fn end_with_inputs(&self, out: &Store) -> Result<Option<f64>, Error> {
+        if self.change_at_ms.is_some() || !(self.model.is_store() && is_same_place(&self.model.open()?, out))
+        {
+            return Ok(None);
+        }
+        let log = out.existing_summary().await?;
+        let end = self.model.at_ms.map_or(log.committed(), |ms| step_at(log.header(), ms));
+        // A machine that joins by the store's name must not change a run that another launch is extending.
+        let extends = (log.is_finished() || self.model.at_ms.is_some())
+            && self.duration_ms.is_some_and(|ms| step_at(log.header(), ms) > end);
+        let has_inputs =
+            extends && !out.last_inputs(log.run(), end).await?.is_empty() && self.keeps_model(out).await?;
+        Ok(has_inputs.then(|| log.header().time_grid().ms(end)))
+    }
+
+    /// Whether the overrides change no result of the store's own run, as with a new `rate_limit`.
+    async fn keeps_model(&self, out: &Store) -> Result<bool, Error> {
+        let own = Self { set: Vec::new(), scale: None, ..self.clone() }.own_source(out).await?;
+        Ok(own.model.differences(&self.own_source(out).await?.model).is_empty())
     }
 
     /// The run to start from.

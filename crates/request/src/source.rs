@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_engine::{NUMERICS_VERSION, wire_as_in};
-use ranvier_model::{ErrorKind, Model, Network, Seeds, Step};
+use ranvier_model::{ErrorKind, Model, Network, RunInputs, Seeds, Step};
 use ranvier_store::{Downloads, History, LogSummary, ModelChange, RunHeader, Store};
 use serde::Deserialize;
 use serde_json::Value;
@@ -115,6 +115,11 @@ impl ModelSource {
             self.model = self.model.scaled(factor)?;
         }
         Ok(self)
+    }
+
+    /// With the weights among some `inputs` of its run.
+    pub fn with_weights(self, inputs: &RunInputs) -> Self {
+        Self { model: self.model.with_inputs(&inputs.clone().without_spikes().inherited()), ..self }
     }
 
     /// Whether this is the model of a run in `store`, which was named in the place of a file.

@@ -5,16 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use ranvier_model::Step;
+use ranvier_model::{RunInputs, Step};
 
 use crate::layout::{PROVENANCE, bare};
 use crate::seal::{seal, unseal};
-use crate::{History, LogSummary, Result, RunId, Store};
+use crate::{BackendError, History, LogSummary, Result, RunId, Store};
 
 /// Begins the name of a mark, which ends with the step.
 const MARK: &str = "end-";
-/// Follows that in the name of another mark.
-const UNSTORED: &str = "-before-inputs";
+/// Follows that in the name of the inputs that a script has given at that end.
+const INPUTS: &str = "-before-inputs";
 /// The name of the mark of the latest launch.
 const LATEST: &str = "end-latest";
 
@@ -40,14 +40,24 @@ impl Store {
         Ok(self.backend.put(&mark_key(run, end), vec!["\n".into()]).await?)
     }
 
-    /// Notes that a script has given the run weights or spikes at this `end`, and taken no step that would store them.
-    pub async fn note_unstored_inputs(&self, run: RunId, end: Step) -> Result<()> {
-        Ok(self.backend.put(&(mark_key(run, end) + UNSTORED), vec!["\n".into()]).await?)
+    /// Keeps the weights and the spikes that a script has given the run at this `end`, without taking a step that would
+    /// commit them. They replace those of an earlier script.
+    pub async fn keep_last_inputs(&self, run: RunId, end: Step, inputs: RunInputs) -> Result<()> {
+        let inputs = inputs.inherited();
+        let is_kept = self.last_inputs(run, end).await.is_ok_and(|kept| seal(&kept) == seal(&inputs));
+        if !is_kept && self.run_id().await? == Some(run) {
+            self.backend.put(&(mark_key(run, end) + INPUTS), vec![seal(&inputs)]).await?;
+        }
+        Ok(())
     }
 
-    /// Whether that has been noted.
-    pub async fn has_unstored_inputs(&self, run: RunId, end: Step) -> Result<bool> {
-        Ok(self.backend.get_range(&(mark_key(run, end) + UNSTORED), 0..1).await?.is_some())
+    /// What has been kept so.
+    pub async fn last_inputs(&self, run: RunId, end: Step) -> Result<RunInputs> {
+        let key = mark_key(run, end) + INPUTS;
+        let Some(bytes) = self.get_sealed(&key).await? else { return Ok(RunInputs::default()) };
+        unseal(&bytes).map_err(|why| {
+            BackendError::Permanent(format!("{key} {why}; run the script again, which writes it anew")).into()
+        })
     }
 
     /// Whether a launch has asked for this end, which the run has reached.
@@ -85,6 +95,6 @@ fn mark_key(run: RunId, end: Step) -> String {
 
 /// Whether this is the bare name of any of these marks.
 pub(crate) fn is_mark(name: &str) -> bool {
-    let step = name.strip_suffix(UNSTORED).unwrap_or(name).strip_prefix(MARK);
+    let step = name.strip_suffix(INPUTS).unwrap_or(name).strip_prefix(MARK);
     name == LATEST || step.is_some_and(|step| step.parse::<Step>().is_ok())
 }

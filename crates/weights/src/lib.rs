@@ -11,7 +11,7 @@ mod over_time;
 mod snapshot;
 
 use ranvier_engine::BuildError;
-use ranvier_model::{Network, SynapseVariable};
+use ranvier_model::{Network, RunInputs, Step, SynapseVariable};
 use ranvier_store::{LogSummary, Store};
 
 pub use self::error::WeightsError;
@@ -27,6 +27,8 @@ pub struct WeightReader<'a> {
     /// Indices into the network's projections, each with what is read of its synapses. There is at least one.
     projections: Vec<(usize, SynapseVariable)>,
     ends: ChosenEnds,
+    /// The step whose weights are read with the assignments that come after it.
+    assigned_at: Option<Step>,
 }
 
 impl<'a> WeightReader<'a> {
@@ -42,6 +44,18 @@ impl<'a> WeightReader<'a> {
         let indices = filter::projections(network, filter.projection, &ends)?;
         let projections =
             network.with_variable(&indices, filter.variable.as_deref().unwrap_or(SynapseVariable::WEIGHT));
-        Ok(Self { store, log, network, projections: projections.map_err(BuildError::from)?, ends })
+        Ok(Self {
+            store,
+            log,
+            network,
+            projections: projections.map_err(BuildError::from)?,
+            ends,
+            assigned_at: None,
+        })
+    }
+
+    /// The same for a network that may have `inputs` which came after the log's last step. The synapses then have those.
+    pub fn after(self, inputs: &RunInputs) -> Self {
+        Self { assigned_at: (!inputs.is_empty()).then(|| self.log.committed()), ..self }
     }
 }

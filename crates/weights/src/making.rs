@@ -19,6 +19,7 @@ const TARGETS_A_STRETCH: NeuronId = 1 << 19;
 pub struct SynapseMaker {
     network: Network,
     seed: u64,
+    assigned_at: Option<Step>,
     /// By population.
     incoming: Vec<Vec<usize>>,
     /// By population.
@@ -62,6 +63,7 @@ impl WeightReader<'_> {
         Ok(SynapseMaker {
             network: network.clone(),
             seed: header.seed,
+            assigned_at: self.assigned_at,
             scales: scales.collect::<Result<_, _>>().map_err(ranvier_engine::BuildError::from)?,
             incoming,
             pool,
@@ -149,7 +151,7 @@ impl SynapseMaker {
         let is_needed =
             |tile: &&Arc<Tile>| tile.targets.start < positions.end && positions.start < tile.targets.end;
         listing.tiles = tiles.iter().filter(is_needed).cloned().collect();
-        Ok(SavedSynapses::new(&listing, variable, step, states)?)
+        Ok(SavedSynapses::new(&listing, variable, step, states, self.assigned_at == Some(step))?)
     }
 
     /// Those of some `neurons` among the targets of the projection with this `index`.

@@ -56,4 +56,7 @@ pub struct WeightsArgs {
     /// Write no file if the run has gone past this time. Only a script gives this
     #[arg(long, hide = true, requires = "out")]
     pub no_later_than: Option<f64>,
+    /// A file with what the script has given the run at that time
+    #[arg(long, hide = true, requires = "no_later_than")]
+    pub inputs: Option<PathBuf>,
 }

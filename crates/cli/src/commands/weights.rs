@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use ranvier_export::{AtomicFile, FileFormat, SynapseWriter};
-use ranvier_model::{Step, Synapse, SynapseVariable, TimeGrid};
+use ranvier_model::{RunInputs, Step, Synapse, SynapseVariable, TimeGrid};
 use ranvier_run::{ModelSource, is_finished};
 use ranvier_store::Store;
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
@@ -19,8 +19,15 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     let store = Store::open(&args.store)?.expecting(args.run_id);
     let log = store.existing_summary().await?;
     let (header, grid) = (log.header(), log.header().time_grid());
-    let (network, _downloads) =
-        ModelSource::of_run(&store, header, log.change())?.network_for_reading().await?;
+    let inputs = match (&args.inputs, args.no_later_than) {
+        (Some(file), _) => serde_json::from_slice(&std::fs::read(file)?)?,
+        (None, Some(_)) => RunInputs::default(),
+        (None, None) => store.last_inputs(log.run(), log.committed()).await?,
+    };
+    let (network, _downloads) = ModelSource::of_run(&store, header, log.change())?
+        .with_weights(&inputs)
+        .network_for_reading()
+        .await?;
     let chosen = |names: &[String]| {
         let ranges = names.iter().map(|name| neurons(name, header, false)).collect::<Result<Vec<_>>>();
         ranges.map(|ranges| (!names.is_empty()).then(|| ranges.concat()))
@@ -32,7 +39,7 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
         variable: args.variable.clone(),
     };
     let column = &column_of(args.variable.as_deref());
-    let weights = WeightReader::new(&store, &log, &network, filter)?;
+    let weights = WeightReader::new(&store, &log, &network, filter)?.after(&inputs);
     let steps =
         grid.last_step_by(args.from.unwrap_or(0.0))..args.to.map_or(Step::MAX, |ms| grid.last_step_by(ms));
 

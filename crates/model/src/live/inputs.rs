@@ -75,6 +75,12 @@ impl RunInputs {
         self.0.is_empty()
     }
 
+    /// The same, as a store passes them on.
+    pub fn inherited(mut self) -> Self {
+        self.0.iter_mut().for_each(|it| it.is_inherited = true);
+        self
+    }
+
     /// These, and then the `later` ones.
     pub fn followed_by(mut self, later: Self) -> Self {
         self.0.extend(later.0);

@@ -57,6 +57,8 @@ pub enum FromController {
     Command(Command),
     /// The answer to [`ToController::Back`].
     Welcome,
+    /// Asks for a sign of life.
+    Ping,
 }
 
 /// One of the launches that a machine serves.
@@ -92,6 +94,8 @@ pub enum ToController {
     Reply(Reply),
     /// The ranks' connection had broken, and this one replaces it.
     Back,
+    /// The answer to [`FromController::Ping`].
+    Pong,
 }
 
 impl StreamMessage for FromController {}
@@ -297,10 +301,15 @@ impl ControllerLink {
         loss: impl FnOnce(SocketAddr) -> L + Send + 'static,
     ) -> Self {
         let ((sender, queue), (inbox, messages)) = (unbounded_channel(), unbounded_channel());
+        let answers = sender.downgrade();
         let task = tokio::spawn(async move {
+            let on_message = |message| match message {
+                FromController::Ping => drop(answers.upgrade().map(|it| it.send(ToController::Pong))),
+                other => drop(inbox.send(Ok(other))),
+            };
             match call.await.and_then(|stream| Ok((stream.peer_addr()?, stream))) {
                 Ok((peer, stream)) => tokio::select! {
-                    () = converse(stream, queue, |message| drop(inbox.send(Ok(message)))) => {}
+                    () = converse(stream, queue, on_message) => {}
                     () = loss(peer) => {}
                 },
                 Err(error) => drop(inbox.send(Err(error))),

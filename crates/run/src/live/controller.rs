@@ -238,7 +238,7 @@ impl Controller {
         self.machines.settle(script, FAREWELL).await?;
         // From here on, later steps in the store may be the work of others.
         (self.course.has_followed, self.course.abandoned) = (false, None);
-        self.note_unstored_inputs().await?;
+        self.keep_last_inputs().await?;
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
             let store = self.asked.store.of_run(run);
             close_open_run(&store, self.step()).await?;
@@ -275,19 +275,14 @@ impl Controller {
         let request = RunRequest { duration_ms: Some(ms), may_be_empty: true, replaces, ..self.request() };
         self.launch(request, &model, script).await?;
         self.asked.hold(None).await;
-        Ok(self.note_unstored_inputs().await?)
+        Ok(self.keep_last_inputs().await?)
     }
 
-    /// A fork from the end of the store would lack them.
-    async fn note_unstored_inputs(&self) -> Result<(), Error> {
-        if let Some(run) =
-            self.run_id().filter(|_| !self.stage.editor.weights_and_spikes_at(self.step(), false).is_empty())
-            && !self.asked.store.has_unstored_inputs(run, self.step()).await?
-            && self.asked.store.run_id().await? == Some(run)
-        {
-            self.asked.store.note_unstored_inputs(run, self.step()).await?;
-        }
-        Ok(())
+    /// No window has those that came after the last step.
+    async fn keep_last_inputs(&self) -> Result<(), Error> {
+        let Some(run) = self.run_id() else { return Ok(()) };
+        let inputs = self.stage.editor.weights_and_spikes_at(self.step(), false);
+        Ok(self.asked.store.keep_last_inputs(run, self.step(), inputs).await?)
     }
 
     /// Ends the launch after a call that has failed or was dropped. No step that an earlier call has taken is lost.

@@ -15,6 +15,10 @@ use crate::control::{FromController, Invitation, LaunchOrder, ToController};
 
 /// While no machine is connected, the script is asked this often whether any is on its way.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// While no machine says anything, each is asked for a sign of life this often.
+const PING_EVERY: Duration = Duration::from_secs(1);
+/// A machine that has been awaited in vain for so long counts as frozen until its next word.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// Machines that die this often without a commit will not do better next time.
 const MOST_STARTS: u32 = 5;
 
@@ -74,6 +78,8 @@ struct Launch {
     interrupt: Option<Interrupt>,
     /// The exit code of the last machine that has left it, unless that one died.
     exit: Option<u8>,
+    /// Whether any machine has left it, or died.
+    has_lost_a_machine: bool,
 }
 
 struct Connection {
@@ -90,6 +96,14 @@ struct MachineState {
     /// The numbers of the last launch that it was given, and of the last that it has ended.
     given: u64,
     ended: u64,
+    /// How long it has been awaited since its last word. Time passes for this only while the controller listens.
+    silence: Duration,
+}
+
+impl MachineState {
+    fn is_frozen(&self) -> bool {
+        self.silence >= LONGEST_SILENCE
+    }
 }
 
 impl Machines {
@@ -145,8 +159,12 @@ impl Machines {
         loop {
             let (id, event) = if self.able_machines().next().is_none() && self.port.inbox.is_empty() {
                 self.await_first(script).await?
+            } else if let Ok(event) = timeout(PING_EVERY, self.port.inbox.recv()).await {
+                event.expect("the listener never ends")
+            } else if let Some(news) = self.ping() {
+                return Ok(news);
             } else {
-                self.port.inbox.recv().await.expect("the listener never ends")
+                continue;
             };
             if let Some(news) = self.handle(id, event, script)? {
                 return Ok(news);
@@ -154,16 +172,33 @@ impl Machines {
         }
     }
 
+    /// A launch whose machines are all frozen is waited for, since they may only be paused.
+    fn ping(&mut self) -> Option<News> {
+        for Connection { sender, machine } in self.connections.values_mut() {
+            if let Some(machine) = machine.as_mut().filter(|it| !it.is_frozen()) {
+                machine.silence += PING_EVERY;
+                sender.send(FromController::Ping).ok();
+            }
+        }
+        if self.launch.as_ref()?.has_lost_a_machine { self.end_if_deserted() } else { None }
+    }
+
     /// Waits until no machine is at work on the latest launch, but not for longer than `patience`.
     pub async fn settle(&mut self, script: &mut dyn Script, patience: Duration) -> Result<(), ControlError> {
+        let latest = self.number;
+        let is_at_work = |it: &MachineState| it.given == latest && it.ended < latest && !it.is_frozen();
         let settling = async {
-            while self.machines().any(|machine| machine.given == self.number && machine.ended < self.number) {
+            while self.machines().any(is_at_work) {
                 let (id, event) = self.port.inbox.recv().await.expect("the listener never ends");
                 self.handle(id, event, script)?;
             }
             Ok(())
         };
-        timeout(patience, settling).await.unwrap_or(Ok(()))
+        timeout(patience, settling).await.unwrap_or_else(|_| {
+            let machines = self.connections.values_mut().filter_map(|it| it.machine.as_mut());
+            machines.filter(|it| is_at_work(it)).for_each(|it| it.silence += patience);
+            Ok(())
+        })
     }
 
     async fn await_first(
@@ -205,7 +240,7 @@ impl Machines {
                 let machine = self.connections.remove(&id).and_then(|connection| connection.machine);
                 let Some(machine) = machine.filter(|it| it.given == self.number) else { return Ok(None) };
                 if let Some(launch) = self.launch.as_mut().filter(|_| machine.ended < self.number) {
-                    launch.exit = None;
+                    (launch.exit, launch.has_lost_a_machine) = (None, true);
                 }
                 return Ok(self.end_if_deserted());
             }
@@ -213,6 +248,7 @@ impl Machines {
         };
         let (latest, is_launched) = (self.number, self.is_launched());
         let machine = &mut self.connections.get_mut(&id).expect("it has been opened").machine;
+        machine.iter_mut().for_each(|it| it.silence = Duration::ZERO);
         match message {
             ToController::Ready { is_guest } => {
                 let machine = machine.get_or_insert_default();
@@ -235,7 +271,7 @@ impl Machines {
                     (self.launch, self.starts) = (None, 0);
                     return Ok(Some(News::Finished));
                 } else if let Some(launch) = self.launch.as_mut().filter(|_| number == latest) {
-                    launch.exit = Some(exit);
+                    (launch.exit, launch.has_lost_a_machine) = (Some(exit), true);
                     return Ok(self.end_if_deserted());
                 }
             }
@@ -268,7 +304,9 @@ impl Machines {
     }
 
     fn hand_out_launch(&mut self) {
-        let lost_machines = self.most_machines - self.machines().count();
+        // One that has missed a whole launch is not waited for either.
+        let is_there = |it: &&MachineState| !it.is_frozen() && (it.is_ready || it.given + 1 >= self.number);
+        let lost_machines = self.most_machines - self.machines().filter(is_there).count();
         let (number, Some(Launch { words, run, interrupt, .. })) = (self.number, &self.launch) else {
             return;
         };
@@ -293,9 +331,11 @@ impl Machines {
 
     /// Ends the launch if no machine is left that works on it or is yet to.
     fn end_if_deserted(&mut self) -> Option<News> {
-        if self.able_machines().any(|machine| machine.ended < self.number) {
+        if self.able_machines().any(|machine| machine.ended < self.number && !machine.is_frozen()) {
             return None;
         }
+        // One that is frozen may yet wake.
+        self.interrupt(Interrupt::Abort);
         let exit = self.launch.take()?.exit;
         Some(exit.map_or(News::Died, News::Failed))
     }

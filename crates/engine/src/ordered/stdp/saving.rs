@@ -118,12 +118,13 @@ pub struct SavedSynapses(SynapseTable);
 
 impl SavedSynapses {
     /// Those of a `listing`, whose targets have these `states` after a `step`. Targets that are not among those have their
-    /// initial values.
+    /// initial values. They may be `with_assignments` that come after that step.
     pub fn new(
         listing: &Listing,
         variable: SynapseVariable,
         step: Step,
         states: &[NeuronStates],
+        with_assignments: bool,
     ) -> Result<Self, BuildError> {
         let mut projection = StdpInput::new(std::slice::from_ref(listing))?.projections.remove(0);
         let neurons = projection.synapses.table.neurons.clone();
@@ -134,10 +135,12 @@ impl SavedSynapses {
         // Each piece that is loaded costs a search in all rows.
         own.chunk_by(NeuronStates::is_followed_by)
             .try_for_each(|run| projection.load(&NeuronStates::join(run)))?;
-        if variable != SynapseVariable::Weight {
-            let values =
-                projection.values(variable, step, 0..projection.synapses.len()).into_iter().enumerate();
-            values.for_each(|(synapse, value)| {
+        if variable != SynapseVariable::Weight || with_assignments {
+            let values = match with_assignments {
+                true => projection.assigned_values(variable, step),
+                false => projection.values(variable, step, 0..projection.synapses.len()),
+            };
+            values.into_iter().enumerate().for_each(|(synapse, value)| {
                 projection.synapses.table.records.set_value(synapse, WEIGHT, value)
             });
         }

@@ -80,23 +80,29 @@ impl PlasticProjection {
         }
     }
 
+    /// A `variable` of all synapses, as the assignments that come after the step `now` will leave it.
+    pub(super) fn assigned_values(&self, variable: SynapseVariable, now: Step) -> Vec<f64> {
+        let (table, assignments) = (&self.synapses.table, &self.assignments);
+        let mut all = self.values(variable, now, 0..self.synapses.len());
+        for assignment in assignments.due(now).iter().filter(|it| it.variable == variable) {
+            let numbers = assignments.numbers(table, assignment);
+            let mut values = Vec::from_iter(numbers.iter().map(|&synapse| all[synapse]));
+            // The next step reports one that does not fit.
+            _ = assignments.apply(assignment, table, &numbers, &mut values);
+            numbers.into_iter().zip(values).for_each(|(synapse, value)| all[synapse] = value);
+        }
+        all
+    }
+
     /// The `chosen` synapses, as the assignments that come after the step `now` will leave them. They must have caught up.
     pub(super) fn list(&self, chosen: &ChosenPair, now: Step) -> Vec<Synapse> {
         let (table, assignments) = (&self.synapses.table, &self.assignments);
         let synapses = Vec::from_iter(assignments.chosen(table, &chosen.sources, &chosen.targets));
         let numbers = synapses.iter().map(|&(_, synapse)| synapse);
-        let due = Vec::from_iter(assignments.due(now).iter().filter(|it| it.variable == chosen.variable));
-        let values = if due.is_empty() {
+        let values = if assignments.due(now).iter().all(|it| it.variable != chosen.variable) {
             self.values(chosen.variable, now, numbers)
         } else {
-            let mut all = self.values(chosen.variable, now, 0..self.synapses.len());
-            for assignment in due {
-                let numbers = assignments.numbers(table, assignment);
-                let mut values = Vec::from_iter(numbers.iter().map(|&synapse| all[synapse]));
-                // The next step reports one that does not fit.
-                _ = assignments.apply(assignment, table, &numbers, &mut values);
-                numbers.into_iter().zip(values).for_each(|(synapse, value)| all[synapse] = value);
-            }
+            let all = self.assigned_values(chosen.variable, now);
             numbers.map(|synapse| all[synapse]).collect()
         };
         synapses

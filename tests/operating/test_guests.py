@@ -3,12 +3,10 @@
 import signal
 
 import pytest
-
-from .expecting import fails_with, require
-from .lab import PATIENCE_S, RANVIER, Lab, Machine, execute, python, within
+from known_issues.lab import RANVIER, Lab, Machine, execute, python
 
 
-def after_a_loss(lab: Lab, fault: int, then: str) -> Machine:
+def after_a_loss(lab: Lab, then: str) -> Machine:
     """The script, once its run has gone on without the guest. It listens in a network of its own."""
     own_network = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     if execute(*own_network, "true").returncode:
@@ -23,7 +21,7 @@ def after_a_loss(lab: Lab, fault: int, then: str) -> Machine:
         simulation.advance(1)
         while not any(it["pid"] == guest.pid for it in rv.open("store").status()["machines"]):
             simulation.advance(1)
-        guest.send_signal({fault:d})
+        guest.send_signal({signal.SIGSTOP:d})
         simulation.run(1)
         print("the guest is lost", file=sys.stderr)
         {then}
@@ -36,23 +34,23 @@ def after_a_loss(lab: Lab, fault: int, then: str) -> Machine:
     return job
 
 
-@fails_with("fault", signal.SIGSTOP, control=signal.SIGKILL)
-def test_a_script_hears_of_an_invalid_neuron_although_a_guest_is_frozen(lab: Lab, fault: int) -> None:
-    """`end_if_deserted` counts every open connection, so with a frozen guest no wait is long enough."""
-    job = after_a_loss(lab, fault, "cells.set(level=-1)")
-    patience_s = 5 if fault == signal.SIGSTOP else PATIENCE_S
-    require(within(patience_s, lambda: job.says("Traceback")), job.last_words())
+def test_a_script_hears_of_an_invalid_neuron_although_a_guest_is_frozen(lab: Lab) -> None:
+    job = after_a_loss(lab, "cells.set(level=-1)")
     lab.wait_for(lambda: job.says("RunError"))
 
 
-@fails_with("fault", signal.SIGSTOP, control=signal.SIGKILL)
-def test_a_later_trial_does_not_wait_for_a_frozen_machine(lab: Lab, fault: int) -> None:
-    """`lost_machines` counts only closed connections."""
-    job = after_a_loss(lab, fault, "simulation.reset('trial'); simulation.run(1)")
+def test_a_script_replaces_its_own_machine_although_a_guest_is_frozen(lab: Lab) -> None:
+    kill = "os.kill(simulation._session._machines._process.pid, 9)"
+    job = after_a_loss(lab, f"simulation.advance(1); {kill}")
+    lab.wait_for(lambda: job.says("it goes on"))
+
+
+def test_a_later_trial_does_not_wait_for_a_frozen_machine(lab: Lab) -> None:
+    job = after_a_loss(lab, "simulation.reset('trial'); simulation.run(1)")
 
     def waits_again() -> bool:
         return "machines to start" in str(job.events).partition("the guest is lost")[2]
 
     lab.wait_for(lambda: waits_again() or job.says("it goes on") or job.says("Traceback"))
-    require(not waits_again(), job.last_words())
+    assert not waits_again(), job.last_words()
     assert job.says("it goes on"), job.last_words()

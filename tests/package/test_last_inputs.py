@@ -1,0 +1,69 @@
+"""Weights and spikes that a script gives its run after the last step."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+from .support import printed
+from .test_parents import QUIET
+
+
+def learning() -> rv.Model:
+    model = rv.Model()
+    cells = model.add_population("E", 20, poisson=rv.Poisson(8000, 30))
+    model.connect(cells, cells, rv.FixedIndegree(5), weight=10, delay=2, synapse_model="stdp_synapse")
+    model.connect(model.add_spike_source("cue", [[]]), cells, rv.AllToAll(), weight=500, delay=1)
+    return model
+
+
+def edited(store: str, step: str) -> rv.Simulation:
+    simulation = rv.Simulation(learning(), store, **QUIET)
+    getattr(simulation, step)(30)
+    simulation.set_weights(np.linspace(0, 90, 50), target=simulation.model.populations["E"][:10])
+    simulation.scale_weights(2)
+    simulation.fire("cue", 35)
+    return simulation
+
+
+@pytest.mark.parametrize("step", ["run", "advance"])
+def test_the_stored_weights_have_them(step: str) -> None:
+    with edited("store", step) as simulation:
+        expected = simulation.weights().weight.tolist()
+    assert rv.open("store").weights().weight.tolist() == expected
+    assert printed("weights", "store")[2].tolist() == expected
+    assert simulation.results.weights().weight.tolist() == expected
+    before = rv.open("store").at(30)
+    assert before.weights().weight.tolist() == rv.run(learning(), 30, **QUIET).weights().weight.tolist()
+    files = []
+    for run in rv.open("store"), simulation.results, before:
+        run.export_weights(path := Path(f"{len(files)}.parquet"))
+        files.append(path.read_bytes())
+    assert files[0] == files[1] != files[2]
+
+
+@pytest.mark.parametrize("step", ["run", "advance"])
+@pytest.mark.parametrize("way", ["store", "store with a change", "model", "results"])
+def test_so_has_a_run_that_another_launch_extends(step: str, way: str) -> None:
+    with edited("live", step) as live:
+        weights, expected = live.weights().weight.tolist(), live.run(30)
+    for _ in range(2):
+        (simulation := edited("store", step)).close()
+        models: dict[str, rv.Model | rv.Run | str] = {"model": learning(), "results": simulation.results}
+        change: dict[str, Any] = {"change_at": 30} if way in ("model", "store with a change") else {}
+        extended = rv.run(models.get(way, "store"), "store", 60, **QUIET | change)
+        assert extended.digest == expected.digest
+        assert extended.weights().weight.tolist() == expected.weights().weight.tolist()
+        assert simulation.results.weights().weight.tolist() == weights
+    with edited("store", step) as again:
+        assert again.run(30).digest == expected.digest
+
+
+def test_a_script_that_no_longer_gives_them_takes_them_back() -> None:
+    edited("store", "run").close()
+    with rv.Simulation(learning(), "store", **QUIET) as simulation:
+        expected = simulation.run(30).weights().weight.tolist()
+    assert rv.open("store").weights().weight.tolist() == expected
