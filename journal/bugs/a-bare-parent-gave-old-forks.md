@@ -14,4 +14,6 @@ A fork that exists is taken at that end or at the only one, and else refused as 
 
 **Test.** `test_a_bare_store_gives_its_old_fork_only_to_the_unchanged_script` and the two after it, in `tests/package/test_parents.py`.
 
+**Found later.** At first only a run that had committed more got the note. `tests/repeating` showed a script that was refused after a kill before its extension's first commit.
+
 **Cost.** One small read at the end of each launch. A script that is repeated from its middle, or that cannot write to its warm-up, needs `STORE@MS` once that has several ends.

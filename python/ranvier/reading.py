@@ -279,9 +279,6 @@ class Run(LearningRun, ReplayableRun):
             start: Only those later than this.
             until: Asked now and then, in the place of whether the run is finished.
         """
-        if until is None and self._end is None:
-            # A script must not wait for itself.
-            _holders.release(self.store)
         named = None if populations is None else terms(populations)
         self._with_spikes(named, 0, self._last_step())
         after, _ = self._clock.span(start, None, self._first, self._step_limit)
@@ -297,6 +294,9 @@ class Run(LearningRun, ReplayableRun):
                     after = through
                 if over:
                     return
+                if not until:
+                    # A script must not wait for itself.
+                    _holders.release(self.store)
             time.sleep(POLL_S)
 
     def epochs(self) -> list[Epoch]:

@@ -44,3 +44,16 @@ def test_a_shorter_launch_that_was_paused_warns_that_it_sums_up_a_later_time(lab
     shorter.send(signal.SIGCONT)
     assert shorter.wait() == 0
     assert shorter.says("already holds 100 ms"), shorter.last_words()
+
+
+def test_a_script_gets_its_fork_again_after_a_kill_just_as_it_extended_the_warm_up(lab: Lab) -> None:
+    def script() -> float:
+        lab.run(pair(20), duration_ms=50)
+        return rv.run(rv.Model.from_dict(pair(20)), "fork", 60, start_from=lab.store, **QUIET).start
+
+    script()
+    epochs = len(lab.records("epoch"))
+    longer = lab.launch(pair(20), "--machines", 2, "--min-machines", 2, duration_ms=100)
+    lab.wait_for(lambda: len(lab.records("epoch")) > epochs)
+    longer.kill()
+    assert script() == 50

@@ -470,6 +470,9 @@ def test_a_forked_simulation_resumes_from_where_its_store_began() -> None:
     assert late.run(10).start == late.start == 1
     with pytest.raises(rv.DifferentRunError, match="several ends"):
         rv.Simulation(pair(), start_from="warm", progress=False).run(10)
+    with pytest.raises(rv.DifferentRunError, match="warm@1"):
+        script(2)
+    rv.run(pair(), "warm", 1, progress=False)
     assert script(2) == [1, 2, 3]
     shutil.rmtree("warm")
     assert script(3) == [1, 2, 3, 4]

@@ -21,14 +21,16 @@ const LATEST: &str = "end-latest";
 impl Store {
     /// Notes that a launch for this `end` has finished, and has left this `log`.
     pub async fn note_latest_end(&self, log: &LogSummary, end: Step) -> Result<()> {
-        let (key, passed) = (log.run().key(PROVENANCE, LATEST), (end < log.committed()).then_some(end));
+        let furthest = log.epoch().map_or(0, |epoch| epoch.until).max(log.committed());
+        let (key, passed) = (log.run().key(PROVENANCE, LATEST), (end < furthest).then_some(end));
         if passed == self.latest_passed_end(log).await? {
             return Ok(());
         }
         Ok(self.backend.overwrite(&key, seal(&(passed, log.records()))).await?)
     }
 
-    /// The end that the latest launch has asked for, if the run had passed that. Any later record voids the mark.
+    /// The end that the latest launch has asked for, if the run had passed that or set out to. Any later record voids
+    /// the mark.
     pub async fn latest_passed_end(&self, log: &LogSummary) -> Result<Option<Step>> {
         let mark = self.get_sealed(&log.run().key(PROVENANCE, LATEST)).await?;
         let mark: Option<(Option<Step>, u64)> = mark.and_then(|bytes| unseal(&bytes).ok());
