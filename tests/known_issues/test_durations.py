@@ -1,6 +1,5 @@
 """A run whose launches ask for different ends."""
 
-
 from .expecting import fails_with, require
 from .lab import PATIENCE_S, RANVIER, Lab
 from .models import pair

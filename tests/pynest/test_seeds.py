@@ -72,6 +72,21 @@ def test_the_same_seed_gives_two_spatial_rules_the_same_pairs(both: Both) -> Non
         assert_same(left, right)
 
 
+def test_the_seed_before_a_rule_alone_decides_its_synapses(both: Both) -> None:
+    def parts(nest: Any, first_seed: int) -> Any:
+        nest.ResetKernel()
+        groups = [nest.Create("iaf_psc_exp", 100, {"I_e": np.linspace(800, 1200, 100)}) for _ in range(2)]
+        for seed, cells in zip((first_seed, 77), groups, strict=True):
+            nest.rng_seed = seed
+            nest.Connect(cells, cells, {"rule": "fixed_indegree", "indegree": 50})
+        nest.rng_seed = first_seed + 5
+        nest.Simulate(10.0)
+        return [it for cells in groups for it in (cells.V_m, nest.GetConnections(cells).target)]
+
+    for same in both(lambda nest: [a == b for a, b in zip(parts(nest, 1), parts(nest, 2), strict=True)]):
+        assert same == [False, False, True, True]
+
+
 def test_the_seed_before_simulate_decides_the_noise_and_no_synapse(both: Both) -> None:
     def voltages(nest: Any, wiring: int, noise: int) -> Any:
         nest.ResetKernel()

@@ -15,7 +15,7 @@ from ranvier import _native
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._tree import Tree, given, to_json
 from ranvier.errors import ModelError
-from ranvier.nest import _old_runs, _pairings, _pairs
+from ranvier.nest import _pairings, _pairs
 from ranvier.nest._arrays import Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
@@ -259,7 +259,7 @@ def _drawn_by_ranks(network: Network, synapse: SynSpec, name: str) -> str:
     if name in _OF_EVERY_SYNAPSE or not synapse.model.base.startswith("tsodyks") or value.is_spatial():
         raise ModelError(f"{name} differs between the synapses")
     law = to_json(native_value(value))
-    network.seeds_of_laws[law] = 0 if _old_runs.is_resumed else network.later_seed
+    network.seeds_of_laws[law] = network.rng_seed
     return law
 
 
@@ -303,12 +303,10 @@ def _add_rules(
         streams = {"pairs": stream, "weight": stream_of(), "delay": stream_of()}
         own |= keys | {"stream": streams if len(synapses) > 1 else stream}
         if kind.base == "bernoulli_synapse" and any(
-            it.keys["stream"] == own["stream"] for it in network.rules
+            (it.keys["stream"], it.seed) == (own["stream"], network.rule_seed) for it in network.rules
         ):
             raise ModelError("synapses that fail have the seed of earlier ones")
-        rule = Rule(
-            pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.wiring_seed
-        )
+        rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.rule_seed)
         rule.twin = _twin_of(network, rule)
         rule.shortest = min(it for it, _ in _native.delay_steps(to_json(rule.alone(is_for_check=True))))
         rule.check_weights()
@@ -330,7 +328,8 @@ def _add_rules(
 def _twin_of(network: Network, rule: Rule) -> Rule | None:
     """Return the spatial rule that had the same seed as this one, between other layers."""
     for other in (it for it in network.rules if it.is_spatial) if rule.is_spatial else ():
-        if other.keys["stream"] == rule.keys["stream"] and len(set(other.places)) == len(set(rule.places)):
+        is_same = (other.keys["stream"], other.seed) == (rule.keys["stream"], rule.seed)
+        if is_same and len(set(other.places)) == len(set(rule.places)):
             if other.places != rule.places and rule.expected > _MOST_LISTED:
                 refuse("the same rng_seed before two spatial rules of this size", "give each its own")
             return other

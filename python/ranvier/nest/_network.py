@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from hashlib import sha256
@@ -39,7 +39,7 @@ class Network:
         changed_weights: The same for rows of the table.
         are_kinds_changed: The same for the parameters of any synapses.
         measured_synapses: How many have been drawn only to find their shortest and their longest delay.
-        seeds_of_laws: For each distribution that ranks draw for a list, the `later_seed` of its `Connect`.
+        seeds_of_laws: For each distribution that ranks draw for a list, the `rng_seed` of its `Connect`.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
     """
 
@@ -52,8 +52,8 @@ class Network:
         self.are_kinds_changed = False
         self.delay_limits: tuple[int, int] | None = None
         self._delays: tuple[int, int] | None = None
-        self._wiring_seed: int | None = None
-        self._streams = 0
+        self._first_seed: int | None = None
+        self._streams = Counter[int]()
         self._known_streams: dict[tuple[bytes, int], int] = {}
         self.measured_synapses = 0.0
         self.seeds_of_laws: dict[str, int] = {}
@@ -72,49 +72,49 @@ class Network:
         return self._has_drawn or not _parameters.is_fresh(self.rng_seed)
 
     @property
-    def wiring_seed(self) -> int:
-        """That of all rules. It is the `rng_seed` of the first, whose synapses a script may read."""
-        self._wiring_seed = self._wiring_seed or self.rng_seed
-        return self._wiring_seed
+    def rule_seed(self) -> int:
+        """The seed of a rule that is made now. In a run of numerics 7, all have that of the first."""
+        self._first_seed = self._first_seed or self.rng_seed
+        return self._first_seed if _old_runs.is_resumed else self.rng_seed
 
     @property
-    def later_seed(self) -> int:
-        """The `rng_seed` if it has been changed since the first rule, or else 0."""
-        return 0 if self.rng_seed == self.wiring_seed else self.rng_seed
+    def has_earlier_seeds(self) -> bool:
+        """Whether the ranks draw any synapses with another seed than the last."""
+        return any(
+            it != self.rng_seed for it in (*self.seeds_of_laws.values(), *(it.seed for it in self.rules))
+        )
 
     @property
     def seeds(self) -> dict[str, int]:
         """The `seed` and the `trial` of the run. As in NEST, the last `rng_seed` alone decides the noise."""
-        if _old_runs.is_resumed:
-            return {"seed": self.wiring_seed, "trial": self.later_seed}
         # The failures of a rule follow from the seed of its pairs, and from the trial.
-        may_fail = any(it.kind.base == "bernoulli_synapse" for it in self.rules)
-        return {"seed": self.rng_seed, "trial": self.later_seed * may_fail}
+        others = {self.rule_seed, *(it.seed for it in self.rules if it.kind.base == "bernoulli_synapse")}
+        return {"seed": self.rule_seed, "trial": 0 if others == {self.rng_seed} else self.rng_seed}
 
-    def wired_by(self, stream: Any) -> Any:
-        """Spell a stream so that it follows the `wiring_seed`."""
-        if _old_runs.is_resumed or not self.later_seed:
+    def wired_by(self, stream: Any, seed: int) -> Any:
+        """Spell a stream so that it follows this seed."""
+        if _old_runs.is_resumed or seed == self.rng_seed:
             return stream
-        return (stream if isinstance(stream, dict) else {"pairs": stream}) | {"seed": self.wiring_seed}
+        return (stream if isinstance(stream, dict) else {"pairs": stream}) | {"seed": seed}
 
-    def new_stream(self, later_seed: int) -> int:
-        """Return a number that keys the draws of one projection, which was made under this `later_seed`."""
-        self._streams += 1
-        return (self._streams + (later_seed and mixed(later_seed))) % 2**32
+    def new_stream(self, seed: int) -> int:
+        """Return a number that keys the draws of one projection with this seed."""
+        self._streams[seed] += 1
+        if not _old_runs.is_resumed:
+            return self._streams[seed]
+        return (self._streams.total() + (self.rng_seed != self.rule_seed) * mixed(self.rng_seed)) % 2**32
 
     def stream_of_list(self, kind: Kind) -> Any:
         """Return a new one for listed synapses. It keys their failures, or the parameters that ranks draw."""
-        if _old_runs.is_resumed:
-            return self.new_stream(self.later_seed)
-        drawn = [self.seeds_of_laws[it] for _, it in kind.params if isinstance(it, str)]
-        return self.wired_by(self.new_stream(drawn[0])) if drawn else self.new_stream(0)
+        seed = next((self.seeds_of_laws[it] for _, it in kind.params if isinstance(it, str)), self.rng_seed)
+        return self.wired_by(self.new_stream(seed), seed)
 
     def streams_of(self, rule: object) -> Callable[[], int]:
         """Return what gives the streams of a rule. As in NEST, the same draws after the same seed agree."""
         draws = self._drawn_since_seed, _parameters.generator.bit_generator.state, rule
         self._drawn_since_seed = name = sha256(repr(draws).encode()).digest()
         numbers = count()
-        return lambda: self._known_streams.setdefault((name, next(numbers)), self.new_stream(self.later_seed))
+        return lambda: self._known_streams.setdefault((name, next(numbers)), self.new_stream(self.rule_seed))
 
     def kinds_of(self, model: str) -> list[Kind]:
         """Return those of the connections that have this synapse model."""

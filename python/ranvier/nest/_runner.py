@@ -172,7 +172,7 @@ class Runner:
                 network.changed_nodes[block] = {it: [np.arange(block.size)] for it in names}
             self.weights.change_rows(added.synapses)
         has_listed = any(it.rows is not None and it.is_random for it in network.rules)
-        if has_listed or network.has_drawn or network.later_seed or self._translation.feeds.are_random:
+        if has_listed or network.has_drawn or network.has_earlier_seeds or self._translation.feeds.are_random:
             self.ranks.keep_seed()
         self.ranks.start()
         if not is_late:
