@@ -116,3 +116,15 @@ def test_a_read_between_two_additions_works_with_a_store(nest: Any) -> None:
         results.append(cells.V_m)
     assert results[0] == results[1] == results[2]
     assert len(rv.list_runs("read")) == 2
+
+
+@pytest.mark.parametrize("model", ["iaf_psc_exp", "aeif_cond_exp"])
+@pytest.mark.parametrize("values", [{"C_m": [1.0, -1.0]}, {"V_reset": 20.0}], ids=str)
+def test_a_bad_value_for_simulated_neurons_is_refused_at_once(nest: Any, model: str, values: Any) -> None:
+    cells = nest.Create(model, 2)
+    nest.Simulate(1.0)
+    before = cells.get(list(values))
+    with pytest.raises(nest.NESTErrors.BadProperty, match=next(iter(values))):
+        cells.set(values)
+    nest.Simulate(1.0)
+    assert cells.get(list(values)) == before

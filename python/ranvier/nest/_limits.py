@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Collection
+from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
@@ -16,7 +17,7 @@ from ranvier.nest._errors import NESTErrors, Unsupported, refuse
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block, Part
 from ranvier.nest._pairings import check_recorded
-from ranvier.nest._placement import is_structural
+from ranvier.nest._placement import Placement, is_structural
 from ranvier.nest._synapses import Kind
 from ranvier.nest._translation import Translation
 
@@ -64,8 +65,18 @@ def check_params(kind: Kind, dt: float) -> None:
         raise NESTErrors.BadProperty(f"{kind.model}: {error.message}") from None
 
 
+def _check_neurons(network: Network, copies: Block) -> None:
+    """The same for the properties of these neurons."""
+    block = replace(copies, layer=None)
+    entries = Placement(network).add_neurons(block, np.arange(block.size), at_rest=False)
+    try:
+        checked({"dt": network.dt, "populations": entries})
+    except ModelError as error:
+        raise NESTErrors.BadProperty(error.message) from None
+
+
 def check_weights(kind: Kind, weights: Floats) -> None:
-    """The same for new weights of such synapses."""
+    """The same for new weights of synapses."""
     low, high = _bounds(kind)
     if len(wrong := weights[~((low <= weights) & (weights <= high) & np.isfinite(weights))]):
         refuse(f"a weight of {wrong[0]:g} for these {kind.model}", f"give one from {low:g} to {high:g}")
@@ -96,6 +107,9 @@ class Limits:
         for name in names if block in self._placement.blocks and block.model.role == Role.NEURON else ():
             if np.size(block.value(name, indices[0])) != np.size(copies.value(name, 0)):
                 refuse(f"another length of {name} after Simulate", "set it before")
+        # Closed loops set variables and `I_e` at each step, and those take any number.
+        if block.model.role == Role.NEURON and set(names) - block.model.variables - {"I_e"}:
+            _check_neurons(network, copies)
         if block.first > network.simulated_nodes:
             return
         is_set = "deliver_interval" in names and not _old_runs.is_resumed
