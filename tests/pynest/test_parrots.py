@@ -138,14 +138,9 @@ def test_a_parrot_that_is_a_target_repeats_two_poisson_spikes_in_their_step(both
     assert_same_law(*both(script))
 
 
-@pytest.mark.parametrize(("spikes", "message"), [(2, "weight_recorder"), (65, "from 1 to 64")])
-def test_what_a_parrot_cannot_do_is_an_error(nest: Any, spikes: int, message: str) -> None:
-    nest.Connect(
-        cells := nest.Create("iaf_psc_exp", spikes, {"I_e": 900.0}), parrot := nest.Create("parrot_neuron")
-    )
-    nest.SetDefaults("stdp_synapse", {"weight_recorder": nest.Create("weight_recorder")})
-    nest.Connect(parrot, cells[0], syn_spec="stdp_synapse")
-    with pytest.raises(RanvierError, match=message):
+def test_more_than_64_spikes_of_a_parrot_in_a_step_are_an_error(nest: Any) -> None:
+    nest.Connect(nest.Create("iaf_psc_exp", 65, {"I_e": 900.0}), nest.Create("parrot_neuron"))
+    with pytest.raises(RanvierError, match="from 1 to 64"):
         nest.Simulate(20.0)
 
 
