@@ -27,3 +27,6 @@ The follower must end in the first, say after t. Until T nothing that it can rea
 `scancel` and a requeue send a launch the same signals, and a node that fails sends none. Only the user or the scheduler knows whether a launch will come back.
 
 **Since then** the remaining case is in the manual, under `ranvier status`: the store is just as if the longer launch had been ended for good.
+
+**Checked again, on paper.** A record of what each launch has asked for adds nothing: the epochs have that, and it is the same in both histories. The argument rests on one premise, that a shorter launch alone ends the follower.
+What it leaves open is to drop that, and have the user give a longer end up in so many words. That was not built.

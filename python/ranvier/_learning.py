@@ -90,7 +90,7 @@ class LearningRun(OpenedRun):
         self, path: str | os.PathLike[str], *, projection: int | None = None, variable: str = "w"
     ) -> None:
         """Write what `weights` gives as a Parquet table, at any size."""
-        if self._is_passed():
+        if self._is_passed() and self._end != 0:
             return self._in_last_state().export_weights(path, projection=projection, variable=variable)
         options = {
             "out": _command.location(path),

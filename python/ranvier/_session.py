@@ -221,9 +221,9 @@ class Session:
         """Commit, and end the processes."""
         _holders.forget(self)
         self._time, self._controller = self.time, None
-        ending, self._ending, self._machines = self._ending, None, None
-        if ending:
-            ending()
+        ending, machines, self._ending, self._machines = self._ending, self._machines, None, None
+        if ending and machines and ending.detach():
+            machines.end()
 
     def _keep_to_old_run(self, model: Model, before_read: set[int]) -> None:
         late, to = (
@@ -241,7 +241,11 @@ class Session:
     def _begin(self, machines: _Machines, model: Model, path: str) -> None:
         # The processes must not be kept alive by what ends them.
         # At exit the newest finalizer runs first, and they must end before a temporary store is removed.
-        earlier, self._ending, to = self._ending, weakref.finalize(self, machines.end), self.destination
+        earlier, self._ending, to = (
+            self._ending,
+            weakref.finalize(self, machines.end_unasked),
+            self.destination,
+        )
         if earlier:
             earlier.detach()
         what: dict[str, Any] = to.what | ({} if to.what["start_from"] else {"seed": to.seeds(model)[0]})
@@ -272,7 +276,7 @@ class _Machines:
 
     def __init__(self, launcher: list[str]) -> None:
         self.launcher, self._owner_pid = launcher, os.getpid()
-        self._files = contextlib.ExitStack()
+        self._files, self._can_raise = contextlib.ExitStack(), True
         self.display, self.output = _progress.Display(), Output()
         self._process: Popen[str] | None = None
         self._readers: list[threading.Thread] = []
@@ -296,7 +300,7 @@ class _Machines:
     def call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         """Call a method of the controller, and raise what the machines have said if it fails."""
         self.output, self._is_stopping = Output(), False
-        with passing_on_stops(self._pass_on):
+        with passing_on_stops(self._pass_on) if self._can_raise else contextlib.nullcontext():
             try:
                 return method(self, *arguments)
             except _native.LaunchFailed as failure:
@@ -309,6 +313,11 @@ class _Machines:
     def finish_run(self, *, is_complete: bool) -> None:
         """Commit the run, and say in its store that it has ended. A script that failed has meant to go on."""
         self.call(self.controller.finish, is_complete)
+
+    def end_unasked(self) -> None:
+        """End in a finalizer. Python would ignore a `StoppedError` there, so a stop ends the script."""
+        self._can_raise = False
+        self.end()
 
     def end(self) -> None:
         """Finish the run, and end the processes."""

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import multiprocessing
 import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from ranvier.errors import RanvierError, StoppedError
 
@@ -16,6 +18,16 @@ _STOPS = signal.SIGTERM, signal.SIGUSR1
 def stopped() -> StoppedError:
     """Return the error for a stop of which the command has said nothing."""
     return StoppedError("stopped by a signal; the same script resumes from what is committed")
+
+
+def _free_stops() -> list[signal.Signals]:
+    """Return those that nothing else has a use for."""
+    # A pool ends its workers by SIGTERM, and a worker would outlive an exception.
+    if threading.current_thread() is not threading.main_thread() or multiprocessing.parent_process():
+        return []
+    # Python does not know of the handlers of native code, such as `faulthandler`.
+    caught = int(Path("/proc/self/status").read_bytes().partition(b"SigCgt:")[2].split()[0], 16)
+    return [it for it in _STOPS if signal.getsignal(it) is signal.SIG_DFL and not caught >> (it - 1) & 1]
 
 
 @contextlib.contextmanager
@@ -35,8 +47,7 @@ def passing_on_stops(send: Callable[[int], None]) -> Iterator[None]:
             signal.signal(number, signal.SIG_DFL)
             signal.raise_signal(number)
 
-    is_main = threading.current_thread() is threading.main_thread()
-    taken = [it for it in _STOPS if is_main and signal.getsignal(it) is signal.SIG_DFL]
+    taken = _free_stops()
     try:
         for number in taken:
             signal.signal(number, pass_on)

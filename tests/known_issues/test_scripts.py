@@ -9,21 +9,6 @@ import ranvier as rv
 
 from .expecting import fails_with, require, require_no
 from .lab import QUIET
-from .models import learning
-
-
-@pytest.fixture
-def model() -> rv.Model:
-    return rv.Model.from_dict(learning(20, 5))
-
-
-@fails_with("time_ms", 0, control=5)
-def test_the_weights_of_any_committed_time_can_be_exported(model: rv.Model, time_ms: float) -> None:
-    """They come from a fork that ends at that time."""
-    run = rv.run(model, 10, **QUIET)
-    with require_no("it has no state at 0 ms"):
-        run.at(time_ms).export_weights("weights.parquet")
-    assert Path("weights.parquet").exists()
 
 
 @fails_with("step", "run", control="advance")

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 import ranvier as rv
@@ -38,7 +39,7 @@ def test_the_stored_weights_have_them(step: str) -> None:
     assert simulation.results.weights().weight.tolist() == expected
     before = rv.open("store").at(30)
     assert before.weights().weight.tolist() == rv.run(learning(), 30, **QUIET).weights().weight.tolist()
-    files = []
+    files: list[bytes] = []
     for run in rv.open("store"), simulation.results, before:
         run.export_weights(path := Path(f"{len(files)}.parquet"))
         files.append(path.read_bytes())
@@ -67,3 +68,9 @@ def test_a_script_that_no_longer_gives_them_takes_them_back() -> None:
     with rv.Simulation(learning(), "store", **QUIET) as simulation:
         expected = simulation.run(30).weights().weight.tolist()
     assert rv.open("store").weights().weight.tolist() == expected
+
+
+def test_the_weights_of_time_0_are_exported_without_them() -> None:
+    edited("store", "run").close()
+    rv.open("store").at(0).export_weights("first.parquet")
+    assert pq.read_table("first.parquet")["weight"].to_pylist() == [10] * 100

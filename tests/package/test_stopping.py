@@ -72,3 +72,35 @@ def test_the_handlers_of_a_script_stay(model: rv.Model) -> None:
     finally:
         own = signal.signal(signal.SIGUSR1, before[1])
     assert (signal.getsignal(signal.SIGTERM), own) == (before[0], signal.SIG_IGN)
+
+
+def ended_by(call: str, number: int = signal.SIGTERM) -> int:
+    script = SCRIPT.format(call=call, number=int(number))
+    return subprocess.run([sys.executable, "-c", script], timeout=300, check=False).returncode
+
+
+def test_the_worker_of_a_pool_dies_of_the_signal_as_the_pool_expects() -> None:
+    call = """import multiprocessing
+    worker = multiprocessing.get_context("fork").Process(target=lambda: rv.run(model, "own", 1e8, **quiet))
+    worker.start()
+    next(rv.open("own", wait=True).follow())
+    worker.terminate()
+    worker.join()
+    os._exit(-worker.exitcode)"""
+    assert ended_by(call) == signal.SIGTERM
+
+
+def test_a_stop_is_not_lost_while_a_simulation_that_nothing_refers_to_ends() -> None:
+    call = """(it := rv.Simulation(model, **quiet)).advance(1)
+    machines = it._session._machines
+    machines.finish_run = lambda **_: machines.call(lambda _: os.kill(os.getpid(), 15))
+    del it"""
+    assert ended_by(call) == -signal.SIGTERM
+
+
+def test_the_handlers_of_native_code_stay() -> None:
+    call = """import faulthandler, signal
+    faulthandler.register(signal.SIGUSR1, all_threads=False)
+    rv.run(model, 1, **quiet)
+    signal.raise_signal(signal.SIGUSR1)"""
+    assert ended_by(call) == 0

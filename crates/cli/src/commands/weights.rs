@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use ranvier_export::{AtomicFile, FileFormat, SynapseWriter};
 use ranvier_model::{RunInputs, Step, Synapse, SynapseVariable, TimeGrid};
 use ranvier_run::{ModelSource, is_finished};
+use ranvier_store::LogSummary;
 use ranvier_store::Store;
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
 
@@ -17,7 +18,8 @@ use crate::{Exit, args};
 
 pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     let store = Store::open(&args.store)?.expecting(args.run_id);
-    let log = store.existing_summary().await?;
+    let (log, is_at_start) = (store.existing_summary().await?, args.no_later_than == Some(0.0));
+    let log = if is_at_start { LogSummary::new(log.header().clone()) } else { log };
     let (header, grid) = (log.header(), log.header().time_grid());
     let inputs = match (&args.inputs, args.no_later_than) {
         (Some(file), _) => serde_json::from_slice(&std::fs::read(file)?)?,
@@ -45,7 +47,7 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
 
     let is_finished = !args.traces && !args.histogram && is_finished(&store, &log).await?;
     let tell_commit = |step| {
-        if !is_finished || step != log.committed() {
+        if !is_at_start && (!is_finished || step != log.committed()) {
             note(format_args!("the run is not finished; these are its weights at {} ms", grid.ms(step)));
         }
     };
