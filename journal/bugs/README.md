@@ -22,6 +22,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Lost runs and results
 
+- [Weights that were set after the last step were lost](inputs-after-the-last-step-were-lost.md)
 - [A heartbeat hid a lost last record](a-heartbeat-hid-a-lost-record.md)
 - [A request to S3 that arrived late deleted or replaced a newer note](a-late-request-took-a-newer-note.md)
 - [A paused removal took a run that had been used since](a-paused-removal-took-a-run-that-was-used-since.md)
@@ -249,6 +250,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Scripts for NEST
 
+- [The `rng_seed` before a large rule did not decide its synapses alone](a-rule-followed-the-first-rules-seed.md)
+- [A bad value for a simulated neuron ended a NEST script's simulation](a-bad-neuron-value-ended-a-nest-simulation.md)
 - [A sweep over the seeds of a NEST store repeated a rule that had become a list](a-sweep-repeated-a-listed-nest-rule.md)
 - [Dopamine synapses did not learn NEST's weights](dopamine-weights-were-not-nests.md)
 - [More scripts for NEST and PyNN lost their stores of the last release](more-scripts-lost-their-old-stores.md)
@@ -353,6 +356,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [A script waited for a frozen machine](a-script-waited-for-a-frozen-machine.md)
+- [A script took signals that it could not answer](a-script-took-signals-that-were-not-free.md)
 - [A launch barely began if S3 asked some requests to slow down](a-busy-service-kept-a-launch-from-beginning.md)
 - [No large part could be written or read on an overlay without direct transfers](an-overlay-refused-direct-transfers.md)
 - [A MinIO bucket over its quota ended the run](minio-s-quota-ended-the-run.md)

@@ -83,3 +83,30 @@ def test_new_weights_take_no_more_room_for_many_delays(longest_ms: float) -> Non
     output(*python(script))
     each = sum(file.stat().st_size for file in Path("store").rglob("*") if file.is_file()) / 2500
     require(each < 200, f"the store has {each} bytes for each synapse")
+
+
+@fails_with("law", "gamma", control="lognormal")
+def test_a_generator_draws_many_values_at_once(law: str) -> None:
+    """To have the same bits on any CPU, it draws these one by one in Python."""
+    script = f"""
+        import cProfile, ranvier.pynn as sim
+        with cProfile.Profile() as profile:
+            sim.RandomDistribution("{law}", (2.0, 0.1), rng=sim.NumpyRNG(1)).next(10_000)
+        print(sum(entry.callcount for entry in profile.getstats()))
+    """
+    calls = int(output(*python(script)))
+    require(calls < 10_000, f"10,000 values took {calls} calls")
+
+
+@fails_with("count", 3, control=4)
+def test_a_generator_begins_again_when_its_state_is_seeded(count: int) -> None:
+    """A spare normal draw outlasts that."""
+    script = f"""
+        import numpy as np, ranvier.pynn as sim
+        generator = sim.NumpyRNG(1)
+        generator.rng = state = np.random.RandomState(5)
+        first = generator.normal(size={count})
+        state.seed(5)
+        print(np.array_equal(first, generator.normal(size={count})))
+    """
+    require(output(*python(script)) == "True\n", "it draws other values")
