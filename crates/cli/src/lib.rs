@@ -17,7 +17,7 @@ use clap::Parser;
 
 use crate::args::{Cli, CliCommand};
 use crate::exit::Exit;
-use crate::output::note;
+use crate::output::last_note;
 
 /// Carries out a command line, whose first word is ignored, and gives the exit code.
 /// Ranks are started by running the current program again.
@@ -42,7 +42,7 @@ pub fn main_as(command: Vec<OsString>, args: impl IntoIterator<Item = OsString>)
         // The reader has closed the pipe, as `head` does. That is no error.
         Some(ErrorKind::BrokenPipe) => Exit::Done,
         _ => {
-            note(format_args!("error: {error}"));
+            last_note(format!("error: {error}"));
             Exit::Failed
         }
     });

@@ -4,7 +4,9 @@
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, StdoutLock, Write};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use ranvier_run::{LinePrinter, Results};
 use serde::Serialize;
@@ -19,6 +21,22 @@ pub fn redirect(to: Option<LinePrinter>) {
 /// The script that gets what is printed, if there is one.
 fn script() -> Option<LinePrinter> {
     SCRIPT.lock().unwrap_or_else(PoisonError::into_inner).clone()
+}
+
+/// How long a command that has failed waits for the reader of its stderr.
+const PATIENCE_WITH_A_READER: Duration = Duration::from_secs(20);
+
+/// A [`note`] that does not keep the command from ending.
+pub fn last_note(line: String) {
+    let ((written, is_written), copy) = (mpsc::channel(), line.clone());
+    let write = move || {
+        note(copy);
+        written.send(())
+    };
+    match thread::Builder::new().spawn(write) {
+        Ok(_) => _ = is_written.recv_timeout(PATIENCE_WITH_A_READER),
+        Err(_) => note(line),
+    }
 }
 
 /// A line on stderr, written whole so that those of several machines do not mix.

@@ -62,10 +62,7 @@ int posix_spawnp(void *pid, void *file, void *actions, void *attributes, char **
 #[test]
 fn a_lost_rank_is_replaced_although_its_host_has_no_process_at_first() {
     let lab = Lab::new();
-    fs::write(lab.path("spawn.c"), FAILING_SPAWN).unwrap();
-    let compile = "-shared -fPIC spawn.c -o spawn.so -ldl".split(' ');
-    assert!(Command::new("cc").args(compile).current_dir(lab.path("")).status().unwrap().success());
-    let preloaded = lab.under(&format!("env LD_PRELOAD={}", lab.path("spawn.so").display()));
+    let preloaded = with_library(&lab, FAILING_SPAWN);
     let job = preloaded.start_run("store", "--window 2");
     lab.await_commit("store");
     fs::write(lab.path("no-process"), "").unwrap();
@@ -90,4 +87,42 @@ fn a_finished_run_fails_if_ctrl_c_gives_up_its_summary() {
     eventually("the end", || lab.status("store")["state"] == "finished");
     job.signal(Signal::SIGINT);
     assert_ne!(job.exit_code(), Some(0));
+}
+
+#[test]
+fn a_command_that_fails_ends_although_nobody_reads_its_stderr() {
+    let (lab, (_unread, mut writer)) = (Lab::new(), io::pipe().unwrap());
+    let room = fcntl(&writer, FcntlArg::F_GETPIPE_SZ).unwrap();
+    writer.write_all(&vec![b' '; room as usize]).unwrap();
+    assert_eq!(Job::of(lab.command("run missing --duration 1").stderr(writer)).exit_code(), Some(1));
+}
+
+/// The start of a rank's thread fails once whenever there is a file `no-thread`.
+const FAILING_THREAD: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <string.h>
+#include <unistd.h>
+static int is_rank;
+__attribute__((constructor)) static void look(int count, char **words) { is_rank = count > 1 && !strcmp(words[1], "worker"); }
+int pthread_create(void *thread, void *attributes, void *start, void *argument) {
+    int (*real)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+    return is_rank && !unlink("no-thread") ? EAGAIN : real(thread, attributes, start, argument);
+}"#;
+
+#[test]
+fn a_machine_outlasts_a_passing_shortage_of_threads() {
+    let lab = Lab::new();
+    fs::write(lab.path("no-thread"), "").unwrap();
+    with_library(&lab, FAILING_THREAD).run("store", 10.0, "");
+    assert!(!lab.path("no-thread").exists());
+}
+
+/// The same `lab`, whose commands load the library with this `source`.
+fn with_library(lab: &Lab, source: &str) -> Lab {
+    fs::write(lab.path("library.c"), source).unwrap();
+    let compile = "-shared -fPIC library.c -o library.so -ldl".split(' ');
+    assert!(Command::new("cc").args(compile).current_dir(lab.path("")).status().unwrap().success());
+    lab.under(&format!("env LD_PRELOAD={}", lab.path("library.so").display()))
 }

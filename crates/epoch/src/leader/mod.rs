@@ -105,6 +105,8 @@ pub(crate) struct Leader {
     change: Option<PlannedChange>,
     /// Set once the epoch is to end for a stop.
     closing: Option<Closing>,
+    /// The launch before this one has ended without a commit, so a window may be longer than a launch lives.
+    follows_fruitless_launch: bool,
     /// Of the latest epoch that it has led.
     scheduler: Option<WindowScheduler>,
 }
@@ -113,7 +115,15 @@ impl Leader {
     /// A leader that has yet to find its members, and to hear from those of the last epoch what work they have.
     pub fn new(since: u64, reason: String, view: &LeaderView) -> Self {
         let vacancy = Some((reason, view.detector.store_time()));
-        Self { since, vacancy, has_work_to_save: view.epoch.is_some(), ..Self::default() }
+        let is_fruitless = |last: &Epoch| view.committed <= last.start && !last.involves(view.me.id());
+        let follows_fruitless_launch = view.epoch.is_some_and(is_fruitless);
+        Self {
+            since,
+            vacancy,
+            follows_fruitless_launch,
+            has_work_to_save: view.epoch.is_some(),
+            ..Self::default()
+        }
     }
 
     /// No work has been committed or dropped since `uncommitted_since`.
@@ -127,6 +137,9 @@ impl Leader {
                 .keeping(epoch.keep.clone());
         if epoch.metadata.recovery.is_some() || epoch.handover.is_some() {
             scheduler.continue_window(uncommitted_since);
+        }
+        if std::mem::take(&mut self.follows_fruitless_launch) && epoch.metadata.recovery.is_none() {
+            scheduler.begin_with_short_windows();
         }
         self.scheduler = Some(scheduler);
     }
@@ -342,6 +355,11 @@ impl Leader {
         let eligibility = |id| {
             if view.is_member(id) {
                 Eligibility::Eligible
+            } else if self.quarantine.has_failed(id)
+                && view.heartbeat(id).is_some_and(|it| it.epoch < epoch.number)
+            {
+                // Its signs of life may be late hints from before it was lost.
+                Eligibility::Quarantined
             } else {
                 self.eligibility(view, id, Some(view.committed))
             }

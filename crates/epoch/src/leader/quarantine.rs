@@ -73,6 +73,11 @@ impl Quarantine {
         (record.since, record.unsaved) = (Some((now, committed)), Some(committed));
     }
 
+    /// Whether it has spoilt an epoch of late.
+    pub fn has_failed(&self, id: u64) -> bool {
+        self.records.get(&id).is_some_and(|record| record.failures > 0)
+    }
+
     /// Whether an epoch was ended because `id` could not save the window after the `committed` step.
     pub fn has_left_unsaved(&self, id: u64, committed: Step) -> bool {
         self.records.get(&id).is_some_and(|record| record.unsaved == Some(committed))

@@ -56,6 +56,8 @@ pub(crate) struct WindowScheduler {
     was_disturbed: bool,
     /// What the stall of the last window calls for.
     least_time: Duration,
+    /// No window by the clock is longer, whatever a save costs. It doubles with each commit.
+    most_time: Duration,
     hold: Hold,
     /// Whether the ranks are held to hand neurons over, and not only until their window is committed.
     is_for_handover: bool,
@@ -116,6 +118,7 @@ impl WindowScheduler {
             saving_time: earlier.map(|earlier| earlier.saving_time).unwrap_or_default(),
             cycle_time: earlier.map(|earlier| earlier.cycle_time).unwrap_or_default(),
             least_time: earlier.map_or(Duration::ZERO, |earlier| earlier.least_time),
+            most_time: earlier.map_or(Duration::MAX, |earlier| earlier.most_time),
             was_disturbed: false,
             hold: Hold::No,
             is_for_handover: false,
@@ -130,6 +133,14 @@ impl WindowScheduler {
     /// The ranks have kept a window that they `began` in an earlier epoch, so it is due no later than it was there.
     pub fn continue_window(&mut self, began: Instant) {
         (self.window_began, self.was_disturbed) = (Some(began), true);
+    }
+
+    /// Has a large state saved as soon as it can be, and then ever more rarely. So a launch that lives long enough for one save
+    /// keeps about half of its work, whenever it is killed.
+    pub fn begin_with_short_windows(&mut self) {
+        if !self.length.time_of_a_save().is_zero() {
+            self.most_time = WINDOW_TIME;
+        }
     }
 
     pub fn schedule(&self) -> &Schedule {
@@ -174,7 +185,7 @@ impl WindowScheduler {
 
     /// A window was committed, for which the ranks stood still for at most `stall`.
     pub fn committed(&mut self, end: Step, stall: Duration, now: Instant) {
-        self.last_commit = Some(now);
+        (self.last_commit, self.most_time) = (Some(now), self.most_time.saturating_mul(2));
         let is_telling = !std::mem::take(&mut self.was_disturbed);
         if let Some(requested) = self.window_began.filter(|_| is_telling && self.schedule.ends == [end]) {
             self.cycle_time.add(now - requested);
@@ -259,7 +270,8 @@ impl WindowScheduler {
         // Just after a commit, the ranks' word on their room is out of date.
         let is_pressing = position.is_short_of_room
             && self.last_commit.is_none_or(|at| situation.now - at > WINDOW_TIME + 2 * situation.delay);
-        let time = if is_pressing { time.min(WINDOW_TIME) } else { time.max(self.least_time) };
+        let time =
+            if is_pressing { time.min(WINDOW_TIME) } else { time.max(self.least_time).min(self.most_time) };
         // A window that would still be on its way to the store when the run ends only delays the last commit. And if saves
         // are dear, the last window has to repay one like any other. The same goes for a window before a kept state.
         let (age, repaying) = (situation.now - window_began, time.saturating_sub(WINDOW_TIME));

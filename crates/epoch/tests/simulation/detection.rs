@@ -250,8 +250,11 @@ fn nobody_is_evicted_for_a_brief_pause_for_lost_hints_or_for_a_store_that_stalls
 /// Old hints keep one end of a link content, so it never says in the store that the link is down.
 #[test]
 fn nobody_is_evicted_for_hints_that_come_late() {
-    for late in [0.7, 0.8, 0.9, 1.0] {
-        scenario(QUICK, async |world| {
+    // With the second seed, the last hints of the dead machine once made it join again.
+    for (seed, late) in
+        [1, 1 + (4 << 40)].into_iter().flat_map(|seed| [0.7, 0.8, 0.9, 1.0].map(|late| (seed, late)))
+    {
+        scenario_with(seed, QUICK, async |world| {
             let window = WindowLength::fixed(1000);
             let machines = running(world, &Settings { window, ..long_run(8) }).await;
             world.hint_faults.set(HintFaults { late, ..HintFaults::default() });

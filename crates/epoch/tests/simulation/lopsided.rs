@@ -111,7 +111,11 @@ fn so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not() {
             machines[victim].lose_a_rank(SECOND);
             assert!(recovery(world).await < 40 * SECOND);
             world.pass(CLUSTER.until - 1).await;
-            assert_eq!(sizes(world).await, [3, 3, 2]);
+            // Of a few neurons it may get none, and then has nothing to read.
+            let second = world.epochs().await.remove(1);
+            let place = second.members.iter().position(|it| it.process == machines[victim].process).unwrap();
+            let has_neurons = second.metadata.plan.unwrap().working_machines()[place];
+            assert_eq!(sizes(world).await, [3, 3, 2][..2 + usize::from(has_neurons)]);
         });
     }
 }

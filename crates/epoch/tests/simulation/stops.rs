@@ -204,11 +204,13 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         let (mut machines, mut stops) = (world.alive(), Vec::new());
         rng.shuffle(&mut machines);
         machines.truncate(rng.usize(1..10));
-        let spread = ms([0, 100, 1000, 5000][rng.usize(..4)]);
+        let (spread, mut store_failed) = (ms([0, 100, 1000, 5000][rng.usize(..4)]), None);
         for machine in &machines {
             sleep(spread.mul_f64(rng.f64())).await;
             if has_loss && rng.bool() {
-                match rng.u8(..4) {
+                let kind = rng.u8(..4);
+                store_failed = store_failed.or((kind < 2).then(|| world.now()));
+                match kind {
                     0 => world.medium.disk().weather.is_full = true,
                     1 => world.medium.disk().weather.is_away = true,
                     kind => machine.end(if kind == 2 { Fate::Killed } else { Fate::Vanished }),
@@ -226,7 +228,8 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         (0..settings.machines).for_each(|_| _ = launch(&mut rng, false));
         world.settle().await;
         let is_doomed = world.dead_end.get().is_some_and(|step| step <= physics.until);
-        assert_eq!(world.committed() < physics.until, is_doomed);
+        // The last commit may have landed in an outage, and no machine have been told of it.
+        assert_eq!(world.history().await.committed() < physics.until, is_doomed);
 
         // A recovery for a stop is progress, and gives it more time. Nothing but that may, since the store is quick here.
         let epochs = world.epochs().await;
@@ -238,8 +241,16 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
                 && epochs.iter().any(is_recovery)
                 && is_saved()
         };
+        // If the store fails in the middle of that, the time counts from there.
+        let without_progress = |stop: &Stop| {
+            let has_recovery =
+                epochs.iter().any(|it| it.number > stop.epoch && it.metadata.recovery.is_some());
+            stop.took().saturating_sub(
+                store_failed.filter(|_| has_recovery).unwrap_or_default().saturating_sub(stop.at),
+            )
+        };
         let longest =
-            stops.iter().filter(|stop| !was_rescued(stop)).map(Stop::took).max().unwrap_or_default();
+            stops.iter().filter(|stop| !was_rescued(stop)).map(without_progress).max().unwrap_or_default();
         // Signing off gets a few seconds of its own.
         let may_wait = has_loss || shut_out.is_some();
         let allowed = if may_wait { settings.grace + 5 * SECOND } else { settings.grace - SECOND };

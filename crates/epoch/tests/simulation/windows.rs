@@ -351,3 +351,20 @@ fn a_spare_is_relieved_however_the_speed_changes_while_the_end_of_its_last_windo
         assert_eq!((aftermath.breaches, aftermath.value), (vec![], Some(true)), "seed {seed}");
     }
 }
+
+#[test]
+fn a_run_gets_ahead_although_each_job_is_killed_before_its_window_would_end() {
+    for machines in [1, 3] {
+        scenario(Physics { until: 100_000, ..QUICK }, async |world| {
+            let window = WindowLength { steps: None, time: Some(100 * SECOND) };
+            for _ in 0..2 {
+                (0..machines).for_each(|_| {
+                    _ = world.launch(&Settings { window, until: 100_000, ..by_clock(machines) })
+                });
+                sleep(40 * SECOND).await;
+                world.alive().iter().for_each(|machine| machine.end(Fate::Killed));
+            }
+            assert!(world.committed() > world.auditor.furthest.get() / 4);
+        });
+    }
+}

@@ -61,7 +61,11 @@ impl ParentProcess {
     pub async fn serve(&mut self, worker: io::Result<impl RankGroup>, timeout: Duration) -> Option<Silent> {
         let mut worker = match worker {
             Ok(worker) => worker,
-            Err(error) => return self.writer.send(Message::Event(cannot_start(&error))).await.ok().and(None),
+            Err(error) => {
+                // A shortage of threads or ports may pass, and the machine tries only so often.
+                let lost = RankEvent::Lost { reason: format!("cannot start a rank: {error}") };
+                return self.writer.send(Message::Event(lost)).await.ok().and(None);
+            }
         };
         let (mut ticks, mut silence, mut pieces_in_flight) = (heartbeat_ticker(), Duration::ZERO, 0);
         while silence <= timeout {

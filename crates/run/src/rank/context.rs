@@ -52,8 +52,8 @@ pub enum Interruption {
     Command(Box<Command>),
     LinkBroken(Rank),
     DeadEnd(DeadEnd),
-    /// A file has failed the rank, but may serve one that is started afresh.
-    FileFailed(String),
+    /// A file has failed the rank, or it got no thread. One that is started afresh may do better.
+    MayPass(String),
     /// It was to keep its work of earlier epochs, and cannot.
     CannotKeep(&'static str),
     Failed(String),
@@ -65,7 +65,9 @@ impl Interruption {
         let reason = format!("rank {rank} cannot be built: {error}");
         match error {
             // The store may be away with its lists. If so, the next epoch begins only when it is back.
-            BuildError::Model(ModelError { kind: ErrorKind::File, .. }) => Self::FileFailed(reason),
+            BuildError::Model(ModelError { kind: ErrorKind::File, .. }) | BuildError::Thread(_) => {
+                Self::MayPass(reason)
+            }
             _ => Self::Failed(reason),
         }
     }

@@ -153,8 +153,8 @@ impl Beginning<'_> {
             Interruption::Dismissed => return None,
             Interruption::LinkBroken(peer) => RankEvent::LinkBroken { epoch, peer },
             Interruption::DeadEnd(dead_end) => RankEvent::DeadEnd(dead_end),
-            Interruption::FileFailed(reason) if F::RESTARTS => RankEvent::Lost { reason },
-            Interruption::FileFailed(reason) => {
+            Interruption::MayPass(reason) if F::RESTARTS => RankEvent::Lost { reason },
+            Interruption::MayPass(reason) => {
                 // A machine has only a few tries, which must not all fall into the same moment.
                 thread::sleep((context.setup.timeout / 2).min(LONGEST_PAUSE_BETWEEN_BUILDS));
                 RankEvent::BuildFailed { epoch, reason }
@@ -202,5 +202,5 @@ fn step(
             rank_loop,
         ),
     };
-    ended.unwrap_or_else(|error| Interruption::Failed(format!("rank {rank} cannot start a thread: {error}")))
+    ended.unwrap_or_else(|error| Interruption::MayPass(format!("rank {rank} cannot start a thread: {error}")))
 }

@@ -159,7 +159,7 @@ impl NeuronTransfer {
             let mut leaving = self.leaving.take();
             let building = thread::Builder::new().name("build".to_owned()).spawn_scoped(scope, work);
             let building =
-                building.map_err(|error| Interruption::Failed(format!("cannot start a thread: {error}")))?;
+                building.map_err(|error| Interruption::MayPass(format!("cannot start a thread: {error}")))?;
             while !building.is_finished() || leaving.is_some() || migration.waiting_for().is_some() {
                 let is_held_up = leaving.as_ref().is_some_and(|(_, most)| transport.unsent_bytes() >= *most);
                 meanwhile(building.is_finished() || is_held_up, migration.waiting_for())?;

@@ -1,0 +1,14 @@
+# A job that was killed at each time limit never got ahead
+
+**How it showed.** By reading: a large state makes a window last up to 100 s for each GB on S3. A job that is killed sooner commits nothing, and the next does the same. The simulation then showed it.
+
+**Found by.** An independent reading of the promises against their history.
+
+**Cause.** The length of a window followed only from the cost of a save.
+
+**Fix.** A launch that follows one without a commit saves at once, and doubles its windows from there. So it keeps about half of its work whenever it is killed.
+The launch after that has long windows again, so at worst every other job is lost. A job that is too short for a load and one save still gets nowhere.
+
+**Test.** `a_run_gets_ahead_although_each_job_is_killed_before_its_window_would_end` in the simulation.
+
+**Cost.** Such a launch makes about ten more saves if a window would last a quarter of an hour.
