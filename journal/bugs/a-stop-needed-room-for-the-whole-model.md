@@ -16,7 +16,12 @@ Computing everything again in two halves would only reach the slowest rank's ste
 
 **Wrong at first.** The first two builds changed nothing. A leader that waited for memory had already noted that there was nothing to save, and let the machines go before it decided again. And its planner remembered that these machines were too small.
 
-**Test.** `a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model` with real processes, and `a_stop_waits_until_a_silent_machine_is_given_up` in the simulation. The simulation's ranks take no turns.
+**Found later.** A tester of this fix wrote cases for three more gaps. A stop tried a machine again and again that was cut off or could not save, if its memory was needed. Turns now come first.
+A small spare was dealt as many neurons as any other, and now takes no part. And turns in several lots went on although enough machines had come. Those now take all steps again.
+
+**Still open.** Ranks that have had no room for their spikes cannot keep their work, also in turns. That takes a long fixed `--window`. And no recovery begins while a script is outside its calls, so a stop of one of its machines then commits nothing.
+
+**Test.** `a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model` with real processes, and `a_stop_waits_until_a_silent_machine_is_given_up` in the simulation. There `survivors_that_cannot_hold_the_model_commit_every_step_in_turns` has the protocol's side.
 
 **Cost.** Such a stop needs room for the state in `TMPDIR`. Without that the rank says so, and the steps are lost as before. With 8,000 neurons that learn it took 2 to 3 s.
 If the lost neurons need several lots, each shortest delay of the window costs a build of each, which can take far longer than the steps did.

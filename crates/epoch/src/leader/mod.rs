@@ -9,6 +9,7 @@ mod next_epoch;
 mod quarantine;
 mod selection;
 mod survivors;
+mod turns;
 mod view;
 
 use std::task::{Poll, ready};
@@ -275,6 +276,7 @@ impl Leader {
             view.heartbeat(member.process.id).is_some_and(|it| it.epoch == epoch.number && it.must_roll_back)
         };
         self.must_roll_back |= epoch.workers().any(cannot_keep);
+        self.end_of_turns(view, epoch, plan_for).map_or(Ok(()), Err)?;
         let why = self.judge(view, epoch)?;
         if let Some((change, scheduler)) = self.change.as_mut().zip(self.scheduler.as_mut()) {
             match change.next(view, epoch, scheduler) {

@@ -36,6 +36,9 @@ impl Leader {
             }
             other => other,
         };
+        let last_resorts = Vec::from_iter(
+            view.present().map(|it| it.id()).filter(|&id| eligibility(id) != Eligibility::Eligible),
+        );
         let mut selection = MemberSelection::of(view, self.since, &detained, eligibility);
         let has_undecided = !selection.undecided.is_empty();
         // Among many machines, some are always a little late. Following each such change, no plan would ever be in time.
@@ -99,12 +102,18 @@ impl Leader {
         // Turns are slow, so a machine that may only have paused gets a moment to come back.
         let has_waited =
             !may_get_more || view.detector.store_time() - since >= view.settings.grace / PATIENCE_DIVISOR;
-        if let (Poll::Ready(Err(_)), Some(kept)) = (&plan, kept)
-            && (only_saves && has_waited && self.has_work_to_save && kept.reached > view.committed)
-            && let in_turns @ (Poll::Pending | Poll::Ready(Ok(_))) =
-                plan_for(&selection.chosen, Some(Kept { in_turns: true, ..kept }))
-        {
-            plan = in_turns;
+        let sound =
+            Vec::from_iter(selection.chosen.iter().copied().filter(|it| !last_resorts.contains(&it.id())));
+        let lacks_room =
+            matches!(plan, Poll::Ready(Err(_))) || plan.is_ready() && sound.len() < selection.chosen.len();
+        if lacks_room && only_saves && has_waited && self.has_work_to_save {
+            match self.plan_in_turns(view, sound, plan_for) {
+                Poll::Ready(Some((takers, in_turns))) => {
+                    (selection.chosen, plan) = (takers, Poll::Ready(Ok(in_turns)))
+                }
+                Poll::Ready(None) => {}
+                Poll::Pending => plan = Poll::Pending,
+            }
         }
         self.planned_for = plan.is_pending().then(|| selection.chosen.iter().map(|it| it.id()).collect());
         let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };

@@ -55,5 +55,6 @@ pub(super) fn recovery(
     ends.retain(|&end| end > view.committed);
     ends.sort_unstable();
     ends.dedup();
+    let reached = ends.last().filter(|_| last.takes_turns()).map_or(reached, |&end| end.max(reached));
     Some(Recovery { follows: last.number, reached, ends, copies: Vec::new() })
 }

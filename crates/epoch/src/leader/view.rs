@@ -51,7 +51,7 @@ impl<'a> LeaderView<'a> {
     }
 
     /// Whether a machine that takes part has been asked to stop.
-    pub(super) fn is_stopping(&self) -> bool {
+    pub fn is_stopping(&self) -> bool {
         self.present().any(|it| it.leaving && self.takes_part(it.id()))
     }
 

@@ -24,7 +24,8 @@ impl Protocol<'_> {
         let is_cut_short = epoch != latest
             || self.leadership.is_epoch_over(known)
             || since.elapsed() >= known.settings.grace
-            || known.heartbeat.leaving;
+            || known.heartbeat.leaving
+            || view.is_stopping();
         (is_complete || is_cut_short).then(|| first.clone())
     }
 }

@@ -236,7 +236,8 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         let was_rescued = |stop: &Stop| {
             let is_recovery =
                 |it: &Epoch| it.number > stop.epoch && it.start < stop.step && it.metadata.recovery.is_some();
-            let is_saved = || stop.machine.outcome().log.committed() >= stop.step;
+            let is_saved =
+                || matches!(&*stop.machine.result.borrow(), Some(Ok(it)) if it.log.committed() >= stop.step);
             (settings.grace..2 * settings.grace).contains(&stop.took())
                 && epochs.iter().any(is_recovery)
                 && is_saved()

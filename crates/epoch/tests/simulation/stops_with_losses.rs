@@ -18,6 +18,8 @@ use crate::seeded::assert_no_breaches;
 use crate::world::{Aftermath, Physics, World, scenario, simulate};
 
 const STOPS_WITH_LOSSES: u64 = 8_000_000_000;
+/// From this seed on, the model needs the memory of all machines.
+const STOPS_IN_TURNS: u64 = 8_500_000_000;
 const ENDLESS: Physics = Physics { until: 5000, ..CLUSTER };
 
 fn in_one_window(machines: usize) -> Settings {
@@ -58,7 +60,10 @@ fn play(seed: u64) -> Aftermath<Option<()>> {
     if rng.bool() {
         settings.window = WindowLength { steps: None, time: Some(3600 * SECOND) };
     }
+    let physics =
+        Physics { machines_for_memory: if seed >= STOPS_IN_TURNS { machines } else { 1 }, ..physics };
     simulate(seed, physics, None, async |world| {
+        world.longest_range_in_a_turn.set(1 + seed as usize % 9);
         world.trace(format!("{physics:?}\n{settings:?}"));
         world.planning_time.set(ms(rng.u64(..1000)));
         world.medium.disk().weather.part_time = ms(rng.u64(..3000));
@@ -285,5 +290,46 @@ fn a_stop_waits_for_ranks_that_have_become_slow_on_their_way_to_the_last_step() 
         world.settle().await;
         assert!(world.committed() >= taken);
         assert!(world.now() - began > 30 * SECOND, "it was not that far behind");
+    });
+}
+
+#[test]
+fn survivors_that_cannot_hold_the_model_commit_every_step_in_turns() {
+    assert_no_breaches(STOPS_IN_TURNS, 300, play);
+}
+
+#[test]
+fn they_take_turns_rather_than_try_a_machine_again_that_is_cut_off_or_cannot_save() {
+    for is_cut_off in [false, true] {
+        scenario(Physics { machines_for_memory: 2, ..ENDLESS }, async |world| {
+            world.longest_range_in_a_turn.set(usize::MAX);
+            let window = WindowLength { steps: None, time: Some(3600 * SECOND) };
+            at_work(world, &Settings { window, ..in_one_window(2) }).await;
+            if is_cut_off {
+                world.cuts.borrow_mut().extend([(0, 1), (1, 0)]);
+                sleep(15 * SECOND).await;
+            } else {
+                let follower = world.machine(leader(world).await.index ^ 1);
+                world.medium.disk().weather.stuck_uploads.extend([follower.process.id]);
+            }
+            stop(&world.alive());
+            world.settle().await;
+            assert!(world.committed() > 250);
+        });
+    }
+}
+
+#[test]
+fn machines_that_come_put_an_end_to_turns_in_several_lots() {
+    scenario(Physics { machines_for_memory: 3, build: 20 * SECOND, ..ENDLESS }, async |world| {
+        world.longest_range_in_a_turn.set(1);
+        at_work(world, &in_one_window(3)).await;
+        world.alive()[..2].iter().for_each(|machine| machine.end(Fate::Killed));
+        let (survivor, taken) = (world.machine(2), stop(&world.alive()));
+        assert!(world.within(30 * SECOND, || survivor.has_warned("in turns")).await);
+        (0..2).for_each(|_| _ = world.launch(&in_one_window(3)));
+        assert!(world.within(300 * SECOND, || !survivor.is_alive()).await);
+        assert!(survivor.outcome().log.committed() >= taken);
+        assert_eq!(world.history().await.commits()[0].spikes.shares.len(), 3);
     });
 }
