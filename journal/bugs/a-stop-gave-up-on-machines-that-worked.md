@@ -10,6 +10,9 @@
 
 **Found by.** An independent search of the cluster under faults, which also read the causes from the code.
 
+A tester of these fixes found two more. The first measure of a recovery's progress had the followers' steps of the epoch before, so real progress stayed below it. It now has only those of its own epoch.
+And a script's ranks proposed a last step before they knew what work they kept. They now hold the schedule back until then, which has no test here.
+
 **Test.** The last tests of the simulation's `stops_with_losses.rs`.
 
 **Cost.** A stop lasts as long as its slowest rank needs to reach the quickest.

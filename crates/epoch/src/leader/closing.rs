@@ -79,7 +79,12 @@ impl Closing {
 
     /// Grows with the parts that the workers write, with the steps that they replay, and with the time that they are at work.
     pub fn progress(&self, view: &LeaderView, epoch: &Epoch) -> u64 {
-        let replayed = |it: &Heartbeat| it.furthest_step().unwrap_or(0).clamp(epoch.start, epoch.reached());
+        let replayed = |it: &Heartbeat| {
+            it.furthest_step()
+                .filter(|_| it.epoch == epoch.number)
+                .unwrap_or(0)
+                .clamp(epoch.start, epoch.reached())
+        };
         let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
         self.last_at_work.as_secs()
             + heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum::<u64>()

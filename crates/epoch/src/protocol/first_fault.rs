@@ -21,8 +21,9 @@ impl Protocol<'_> {
         let has_answered = |it: &Heartbeat| it.epoch == epoch && it.has_heard_all_ranks;
         let is_complete = known.leads()
             && known.log.workers().all(|it| view.heartbeat(it.process.id).is_some_and(has_answered));
+        // A leader that is gone may have left its verdict in the log, so a follower first tries to take over.
         let is_cut_short = epoch != latest
-            || self.leadership.is_epoch_over(known)
+            || known.leads() && self.leadership.is_epoch_over(known)
             || since.elapsed() >= known.settings.grace
             || known.heartbeat.leaving
             || view.is_stopping();

@@ -333,3 +333,15 @@ fn machines_that_come_put_an_end_to_turns_in_several_lots() {
         assert_eq!(world.history().await.commits()[0].spikes.shares.len(), 3);
     });
 }
+
+#[test]
+fn the_steps_of_the_last_epoch_do_not_hide_the_progress_of_a_long_recovery() {
+    scenario(Physics { build: 120 * SECOND, ..ENDLESS }, async |world| {
+        at_work(world, &Settings { min_machines: 3, ..in_one_window(3) }).await;
+        world.machine((leader(world).await.index + 1) % 3).end(Fate::Killed);
+        sleep(10 * SECOND).await;
+        let taken = stop(&world.alive());
+        world.settle().await;
+        assert!(world.committed() >= taken);
+    });
+}

@@ -136,8 +136,13 @@ impl Beginning<'_> {
                 return Ok(decode(&model));
             }
             let command = self.commands.pop_front().or_else(|| context.watch.receive(&context.commands));
-            match command.ok_or(Interruption::Dismissed)?.unless_for(&mut self.windows, self.assignment.start)
-            {
+            let command = command.ok_or(Interruption::Dismissed)?;
+            // It can propose an end only once it knows what work it keeps.
+            if let Command::Schedule(_) = command {
+                others.push_back(command);
+                continue;
+            }
+            match command.unless_for(&mut self.windows, self.assignment.start) {
                 Some(command) if command.ends_epoch() => return Err(Interruption::Command(command.into())),
                 other => others.extend(other),
             }
