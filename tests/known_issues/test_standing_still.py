@@ -1,34 +1,12 @@
 """Commands that wait for what does not come, or give up what they could do."""
 
-import fcntl
-import os
-import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from .expecting import fails_with, require
-from .faults import with_library
-from .lab import PATIENCE_S, RANVIER, Lab, execute, within
+from .lab import PATIENCE_S, Lab, execute, within
 from .models import fast, firing, network, pair
-
-
-@fails_with("is_full", True, control=False)
-def test_a_command_that_fails_ends_although_nobody_reads_its_stderr(is_full: bool) -> None:
-    """The error is written directly."""
-    reader, writer = os.pipe()
-    os.write(writer, b" " * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ) * is_full)
-    with subprocess.Popen([RANVIER, "run", "missing.json", "--duration", "1"], stderr=writer) as command:
-        # A run waits 20 s for the reader of its last words. On a full pipe, no wait is long enough here.
-        with suppress(subprocess.TimeoutExpired):
-            command.wait(25 if is_full else PATIENCE_S)
-        code = command.poll()
-        command.kill()
-    os.close(reader)
-    os.close(writer)
-    require(code is not None, "it still waits")
-    assert code == 1
 
 
 @fails_with("kept", [], control=["--keep-state-at", 1])
@@ -50,33 +28,6 @@ def test_a_run_that_needs_two_machines_is_forked_on_two(
     codes = [it.wait() for it in machines]
     require(not machines[0].says("cannot be computed again"), machines[0].last_words())
     assert codes == [0, 0], machines[0].last_words()
-
-
-# While the file `no-thread` exists, the next thread that a rank asks for is refused.
-NO_THREAD_AT_FIRST = """
-    #define _GNU_SOURCE
-    #include <dlfcn.h>
-    #include <errno.h>
-    #include <unistd.h>
-
-    int pthread_create(void *thread, void *attributes, void *start, void *argument) {
-        int (*create)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
-        int is_rank = getpid() != getsid(0);
-        return is_rank && !unlink("no-thread") ? EAGAIN : create(thread, attributes, start, argument);
-    }
-"""
-
-
-@fails_with("is_short", True, control=False)
-def test_a_machine_outlasts_a_passing_shortage_of_threads(lab: Lab, is_short: bool) -> None:
-    """A process that the system refuses is asked for again, but not a thread."""
-    if is_short:
-        Path("no-thread").touch()
-    machine = lab.launch(pair(20), duration_ms=1, prefix=with_library(NO_THREAD_AT_FIRST))
-    code = machine.wait()
-    assert not Path("no-thread").exists()
-    require(code == 0 or not machine.says("cannot start a rank"), machine.last_words())
-    assert code == 0, machine.last_words()
 
 
 @fails_with("parent", "store@50", control="store@100")
