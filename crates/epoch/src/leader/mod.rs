@@ -106,8 +106,6 @@ pub(crate) struct Leader {
     change: Option<PlannedChange>,
     /// Set once the epoch is to end for a stop.
     closing: Option<Closing>,
-    /// The launch before this one has ended without a commit, so a window may be longer than a launch lives.
-    follows_fruitless_launch: bool,
     /// Of the latest epoch that it has led.
     scheduler: Option<WindowScheduler>,
 }
@@ -116,15 +114,7 @@ impl Leader {
     /// A leader that has yet to find its members, and to hear from those of the last epoch what work they have.
     pub fn new(since: u64, reason: String, view: &LeaderView) -> Self {
         let vacancy = Some((reason, view.detector.store_time()));
-        let is_fruitless = |last: &Epoch| view.committed <= last.start && !last.involves(view.me.id());
-        let follows_fruitless_launch = view.epoch.is_some_and(is_fruitless);
-        Self {
-            since,
-            vacancy,
-            follows_fruitless_launch,
-            has_work_to_save: view.epoch.is_some(),
-            ..Self::default()
-        }
+        Self { since, vacancy, has_work_to_save: view.epoch.is_some(), ..Self::default() }
     }
 
     /// No work has been committed or dropped since `uncommitted_since`.
@@ -139,10 +129,12 @@ impl Leader {
         if epoch.metadata.recovery.is_some() || epoch.handover.is_some() {
             scheduler.continue_window(uncommitted_since);
         }
-        if std::mem::take(&mut self.follows_fruitless_launch) && epoch.metadata.recovery.is_none() {
-            scheduler.begin_with_short_windows();
-        }
         self.scheduler = Some(scheduler);
+    }
+
+    /// See [`WindowScheduler::begin_with_short_windows`].
+    pub fn begin_with_short_windows(&mut self) {
+        self.scheduler.iter_mut().for_each(WindowScheduler::begin_with_short_windows);
     }
 
     /// The ranks stood still for at most `stall` to save the window.

@@ -29,6 +29,8 @@ pub(crate) struct Leadership<'a> {
     refusals: u32,
     /// The machines of another release that it has warned of.
     left_out: BTreeSet<u64>,
+    /// The last epoch before its launch had no commit, so a window may be longer than a job lives.
+    follows_fruitless_launch: bool,
 }
 
 /// What is next offered to the log.
@@ -59,12 +61,16 @@ impl NextRecord {
 
 impl<'a> Leadership<'a> {
     pub(super) fn new(known: &Knowledge<'a>) -> Self {
+        let log = &known.log.summary;
         Self {
             leader: None,
             planner: Planner::new(known.settings),
             held_up: None,
             refusals: 0,
             left_out: BTreeSet::new(),
+            follows_fruitless_launch: log
+                .epoch_with_members()
+                .is_some_and(|last| log.committed() <= last.start),
         }
     }
 
@@ -77,6 +83,9 @@ impl<'a> Leadership<'a> {
         self.leader = known.leads().then(|| self.leader.take().unwrap_or_else(first));
         if let Some(leader) = self.leader.as_mut().filter(|_| !epoch.members.is_empty()) {
             leader.epoch_began(epoch, known.settings, known.log.uncommitted_since);
+            if std::mem::take(&mut self.follows_fruitless_launch) && epoch.metadata.recovery.is_none() {
+                leader.begin_with_short_windows();
+            }
         }
     }
 
