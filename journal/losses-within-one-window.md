@@ -31,16 +31,38 @@ Then, four times: a machine was killed with its keeper, another once all had beg
 In all, 52 machines were launched later and 48 were killed, 7 of them leaders. Every recovery carried output. In each run the spikes, the samples, the signal and the digest of the weights equalled those of one undisturbed process.
 No output was refused, no machine said that it went back to a commit, and all that were not killed exited with 0.
 
+### Again, after stops had learnt to take turns
+
+Fresh seeds and 4 s, on eight machines of a host that was very busy with other work. One was killed and replaced. Then, four times: two were killed at once, another 1 to 3 s into their recovery, and three new ones joined.
+In a directory the two were a machine and its keeper. On S3 they were chosen by the order of `status`. So each run had 21 launches and 13 kills.
+
+| store | windows | seed | neurons | synapses | joins and moves | recoveries | commits | spikes | samples |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| directory | one | 357839 | 200,000 | 500 million | 5 | 12 | 1 | 3,947,569 | 144,000 |
+| S3 | default | 129340 | 100,000 | 250 million | 5 | 12 | 4 | 1,222,396 | 384,000 |
+| directory | one | 803415 | 60,000 | 150 million | 5 | 10 | 1 | 756,958 | 264,000 |
+| directory | default | 418984 | 60,000 | 150 million | 5 | 10 | 10 | 765,751 | 288,000 |
+| S3 | one | 197421 | 60,000 | 155 million | 5 | 10 | 1 | 777,349 | 492,000 |
+| S3 | default | 529848 | 60,000 | 151 million | 5 | 11 | 5 | 649,578 | 468,000 |
+
+In each the spikes, the samples, a signal and the digest of the weights equalled those of one undisturbed process, and `verify` passed. No machine said that it went back to a commit.
+The first two were made before the last fixes of stops. The others lacked only a change in when a new launch begins with short windows. Three more were given up unfinished, for a newer build.
+
 ## Tests of the simulation that rest on their seeds
 
-A change in the number of calls on the store shifts every seeded schedule. That, and 6,000 fresh seeds for each family of stops, showed failures that the seeds of CI do not meet.
+A change in the number of calls on the store shifts every seeded schedule. `SHIFT=1` and so on now does that on purpose. That, and fresh seeds, showed failures that the seeds of CI do not meet. None had a wrong result.
 
-| test | what happens |
-|---|---|
-| `stops.rs`, with 6500008408 and 6500009736, or 6000000692 after a shift | A stop takes 30 to 33 s. In the first it makes progress for some seconds, and then the store fills. The promise allows that, and the test does not |
-| `stops.rs`, with 6000006612 | The run does not count as finished. Presumably its last commit lands during an outage, and nobody is told |
-| `stops_with_losses.rs`, with 8000000328 after a shift | Nine steps are not committed. That was before the steps of single ranks were noticed, and was not tried again |
-| `nobody_is_evicted_for_hints_that_come_late` | In 2 of 20 other cases a healthy machine misses an epoch. By reading, the leader does not wait for one under suspicion |
-| `so_is_one_that_can_read_all_but_the_state` | The plan may give the victim no neurons |
-| `it_is_waited_for_if_its_memory_is_needed` | It found no new epoch after a shift. The cause is not known |
-| `windows_are_saved_side_by_side` | It passes with 12 of 29 seeds |
+| test | cause | what was done |
+|---|---|---|
+| `stops.rs`, with 6500008408 and 6500009736 | A recovery makes progress for some seconds, and then the store fails. The promise counts from there | So does the test now |
+| `stops.rs`, with 6000006612 | The last commit lands during an outage, and nobody is told | The test asks the store |
+| `nobody_is_evicted_for_hints_that_come_late`, shift 4 | [Late hints made a dead machine join](bugs/late-hints-made-a-dead-machine-join.md) | Fixed |
+| The same, shift 9 | The loss is taken for a broken link, since the dead machine's hints still come. A healthy machine is blamed, and misses an epoch | Open |
+| `so_is_one_that_can_read_all_but_the_state` | The plan may give the victim no neurons | The test then expects no eviction |
+| `it_is_waited_for_if_its_memory_is_needed`, shift 6 | The run waits for the victim and says so, but without the one vain epoch that the test expects. By reading, its trials had shown its fault first | Left as it is |
+| `windows_are_saved_side_by_side` | Its limit is 1% above the time of the steps alone, and the store's latencies are drawn. It passes with about half of all seeds | Left as it is |
+| `stops.rs` with 6000000692, and `stops_with_losses.rs` with 8000000328, after earlier shifts | | Those shifts were not tried again |
+
+Of 1,500 fresh schedules for each of the three families of stops, four failed. In 6500777398 a stop waited out the new search for the first invalid neuron, which a stop now cuts short.
+In 6500777688 and 6500777772 the test asked a machine that had met a dead end for its outcome. These three were not replayed after the changes.
+In 6500777400 a stop waits for silent machines for 25 s from its last progress. The promise allows that, and the test still does not.
