@@ -18,8 +18,8 @@ def nest() -> Iterator[Any]:
     import_module("nest")
     with warnings.catch_warnings(action="ignore"):
         nest = import_module("ranvier.nest")
-    nest.setup(threads=1)
     nest.ResetKernel()
+    nest.setup(threads=1)
     yield nest
     nest.ResetKernel()
 
