@@ -185,11 +185,16 @@ impl Parent {
             ));
         }
         // A script that is run again has just asked for that end again. One whose warm-up was lengthened has not.
-        if self.store.latest_passed_end(&log).await? == Some(step) {
+        let passed = self.store.latest_passed_end(&log).await?;
+        if passed == Some(step) {
             let now_ms = ms(log.committed());
             return Ok(Some(format!(
                 "this run began from {origin}, although that run has since gone on to {now_ms} ms"
             )));
+        }
+        let is_at_last_end = passed.is_none() && log.is_finished() && log.committed() == step;
+        if is_at_last_end && self.store.last_inputs(log.run(), step).await?.is_empty() {
+            return Ok(None);
         }
         let advice = format!("to go on with the fork that is there, name {location}@{}", ms(step));
         match self.one_end(&log).await {

@@ -23,7 +23,7 @@ impl Store {
     pub async fn note_latest_end(&self, log: &LogSummary, end: Step) -> Result<()> {
         let furthest = log.epoch().map_or(0, |epoch| epoch.until).max(log.committed());
         let (key, passed) = (log.run().key(PROVENANCE, LATEST), (end < furthest).then_some(end));
-        if passed == self.latest_passed_end(log).await? {
+        if passed == self.latest_passed_end(log).await? || self.has_old_format(log.run()).await? {
             return Ok(());
         }
         Ok(self.backend.overwrite(&key, seal(&(passed, log.records()))).await?)

@@ -1,0 +1,86 @@
+//! How a script leaves its run, or a call that has failed.
+
+use std::time::Duration;
+
+use ranvier_epoch::{Interrupt, close_open_run};
+use ranvier_request::RunRequest;
+use ranvier_store::Store;
+
+use super::Controller;
+use crate::Error;
+use crate::live::{ControlError, Script};
+
+/// How long machines that have been told to leave are waited for.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+impl Controller {
+    /// Commits all steps, and says in the log that the run ends here. Later calls can still take it further. The machines
+    /// leave when the controller is dropped.
+    pub async fn close(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
+        self.leave_launch(script).await?;
+        self.machines.settle(script, FAREWELL).await?;
+        // From here on, later steps in the store may be the work of others.
+        (self.course.has_followed, self.course.abandoned) = (false, None);
+        self.keep_last_inputs().await?;
+        if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
+            let store = self.asked.store.of_run(run);
+            close_open_run(&store, self.step()).await?;
+            let log = store.existing_summary().await?;
+            _ = Store::open(&self.asked.options.request.out)?.note_latest_end(&log, self.step()).await;
+            self.course.is_open = false;
+        }
+        self.asked.hold(None).await;
+        Ok(())
+    }
+
+    /// The same for a script that has come to its end. As for a launch, a run that has gone further is another one, unless
+    /// it has been asked for this end before. It stays unless the script `is_complete`, and has not just failed.
+    pub async fn finish(&mut self, is_complete: bool, script: &mut dyn Script) -> Result<(), ControlError> {
+        let is_shorter = self.course.has_followed && self.course.abandoned.is_none();
+        self.close(script).await?;
+        let (step, ms) = (self.step(), self.asked.ms(self.step()));
+        let Some(past) =
+            self.course.past.as_ref().filter(|past| is_shorter && past.history.committed() > step)
+        else {
+            return Ok(());
+        };
+        if !(is_complete && self.asked.options.request.overwrite)
+            || self.asked.store.asked_ends(&past.history).await?.contains(&step)
+        {
+            let committed_ms = self.asked.ms(past.history.committed());
+            return script.show(&format!(
+                "warning: the store already holds {committed_ms} ms of this run, and keeps all of it; its first {ms} ms \
+                 are what was asked for here"
+            ));
+        }
+        let (replaces, model) = (Some(past.history.run()), self.stored_editor().await?.model());
+        self.stage.begin_again();
+        let request = RunRequest { duration_ms: Some(ms), may_be_empty: true, replaces, ..self.request() };
+        self.launch(request, &model, script).await?;
+        self.asked.hold(None).await;
+        Ok(self.keep_last_inputs().await?)
+    }
+
+    /// No window has those that came after the last step.
+    async fn keep_last_inputs(&self) -> Result<(), Error> {
+        let Some(run) = self.run_id() else { return Ok(()) };
+        let inputs = self.stage.editor.weights_and_spikes_at(self.step(), false);
+        Ok(self.asked.store.keep_last_inputs(run, self.step(), inputs).await?)
+    }
+
+    /// Ends the launch after a call that has failed or was dropped. No step that an earlier call has taken is lost.
+    pub async fn abandon(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
+        self.machines.end_launch(Interrupt::Abort);
+        let course = &mut self.course;
+        let was_ahead = course.abandoned.is_some() || course.before_call.is_none() && course.past.is_none();
+        if let Some(stage) = course.before_call.take() {
+            (self.stage, course.steered, course.answers) = (stage, None, Vec::new());
+        }
+        course.steered.take_if(|launch| launch.steering.committed() > self.stage.step);
+        course.steered.iter_mut().for_each(|launch| launch.steering.take_back_to(self.stage.step));
+        (course.past, course.has_followed) = (None, false);
+        let settled = self.machines.settle(script, FAREWELL).await;
+        self.course.abandoned = self.machines.opened.filter(|_| was_ahead);
+        settled
+    }
+}
