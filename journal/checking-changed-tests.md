@@ -63,7 +63,7 @@ Another model, which wrote none of these tests, took what the first two had left
 |---|---|---|
 | stops with losses (`stops_with_losses.rs`) | an epoch's first steps are not owed if one of its machines left while it built. That was added after fresh seeds had failed | **Sound.** S1 had this exception at dba2d284, and the test's is narrower: a machine that is killed in its build excuses nothing. What was taken before the first fault, and what a recovery began with, are still owed. 7a0b10e0 did not state the exception |
 | the campaign's `trimming.py` | the harness trims, since the command no longer does | **Sound.** For a run and a fork with kept states it left the same files and the same list of retired runs as dba2d284. 30 s of `restore` on f2badacd then restored 7 trimmed runs and 2 whole ones under 56 faults, without a finding. `s3-restore` was not run |
-| narrow links beside a quota (`large_parts.rs`) | relaxed twice, before 7a0b10e0 | **Weaker.** Only the first epoch after the fault must have both healthy machines, so a later eviction of one passes. Widening the links before the victim returns is fair, since G8 lets a join wait for a save |
+| narrow links beside a quota (`large_parts.rs`) | relaxed twice, before 7a0b10e0 | **Weaker.** Only the first epoch after the fault must have both healthy machines, so a later eviction of one passes. Widening the links before the victim returns is fair, since G8 lets a join wait for a save. It has not been tightened |
 | the share of stored synapses (`invariance.rs`) | 30% became 20% | **Restored** by 62403efd |
 | SONATA's spikes of another population | three warnings became errors, and two cases name a population that exists | **Stricter.** The warning keeps a case for each kind of file |
 | copies of a script under `srun` (`test_copies.py`) | took the place of one case for NEST | **Stricter.** It has four kinds of script, each with a control. It sets all variables of a real step, where the old one set only one |
@@ -80,6 +80,8 @@ Another model, which wrote none of these tests, took what the first two had left
 | a lost last record (`mending.rs`) | a reader must give all spikes, and no error | **Stricter.** `verify` must also fail in every case |
 | an operator's random sequences (`test_sequences.py`) | may lose a killed run's last record. A second command is judged by what a paused first has left, and a backup is taken after a repair, without the files of runs whose removal was killed | **Stricter** in its losses, and **weaker** in its backups: none is damaged, or holds a half-removed run |
 | `overwrite=True` on an old NEST store | must keep it for the same script | **Sound.** An edited script must still get a new store's results |
+| the time of a stop (`stops.rs`) | counts from a failure of the store, if a recovery followed | **Weaker.** S4 allows that for a recovery within the stop, but the test takes any later one. Asking the store for the last commit is sound |
+| a machine that cannot read the state (`lopsided.rs`) | need not be left out if it has no neurons | **Weaker.** That is right for such a case, but nothing asserts that any of the 16 has neurons |
 
 **The expected failures.** We ran `tests/known_issues` without its marks, and read each message. All 81 triggers failed with their own bug's, and all controls passed. A control runs the same check as its trigger, so it can fail. These were too lax, and are mended:
 

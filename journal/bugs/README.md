@@ -356,6 +356,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [A busy host ended a machine, or kept a command from ending](a-busy-host-ended-or-held-a-command.md)
+- [A job that was killed at each time limit never got ahead](a-killed-job-never-got-ahead.md)
 - [A script waited for a frozen machine](a-script-waited-for-a-frozen-machine.md)
 - [A script took signals that it could not answer](a-script-took-signals-that-were-not-free.md)
 - [A launch barely began if S3 asked some requests to slow down](a-busy-service-kept-a-launch-from-beginning.md)
@@ -429,6 +431,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [Late hints made a dead machine join](late-hints-made-a-dead-machine-join.md)
+- [The weights of time 0 could not be exported](the-first-weights-were-not-exported.md)
 - [A full store forgot that it had been one](a-full-store-forgot-that-it-was-one.md)
 - [A shorter launch that was repeated retired its own run](a-repeated-shorter-launch-retired-its-run.md)
 - [An old script that read and then set a variable was refused by its store](an-old-script-that-read-first-was-refused.md)

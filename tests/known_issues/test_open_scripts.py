@@ -95,3 +95,13 @@ def test_verify_notices_that_the_weights_after_the_last_step_are_lost(lost: str)
         simulation.set_weights(0)
     next(Path("store").glob(lost)).unlink()
     require(call("verify", "store").returncode == 1, "the store passes for sound")
+
+
+@fails_with("names_the_store", False, control=True)
+def test_an_extension_has_the_weights_that_were_set_after_the_last_step(names_the_store: bool) -> None:
+    """`end_with_inputs` applies only if the model is the store itself."""
+    with rv.Simulation(model := rv.Model.from_dict(learning(20, 5)), "store", **QUIET) as simulation:
+        simulation.run(1)
+        simulation.set_weights(0)
+    run = rv.run("store" if names_the_store else model, "store", 1.1, **QUIET)
+    require(not run.weights().weight.any(), "it has the old weights")
