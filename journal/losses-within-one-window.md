@@ -44,9 +44,10 @@ In a directory the two were a machine and its keeper. On S3 they were chosen by 
 | directory | default | 418984 | 60,000 | 150 million | 5 | 10 | 10 | 765,751 | 288,000 |
 | S3 | one | 197421 | 60,000 | 155 million | 5 | 10 | 1 | 777,349 | 492,000 |
 | S3 | default | 529848 | 60,000 | 151 million | 5 | 11 | 5 | 649,578 | 468,000 |
+| directory | default | 615777 | 60,000 | 150 million | 5 | 10 | 6 | 761,692 | 432,000 |
 
 In each the spikes, the samples, a signal and the digest of the weights equalled those of one undisturbed process, and `verify` passed. No machine said that it went back to a commit.
-The first two were made before the last fixes of stops. The others lacked only a change in when a new launch begins with short windows. Three more were given up unfinished, for a newer build.
+The first two were made before the last fixes of stops. The next four lacked only a change in when a new launch begins with short windows, and the last had all. Three more were given up unfinished, for a newer build.
 
 ## Tests of the simulation that rest on their seeds
 
