@@ -86,7 +86,8 @@ def remove(store: str | os.PathLike[str], *, retired: bool = False, force: bool 
         force: Whether machines that fell silent without signing off have ended, and are not just paused.
     """
     flags = _command.flags({"retired": retired, "force": force})
-    _holders.release(_command.location(store))
+    if not retired:
+        _holders.release(_command.location(store))
     _command.call(["remove", _command.location(store), *flags], StoreError)
 
 

@@ -19,7 +19,7 @@ from ranvier._recording import recorded_neurons
 from ranvier._session import Destination, Session
 from ranvier._values import get_values, names_of
 from ranvier.activity import Spikes
-from ranvier.errors import ModelError, UsageError
+from ranvier.errors import ModelError, NoRunError, UsageError
 from ranvier.launch import Options, Place
 from ranvier.model import Model, Synapses, Unsaved
 from ranvier.population import Neurons, Population, Selection
@@ -264,9 +264,13 @@ class Simulation:
         self._session.finish()
         if self.time > self.start:
             # That may have put a run with only these steps in the place of a longer one.
-            self._results = None
-            self._results = self.results
-            self._results.summary = summary
+            earlier, self._results = self._results, None
+            try:
+                self._results = self.results
+                self._results.summary = summary
+            except NoRunError:
+                # The script has removed its store, and whoever reads these results is told so.
+                self._results = earlier
 
     def _check_is_alive(self) -> None:
         if self._why_ended:

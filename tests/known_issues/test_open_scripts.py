@@ -6,7 +6,7 @@ from pathlib import Path
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_no, require_success
+from .expecting import fails_with, require, require_success
 from .lab import PATIENCE_S, QUIET, RANVIER, Lab, call
 from .models import learning, pair
 
@@ -21,20 +21,6 @@ def test_an_open_simulation_keeps_its_run_after_it_was_forked_by_path(is_forked:
             rv.run(model.copy(), "fork", 6, start_from="store", **QUIET)
         is_removed = call("remove", "store").returncode == 0
     require(not is_removed, "its run was removed")
-
-
-@fails_with("tidies", True, control=False)
-def test_removing_retired_runs_does_not_end_the_current_one(tidies: bool) -> None:
-    """The simulation leaves its store for that, which then has two ends."""
-    rv.run(model := rv.Model.from_dict(pair(20)), "warm", 1, seed=5, **QUIET)
-    with rv.Simulation(model, "warm", overwrite=True, **QUIET) as simulation:
-        simulation.advance(2)
-        assert simulation.results.committed == 2
-        if tidies:
-            rv.remove("warm", retired=True)
-        simulation.advance(2)
-    with require_no("warm@"):
-        assert rv.run(model, "fork", 6, start_from="warm", **QUIET).start == 4
 
 
 @fails_with("stages", 1, control=0)
@@ -62,29 +48,6 @@ def test_a_follower_ends_in_the_copy_of_a_finished_stage(lab: Lab, is_closed: bo
     code = lab.start(RANVIER, "spikes", "copy", "--follow").exit_code(PATIENCE_S if is_closed else 3)
     require(code is not None, "it still waits")
     assert code == 0
-
-
-@fails_with("step", "advance", control="run")
-def test_a_run_that_a_script_has_retired_can_be_removed_beside_it(step: str) -> None:
-    """`Steered` ignores that another run was opened, so the script's mark stays on the retired one."""
-    cells = (model := rv.Model()).add_population("E", 1)
-    for end in 4, 6:
-        rv.run(model, "store", end, **QUIET)
-    with rv.Simulation(model, "store", overwrite=True, **QUIET) as simulation:
-        simulation.run(4)
-        cells.set(I_e=4)
-        getattr(simulation, step)(2)
-        require_success(call("remove", "store", "--retired"), "stop it first")
-
-
-@fails_with("is_closed", False, control=True)
-def test_a_simulation_closes_after_its_script_has_removed_the_store(is_closed: bool) -> None:
-    """`Simulation._finish` reads its results anew."""
-    with require_no("is gone"), rv.Simulation(rv.Model.from_dict(pair(20)), "store", **QUIET) as simulation:
-        simulation.run(5)
-        if is_closed:
-            simulation.close()
-        rv.remove("store")
 
 
 @fails_with("lost", "provenance/*-before-inputs", control="state/*/*.part")

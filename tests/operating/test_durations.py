@@ -57,3 +57,27 @@ def test_a_script_gets_its_fork_again_after_a_kill_just_as_it_extended_the_warm_
     lab.wait_for(lambda: len(lab.records("epoch")) > epochs)
     longer.kill()
     assert script() == 50
+
+
+def test_removing_retired_runs_does_not_end_the_current_one() -> None:
+    rv.run(model := rv.Model.from_dict(pair(20)), "warm", 1, seed=5, **QUIET)
+    with rv.Simulation(model, "warm", overwrite=True, **QUIET) as simulation:
+        simulation.advance(2)
+        rv.remove("warm", retired=True)
+        simulation.advance(2)
+    assert rv.run(model, "fork", 6, start_from="warm", **QUIET).start == 4
+
+
+def test_a_script_removes_the_run_that_it_has_retired_and_then_its_store() -> None:
+    cells = (model := rv.Model()).add_population("E", 1)
+    for end in 4, 6:
+        rv.run(model, "store", end, **QUIET)
+    with rv.Simulation(model, "store", overwrite=True, **QUIET) as simulation:
+        simulation.run(4)
+        cells.set(I_e=4)
+        simulation.advance(2)
+        ranvier("remove", "store", "--retired")
+        assert simulation.results.status()["retired"] == []
+        rv.remove("store")
+    with pytest.raises(rv.NoRunError):
+        simulation.results.spikes()

@@ -1,5 +1,6 @@
 """Weights and spikes that a script gives its run after the last step."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -74,3 +75,12 @@ def test_the_weights_of_time_0_are_exported_without_them() -> None:
     edited("store", "run").close()
     rv.open("store").at(0).export_weights("first.parquet")
     assert pq.read_table("first.parquet")["weight"].to_pylist() == [10] * 100
+
+
+def test_a_repeat_that_fails_before_it_gives_them_leaves_them() -> None:
+    edited("store", "run").close()
+    expected = rv.open("store").weights().weight.tolist()
+    with suppress(KeyboardInterrupt), rv.Simulation(learning(), "store", **QUIET) as simulation:
+        simulation.run(30)
+        raise KeyboardInterrupt
+    assert rv.open("store").weights().weight.tolist() == expected

@@ -43,10 +43,20 @@ impl Store {
     }
 
     /// Keeps the weights and the spikes that a script has given the run at this `end`, without taking a step that would
-    /// commit them. They replace those of an earlier script.
-    pub async fn keep_last_inputs(&self, run: RunId, end: Step, inputs: RunInputs) -> Result<()> {
+    /// commit them. They replace those of an earlier script, unless they are only the first of those, and the script is
+    /// not known to be `complete`.
+    pub async fn keep_last_inputs(
+        &self,
+        run: RunId,
+        end: Step,
+        inputs: RunInputs,
+        complete: bool,
+    ) -> Result<()> {
         let inputs = inputs.inherited();
-        let is_kept = self.last_inputs(run, end).await.is_ok_and(|kept| seal(&kept) == seal(&inputs));
+        let is_kept = self
+            .last_inputs(run, end)
+            .await
+            .is_ok_and(|kept| kept.starts_with(&inputs) && (!complete || kept == inputs));
         if !is_kept && self.run_id().await? == Some(run) {
             self.backend.put(&(mark_key(run, end) + INPUTS), vec![seal(&inputs)]).await?;
         }

@@ -12,10 +12,10 @@ use crate::node::Node;
 use crate::{Dynamics, Model, Network, SpikeTrains, Step, check, schema};
 
 /// A run's own inputs, in the order in which they were given.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunInputs(Vec<RunInput>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct RunInput {
     /// When it was given.
     time_ms: f64,
@@ -25,7 +25,7 @@ struct RunInput {
 }
 
 /// Populations go by their names, since a model may be another until the run's first step.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Given {
     /// Some that take the place of the model's.
     InitialValues { population: String, values: Json },
@@ -75,7 +75,12 @@ impl RunInputs {
         self.0.is_empty()
     }
 
-    /// The same, as a store passes them on.
+    /// Whether these begin with the `first` ones.
+    pub fn starts_with(&self, first: &Self) -> bool {
+        self.0.starts_with(&first.0)
+    }
+
+    /// These, as a store passes them on.
     pub fn inherited(mut self) -> Self {
         self.0.iter_mut().for_each(|it| it.is_inherited = true);
         self

@@ -48,7 +48,7 @@ pub struct AskedRun {
     lists_in: Option<Store>,
     downloads: Downloads,
     /// The run that the store shows this script to be at work on.
-    held: Option<RunId>,
+    pub held: Option<RunId>,
 }
 
 /// The command line of a launch.

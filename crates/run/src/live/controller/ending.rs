@@ -21,7 +21,7 @@ impl Controller {
         self.machines.settle(script, FAREWELL).await?;
         // From here on, later steps in the store may be the work of others.
         (self.course.has_followed, self.course.abandoned) = (false, None);
-        self.keep_last_inputs().await?;
+        self.keep_last_inputs(false).await?;
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
             let store = self.asked.store.of_run(run);
             close_open_run(&store, self.step()).await?;
@@ -38,6 +38,9 @@ impl Controller {
     pub async fn finish(&mut self, is_complete: bool, script: &mut dyn Script) -> Result<(), ControlError> {
         let is_shorter = self.course.has_followed && self.course.abandoned.is_none();
         self.close(script).await?;
+        if is_complete {
+            self.keep_last_inputs(true).await?;
+        }
         let (step, ms) = (self.step(), self.asked.ms(self.step()));
         let Some(past) =
             self.course.past.as_ref().filter(|past| is_shorter && past.history.committed() > step)
@@ -58,14 +61,14 @@ impl Controller {
         let request = RunRequest { duration_ms: Some(ms), may_be_empty: true, replaces, ..self.request() };
         self.launch(request, &model, script).await?;
         self.asked.hold(None).await;
-        Ok(self.keep_last_inputs().await?)
+        Ok(self.keep_last_inputs(true).await?)
     }
 
     /// No window has those that came after the last step.
-    async fn keep_last_inputs(&self) -> Result<(), Error> {
+    async fn keep_last_inputs(&self, is_complete: bool) -> Result<(), Error> {
         let Some(run) = self.run_id() else { return Ok(()) };
         let inputs = self.stage.editor.weights_and_spikes_at(self.step(), false);
-        Ok(self.asked.store.keep_last_inputs(run, self.step(), inputs).await?)
+        Ok(self.asked.store.keep_last_inputs(run, self.step(), inputs, is_complete).await?)
     }
 
     /// Ends the launch after a call that has failed or was dropped. No step that an earlier call has taken is lost.

@@ -294,6 +294,8 @@ impl Controller {
         let Awaited::Done(Replies { spikes, answers, .. }) = replies? else {
             return self.catch_up().await.map(|()| Vec::new());
         };
+        // The launch may have retired the run that was held.
+        self.asked.hold(self.asked.held.and(self.run_id())).await;
         if until > step {
             self.stage.arrive_at(until);
             (self.course.answers, self.course.abandoned) = (Vec::new(), None);
