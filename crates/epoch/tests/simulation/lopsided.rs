@@ -104,6 +104,7 @@ fn a_machine_that_cannot_load_its_state_is_left_out() {
 
 #[test]
 fn so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not() {
+    let mut evictions = 0;
     for (seed, victim) in (1..=8).flat_map(|seed| [(seed, 0), (seed, 1)]) {
         scenario_with(seed, CLUSTER, async |world| {
             let machines = running(world, &settings(3)).await;
@@ -116,8 +117,10 @@ fn so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not() {
             let place = second.members.iter().position(|it| it.process == machines[victim].process).unwrap();
             let has_neurons = second.metadata.plan.unwrap().working_machines()[place];
             assert_eq!(sizes(world).await, [3, 3, 2][..2 + usize::from(has_neurons)]);
+            evictions += u32::from(has_neurons);
         });
     }
+    assert!(evictions > 8);
 }
 
 /// Kills a machine while the `victim` has a `fault`, and says whether the plan gives it any of the lost neurons.

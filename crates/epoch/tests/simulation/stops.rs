@@ -244,8 +244,11 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         };
         // If the store fails in the middle of that, the time counts from there.
         let without_progress = |stop: &Stop| {
-            let has_recovery =
-                epochs.iter().any(|it| it.number > stop.epoch && it.metadata.recovery.is_some());
+            let has_recovery = epochs.iter().any(|it| {
+                it.number > stop.epoch
+                    && it.metadata.recovery.is_some()
+                    && Some(ms(it.metadata.unix_ms)) <= store_failed
+            });
             stop.took().saturating_sub(
                 store_failed.filter(|_| has_recovery).unwrap_or_default().saturating_sub(stop.at),
             )
