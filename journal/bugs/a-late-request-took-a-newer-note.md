@@ -10,4 +10,7 @@
 
 **Test.** `test_requests_that_arrive_a_second_time_leave_a_newer_note`.
 
-**Cost.** A note that was replaced stays in the store, and an earlier release does not see the new ones.
+**Cost.** A note that was replaced stays in the store.
+
+**Bugs of the fix.** A tester found that the last release did not see the new notes, so that its `prune` deleted a run of its own format. Such a run now also gets the old file. A note that was given again with the same
+words wrote no version, and left that number to the late request.

@@ -13,3 +13,6 @@ A sweep's processes get no number of a task.
 **Test.** `tests/package/test_sweep_sources.py`, and `a_row_ends_with_the_sweep_however_far_its_run_has_gone`, which had expected the retirement against the manual.
 
 **Cost.** A shorter sweep needs another folder.
+
+**Bugs of the fix.** At first the folder's first store stood in, whichever it was. Testers of the change got another trial's row that way, and another point's list. Now only a point's own runs stand in for its list, and only
+forks of that parent for its seed. If they disagree, among themselves or on the state that they began from, the sweep is refused.

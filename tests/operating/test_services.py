@@ -106,12 +106,13 @@ def test_a_launch_outlasts_failed_reads_of_its_list(lab: Lab, failures: int) -> 
 
 
 @pytest.mark.usefixtures("bucket")
-def test_a_name_that_is_both_a_store_and_a_time_of_another_is_refused(lab: Lab) -> None:
+@pytest.mark.parametrize("ms", [5, 5.0], ids=repr)
+def test_a_name_that_is_both_a_store_and_a_time_of_another_is_refused(lab: Lab, ms: float) -> None:
     launch = ["run", lab.file_of(pair(20)), "--threads=1", "--json", "--out"]
-    for seed, name in (1, URL), (2, f"{URL}@5"):
+    for seed, name in (1, URL), (2, f"{URL}@{ms}"):
         ranvier(*launch, name, "--duration=5", "--seed", seed)
-    assert "both a store and a time" in call(*launch, "fork", "--duration=10", "--from", f"{URL}@5").stderr
-    for seed, name in (1, f"{URL}/@5"), (2, f"{URL}@5/"):
+    assert "both a store and a time" in call(*launch, "fork", "--duration=10", "--from", f"{URL}@{ms}").stderr
+    for seed, name in (1, f"{URL}/@{ms}"), (2, f"{URL}@{ms}/"):
         assert json.loads(ranvier(*launch, f"fork{seed}", "--duration=10", "--from", name))["seed"] == seed
 
 
@@ -134,3 +135,10 @@ def test_requests_that_arrive_a_second_time_leave_a_newer_note(lab: Lab, bucket:
     for key in deleted:
         bucket.objects.pop(key, None)
     assert "figure 2" in ranvier("status", URL)
+
+
+def test_a_note_that_is_given_again_leaves_no_room_for_a_late_request(lab: Lab, bucket: Bucket) -> None:
+    ranvier(*on_s3(lab, pair(20), 5))
+    for _ in range(2):
+        ranvier("note", URL, "keep")
+    assert bucket.count("-note-") == 2

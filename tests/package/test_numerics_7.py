@@ -86,3 +86,17 @@ def test_but_not_if_a_fix_touches_that_parent() -> None:
     scripts.lesion("lesion")
     with pytest.raises(rv.DifferentRunError, match="before this release mended"):
         scripts.fork_of_lesion("old", 60)
+
+
+def test_the_release_that_made_a_run_shares_its_note() -> None:
+    def note(text: str) -> None:
+        subprocess.run([sys.executable, "-m", "ranvier", "note", "old", text], check=True)
+
+    old("sound")
+    note("figure 2")
+    [file] = Path("old/provenance").glob("*-note")
+    assert file.read_text() == "figure 2\n\n"
+    note("")
+    assert (rv.open("old").note, file.exists()) == (None, False)
+    file.write_text("figure 3\n\n")
+    assert rv.open("old").note == "figure 3"

@@ -107,3 +107,30 @@ def test_a_sweep_grows_although_one_of_its_forks_has_lost_its_first_state() -> N
         table.column("spike_digest")[1]
         == rv.run(noisy(), None, 100, start_from="warm@25", trial=2, **QUIET).digest
     )
+
+
+def test_a_point_whose_list_is_gone_gets_no_other_point_s() -> None:
+    points, digests = [], []
+    for name, weight in ("a", 900), ("b", 9000):
+        model = noisy().set("projections.0.rule", rv.FromArrays([0], [0], [weight]))
+        Path(name).mkdir()
+        model.save(file := Path(name, "model.json"))
+        [synapses] = Path(name).rglob("*.parquet")
+        file.write_text(file.read_text().replace(str(synapses.relative_to(name)), "list.parquet"))
+        synapses.rename(Path(name, "list.parquet"))
+        points.append({"model": str(file), "name": name})
+        digests += [rv.run(model, None, 50, seed=seed, **QUIET).digest for seed in (1, 2)]
+    rv.sweep("a/model.json", "scan", 50, points=points, **QUIET)
+    Path("b/list.parquet").unlink()
+    table = rv.sweep("a/model.json", "scan", 50, points=points, seeds=[1, 2], **QUIET)
+    assert table.column("spike_digest") == digests
+    assert len(set(digests)) == 4
+
+
+def test_a_sweep_whose_parent_is_gone_does_not_mix_two_warm_ups() -> None:
+    for trial in 1, 2:
+        rv.run(noisy(), "warm", 50, trial=trial, overwrite=True, **QUIET)
+        rv.sweep(noisy(), "scan", 100, start_from="warm@50", trials=[trial], **QUIET)
+    shutil.rmtree("warm")
+    with pytest.raises(rv.RanvierError, match="began from different states"):
+        rv.sweep(noisy(), "scan", 100, start_from="warm@50", trials=[1, 2], **QUIET)

@@ -1,5 +1,6 @@
 //! How a request names a run: `STORE`, or `STORE@MS`.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -52,13 +53,19 @@ impl RunName {
         }) else {
             return Ok(());
         };
-        match Store::open(&format!("{location}@{ms}"))?.run_id().await {
-            Ok(Some(_)) => Err(Error::Refused(format!(
-                "{location}@{ms} is both a store and a time of another; write {location}@{ms}/ or {location}/@{ms}"
-            ))),
-            Err(error) if error.is_transient() => Err(error.into()),
-            _ => Ok(()),
+        // A script may have written 50 as 50.0.
+        for ms in BTreeSet::from([format!("{ms}"), format!("{ms:?}")]) {
+            match Store::open(&format!("{location}@{ms}"))?.run_id().await {
+                Ok(Some(_)) => {
+                    return Err(Error::Refused(format!(
+                        "{location}@{ms} is both a store and a time of another; write {location}@{ms}/ or {location}/@{ms}"
+                    )));
+                }
+                Err(error) if error.is_transient() => return Err(error.into()),
+                _ => {}
+            }
         }
+        Ok(())
     }
 
     /// A handle that reads the run which is meant.

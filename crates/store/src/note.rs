@@ -34,7 +34,7 @@ fn text_of(note: &str) -> Option<String> {
 impl Store {
     /// Replaces the run's note. An empty one removes it.
     pub async fn set_note(&self, run: RunId, note: &str) -> Result<()> {
-        let by_hand = |old| Note { text: text_of(note), is_by_hand: !note.is_empty(), ..old };
+        let by_hand = |old| Some(Note { text: text_of(note), is_by_hand: !note.is_empty(), ..old });
         self.change_note(run, by_hand).await.map(drop)
     }
 
@@ -44,9 +44,9 @@ impl Store {
         let text = text_of(note);
         let offer = |old: Note| match old {
             // A repeated note may have been removed by hand since, and one that is there already may have been written so.
-            _ if text == old.offered || text == old.text => old,
-            Note { is_by_hand: true, .. } => Note { offered: text.clone(), ..old },
-            _ => Note { text: text.clone(), is_by_hand: false, offered: text.clone() },
+            _ if text == old.offered || text == old.text => None,
+            Note { is_by_hand: true, .. } => Some(Note { offered: text.clone(), ..old }),
+            _ => Some(Note { text: text.clone(), is_by_hand: false, offered: text.clone() }),
         };
         Ok(self.change_note(run, offer).await?.filter(|new| new.text != text).map(|_| {
             format!(
@@ -64,14 +64,15 @@ impl Store {
         Ok(self.last_note(run, names).await?.1.text)
     }
 
-    /// Gives the new note, if it is another.
-    async fn change_note(&self, run: RunId, change: impl Fn(Note) -> Note) -> Result<Option<Note>> {
+    /// Gives the new note, if the `change` makes one.
+    async fn change_note(&self, run: RunId, change: impl Fn(Note) -> Option<Note>) -> Result<Option<Note>> {
         loop {
             let (version, old) = self.last_note(run, &self.names_of(run, PROVENANCE).await?).await?;
-            let (key, new) = (key_of(run, version.saturating_add(1)), change(old.clone()));
-            if new == old {
+            let (key, Some(new)) = (key_of(run, version.saturating_add(1)), change(old)) else {
                 return Ok(None);
-            } else if self.backend.create(&key, seal(&new)).await? == Creation::Created {
+            };
+            if self.backend.create(&key, seal(&new)).await? == Creation::Created {
+                self.show_to_earlier_releases(run, &new).await?;
                 return Ok(Some(new));
             } else if version == u32::MAX {
                 return Err(self.unfit(format!("its `{key}` is damaged; delete that file")));
@@ -80,16 +81,31 @@ impl Store {
     }
 
     async fn last_note(&self, run: RunId, names: &[String]) -> Result<(u32, Note)> {
+        let has_old = names.iter().any(|name| [NOTE, LAUNCH_NOTE].contains(&bare(name)));
+        let old = if has_old { self.unnumbered_note(run).await? } else { Note::default() };
         let Some(version) = names.iter().filter_map(|name| version_of_note(bare(name))).max() else {
-            let has_old = names.iter().any(|name| [NOTE, LAUNCH_NOTE].contains(&bare(name)));
-            return Ok((0, if has_old { self.unnumbered_note(run).await? } else { Note::default() }));
+            return Ok((0, old));
         };
         let bytes = self.get_sealed(&key_of(run, version)).await?;
         let note = bytes.and_then(|bytes| unseal(&corrected(&bytes)?).ok());
         // It still keeps the run from being pruned.
         let damaged =
             || Note { text: Some("(this note is damaged)".into()), is_by_hand: true, offered: None };
-        Ok((version, note.unwrap_or_else(damaged)))
+        let note: Note = note.unwrap_or_else(damaged);
+        // An earlier release may have written one since ours was removed.
+        Ok((version, if note.text.is_none() && old.text.is_some() { old } else { note }))
+    }
+
+    /// Their `prune` must also spare a run that they can read.
+    async fn show_to_earlier_releases(&self, run: RunId, note: &Note) -> Result<()> {
+        if self.of_run(run).header().await.is_ok_and(|it| it.is_some_and(|header| header.numerics > 7)) {
+            return Ok(());
+        }
+        let key = run.key(PROVENANCE, NOTE);
+        match &note.text {
+            Some(text) => Ok(self.backend.put(&key, vec![format!("{text}\n\n").into()]).await?),
+            None => Ok(self.backend.delete(&key).await?),
+        }
     }
 
     /// Releases before format 5 kept the note, the last launch's, and the text that was outdated by that.

@@ -109,6 +109,15 @@ impl Design {
         points
     }
 
+    /// Whether a run of this `point` may have this `name`, whatever the default seed is.
+    pub(crate) fn may_have(&self, point: &SweepPoint, name: &str) -> bool {
+        let Some((_, seeds)) = name.rsplit_once("seed=") else { return false };
+        let (seed, trial) = seeds.split_once("_trial=").unwrap_or((seeds, "0"));
+        let (Ok(seed), Ok(trial)) = (seed.parse(), trial.parse()) else { return false };
+        (self.seeds.is_empty() || self.seeds.contains(&seed))
+            && point.name_of_run(Seeds { seed, trial }) == name
+    }
+
     /// The seed and trial of each run of one point.
     pub(crate) fn all_seeds(&self, default: Seeds) -> Vec<Seeds> {
         let seeds = if self.seeds.is_empty() { &[default.seed] } else { &self.seeds[..] };

@@ -35,7 +35,7 @@ impl Sweep {
         }
         let (points, parent) = (request.design.named_points(), asked.parent()?);
         let earlier = EarlierRuns { folder: Store::open(&asked.out)?, stores: OnceCell::new() };
-        let mut sources = Sources::open(&asked.model, &points, &earlier).await?;
+        let mut sources = Sources::open(&request, &points, &earlier).await?;
         let seeds_by_point = request.seeds_by_point(&points, &sources, &earlier).await?;
         let runs = points.iter().zip(&seeds_by_point);
         let runs = runs.flat_map(|(point, all_seeds)| all_seeds.iter().map(move |&seeds| (point, seeds)));
@@ -70,10 +70,16 @@ impl Sweep {
                     Ok(state) => run.state = state,
                     Err(why) => on_event(run.fail(why)),
                 }
+                let copied = source.lists_in.as_ref().filter(|_| source.seeds.is_none());
+                let copied =
+                    copied.map(|store| format!("a connection list is gone, so the copy in {store} is used"));
                 let caveats = source
                     .caveats()
                     .filter(|_| !parent.as_ref().is_some_and(|it| source.is_run_in(&it.store)));
-                caveats.chain(warning.clone()).for_each(|message| on_event(run.warning(message)));
+                caveats
+                    .chain(warning.clone())
+                    .chain(copied)
+                    .for_each(|message| on_event(run.warning(message)));
                 sweep.runs.push(run);
             }
             // Checking never yields by itself, so it could not be interrupted otherwise.
@@ -130,21 +136,54 @@ impl EarlierRuns {
         Ok(forks)
     }
 
-    async fn model(&self, name: &RunName) -> Result<ModelSource, Error> {
+    /// The model that some `points` have. A list that is gone is taken from their runs, if those agree, or else from the parent.
+    async fn model(
+        &self,
+        name: &RunName,
+        request: &SweepRequest,
+        points: &[&SweepPoint],
+    ) -> Result<ModelSource, Error> {
         if let Ok(source) = ModelSource::named(name, &[]).await {
             return Ok(source);
         }
-        let stores = Vec::from_iter(self.stores().await?.iter().map(String::as_str));
-        Ok(ModelSource::named(name, &stores).await?)
+        let (folder, mut found) = (format!("{}/", self.folder), None::<(&String, ModelSource)>);
+        for store in self.stores().await? {
+            if store
+                .strip_prefix(&folder)
+                .is_some_and(|run| points.iter().any(|point| request.design.may_have(point, run)))
+                && let Ok(source) = ModelSource::named(name, &[store]).await
+                && let (first, known) = found.get_or_insert((store, source.clone()))
+                && !known.model.differences(&source.model).is_empty()
+            {
+                return Err(Error::Refused(format!(
+                    "a connection list of {} is gone, and {first} and {store} have different copies; put it back",
+                    name.location.display()
+                )));
+            }
+        }
+        if let Some((_, source)) = found {
+            return Ok(source);
+        }
+        let parent = request.runs.parent.as_ref().map(|parent| parent.location.to_string_lossy());
+        Ok(ModelSource::named(name, parent.as_deref().as_slice()).await?)
     }
 }
 
 impl Sources {
-    async fn open(shared: &RunName, points: &[SweepPoint], earlier: &EarlierRuns) -> Result<Self, Error> {
-        let (shared, mut own) = (earlier.model(shared).await?, HashMap::new());
+    async fn open(
+        request: &SweepRequest,
+        points: &[SweepPoint],
+        earlier: &EarlierRuns,
+    ) -> Result<Self, Error> {
+        let shared = &request.runs.model;
+        let having = |file: &PathBuf| {
+            Vec::from_iter(points.iter().filter(|it| it.model.as_ref().unwrap_or(&shared.location) == file))
+        };
+        let (shared, mut own) =
+            (earlier.model(shared, request, &having(&shared.location)).await?, HashMap::new());
         for path in points.iter().filter_map(|point| point.model.as_ref()) {
             if !own.contains_key(path) {
-                own.insert(path.clone(), earlier.model(&RunName::parse(path)).await?);
+                own.insert(path.clone(), earlier.model(&RunName::parse(path), request, &having(path)).await?);
                 tokio::task::yield_now().await;
             }
         }
@@ -228,6 +267,7 @@ impl SweepRequest {
                 name.run_id = None;
             }
         }
+        let mut origin = None;
         for request in requests {
             let is_fork_of_it = |header: &RunHeader| {
                 header.parent.as_ref().is_some_and(|recorded| match &start {
@@ -235,12 +275,20 @@ impl SweepRequest {
                     Err(_) => parent.is_where(recorded),
                 })
             };
-            if request.existing_runs().await?.iter().any(is_fork_of_it) {
-                self.runs.sibling = Some(request.out.clone());
+            let Some(fork) = request.existing_runs().await?.into_iter().find(is_fork_of_it) else { continue };
+            self.runs.sibling.get_or_insert_with(|| request.out.clone());
+            if start.is_ok() {
                 return Ok(());
             }
+            let own = (fork.start(), fork.parent.map(|it| (it.meaning.or(it.fingerprint), it.digest)));
+            if *origin.get_or_insert(own) != own {
+                return Err(Error::Refused(format!(
+                    "these runs began from different states of {}, which is no longer there to tell the right one; make it again",
+                    parent.store
+                )));
+            }
         }
-        Ok(start.map(drop)?)
+        if origin.is_some() { Ok(()) } else { Ok(start.map(drop)?) }
     }
 
     /// A model that is valid at no point most likely comes from a misspelt path, so nothing should be written.
