@@ -280,7 +280,7 @@ class _Machines:
         self.display, self.output = _progress.Display(), Output()
         self._process: Popen[str] | None = None
         self._readers: list[threading.Thread] = []
-        self._is_stopping = False
+        self._is_stopping = self._are_several = False
         self._temporary: TemporaryStore | None = None
 
     def make_folder(self, store: str) -> None:
@@ -295,7 +295,7 @@ class _Machines:
             self.controller.restart(options, model)
         else:
             self.controller = _native.Controller(options, model)
-        self._temporary = temporary
+        self._temporary, self._are_several = temporary, options["is_remote"]
 
     def call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         """Call a method of the controller, and raise what the machines have said if it fails."""
@@ -349,7 +349,7 @@ class _Machines:
     def _pass_on(self, number: int) -> None:
         if not (self._process and self.are_machines_running()):
             raise stopped()
-        self._is_stopping = True
+        self._is_stopping = self._are_several
         self._process.send_signal(number)
 
     def _join(self) -> None:

@@ -45,6 +45,9 @@ fn it_does_not_wait_in_a_backup_that_is_shorter() {
     let records = lab.path("store/log").read_dir().unwrap().map(|entry| entry.unwrap().path());
     let last = records
         .filter(|path| path.extension() == Some("json".as_ref()) && !path.ends_with("0000000000.json"));
-    fs::remove_file(last.max().unwrap()).unwrap();
+    let last = last.max().unwrap();
+    // A backup lacks the copy too, which would stand in for the record. A killed launch may not have written it.
+    _ = fs::remove_file(lab.path("store/log-copies").join(last.file_name().unwrap()));
+    fs::remove_file(last).unwrap();
     assert_eq!(follower.exit_code(), Some(1));
 }

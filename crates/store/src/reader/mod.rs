@@ -182,6 +182,8 @@ impl<E: RecordedEvent> Reader<E> {
             if polls.is_multiple_of(POLLS_A_LISTING) {
                 let listed = self.store.listed_records(self.log.run(), self.log.records()).await?;
                 self.store.read_through(&mut self.log, listed).await?;
+                // An older backup would never get the next record.
+                self.store.confirm_bookmark(self.log.run(), self.log.bookmark()).await?;
             }
             tokio::time::sleep(POLL).await;
         }
