@@ -80,8 +80,9 @@ Another model, which wrote none of these tests, took what the first two had left
 | a lost last record (`mending.rs`) | a reader must give all spikes, and no error | **Stricter.** `verify` must also fail in every case |
 | an operator's random sequences (`test_sequences.py`) | may lose a killed run's last record. A second command is judged by what a paused first has left, and a backup is taken after a repair, without the files of runs whose removal was killed | **Stricter** in its losses, and **weaker** in its backups: none is damaged, or holds a half-removed run |
 | `overwrite=True` on an old NEST store | must keep it for the same script | **Sound.** An edited script must still get a new store's results |
-| the time of a stop (`stops.rs`) | counts from a failure of the store, if a recovery followed | **Weaker.** S4 allows that for a recovery within the stop, but the test takes any later one. Asking the store for the last commit is sound |
-| a machine that cannot read the state (`lopsided.rs`) | need not be left out if it has no neurons | **Weaker.** That is right for such a case, but nothing asserts that any of the 16 has neurons |
+| the time of a stop (`stops.rs`) | counts from a failure of the store, if a recovery followed | **Was weaker.** S4 allows that for a recovery within the stop, but the test took any later one. Now that must have begun before the store failed. Asking the store for the last commit is sound |
+| a machine that cannot read the state (`lopsided.rs`) | need not be left out if it has no neurons | **Was weaker.** That is right for such a case, but all 16 could have been so. Now most must have neurons |
+| a follower in a shorter backup (`following.rs`) | the last record's copy goes too | **Sound.** A real backup lacks both |
 
 **The expected failures.** We ran `tests/known_issues` without its marks, and read each message. All 81 triggers failed with their own bug's, and all controls passed. A control runs the same check as its trigger, so it can fail. These were too lax, and are mended:
 

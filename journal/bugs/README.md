@@ -356,6 +356,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [A follower of an unfinished run waited for ever in a shorter backup](a-follower-waited-in-a-shorter-backup.md)
 - [A busy host ended a machine, or kept a command from ending](a-busy-host-ended-or-held-a-command.md)
 - [A job that was killed at each time limit never got ahead](a-killed-job-never-got-ahead.md)
 - [A script waited for a frozen machine](a-script-waited-for-a-frozen-machine.md)
