@@ -367,8 +367,11 @@ async fn a_key_with_two_slashes_is_named_and_not_waited_for() {
 #[tokio::test(start_paused = true)]
 async fn a_patient_caller_outlasts_an_outage_of_an_hour_and_is_told_once() {
     let back = Instant::now() + Duration::from_secs(3600);
-    let (_, s3) =
-        Service::with(1, move |_, _| if Instant::now() < back { (0.0, 503, "SlowDown") } else { OK });
+    let (_, s3) = Service::with(1, move |_, request| match request {
+        _ if Instant::now() < back => (0.0, 503, "SlowDown"),
+        _ if request.starts_with("GET") && request.contains('.') => (0.0, 404, "NoSuchKey"),
+        _ => OK,
+    });
     let told = Arc::new(Mutex::new(0));
     let tell = told.clone();
     let store = crate::Store::new(Arc::new(s3.with_retries()), 1);
