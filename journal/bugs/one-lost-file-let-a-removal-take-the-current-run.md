@@ -21,3 +21,5 @@ Or a store of dba2d284 lost the record of its last `restore`. `remove --retired`
 **Test.** `crates/cli/tests/processes/evidence.rs`.
 
 **Cost.** On S3, and in some copies, a store of dba2d284 needs one `restore` before `remove --retired`. A launch makes about twenty more small reads.
+
+**Found later,** by an independent test of this fix. `cp -r` gives a folder and its files one date, which passed for evidence. Dates now count only if a header's is no later than the last commit of its run.

@@ -46,13 +46,14 @@ fn lab_that_may_have_lost_a_restore() -> Lab {
 
 #[test]
 fn retired_runs_stay_while_a_restore_may_be_lost() {
-    let lab = lab_that_may_have_lost_a_restore();
-    lab.stdout("verify store --repair");
-    let said = lab.refusal("remove store --retired");
-    assert_eq!(lab.status("store")["retired"].as_array().unwrap().len(), 3);
-    lab.stdout(said.rsplit('`').nth(1).unwrap().strip_prefix("ranvier ").unwrap());
-    lab.stdout("remove store --retired");
-    assert_eq!(lab.status("store")["retired"], serde_json::json!([]));
+    for lab in [lab_that_may_have_lost_a_restore(), lab_with_copy_of("trimmed")] {
+        lab.stdout("verify store --repair");
+        let said = lab.refusal("remove store --retired");
+        assert_eq!(lab.status("store")["retired"].as_array().unwrap().len(), 3);
+        lab.stdout(said.rsplit('`').nth(1).unwrap().strip_prefix("ranvier ").unwrap());
+        lab.stdout("remove store --retired");
+        assert_eq!(lab.status("store")["retired"], serde_json::json!([]));
+    }
 }
 
 #[test]
@@ -137,4 +138,29 @@ fn a_run_stays_whole_if_its_file_server_protects_one_file() {
         format!("strace -fqq -o /dev/null -P {name} -e trace={calls} -e inject={calls}:error=EPERM");
     assert!(!lab.wrapped(&protecting, "remove store").output().unwrap().status.success());
     assert_eq!(results(&lab.json("verify store")), results(&expected));
+}
+
+#[tokio::test]
+async fn a_removal_spares_a_retired_run_that_has_been_used_since_its_checks() {
+    let lab = Lab::new();
+    overwrite_with(&lab, [1, 2]);
+    let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
+    let removal = store.plan_removal(Scope::Retired).await.unwrap().unless_used(&store).await.unwrap();
+    lab.stdout(&format!("note store figure --run-id {}", removal.runs[0]));
+    assert!(matches!(store.remove(&removal).await, Err(StoreError::UsedMeanwhile(_))));
+}
+
+#[test]
+fn the_record_of_a_removal_does_not_count_if_it_arrives_after_an_extension() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    copy_into(&lab.path("store"), &lab.path("twin"));
+    fs::write(lab.path("twin/report.html"), "").unwrap();
+    lab.stdout("remove twin");
+    let expected = lab.run("store", 20.0, "");
+    let record = lab.of_run("twin/run-log", "0000000002.json");
+    fs::copy(&record, lab.path("store/run-log").join(record.file_name().unwrap())).unwrap();
+    assert_eq!(results(&lab.json("verify store")), results(&expected));
+    lab.stdout("remove store");
+    assert!(files(&lab.path("store")).is_empty());
 }

@@ -16,8 +16,11 @@ impl Runs {
 
     /// Undoes the record of a removal that has deleted nothing. These were the runs `before` it.
     pub(super) fn take_back(&mut self, before: &Self) {
-        for id in before.all() {
-            if self.deleting.remove(&id) && self.deleted.remove(&id) {
+        self.premise = None;
+        for id in before.all().chain(before.headless) {
+            // Runs among which nothing had chosen stay unnamed, and so in doubt.
+            let is_named = !before.is_in_doubt || before.headless.is_some();
+            if self.deleting.remove(&id) && self.deleted.remove(&id) && is_named {
                 match before.kept_of(id) {
                     None if self.current.is_none() => self.current = Some(id),
                     kept => self.retired.push(RetiredRun { id, kept: kept.unwrap_or(Kept::Whole) }),

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join3};
 use serde::{Deserialize, Serialize};
 
+use self::evidence::Premise;
 use self::log::Tip;
 pub use self::removal::{Removal, Scope};
 use crate::layout::{HEADERS, header_key, is_header, owner_of, record_key};
@@ -41,6 +42,9 @@ pub struct Runs {
     /// A launch has written objects for these, and has not begun them. Those that are also deleted have been given up.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     drafts: BTreeSet<RunId>,
+    /// What a removal of the current run saw, until it has deleted the headers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    premise: Option<Premise>,
     /// Whether no lost record can have chosen another current run. The release of format 4 made no copies, and leaves this out.
     #[serde(default, rename = "confirmed", skip_serializing_if = "std::ops::Not::not")]
     is_confirmed: bool,
@@ -163,6 +167,7 @@ impl Store {
         let (mut runs, names, old) = try_join3(self.recorded_runs(), listing, self.old_run()).await?;
         let headers = names.iter().filter(|name| is_header(name)).filter_map(|name| owner_of(name));
         let found: BTreeSet<_> = headers.chain(old).collect();
+        self.undo_outdated_removal(&mut runs, &found).await?;
         // A store that was too full for a record has deleted retired runs without one.
         for RetiredRun { id, .. } in runs.retired.clone() {
             if !found.contains(&id) && self.lacks_its_start(id).await? {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::Runs;
-use super::evidence::Usage;
+use super::evidence::{Premise, Usage};
 use super::log::Tip;
 use super::objects::{Objects, PART_FOLDERS, final_name, is_probe};
 use crate::backend::CALLS_IN_FLIGHT;
@@ -47,7 +47,7 @@ impl Removal {
     /// The same removal, which deletes nothing if one of its runs is used from now on. So what is checked after this still holds
     /// when the first file goes, however long the process is paused.
     pub async fn unless_used(mut self, store: &Store) -> Result<Self> {
-        for &run in &self.continuable {
+        for &run in &self.runs {
             self.usages.push((run, store.usage(run).await?));
         }
         Ok(self)
@@ -216,6 +216,9 @@ impl Store {
                     Err(self.gone())
                 };
             }
+            if runs.all().any(|run| doomed.contains(&run)) {
+                runs.premise = Premise::of(seen, &removal.usages);
+            }
             runs.deleting.extend(doomed.difference(&runs.deleted));
             runs.deleted.extend(&doomed);
             runs.current = runs.current.filter(|run| !doomed.contains(run));
@@ -325,6 +328,7 @@ impl Store {
         }
         let record = |runs: &mut Runs| {
             runs.deleting.retain(|run| !gone.contains(run));
+            runs.premise.take_if(|it| gone.contains(&it.current));
             Ok(())
         };
         unless_full(self.change_runs(record).await)
