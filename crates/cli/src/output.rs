@@ -4,6 +4,7 @@
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, StdoutLock, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -26,8 +27,14 @@ fn script() -> Option<LinePrinter> {
 /// How long a command that has failed waits for the reader of its stderr.
 const PATIENCE_WITH_A_READER: Duration = Duration::from_secs(20);
 
+/// Whether this is a process of an MPI job. That ends by its own timeout if its main thread hangs, and says so.
+pub static IS_WATCHED: AtomicBool = AtomicBool::new(false);
+
 /// A [`note`] that does not keep the command from ending.
 pub fn last_note(line: String) {
+    if IS_WATCHED.load(Ordering::Relaxed) {
+        return note(line);
+    }
     let ((written, is_written), copy) = (mpsc::channel(), line.clone());
     let write = move || {
         note(copy);

@@ -72,6 +72,7 @@ pub async fn launch(
             format!("{:?}", RunRequest { note: None, caller: Default::default(), ..request.clone() });
         let tasks = launcher.and_then(|launcher| launcher.tasks);
         let (job, node) = MpiJob::join(tasks, &purpose, args.cluster.timeout)?;
+        crate::output::IS_WATCHED.store(true, std::sync::atomic::Ordering::Relaxed);
         (Some(job), node.map(StartedBy::Mpi))
     };
     let mut ended = Ended { exit: None, run: None };

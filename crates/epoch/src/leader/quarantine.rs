@@ -291,8 +291,8 @@ mod tests {
             quarantine.eligibility(2, seconds * SECOND, Some(committed), Timeouts::default())
         };
         assert_eq!(after(0, 200), Eligibility::Quarantined);
-        assert_eq!(after(15, 200), Eligibility::LastResort { since: Duration::ZERO, suspicion: (1, 0) });
-        assert_eq!(after(1000, 100), Eligibility::LastResort { since: Duration::ZERO, suspicion: (1, 0) });
+        assert_eq!(after(15, 200), Eligibility::LastResort { since: Duration::ZERO, suspicion: (10, 1) });
+        assert_eq!(after(1000, 100), Eligibility::LastResort { since: Duration::ZERO, suspicion: (10, 1) });
         assert_eq!(after(16, 200), Eligibility::Eligible);
         assert_ne!(quarantine.eligibility(2, 16 * SECOND, None, Timeouts::default()), Eligibility::Eligible);
     }
