@@ -93,5 +93,5 @@ Two weaknesses stay. The controls of the followers only watch for 3 s that nothi
 
 **Two promises.** N15 has the words of dba2d284. So has D5, which has since gained the repair of a flipped bit and of a lost record, and then lost the limit "from its copy". Neither is narrower. Both carry a † for what breaks them.
 
-Two later changes have had no second reader. `a_script_that_probes_each_stage_can_be_given_again_from_any_line` now expects a refusal that names `train@20` if the script begins again at its bare fork, and goes on with that name.
+Two later changes have had no second reader. `a_script_that_probes_each_stage_can_be_given_again_from_any_line` now expects a refusal if the script begins again at its bare fork, and goes on with `train@20`.
 The mock in `a_patient_caller_outlasts_an_outage_of_an_hour_and_is_told_once` answers a read with "no such key".
