@@ -16,7 +16,8 @@ def call_beside_a_failing_store(
     """The run is on another host, and its heartbeat is overdue."""
     machine = lab.launch(pair(20), "--timeout", 2, prefix=on_host("elsewhere"))
     lab.wait_for(lab.committed)
-    with calls_fail(machine, "/rename" if can_touch else "/rename,utimensat"):
+    # A slow write shows itself by a lock, which a machine that is cut off cannot take either.
+    with calls_fail(machine, "/rename" if can_touch else "/rename,utimensat,fcntl"):
         lab.wait_for(lambda: machine.says("Input/output error"))
         time.sleep(3)
         # A busy host must not hide a touch that is to come.
