@@ -12,7 +12,7 @@ A later script replaces the mark of a killed one, and a plain launch that takes 
 **Test.** `tests/operating/test_durations.py`.
 
 **Found later,** by a tester of this fix. The mark stayed on a run that `advance` had retired, `rv.remove(retired=True)` gave a loop a second end, and `close` failed after `rv.remove`. All three are mended.
-Followers still wait in a copy that has the mark, and a script has none after a fork by path or while `advance` repeats stored steps.
+For the rest, see [the next entry](a-scripts-mark-came-and-went-at-the-wrong-times.md).
 
 **Cost.** One small write and one deletion for each run of a script. The followers of a killed script wait as for any stopped run. `status` still says `finished` between two stages.
 

@@ -18,6 +18,9 @@ class Holder(Protocol):
     def let_go(self, *, leaves: bool) -> None:
         """Commit. If it `leaves`, also end its launch and say in the store that the run has an end here."""
 
+    def give_up(self) -> None:
+        """Leave, and no longer keep followers waiting and removals away."""
+
 
 _holders: weakref.WeakValueDictionary[tuple[str, int], Holder] = weakref.WeakValueDictionary()
 os.register_at_fork(after_in_child=_holders.clear)
@@ -32,7 +35,7 @@ def hold(place: str, holder: Holder) -> None:
     """Take a store over from any other simulation of this thread."""
     if (earlier := _holders.get(key := (place, threading.get_ident()))) is not holder:
         if earlier:
-            earlier.let_go(leaves=True)
+            earlier.give_up()
         forget(holder)
         _holders[key] = holder
 
@@ -43,7 +46,18 @@ def forget(holder: Holder) -> None:
         del _holders[key]
 
 
+def holder_of(store: str) -> Holder | None:
+    """Return the simulation of this thread that is at work there."""
+    return _holders.get((place_of(store), threading.get_ident()))
+
+
 def release(store: str, *, leaves: bool = True) -> None:
-    """Have any simulation of this thread let go of a store."""
-    if holder := _holders.get((place_of(store), threading.get_ident())):
+    """Have that let go of a store."""
+    if holder := holder_of(store):
         holder.let_go(leaves=leaves)
+
+
+def give_up(store: str) -> None:
+    """The same, where its run is to be removed or may be retired."""
+    if holder := holder_of(store):
+        holder.give_up()

@@ -212,10 +212,16 @@ class Session:
         if self._controller and self._machines:
             self._machines.call(self._controller.close if leaves else self._controller.commit)
 
+    def give_up(self) -> None:
+        """Leave, and no longer keep followers waiting and removals away."""
+        self.let_go(leaves=True)
+        if self._controller:
+            self._controller.release()
+
     def finish(self) -> None:
         """End the run, as the script's last word on it unless an exception is on its way."""
         if self._controller and self._machines:
-            self._machines.finish_run(is_complete=sys.exception() is None)
+            self._machines.finish_run()
 
     def close(self) -> None:
         """Commit, and end the processes."""
@@ -310,9 +316,13 @@ class _Machines:
                     code = self._process.returncode
                 raise self.output.failure(code) from None
 
-    def finish_run(self, *, is_complete: bool) -> None:
+    def finish_run(self) -> None:
         """Commit the run, and say in its store that it has ended. A script that failed has meant to go on."""
-        self.call(self.controller.finish, is_complete)
+        # An error that has ended the script is no longer on its way when the finalizers run.
+        has_failed = sys.exception() is not None or (not self._can_raise and hasattr(sys, "last_value"))
+        self.call(
+            self.controller.finish, "failed" if has_failed else "closed" if self._can_raise else "dropped"
+        )
 
     def end_unasked(self) -> None:
         """End in a finalizer. Python would ignore a `StoppedError` there, so a stop ends the script."""
@@ -327,12 +337,12 @@ class _Machines:
             if not hasattr(self, "controller"):
                 return
             try:
-                # Nothing tells here whether the script has failed.
-                self.finish_run(is_complete=False)
+                self.finish_run()
             except RanvierError:
                 if not self._temporary:
                     raise
             finally:
+                self.controller.release()
                 self.controller.dismiss()
                 self._stop()
 

@@ -87,7 +87,7 @@ def remove(store: str | os.PathLike[str], *, retired: bool = False, force: bool 
     """
     flags = _command.flags({"retired": retired, "force": force})
     if not retired:
-        _holders.release(_command.location(store))
+        _holders.give_up(_command.location(store))
     _command.call(["remove", _command.location(store), *flags], StoreError)
 
 

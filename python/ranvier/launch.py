@@ -186,7 +186,7 @@ def _launch(
     places = [_request.place_of(it) for it in (model, parent) if it and not isinstance(it, Model)]
     duration = on_grid(duration, _checked_dt(model, [store, *places]))
     _request.settle(parent)
-    _holders.release(store)
+    (_holders.give_up if what["overwrite"] else _holders.release)(store)
     unsaved = parent._unsaved if isinstance(parent, Run) and what["change_at"] is None else None
     if (
         isinstance(model, Run)

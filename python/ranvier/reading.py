@@ -15,6 +15,7 @@ import numpy as np
 
 from ranvier import _command, _holders
 from ranvier._counting import rates_of, statistics_of
+from ranvier._following import Follower
 from ranvier._learning import LearningRun
 from ranvier._lists import point_to_store
 from ranvier._replaying import ReplayableRun
@@ -282,10 +283,11 @@ class Run(LearningRun, ReplayableRun):
         named = None if populations is None else terms(populations)
         self._with_spikes(named, 0, self._last_step())
         after, _ = self._clock.span(start, None, self._first, self._step_limit)
+        is_over = until or Follower(self._log, self.store).is_over
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 # Asking first means that no window can slip in between the last look and the end.
-                over = until() if until else self._end is not None or self._log.is_over()
+                over = (self._end is not None and not until) or is_over()
                 last = self._last_step()
                 for window in self._log.windows(after, last) if after < last else ():
                     through = min(window["end"], last)
@@ -294,9 +296,6 @@ class Run(LearningRun, ReplayableRun):
                     after = through
                 if over:
                     return
-                if not until:
-                    # A script must not wait for itself.
-                    _holders.release(self.store)
             time.sleep(POLL_S)
 
     def epochs(self) -> list[Epoch]:
@@ -366,11 +365,12 @@ class Run(LearningRun, ReplayableRun):
         """
         if "://" in self.store or "://" in os.fspath(path):
             raise UsageError("`save` copies between directories; for S3, use a tool such as `aws s3 sync`")
+        _holders.release(self.store)
         if self.status()["state"] in ("running", "waiting"):
             raise UsageError("the run is live, so its copy would not be whole; wait for it, or stop it first")
-        save_copy(self._log, Path(_command.location(path)))
+        save_copy(self._log, Path(_command.location(path)), self._step_limit, self._last_inputs)
         saved = Run(path)._ending_at(self._end)
-        saved.summary = self.summary
+        saved.summary, saved._unsaved = self.summary, self._unsaved
         return saved
 
     def __reduce__(self) -> tuple[object, ...]:

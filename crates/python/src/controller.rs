@@ -146,8 +146,16 @@ impl Controller {
         self.call(py, script, async |controller, script| controller.close(script).await)
     }
 
-    fn finish(&self, py: Python, script: Py<PyAny>, is_complete: bool) -> Result<()> {
-        self.call(py, script, async |controller, script| controller.finish(is_complete, script).await)
+    fn release(&self, py: Python) -> Result<()> {
+        self.with(py, |controller, runtime| {
+            runtime.block_on(controller.release());
+            Ok(())
+        })
+    }
+
+    fn finish(&self, py: Python, script: Py<PyAny>, end: &Bound<PyAny>) -> Result<()> {
+        let end = pythonize::depythonize(end).map_err(PyErr::from)?;
+        self.call(py, script, async |controller, script| controller.finish(end, script).await)
     }
 
     /// Hangs up, so that the machines leave.

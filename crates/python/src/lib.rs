@@ -15,6 +15,7 @@ mod ranges;
 mod records;
 mod replay;
 mod request;
+mod scripts;
 mod space;
 mod statistics;
 mod text;
@@ -54,6 +55,8 @@ mod native {
     use crate::replay::Replay;
     #[pymodule_export]
     use crate::request::{parse_name, retire, start_ms};
+    #[pymodule_export]
+    use crate::scripts::{AwaitedScripts, keep_last_inputs};
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};
     #[pymodule_export]

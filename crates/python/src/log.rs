@@ -37,7 +37,7 @@ pub struct Log {
     location: String,
     /// A directory remembers where it was, and so tells a file system that is away from a run that is gone.
     directory: Option<Store>,
-    identity: RunId,
+    pub(crate) identity: RunId,
     summary: Mutex<LogSummary>,
     /// The commits that the last call of `windows` returned. Their spikes are often read next, one window at a time.
     windows: Mutex<Arc<[Commit]>>,

@@ -3,7 +3,7 @@
 use ranvier_model::{Continuation, Step};
 use ranvier_store::{LogSummary, RunId, Store};
 
-use crate::{Error, Experiment, KeptState, is_same_place};
+use crate::{Error, Experiment, KeptState, is_same_place, last_inputs_within};
 
 /// What a launch has to do next. After any but the first, it chooses again.
 pub enum Choice {
@@ -101,6 +101,12 @@ impl Experiment {
             return Ok(Choice::Change);
         }
         let mut warnings = Vec::from_iter(self.recognise(store, log, until).await?);
+        if self.minds_last_inputs
+            && let Some((step, _)) =
+                last_inputs_within(store, log, self.steps_without_inputs(log, until)).await?.first()
+        {
+            return Err(Error::Different(vec![self.inputs_of_a_script(*step)]));
+        }
         let is_older = self.other_numerics(store, log).await?;
         match &is_older {
             Some(older) if self.overwrite => return Err(Error::Different(vec![older.clone()])),

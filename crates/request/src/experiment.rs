@@ -1,5 +1,6 @@
 //! The history that a launch asks for, and whether a run has it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_model::{Continuation, Digest, Model, ModelError, Network, Seeds, Step};
@@ -37,6 +38,8 @@ pub struct Experiment {
     pub unwanted: Option<RunId>,
     /// The model is good only for going on from there.
     pub inherited: Inherited,
+    /// Whether a run counts as another if our model lacks what a script gave it after its last step.
+    pub minds_last_inputs: bool,
 }
 
 impl Experiment {
@@ -56,12 +59,19 @@ impl Experiment {
             overwrite: false,
             unwanted: None,
             inherited: Inherited::Needless,
+            minds_last_inputs: false,
         }
     }
 
     /// Its seed and trial.
     pub fn seeds(&self) -> Seeds {
         Seeds { seed: self.seed, trial: self.trial }
+    }
+
+    /// The steps of `log` before `until` for which our model has no inputs of a script.
+    pub(crate) fn steps_without_inputs(&self, log: &LogSummary, until: Step) -> Range<Step> {
+        let first = if self.takes_any_past { log.committed() } else { 0 };
+        self.change_at.map_or(first, |step| step + 1)..until
     }
 
     /// The header of a new run, which does not name a parent yet.
@@ -182,6 +192,14 @@ impl Experiment {
         }
     }
 
+    /// Says that a run has some at this `step` which we lack.
+    pub(crate) fn inputs_of_a_script(&self, step: Step) -> String {
+        let ms = self.network.time_ms(step);
+        format!(
+            "a script gave it inputs at {ms} ms; to go on with that run as it is, name its store as the model"
+        )
+    }
+
     /// What tells our model from the latest other one that has computed, or would compute, one of our steps.
     async fn other_models(&self, store: &Store, log: &LogSummary, until: Step) -> Result<Vec<String>, Error> {
         let since = if self.takes_any_past { until } else { log.header().start() };
@@ -195,10 +213,7 @@ impl Experiment {
                 Ok(self.other_model(log.header(), change_after(store, log, since).await?.as_ref()))
             };
         } else if let Some(step) = store.first_edit(log, since..until).await? {
-            return Ok(vec![format!(
-                "a script gave it inputs at {} ms; to go on with that run as it is, name its store as the model",
-                ms(step)
-            )]);
+            return Ok(vec![self.inputs_of_a_script(step)]);
         }
         let mut end = until;
         loop {

@@ -5,7 +5,7 @@ use ranvier_store::{LogSummary, Store};
 
 use crate::experiment::stored_model;
 use crate::source::step_at;
-use crate::{Error, Parent, RunRequest};
+use crate::{Error, Parent, RunRequest, last_inputs_within};
 
 /// Whose [`RunInputs`] a model has been given.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +63,7 @@ impl RunRequest {
             Err(Error::Store(error)) if error.is_transient() => return Err(error.into()),
             Err(refusal) => refusal,
         };
+        let mut is_of_a_fork = false;
         for fork in self.existing_runs().await? {
             let Some(recorded) = &fork.parent else { continue };
             match parent.recognise(&fork, recorded).await {
@@ -72,8 +73,9 @@ impl RunRequest {
                         .await
                         .map(Some);
                 }
-                Err(_) if self.overwrite => {}
-                Err(in_the_way) => refusal = in_the_way,
+                // With `overwrite` another run is not in the way. But the latest fork of this parent says how to go on with it.
+                Err(why) if self.overwrite && (is_of_a_fork || !matches!(why, Error::Parent { .. })) => {}
+                Err(why) => (refusal, is_of_a_fork) = (why, true),
             }
         }
         Err(refusal)
@@ -97,7 +99,11 @@ impl RunRequest {
                 let store = Store::open(&self.out)?;
                 match store.summary().await?.map(|log| (step_at(log.header(), ms), log)) {
                     Some((step, log)) if step <= log.committed() => {
-                        last = store.last_inputs(log.run(), step).await?;
+                        last = last_inputs_within(&store, &log, step..step + 1)
+                            .await?
+                            .pop()
+                            .unwrap_or_default()
+                            .1;
                         Some(Origin::read(&store, log, step).await?)
                     }
                     _ => None,

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::experiment::stored_model;
 use crate::source::step_at;
-use crate::{Error, Experiment, ModelSource, Parent, RunName, is_same_place, read_copy};
+use crate::{
+    Error, Experiment, Inherited, ModelSource, Parent, RunName, is_same_place, last_inputs_within, read_copy,
+};
 
 /// Which run a launch wants. How it is computed is not said here, since that changes no spike.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +41,9 @@ pub struct RunRequest {
     /// The run that a script has taken to that time, as an [`ExpectedRun`](ranvier_store::ExpectedRun). The script's model
     /// has that run's own inputs already.
     pub run_id: Option<String>,
+    /// Whether a `Simulation` asks. That gives the run all its inputs anew, and inherits none from an earlier script.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_script: bool,
     /// The end time, which is rounded up to the grid. Without one, the run has no end.
     pub duration_ms: Option<f64>,
     /// Whether it may end where it begins. Then a fork only holds its parent's state, as a reader of old weights needs it,
@@ -87,10 +92,6 @@ impl RunRequest {
     pub async fn resolve(&self) -> Result<ResolvedRequest, Error> {
         self.check_names().await?;
         let out = Store::open(&self.out)?;
-        if let Some(ms) = self.end_with_inputs(&out).await? {
-            return Box::pin(Self { change_at_ms: Some(ms), overwrite: false, ..self.clone() }.resolve())
-                .await;
-        }
         let (mut source, mut warnings) = self.source(&out).await?;
         let mut parent = self.parent()?;
         // The model and the state are of one run, even if another takes its place meanwhile.
@@ -138,14 +139,13 @@ impl RunRequest {
                 || (self.replaces.is_some() && self.replaces == out.run_id().await?),
             unwanted: self.replaces,
             inherited,
+            minds_last_inputs: !self.is_of_script,
             ..Experiment::new(source.model, Arc::new(network), seeds, NUMERICS_VERSION)
         };
-        Ok(ResolvedRequest {
-            experiment,
-            store: own.filter(|_| !may_retire_own).unwrap_or(out),
-            warnings,
-            downloads,
-        })
+        let store = own.filter(|_| !may_retire_own).unwrap_or(out);
+        let mut resolved = ResolvedRequest { experiment, store, warnings, downloads };
+        self.add_last_inputs(&mut resolved, source.lists_in).await?;
+        Ok(resolved)
     }
 
     /// Refuses a model or a parent whose name can mean two runs.
@@ -156,20 +156,46 @@ impl RunRequest {
         Ok(())
     }
 
-    /// The end from which this extends the store's own run, if a script has given that inputs there. Those are a change.
-    async fn end_with_inputs(&self, out: &Store) -> Result<Option<f64>, Error> {
-        if self.change_at_ms.is_some() || !(self.model.is_store() && is_same_place(&self.model.open()?, out))
-        {
-            return Ok(None);
+    /// Where it takes the store's run past inputs that a script gave that after its last step, makes those a change. With
+    /// `overwrite` it asks for exactly its model's run, unless that is the store's own.
+    async fn add_last_inputs(
+        &self,
+        resolved: &mut ResolvedRequest,
+        lists_in: Option<Store>,
+    ) -> Result<(), Error> {
+        let ResolvedRequest { experiment, store, warnings, downloads } = resolved;
+        let is_own = experiment.takes_any_past;
+        let Some(ms) = self.duration_ms.filter(|_| !self.is_of_script && (is_own || !self.overwrite)) else {
+            return Ok(());
+        };
+        let Some(log) = unless_unreadable(store.summary().await)?.flatten() else { return Ok(()) };
+        let mut steps = experiment.steps_without_inputs(&log, step_at(log.header(), ms));
+        if let Some(ms) = self.model.at_ms.filter(|_| is_own) {
+            steps.start = step_at(log.header(), ms);
         }
-        let log = out.existing_summary().await?;
-        let end = self.model.at_ms.map_or(log.committed(), |ms| step_at(log.header(), ms));
-        // A machine that joins by the store's name must not change a run that another launch is extending.
-        let extends = (log.is_finished() || self.model.at_ms.is_some())
-            && self.duration_ms.is_some_and(|ms| step_at(log.header(), ms) > end);
-        let has_inputs =
-            extends && !out.last_inputs(log.run(), end).await?.is_empty() && self.keeps_model(out).await?;
-        Ok(has_inputs.then(|| log.header().time_grid().ms(end)))
+        for (end, inputs) in last_inputs_within(store, &log, steps).await? {
+            match experiment.recognise(store, &log, end).await {
+                _ if is_own && self.keeps_model(store).await? => {}
+                Err(Error::Different(_)) => break,
+                recognised => {
+                    recognised?;
+                    warnings.push(format!(
+                        "this run keeps the weights or spikes that a script gave it at {} ms; for one of the model alone, give \
+                         --overwrite",
+                        log.header().time_grid().ms(end)
+                    ));
+                }
+            }
+            let model = experiment.model.clone().as_of(end)?.with_inputs(&inputs);
+            let (source, network);
+            source = ModelSource::of_file(model, lists_in.clone());
+            (network, *downloads) = source.network().await?;
+            (experiment.model, experiment.network) = (source.model, Arc::new(network));
+            (experiment.change_at, experiment.past) = (Some(end), Some(store.fingerprint(&log, end).await?));
+            (experiment.takes_any_past, experiment.overwrite) = (false, false);
+            experiment.inherited = Inherited::Needless;
+        }
+        Ok(())
     }
 
     /// Whether the overrides change no result of the store's own run, as with a new `rate_limit`.

@@ -11,6 +11,9 @@ use crate::{Result, RunId, Store};
 /// More than most heartbeats take.
 const HEARTBEAT_BYTES: usize = 16 << 10;
 
+/// Ends the name of a script's mark.
+const OF_SCRIPT: &str = "-script";
+
 impl Store {
     /// Replaces a machine's heartbeat, without a sync. Its name may hold letters, digits, `.`, `_` and `-`. If that
     /// fails, as on a full disk, the old one is [touched](Store::heartbeat_touches).
@@ -68,15 +71,15 @@ impl Store {
         self.set_mark(&run.key(PROBES, &format!("{WORK_MARK}{:016x}", self.writer)), worker).await
     }
 
-    /// The same for the `script` that takes `run` forward, which has no machine at work between two stages. A run has one
-    /// such mark, so a script that is run again replaces that of one that was killed.
-    pub async fn mark_script(&self, run: RunId, script: Option<&impl Serialize>) -> Result<()> {
-        self.set_mark(&script_key(run), script).await
+    /// The same for a `script` whose simulation with this `id` takes `run` forward.
+    pub async fn mark_script(&self, run: RunId, id: u64, script: Option<&impl Serialize>) -> Result<()> {
+        self.set_mark(&run.key(PROBES, &format!("{WORK_MARK}{id:016x}{OF_SCRIPT}")), script).await
     }
 
-    /// The script that has left that mark, and has not closed the run since.
-    pub async fn script<T: DeserializeOwned>(&self, run: RunId) -> Result<Option<T>> {
-        Ok(self.get_sealed(&script_key(run)).await?.and_then(|bytes| unseal(&bytes).ok()))
+    /// The scripts that have left such a mark, and have not closed the run since.
+    pub async fn scripts<T: DeserializeOwned>(&self, run: RunId) -> Result<Vec<T>> {
+        let marks = self.marks_where(|name| run.owns(name) && name.ends_with(OF_SCRIPT)).await?;
+        Ok(marks.into_iter().map(|(_, script)| script).collect())
     }
 
     async fn set_mark(&self, key: &str, worker: Option<&impl Serialize>) -> Result<()> {
@@ -88,8 +91,15 @@ impl Store {
 
     /// The workers that have left such word, each with its run.
     pub async fn workers<T: DeserializeOwned>(&self) -> Result<Vec<(RunId, T)>> {
+        self.marks_where(|name| bare(name).starts_with(WORK_MARK)).await
+    }
+
+    async fn marks_where<T: DeserializeOwned>(
+        &self,
+        chosen: impl Fn(&str) -> bool,
+    ) -> Result<Vec<(RunId, T)>> {
         let mut workers = Vec::new();
-        for key in self.keys_where(PROBES, |name| bare(name).starts_with(WORK_MARK)).await? {
+        for key in self.keys_where(PROBES, chosen).await? {
             let worker = self.get_sealed(&key).await?.and_then(|bytes| unseal(&bytes).ok());
             workers.extend(owner_of(name_in(&key)).zip(worker));
         }
@@ -111,8 +121,4 @@ impl Store {
     pub async fn lacks_farewell(&self, run: RunId, machine: &str) -> Result<bool> {
         Ok(!run.is_old() && self.backend.get_text(&farewell_key(run, machine)).await?.is_none())
     }
-}
-
-fn script_key(run: RunId) -> String {
-    run.key(PROBES, &format!("{WORK_MARK}script"))
 }

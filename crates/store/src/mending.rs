@@ -115,6 +115,7 @@ impl Store {
         };
         let mut twins =
             Vec::from_iter([self.header_twins(run).await?].into_iter().chain((1..records).map(twins_of)));
+        twins.extend(self.all_last_inputs_twins(run).await?);
         while !twins.is_empty() {
             for flaw in self.flaws(std::mem::take(&mut twins)).await?.into_iter().filter(is_chosen) {
                 if self.mend(&flaw).await? {
@@ -164,6 +165,7 @@ impl Store {
     pub(crate) async fn hidden_damage(&self, log: &LogSummary) -> Result<Vec<Damage>> {
         let mut twins = self.run_log_twins().await?;
         twins.push(self.header_twins(log.run()).await?);
+        twins.extend(self.all_last_inputs_twins(log.run()).await?);
         let lost =
             self.lost_last_record(log).await?.map(|key| Flaw { key, why: Some("is missing"), record: None });
         Ok(self.flaws(twins).await?.into_iter().chain(lost).filter_map(Flaw::damage).collect())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ranvier_model::{Sample, Spike, Trace};
-use ranvier_run::is_over;
+use ranvier_run::{AwaitedScripts, is_over};
 use ranvier_store::{Alike, LogSummary, Query, Reader, RecordedEvent, RunHeader, Store, StoreError};
 
 use super::query::holds_any;
@@ -92,6 +92,10 @@ async fn print<E: RecordedEvent>(
     header: &str,
     row: impl Fn(&mut Csv, E) -> io::Result<()>,
 ) -> Result<Exit> {
+    let (run, mut scripts, mut last_reason) = (reader.log().run(), None, None);
+    if query.follow {
+        scripts = Some(with_retries(true, async || AwaitedScripts::new(store, run).await).await?);
+    }
     let mut csv = Csv::new(header)?;
     csv.flush()?;
     loop {
@@ -100,10 +104,14 @@ async fn print<E: RecordedEvent>(
             csv.flush()?;
         }
         let log = reader.log();
-        let wants_more =
-            query.follow && log.committed().max(query.steps.start().saturating_sub(1)) < *query.steps.end();
-        if !wants_more || with_retries(true, async || is_over(store, log).await).await? {
-            return Ok(Exit::Done);
+        let wants_more = log.committed().max(query.steps.start().saturating_sub(1)) < *query.steps.end();
+        let Some(scripts) = scripts.as_ref().filter(|_| wants_more) else { return Ok(Exit::Done) };
+        let reason = with_retries(true, async || scripts.reason_to_wait(store, true).await).await?;
+        if with_retries(true, async || is_over(store, log).await).await? {
+            let Some(reason) = reason else { return Ok(Exit::Done) };
+            if last_reason.as_ref() != Some(&reason) {
+                note(format_args!("{}", last_reason.insert(reason)));
+            }
         }
         tokio::time::sleep(AWAIT_LONGER_LAUNCH).await;
     }

@@ -118,6 +118,7 @@ impl JoinArgs {
             out: self.store.clone(),
             duration_ms: request.duration_ms,
             caller,
+            is_of_script: true,
             ..RunRequest::default()
         };
         let LaunchArgs { layout, cluster, trace, .. } = how;

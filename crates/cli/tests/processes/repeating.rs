@@ -37,7 +37,7 @@ fn a_script_that_probes_each_stage_can_be_given_again_from_any_line() {
             let mut rest = script[line..].to_vec();
             // Without the line before it, nothing tells this from a fork whose warm-up has been lengthened.
             if line == 1 {
-                assert!(lab.refusal(&format!("run {}", rest[0])).contains("several ends"));
+                assert!(lab.refusal(&format!("run {}", rest[0])).contains("name train@20"));
                 rest[0] = rest[0].replace("--from train", "--from train@20");
             }
             for (again, first) in give(&lab, &rest).iter().zip(&first[line..]) {

@@ -10,12 +10,11 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{
-    CostSoFar, Ending, Event, Experiment, Host, Interrupt, OPEN_END, Outcome, ProcessState, Settings,
-    Timeouts, sign_off,
+    CostSoFar, Ending, Event, Experiment, Host, Interrupt, OPEN_END, Outcome, Settings, Timeouts, sign_off,
 };
 use ranvier_model::Network;
 use ranvier_plan::Carrier;
-use ranvier_store::{Downloads, RunId, Store, StoreError};
+use ranvier_store::{Downloads, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -27,6 +26,7 @@ use crate::control::{Setup, ToController, TraceFile};
 use crate::host::{self, address};
 use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
+use crate::results::forget_scripts;
 use crate::{Error, check_may_retire};
 
 /// How soon a record that this machine has written gets its copy.
@@ -109,8 +109,8 @@ impl CheckedLaunch {
         if let Ok(Outcome { ending: Ending::Finished, log, cost }) = &outcome {
             _ = timeout_at(deadline, store.note_latest_end(log, until)).await;
             // Whoever has taken the run further has taken it over from any script that was killed.
-            if controller.is_none() && cost.steps > 0 {
-                _ = timeout_at(deadline, forget_script(&store, log.run())).await;
+            if controller.is_none() && until >= log.committed() {
+                _ = timeout_at(deadline, forget_scripts(&store, log.run(), cost.steps > 0)).await;
             }
         }
         for id in former_ids {
@@ -263,15 +263,5 @@ impl Launch {
             cost_so_far: None.into(),
             doubtful_joins: 0.into(),
         })
-    }
-}
-
-/// Takes down the mark of a script, unless that is known to be alive.
-async fn forget_script(store: &Store, run: RunId) -> Result<(), StoreError> {
-    match store.script(run).await? {
-        Some(script) if host::state_in(store)(&script) != ProcessState::Running => {
-            store.mark_script(run, None::<&()>).await
-        }
-        _ => Ok(()),
     }
 }

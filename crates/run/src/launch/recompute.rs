@@ -9,7 +9,7 @@ use futures::future::{Either, OptionFuture, select};
 use futures::{Stream, StreamExt, stream};
 use ranvier_epoch::{Ending, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome, Settings};
 use ranvier_model::{Continuation, Step};
-use ranvier_request::{ModelSource, Recomputation};
+use ranvier_request::{ModelSource, Recomputation, last_inputs_within};
 use ranvier_store::{
     Author, Commit, EpochRecord, History, LogFold, LogSummary, ModelChange, PART_BYTES, ParentRun, Parts,
     Piece, RankOutput, Record, RunHeader, RunId, Share, ShareBuilder, StateCopy, Store, StoreError,
@@ -200,6 +200,11 @@ impl NewRun {
             _ = draft.append(&mut log, record).await?;
         }
         store.restore(*run, self.replaces).await?;
+        for (end, inputs) in
+            last_inputs_within(old, history, 0..step + Step::from(experiment.minds_last_inputs)).await?
+        {
+            store.keep_last_inputs(*run, end, inputs, true).await?;
+        }
         Ok(())
     }
 

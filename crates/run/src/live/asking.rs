@@ -12,7 +12,8 @@ use ranvier_store::{Downloads, RunId, Store};
 use tempfile::TempPath;
 
 use super::stage::Stage;
-use crate::{Error, host};
+use crate::Error;
+use crate::results::mark_script;
 
 /// The pause before a store that is away is tried again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -49,6 +50,8 @@ pub struct AskedRun {
     downloads: Downloads,
     /// The run that the store shows this script to be at work on.
     pub held: Option<RunId>,
+    /// Tells that mark from those of other simulations.
+    mark: u64,
 }
 
 /// The command line of a launch.
@@ -70,8 +73,18 @@ impl AskedRun {
             Editor::with_inputs(model, inherited.unwrap_or_default().followed_by(options.inputs.clone()))?;
         let (start, dt_ms) =
             origin.map_or((0, editor.network().dt_ms), |it| (it.step, it.log.header().dt_ms));
+        let mark = getrandom::u64().map_err(std::io::Error::from)?;
         Ok((
-            Self { options, store, start, dt_ms, lists_in, downloads: Downloads::default(), held: None },
+            Self {
+                options,
+                store,
+                start,
+                dt_ms,
+                lists_in,
+                downloads: Downloads::default(),
+                held: None,
+                mark,
+            },
             Stage::new(editor, start),
         ))
     }
@@ -96,13 +109,13 @@ impl AskedRun {
         // This one does not wait for room in a full store.
         let Ok(store) = Store::open(&self.options.request.out) else { return };
         if let Some(earlier) = self.held {
-            _ = store.mark_script(earlier, None::<&()>).await;
+            _ = store.mark_script(earlier, self.mark, None::<&()>).await;
             self.held = None;
         }
         if let Some(run) = run {
             // A call that is dropped or fails may still take effect.
             self.held = Some(run);
-            _ = store.mark_script(run, Some(&host::this_process(0, &self.store))).await;
+            _ = mark_script(&store, run, self.mark).await;
         }
     }
 
@@ -142,7 +155,7 @@ impl AskedRun {
         if request.model == self.options.request.model {
             request.model = RunName { location: file.path().into(), ..RunName::default() };
         }
-        Ok((request, file.into_temp_path()))
+        Ok((RunRequest { is_of_script: true, ..request }, file.into_temp_path()))
     }
 }
 

@@ -13,7 +13,7 @@ mod stage;
 mod steered;
 
 pub use self::asking::ControllerOptions;
-pub use self::controller::Controller;
+pub use self::controller::{Controller, ScriptEnd};
 pub use self::error::ControlError;
 pub use self::kept::KeptMachine;
 pub use self::machines::Script;

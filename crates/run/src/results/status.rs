@@ -149,7 +149,8 @@ pub async fn is_finished(store: &Store, log: &LogSummary) -> Result<bool, StoreE
 }
 
 /// Whether a follower that has read all of `log` has seen the run's end. An epoch ends where its shortest launch does,
-/// so a longer launch may be about to go on from there, or be down. So may a script, until it has closed the run.
+/// so a longer launch may be about to go on from there, or be down. So may [a script](crate::AwaitedScripts), for which the
+/// follower looks first.
 pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
     if !log.is_finished() {
         return store.confirm_is_current(log.run()).await.map(|()| false);
@@ -168,9 +169,8 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
     let timeouts = epoch.map(|epoch| epoch.metadata.timeouts());
     let timeouts = timeouts.filter(|it| it.store > Timeouts::default().store).unwrap_or_default();
     let longer = ranvier_epoch::live_machine_beyond(store, log, timeouts, host::state_in(store)).await?;
-    let has_script = store.script::<ranvier_epoch::Process>(log.run()).await?.is_some();
     // One that has left while we watched may have committed first.
     let mut latest = seen.log;
     store.refresh(&mut latest).await?;
-    Ok(longer.is_none() && !has_script && latest.is_finished() && latest.committed() <= log.committed())
+    Ok(longer.is_none() && latest.is_finished() && latest.committed() <= log.committed())
 }

@@ -87,6 +87,7 @@ impl Store {
             (LOG.into(), is_record as _),
             (HEADERS.into(), is_record as _),
             (PROVENANCE.into(), is_provenance as _),
+            (INPUTS.into(), crate::ends::is_mark as _),
             (LISTS.into(), is_list as _),
             (HEARTBEATS.into(), is_heartbeat as _),
             (PROBES.into(), is_probe as _),

@@ -9,9 +9,22 @@ use ranvier_store::Store;
 use super::Controller;
 use crate::Error;
 use crate::live::{ControlError, Script};
+use crate::results::forget_scripts;
 
 /// How long machines that have been told to leave are waited for.
 const FAREWELL: Duration = Duration::from_secs(5);
+
+/// How a script has come to be done with its run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ScriptEnd {
+    /// It had meant to go on, so it takes nothing back.
+    Failed,
+    /// It has not said that it is done. So it has given all its inputs, but no longer run is retired for it.
+    Dropped,
+    /// It has said so.
+    Closed,
+}
 
 impl Controller {
     /// Commits all steps, and says in the log that the run ends here. Later calls can still take it further. The machines
@@ -29,25 +42,42 @@ impl Controller {
             _ = Store::open(&self.asked.options.request.out)?.note_latest_end(&log, self.step()).await;
             self.course.is_open = false;
         }
+        Ok(())
+    }
+
+    /// Lets followers end and removals pass, until the next step or read.
+    pub async fn release(&mut self) {
+        self.course.past = None;
+        _ = tokio::time::timeout(FAREWELL, self.asked.hold(None)).await;
+    }
+
+    /// Closes the run for a script that is done with it. As for a launch, a run that has gone further is another one, unless
+    /// it has been asked for this end before.
+    pub async fn finish(&mut self, end: ScriptEnd, script: &mut dyn Script) -> Result<(), ControlError> {
+        let is_shorter = self.course.has_followed && self.course.abandoned.is_none();
+        self.close(script).await?;
+        if is_shorter {
+            self.cut_short(end, script).await?;
+        }
+        if end != ScriptEnd::Failed {
+            self.keep_last_inputs(true).await?;
+            let is_at_the_end =
+                self.course.past.as_ref().is_none_or(|it| it.history.committed() <= self.step());
+            if let Some(run) = self.asked.held.filter(|_| is_at_the_end) {
+                _ = forget_scripts(&Store::open(&self.asked.options.request.out)?, run, true).await;
+            }
+        }
         self.asked.hold(None).await;
         Ok(())
     }
 
-    /// The same for a script that has come to its end. As for a launch, a run that has gone further is another one, unless
-    /// it has been asked for this end before. It stays unless the script `is_complete`, and has not just failed.
-    pub async fn finish(&mut self, is_complete: bool, script: &mut dyn Script) -> Result<(), ControlError> {
-        let is_shorter = self.course.has_followed && self.course.abandoned.is_none();
-        self.close(script).await?;
-        if is_complete {
-            self.keep_last_inputs(true).await?;
-        }
+    /// Replaces a run that has gone further than the script, or says that it stays.
+    async fn cut_short(&mut self, end: ScriptEnd, script: &mut dyn Script) -> Result<(), ControlError> {
         let (step, ms) = (self.step(), self.asked.ms(self.step()));
-        let Some(past) =
-            self.course.past.as_ref().filter(|past| is_shorter && past.history.committed() > step)
-        else {
+        let Some(past) = self.course.past.as_ref().filter(|past| past.history.committed() > step) else {
             return Ok(());
         };
-        if !(is_complete && self.asked.options.request.overwrite)
+        if !(end == ScriptEnd::Closed && self.asked.options.request.overwrite)
             || self.asked.store.asked_ends(&past.history).await?.contains(&step)
         {
             let committed_ms = self.asked.ms(past.history.committed());
@@ -59,9 +89,7 @@ impl Controller {
         let (replaces, model) = (Some(past.history.run()), self.stored_editor().await?.model());
         self.stage.begin_again();
         let request = RunRequest { duration_ms: Some(ms), may_be_empty: true, replaces, ..self.request() };
-        self.launch(request, &model, script).await?;
-        self.asked.hold(None).await;
-        Ok(self.keep_last_inputs(true).await?)
+        self.launch(request, &model, script).await
     }
 
     /// No window has those that came after the last step.

@@ -6,6 +6,8 @@
 
 mod ending;
 
+pub use ending::ScriptEnd;
+
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
@@ -132,6 +134,7 @@ impl Controller {
                 break answer.clone();
             } else if self.is_in_the_past(script).await? {
                 let (past, stage) = (self.course.past.as_mut().expect("the script is in it"), &self.stage);
+                self.asked.hold(Some(past.history.run())).await;
                 break past.answer(stage, self.asked.network(stage), question(stage), query).await?;
             }
             self.instruct(self.step(), vec![(asked.clone(), query.clone())], None, script).await?;
@@ -295,7 +298,7 @@ impl Controller {
             return self.catch_up().await.map(|()| Vec::new());
         };
         // The launch may have retired the run that was held.
-        self.asked.hold(self.asked.held.and(self.run_id())).await;
+        self.asked.hold(self.run_id()).await;
         if until > step {
             self.stage.arrive_at(until);
             (self.course.answers, self.course.abandoned) = (Vec::new(), None);
@@ -350,6 +353,7 @@ impl Controller {
             )));
         }
         self.machines.see(ExpectedRun::of(&past.history));
+        self.asked.hold(self.run_id()).await;
         Ok(reached)
     }
 
