@@ -12,4 +12,4 @@
 
 **Cost.** One more request to S3 for each machine every 16 s. A flood that resets all handshakes of a link for 6 s now costs an epoch, where the run waited.
 
-**What is left.** A proxy that passes the challenge, and then closes each call in good order, still looks like a peer in another epoch. That is a known issue.
+**What was left.** [A proxy that closes each call in good order](a-proxy-that-closed-every-handshake.md).

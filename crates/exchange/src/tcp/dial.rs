@@ -22,6 +22,14 @@ pub struct Dial {
     welcome: Option<(blake3::Hash, PartialMessage<{ size_of::<Proof>() }>)>,
 }
 
+/// How far a handshake has come.
+pub enum Handshake {
+    Open,
+    Done,
+    /// The peer is not ready for this rank.
+    PutOff,
+}
+
 impl Dial {
     pub fn start(
         address: SocketAddr,
@@ -35,9 +43,9 @@ impl Dial {
         Ok(Self { stream, challenge: PartialMessage::new(), welcome: None })
     }
 
-    /// Whether the peer has accepted the connection.
-    pub fn is_answered(&mut self) -> io::Result<bool> {
-        Ok(self.challenge.read(&mut self.stream)?.is_some())
+    /// For a probe, which is done once the peer has accepted the connection.
+    pub fn hear_answer(&mut self) -> io::Result<Handshake> {
+        Ok(self.challenge.read(&mut self.stream)?.map_or(Handshake::Open, |_| Handshake::Done))
     }
 
     /// Whether the handshake has got past its first message.
@@ -45,9 +53,12 @@ impl Dial {
         self.welcome.is_some()
     }
 
-    /// Takes the handshake as far as it will go, and says whether it is done.
-    pub fn shake_hands(&mut self, peer: Rank, credentials: &Credentials) -> io::Result<bool> {
-        let Some(challenge) = self.challenge.read(&mut self.stream)? else { return Ok(false) };
+    /// Takes the handshake as far as it will go.
+    pub fn shake_hands(&mut self, peer: Rank, credentials: &Credentials) -> io::Result<Handshake> {
+        let Some(challenge) = self.challenge.read(&mut self.stream)? else { return Ok(Handshake::Open) };
+        if credentials.is_put_off_by(&challenge) {
+            return Ok(Handshake::PutOff);
+        }
         let (expected, welcome) = match &mut self.welcome {
             Some(awaited) => awaited,
             unsent => {
@@ -58,12 +69,12 @@ impl Dial {
             }
         };
         match welcome.read(&mut self.stream)? {
-            Some(proof) if *expected == proof => Ok(true),
+            Some(proof) if *expected == proof => Ok(Handshake::Done),
             Some(_) => Err(io::Error::new(
                 ErrorKind::InvalidData,
                 "the process on its port does not belong to this run",
             )),
-            None => Ok(false),
+            None => Ok(Handshake::Open),
         }
     }
 }

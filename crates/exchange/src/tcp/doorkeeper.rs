@@ -11,6 +11,7 @@ use std::time::Duration;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
 
+use super::handshake::put_off;
 use super::socket_state::is_crowded;
 
 const CALL: Token = Token(0);
@@ -37,7 +38,8 @@ impl Doorkeeper {
         let thread = thread::Builder::new().name("doorkeeper".to_owned()).spawn(move || {
             let mut events = Events::with_capacity(2);
             while !events.iter().any(|event| event.token() == DISMISSAL) {
-                let has_failed = is_crowded(&port) && port.accept().is_err();
+                let has_failed =
+                    is_crowded(&port) && port.accept().map(|(stream, _)| put_off(stream)).is_err();
                 let wait = is_crowded(&port).then_some(if has_failed { RETRY } else { Duration::ZERO });
                 // This only fails if a signal interrupts it.
                 _ = poll.poll(&mut events, wait);

@@ -2,8 +2,10 @@
 //!
 //! The answerer sends a nonce. The caller signs it, with a nonce of its own, the epoch and both ranks.
 //! The answerer signs the same in return.
+//!
+//! The answerer's nonce begins with a mark of its epoch. So a caller can tell a peer that is not ready for it from a handshake that fails.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 
 use ranvier_plan::Rank;
 
@@ -12,17 +14,39 @@ pub type Proof = [u8; blake3::OUT_LEN];
 /// The caller's rank, its nonce and its proof.
 pub type Hello = [u8; size_of::<Rank>() + size_of::<Nonce>() + size_of::<Proof>()];
 
+/// Begins each challenge.
+const MAGIC: u8 = b'R';
+
+/// In place of a challenge, from a rank that takes no call now.
+const NOT_NOW: Nonce = *b"R\0\0\0 call again\n";
+
 /// Who this rank is, and what proves it.
 pub struct Credentials {
     pub me: Rank,
     key: [u8; 32],
+    /// Begins the challenges of its epoch.
+    mark: [u8; 4],
 }
 
 impl Credentials {
     /// Each epoch and wire version has its own key, so a rank of another one is refused like any foreign process.
     pub fn new(me: Rank, epoch: u64, secret: &[u8; 32]) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("ranvier tcp handshake, wire version 2");
-        Self { me, key: hasher.update(secret).update(&epoch.to_le_bytes()).finalize().into() }
+        // The upper half of an epoch's number counts launches.
+        let [low, high, _, _, launch, ..] = epoch.to_le_bytes();
+        let mark = [MAGIC, low, high, launch | 0x80];
+        Self { me, key: hasher.update(secret).update(&epoch.to_le_bytes()).finalize().into(), mark }
+    }
+
+    pub fn challenge(&self) -> io::Result<Nonce> {
+        let mut challenge = nonce()?;
+        challenge[..self.mark.len()].copy_from_slice(&self.mark);
+        Ok(challenge)
+    }
+
+    /// Whether a `challenge` is that of a rank which is in another epoch, or takes no call now.
+    pub fn is_put_off_by(&self, challenge: &Nonce) -> bool {
+        challenge[0] == MAGIC && !challenge.starts_with(&self.mark)
     }
 
     /// Meets `answerer`'s challenge. Also gives the welcome that only the true answerer can send.
@@ -57,6 +81,11 @@ impl Credentials {
 enum HandshakeSide {
     Caller,
     Answerer,
+}
+
+/// Hangs up on a new caller, who is to call again.
+pub fn put_off(mut stream: impl Write) {
+    _ = stream.write_all(&NOT_NOW);
 }
 
 pub fn nonce() -> io::Result<Nonce> {

@@ -13,20 +13,20 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry};
 use ranvier_plan::Rank;
 
-use super::dial::{Dial, tune};
+use super::dial::{Dial, Handshake, tune};
 use super::framing::{MessageKind, ReceiveBuffer, SendBuffer};
 use super::handshake::{Credentials, Proof};
 use super::round_trips::RoundTripTimer;
 use super::{Pollable, retransmission, socket_state};
 use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings, Sleep};
 
-/// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
+/// A peer that is not ready is called again after this long, doubled each time up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
-/// A peer reads a hello before it hangs up on it, so it resets a call only now and then, when it is crowded or leaves
-/// an epoch. So many resets in a row, over more than a timeout, come from something on the way.
-const MOST_RESETS: u32 = 16;
+/// A peer that is not ready says so. It breaks a handshake off only now and then, when it is crowded or leaves an epoch.
+/// So many hang-ups in a row, over more than a timeout, come from something on the way.
+const MOST_HANG_UPS: u32 = 16;
 
 /// A rank to link with.
 #[derive(Clone, Copy, Debug)]
@@ -75,8 +75,8 @@ pub struct TcpLink {
     pause: Duration,
     /// When the first of the calls began that have not reached the peer's host.
     calling_since: Option<Instant>,
-    /// How many handshakes in a row have been reset, and when the first was.
-    resets: Option<(u32, Instant)>,
+    /// How many handshakes in a row have been broken off, and when the first was.
+    hang_ups: Option<(u32, Instant)>,
 }
 
 enum LinkState {
@@ -102,7 +102,7 @@ impl TcpLink {
             next_call: if calls { context.now } else { next_probe(context) },
             pause: FIRST_PAUSE,
             calling_since: None,
-            resets: None,
+            hang_ups: None,
         }
     }
 
@@ -137,10 +137,14 @@ impl TcpLink {
     pub fn call_ready(&mut self, context: &LinkContext) -> io::Result<()> {
         let probes = self.probes();
         let Some(mut call) = self.call.take() else { return Ok(()) };
-        match if probes { call.is_answered() } else { call.shake_hands(self.peer, context.credentials) } {
-            Ok(false) => self.call = Some(call),
-            Ok(true) if probes => self.shows_life(context),
-            Ok(true) => self.open(call.stream, context)?,
+        match if probes { call.hear_answer() } else { call.shake_hands(self.peer, context.credentials) } {
+            Ok(Handshake::Open) => self.call = Some(call),
+            Ok(_) if probes => self.shows_life(context),
+            Ok(Handshake::Done) => self.open(call.stream, context)?,
+            Ok(Handshake::PutOff) => {
+                (self.calling_since, self.hang_ups) = (None, None);
+                self.call_again(context);
+            }
             Err(error) => self.call_failed(error, call.has_challenge(), context)?,
         }
         Ok(())
@@ -329,7 +333,7 @@ impl TcpLink {
         match error.kind() {
             // A rank listens before its address is known, and for as long as it lives.
             ConnectionRefused | InvalidData | TimedOut => return Err(error),
-            // It hung up: it is in another epoch, or it had too many pending handshakes, or it awaits nobody.
+            // It hung up: it has left its epoch, or it had too many pending handshakes.
             kind @ (UnexpectedEof | ConnectionReset | ConnectionAborted | BrokenPipe)
                 if has_challenge || kind == UnexpectedEof =>
             {
@@ -337,10 +341,10 @@ impl TcpLink {
                 if self.probes() {
                     return Ok(());
                 }
-                let (count, since) = self.resets.unwrap_or((0, context.now));
-                self.resets = (kind != UnexpectedEof).then_some((count + 1, since));
-                if self.resets.is_some() && count >= MOST_RESETS && context.now - since > context.timeout {
-                    return Err(io::Error::new(kind, "every handshake with it is reset"));
+                let (count, since) = self.hang_ups.unwrap_or((0, context.now));
+                self.hang_ups = Some((count + 1, since));
+                if count >= MOST_HANG_UPS && context.now - since > context.timeout {
+                    return Err(io::Error::new(kind, "every handshake with it is broken off"));
                 }
             }
             // No route, say, which is known at once but may pass. Or a reset before the challenge, which shows that the
@@ -350,9 +354,13 @@ impl TcpLink {
             }
             _ => {}
         }
+        self.call_again(context);
+        Ok(())
+    }
+
+    fn call_again(&mut self, context: &LinkContext) {
         self.next_call = context.now + self.pause;
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
-        Ok(())
     }
 }
 

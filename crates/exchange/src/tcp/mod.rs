@@ -27,7 +27,7 @@ use ranvier_plan::Rank;
 
 use self::dial::tune;
 pub use self::doorkeeper::Doorkeeper;
-use self::handshake::Credentials;
+use self::handshake::{Credentials, put_off};
 pub use self::link::Peer;
 use self::link::{LinkContext, ReadBuffers, TcpLink};
 pub use self::listener::{Listener, Waker};
@@ -152,12 +152,13 @@ impl<'a> Tcp<'a> {
         let awaited = self.links.iter().filter(|link| link.is_awaited()).count();
         for _ in 0..ACCEPTS_AT_ONCE {
             match self.listener.socket.accept() {
-                // All peers are connected, so this is a probe or a process of no concern. Closing it answers both.
-                Ok(_) if awaited == 0 => {}
+                // All peers are connected, so this is a probe or a process of no concern. Or it is a peer in its next epoch.
+                Ok((stream, _)) if awaited == 0 => put_off(stream),
                 // If this fails the connection is closed too, and a real peer dials again.
                 Ok((stream, from)) => {
                     _ = tune(&stream, self.timeout, Some(self.timeout)).and_then(|()| {
-                        self.pending.admit(stream, from.ip(), awaited, self.listener.poll.registry())
+                        let registry = self.listener.poll.registry();
+                        self.pending.admit(stream, from.ip(), awaited, &self.credentials, registry)
                     });
                 }
                 Err(error) => {

@@ -9,7 +9,7 @@ use mio::{Interest, Registry};
 use ranvier_plan::Rank;
 
 use super::Pollable;
-use super::handshake::{self, Credentials, Hello, Nonce, PartialMessage, Proof};
+use super::handshake::{Credentials, Hello, Nonce, PartialMessage, Proof};
 
 /// How many connections may be pending, beyond one for each peer that has yet to call.
 const SPARE_CONNECTIONS: usize = 128;
@@ -35,9 +35,10 @@ impl PendingHandshakes {
         mut stream: TcpStream,
         host: IpAddr,
         awaited: usize,
+        credentials: &Credentials,
         registry: &Registry,
     ) -> io::Result<()> {
-        let challenge = handshake::nonce()?;
+        let challenge = credentials.challenge()?;
         stream.write_all(&challenge)?;
         self.arrivals += 1;
         registry.register(&mut stream, Pollable::Pending(self.arrivals).into(), Interest::READABLE)?;

@@ -170,13 +170,12 @@ fn no_two_callers_get_the_same_challenge() {
 }
 
 #[test]
-fn a_rank_that_has_all_its_peers_hangs_up_without_a_challenge() {
+fn a_rank_that_has_all_its_peers_puts_a_caller_off_without_a_challenge() {
     let ([mut a, mut b], addresses) = listeners();
     let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
     assert_linked(&mut zero, &mut one);
-    let was_challenged =
-        beside(&mut zero, || TcpStream::connect(addresses[0]).unwrap().read_exact(&mut [0]).is_ok());
-    assert!(!was_challenged);
+    let answer = beside(&mut zero, || rest_of(TcpStream::connect(addresses[0]).unwrap()));
+    assert_eq!(answer, b"R\0\0\0 call again\n");
 }
 
 #[test]
@@ -229,18 +228,22 @@ fn a_peer_is_lost_if_something_resets_every_handshake_with_it() {
     assert_eq!(one.accused(), [0]);
 }
 
-/// A known issue. That is just what a peer in another epoch does.
 #[test]
-#[should_panic(expected = "it is called for ever")]
 fn so_is_one_behind_a_proxy_that_closes_every_handshake_in_good_order() {
-    let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let proxies = [(); 3].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
     let ([mut port], [address]) = listeners();
-    let mut one = End::new(&mut port, 1, &[proxy.local_addr().unwrap(), address]);
-    thread::spawn(move || {
-        for mut stream in proxy.incoming().flatten() {
-            _ = stream.write_all(&[0; 16]).and_then(|()| stream.read_exact(&mut [0; 52]));
-        }
-    });
-    repeat_for(4 * TIMEOUT, || one.turn());
-    assert!(!one.lost.is_empty(), "it is called for ever");
+    let addresses = Vec::from_iter(proxies.iter().map(|it| it.local_addr().unwrap()).chain([address]));
+    let mut caller = End::new(&mut port, 3, &addresses);
+    for (proxy, challenge) in
+        proxies.into_iter().zip([None, Some([0; 16]), Some(overhear_a_handshake().challenge)])
+    {
+        thread::spawn(move || {
+            for mut stream in proxy.incoming().flatten() {
+                if let Some(challenge) = challenge {
+                    _ = stream.write_all(&challenge).and_then(|()| stream.read_exact(&mut [0; 52]));
+                }
+            }
+        });
+    }
+    run_until(&mut [&mut caller], |ends| ends[0].lost.len() == 3);
 }
