@@ -2,7 +2,8 @@
 
 use std::ffi::OsString;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, TryLockError};
+use std::time::Duration;
 
 use numpy::{IntoPyArray, PyArray1};
 use pyo3::prelude::*;
@@ -18,11 +19,19 @@ use crate::waiting::interruption;
 /// The steps and the neurons of some spikes.
 type SpikeColumns<'py> = (Bound<'py, PyArray1<Step>>, Bound<'py, PyArray1<NeuronId>>);
 
+/// How often the machines are attended to while the script is between two calls.
+const ATTEND_EVERY: Duration = Duration::from_millis(100);
+
+/// `None` once it has been dismissed.
+type Inner = Mutex<Option<(run::Controller, Runtime)>>;
+
 /// Each call that may need the machines takes the `script`: an object with the methods of [`Script`].
 #[pyclass(frozen, module = "ranvier._native")]
 pub struct Controller {
-    /// `None` once it has been dismissed.
-    inner: Mutex<Option<(run::Controller, Runtime)>>,
+    /// It is shared with the thread that [attends](attend) to the machines.
+    inner: Arc<Inner>,
+    /// Held during each call.
+    calling: Mutex<()>,
     /// A process that is forked from this one has a copy of the sockets, but must leave them alone.
     pid: u32,
     edits: AtomicU64,
@@ -66,11 +75,11 @@ impl Controller {
         py.detach(|| {
             let runtime = Builder::new_current_thread().enable_all().build().map_err(PyErr::from)?;
             let controller = interruptibly(&runtime, run::Controller::new(options, model.as_ref()))?;
-            Ok(Self {
-                inner: Mutex::new(Some((controller, runtime))),
-                pid: std::process::id(),
-                edits: 0.into(),
-            })
+            let inner = Arc::new(Mutex::new(Some((controller, runtime))));
+            let attended = Arc::clone(&inner);
+            let thread = std::thread::Builder::new().name("attendant".to_owned());
+            thread.spawn(move || attend(&attended)).map_err(PyErr::from)?;
+            Ok(Self { inner, calling: Mutex::default(), pid: std::process::id(), edits: 0.into() })
         })
     }
 
@@ -160,10 +169,13 @@ impl Controller {
 
     /// Hangs up, so that the machines leave.
     fn dismiss(&self) {
+        if self.pid != std::process::id() {
+            // The fork may have come while the lock was held.
+            return std::mem::forget(Arc::clone(&self.inner));
+        }
         let inner = self.inner.lock().unwrap_or_else(PoisonError::into_inner).take();
-        match inner {
-            Some((_, runtime)) if self.pid == std::process::id() => runtime.shutdown_background(),
-            inner => std::mem::forget(inner),
+        if let Some((_, runtime)) = inner {
+            runtime.shutdown_background();
         }
     }
 }
@@ -181,9 +193,10 @@ impl Controller {
             ));
         }
         py.detach(|| {
-            let mut inner = self.inner.try_lock().map_err(|_| {
+            let _calling = self.calling.try_lock().map_err(|_| {
                 PythonError::usage("the simulation is busy with another call; make one at a time")
             })?;
+            let mut inner = self.inner.lock().unwrap_or_else(PoisonError::into_inner);
             let (controller, runtime) =
                 inner.as_mut().ok_or_else(|| PythonError::usage("the simulation has been closed"))?;
             if Handle::try_current().is_err() {
@@ -219,6 +232,18 @@ impl Controller {
                 outcome
             })
         })
+    }
+}
+
+/// Attends to the machines between the script's calls, until the controller is dismissed.
+fn attend(inner: &Inner) {
+    loop {
+        std::thread::sleep(ATTEND_EVERY);
+        match inner.try_lock().as_deref_mut() {
+            Ok(Some((controller, runtime))) => runtime.block_on(controller.attend()),
+            Err(TryLockError::WouldBlock) => {}
+            Ok(None) | Err(TryLockError::Poisoned(_)) => return,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The controller's connections to its machines, and the launch that they are serving.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ranvier_epoch::{Command, Interrupt, Joined, Reply};
@@ -57,6 +57,8 @@ pub struct Machines {
     /// The last that any launch has opened, even if that has failed.
     pub opened: Option<RunId>,
     port: Port,
+    /// What has come between two calls of the script, and waits for the next.
+    put_off: VecDeque<(usize, ConnectionEvent)>,
     connections: BTreeMap<usize, Connection>,
     /// The number of the latest launch.
     number: u64,
@@ -109,9 +111,9 @@ impl MachineState {
 impl Machines {
     /// For those that call at this `port`.
     pub fn new(port: Port) -> Self {
-        let (connections, number, launch, most_machines, has_called, starts, run, opened) =
+        let (put_off, connections, number, launch, most_machines, has_called, starts, run, opened) =
             Default::default();
-        Self { port, connections, number, launch, most_machines, has_called, starts, run, opened }
+        Self { port, put_off, connections, number, launch, most_machines, has_called, starts, run, opened }
     }
 
     /// Takes note of the latest word on the run.
@@ -157,7 +159,9 @@ impl Machines {
     /// Waits for news of the present launch, and starts the machines if none is running. Dropping the future loses nothing.
     pub async fn next(&mut self, script: &mut dyn Script) -> Result<News, ControlError> {
         loop {
-            let (id, event) = if self.able_machines().next().is_none() && self.port.inbox.is_empty() {
+            let (id, event) = if let Some(event) = self.put_off.pop_front() {
+                event
+            } else if self.able_machines().next().is_none() && self.port.inbox.is_empty() {
                 self.await_first(script).await?
             } else if let Ok(event) = timeout(PING_EVERY, self.port.inbox.recv()).await {
                 event.expect("the listener never ends")
@@ -168,6 +172,21 @@ impl Machines {
             };
             if let Some(news) = self.handle(id, event, script)? {
                 return Ok(news);
+            }
+        }
+    }
+
+    /// Between two calls of the script: takes in what has arrived, and offers each machine that has begun an epoch to `join`. If that
+    /// declines, the news waits for [`next`](Self::next), like all other.
+    pub fn poll_joined(&mut self, mut join: impl FnMut(usize, Joined) -> bool) {
+        while let Ok((id, event)) = self.port.inbox.try_recv() {
+            match event {
+                ConnectionEvent::Opened(sender) => {
+                    self.connections.insert(id, Connection { sender, machine: None });
+                }
+                ConnectionEvent::Message(ToController::Joined(number, joined))
+                    if number == self.number && self.is_launched() && join(id, joined) => {}
+                other => self.put_off.push_back((id, other)),
             }
         }
     }
@@ -189,7 +208,10 @@ impl Machines {
         let is_at_work = |it: &MachineState| it.given == latest && it.ended < latest && !it.is_frozen();
         let settling = async {
             while self.machines().any(is_at_work) {
-                let (id, event) = self.port.inbox.recv().await.expect("the listener never ends");
+                let (id, event) = match self.put_off.pop_front() {
+                    Some(event) => event,
+                    None => self.port.inbox.recv().await.expect("the listener never ends"),
+                };
                 self.handle(id, event, script)?;
             }
             Ok(())

@@ -33,7 +33,7 @@ pub struct Port {
     /// Each event comes after the number of its connection.
     pub inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
     accepting: JoinHandle<()>,
-    /// Nothing is accepted between two calls of a script.
+    /// Little or nothing is accepted between two calls of a script.
     _doorkeeper: Doorkeeper,
 }
 

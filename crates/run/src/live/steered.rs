@@ -71,6 +71,18 @@ impl SteeredLaunch {
         Ok(Awaited::Done(replies))
     }
 
+    /// Tells the ranks of any new epoch what they need, and waits for nothing.
+    pub fn answer_new_epochs(&mut self, machines: &mut Machines) {
+        machines.poll_joined(|connection, joined| self.steering.handle_joined(connection, joined));
+        self.send_commands(machines);
+    }
+
+    fn send_commands(&mut self, machines: &Machines) {
+        while let Some((connection, command)) = self.steering.poll_command() {
+            machines.command(connection, command);
+        }
+    }
+
     /// Passes messages between the steering and the machines until `outcome` gives something.
     pub async fn until<T>(
         &mut self,
@@ -79,9 +91,7 @@ impl SteeredLaunch {
         mut outcome: impl FnMut(&mut Steering<EditedNetwork>) -> Option<T>,
     ) -> Result<Awaited<T>, ControlError> {
         loop {
-            while let Some((connection, command)) = self.steering.poll_command() {
-                machines.command(connection, command);
-            }
+            self.send_commands(machines);
             if let Some(outcome) = outcome(&mut self.steering) {
                 return Ok(Awaited::Done(outcome));
             } else if !machines.is_launched() {

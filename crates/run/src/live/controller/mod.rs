@@ -5,6 +5,7 @@
 //! Where the store already has the steps that the script asks for, nothing is launched: they are checked and read.
 
 mod ending;
+mod idle;
 
 pub use ending::ScriptEnd;
 
