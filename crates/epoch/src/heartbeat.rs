@@ -1,5 +1,7 @@
 //! What a machine says of itself.
 
+use std::time::Duration;
+
 use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
@@ -104,6 +106,9 @@ pub(crate) struct Heartbeat {
     /// A leader raises this whenever the last commit before a stop has come nearer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub closing_progress: Option<u64>,
+    /// How much longer than usual it waits for a silent machine. A stop gets that time too.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub added_patience: Duration,
     /// Since its launch.
     #[serde(default)]
     pub parts_written: u64,
@@ -206,6 +211,7 @@ impl Heartbeat {
             unreachable: Vec::new(),
             unanswered: Vec::new(),
             closing_progress: None,
+            added_patience: Duration::ZERO,
             parts_written: 0,
             saved: Vec::new(),
             saved_so_far: None,

@@ -24,7 +24,7 @@ use self::link::HintLink;
 use self::peer::{HeartbeatReading, Knock, WatchedMachine};
 use crate::heartbeat::Heartbeat;
 use crate::intervals::{Intervals, SHORTEST_POLL};
-use crate::{Hint, Process};
+use crate::{Hint, Process, Timeouts};
 
 /// Timeouts double at most this often. By default both then reach 64 s.
 const MOST_DIRECT_DOUBLINGS: u32 = 5;
@@ -254,18 +254,45 @@ impl FailureDetector {
         }
     }
 
+    fn timeouts_of(&self, peer: &WatchedMachine) -> Timeouts {
+        let doublings = peer.doublings.max(self.false_alarms.saturating_sub(FALSE_ALARMS_BY_CHANCE));
+        let (Timeouts { direct, store }, factor) =
+            (self.intervals.timeouts, |most: u32| 1 << doublings.min(most));
+        Timeouts {
+            direct: factor(MOST_DIRECT_DOUBLINGS) * direct,
+            store: factor(MOST_STORE_DOUBLINGS) * store,
+        }
+    }
+
+    /// How much longer than usual it may take to give up a machine that has fallen silent, since its timeout has doubled.
+    pub fn added_patience(&self) -> Duration {
+        let (plain, now) = (self.intervals.timeouts, self.direct_clock.now());
+        let added = |peer: &WatchedMachine| {
+            let doubled = self.timeouts_of(peer);
+            let (silence, plain, doubled) = match peer.link.silence(now) {
+                Some(silence) if silence >= plain.direct => (silence, plain.direct, doubled.direct),
+                Some(_) => (peer.store_silence(), 2 * plain.store, 2 * doubled.store),
+                None => (peer.store_silence(), plain.store, doubled.store),
+            };
+            (plain..doubled).contains(&silence).then(|| doubled - plain)
+        };
+        self.peers
+            .values()
+            .filter(|peer| peer.heartbeat().is_some())
+            .filter_map(added)
+            .max()
+            .unwrap_or_default()
+    }
+
     /// How much of its timeout it has been silent for.
     fn share_of_timeout(&self, peer: &WatchedMachine) -> f64 {
-        let doublings = peer.doublings.max(self.false_alarms.saturating_sub(FALSE_ALARMS_BY_CHANCE));
-        let (timeouts, factor) = (self.intervals.timeouts, |most: u32| 1 << doublings.min(most));
-        let in_store = peer.store_silence().div_duration_f64(factor(MOST_STORE_DOUBLINGS) * timeouts.store);
+        let timeouts = self.timeouts_of(peer);
+        let in_store = peer.store_silence().div_duration_f64(timeouts.store);
         match peer.link.silence(self.direct_clock.now()) {
             // A store can stall for some machines only. One whose hints still come is given time for that to pass,
             // but not for ever, since it cannot save its windows.
             Some(silence) => {
-                let direct = silence
-                    .saturating_sub(peer.allowance)
-                    .div_duration_f64(factor(MOST_DIRECT_DOUBLINGS) * timeouts.direct);
+                let direct = silence.saturating_sub(peer.allowance).div_duration_f64(timeouts.direct);
                 direct.max(in_store / 2.0)
             }
             None => in_store,

@@ -29,6 +29,8 @@ pub(super) struct ClosingProgress {
     later_epochs: u32,
     /// A leader has waited out its grace. The next one only tries the same again.
     has_stalled: bool,
+    /// What doubled timeouts have added to the grace since the last progress.
+    added: Duration,
 }
 
 impl ClosingProgress {
@@ -40,7 +42,7 @@ impl ClosingProgress {
         let Some(((epoch, _), heard)) = self.most.replace((told, Instant::now())) else { return false };
         if epoch < told.0 {
             self.later_epochs += 1;
-            self.has_stalled |= heard.elapsed() + DELAY_OF_NEWS >= grace;
+            self.has_stalled |= heard.elapsed() + DELAY_OF_NEWS >= grace + self.added;
         }
         self.later_epochs < MOST_EPOCHS_IN_A_STOP && !self.has_stalled
     }
@@ -56,6 +58,7 @@ impl Protocol<'_> {
 
     /// A large state takes longer to save than the grace, which therefore begins anew with each sign of progress.
     pub(super) fn extend_stop(&mut self) {
+        self.known.heartbeat.added_patience = self.known.detector.added_patience();
         let (known, grace) = (&self.known, grace(&self.known));
         let leader = known.log.leader().and_then(|leader| known.view().heartbeat(leader.id));
         // A machine that cannot read the log may have been left out since, and must not wait for the stops of others.
@@ -66,6 +69,14 @@ impl Protocol<'_> {
         }
         if self.closing_progress.advances_to(told, grace) {
             self.stop_deadline.iter_mut().for_each(|deadline| *deadline = Instant::now() + grace);
+            self.closing_progress.added = Duration::ZERO;
+        }
+        if let Some(deadline) = &mut self.stop_deadline {
+            let wanted =
+                leader.map_or(Duration::ZERO, |it| it.added_patience).max(known.heartbeat.added_patience);
+            let more = wanted.saturating_sub(self.closing_progress.added);
+            *deadline += more;
+            self.closing_progress.added += more;
         }
     }
 

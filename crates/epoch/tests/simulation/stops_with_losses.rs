@@ -345,3 +345,29 @@ fn the_steps_of_the_last_epoch_do_not_hide_the_progress_of_a_long_recovery() {
         assert!(world.committed() >= taken);
     });
 }
+
+#[test]
+fn a_stop_waits_for_a_timeout_that_pauses_have_doubled() {
+    for (machines, is_leader) in [(2, false), (3, false), (2, true), (3, true)] {
+        let until = 100_000;
+        scenario(Physics { until, ..ENDLESS }, async |world| {
+            let window = WindowLength::fixed(until);
+            at_work(world, &Settings { min_machines: machines, until, window, ..settings(machines) }).await;
+            let victim =
+                async || world.machine((leader(world).await.index + usize::from(!is_leader)) % machines);
+            for _ in 0..7 {
+                let paused = victim().await;
+                paused.set_paused(true);
+                sleep(70 * SECOND).await;
+                paused.set_paused(false);
+                sleep(20 * SECOND).await;
+            }
+            let frozen = victim().await;
+            frozen.set_paused(true);
+            let others = Vec::from_iter(world.alive().into_iter().filter(|it| it.index != frozen.index));
+            let taken = stop(&others);
+            assert!(world.within(1000 * SECOND, || world.alive().len() == 1).await);
+            assert!(others.iter().all(|machine| machine.outcome().log.committed() >= taken));
+        });
+    }
+}
