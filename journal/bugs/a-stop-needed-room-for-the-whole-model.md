@@ -19,8 +19,7 @@ Computing everything again in two halves would only reach the slowest rank's ste
 **Found later.** A tester of this fix wrote cases for three more gaps. A stop tried a machine again and again that was cut off or could not save, if its memory was needed. Turns now come first.
 A small spare was dealt as many neurons as any other, and now takes no part. And turns in several lots went on although enough machines had come. Those now take all steps again.
 
-**Still open.** Ranks that have had no room for their spikes cannot keep their work, also in turns. That takes a long fixed `--window`. And no recovery begins while a script is outside its calls, so a stop of one of its machines then commits nothing.
-Nor does a stop wait for a timeout that five pauses in one window have doubled.
+**Mended later.** [Spikes without room](kept-spikes-were-dropped.md), [a script between its calls](no-recovery-began-between-two-calls.md), and [a doubled timeout](a-stop-ignored-a-doubled-timeout.md).
 
 **Test.** `a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model` with real processes, and `a_stop_waits_until_a_silent_machine_is_given_up` in the simulation. There `survivors_that_cannot_hold_the_model_commit_every_step_in_turns` has the protocol's side.
 

@@ -6,11 +6,16 @@ import pytest
 from known_issues.lab import RANVIER, Lab, Machine, execute, python
 
 
+def own_network() -> list[str]:
+    """The words before a command that has only a loopback interface."""
+    words = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    if execute(*words, "true").returncode:
+        pytest.skip("this takes user namespaces")
+    return words
+
+
 def after_a_loss(lab: Lab, then: str) -> Machine:
     """The script, once its run has gone on without the guest. It listens in a network of its own."""
-    own_network = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    if execute(*own_network, "true").returncode:
-        pytest.skip("this takes user namespaces")
     script = f"""
         import os, subprocess, sys, ranvier as rv
         cell = rv.NeuronModel("root", "dv/dt = sqrt(level)/ms : 1", params={{"level": 1}})
@@ -28,7 +33,7 @@ def after_a_loss(lab: Lab, then: str) -> Machine:
         simulation.advance(1)
         print("it goes on", file=sys.stderr)
     """
-    job = lab.start(*own_network, *python(script))
+    job = lab.start(*own_network(), *python(script))
     lab.wait_for(lambda: job.says("the guest is lost") or job.says("Traceback"))
     assert job.says("the guest is lost"), job.events
     return job

@@ -137,6 +137,9 @@ pub struct Position {
     /// Whether one of them needs a commit soon, to make room for the spikes that it keeps.
     #[serde(default)]
     pub is_short_of_room: bool,
+    /// Whether one has had to move those to temporary files. Even a window of a fixed length then ends early.
+    #[serde(default)]
+    pub has_spilled: bool,
 }
 
 /// An offer to end the window at this step or a later one.
@@ -169,6 +172,7 @@ impl Position {
                 ..a
             }),
             is_short_of_room: self.is_short_of_room || other.is_short_of_room,
+            has_spilled: self.has_spilled || other.has_spilled,
         }
     }
 

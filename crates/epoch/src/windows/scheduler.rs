@@ -266,7 +266,9 @@ impl WindowScheduler {
 
     fn is_due(&self, situation: &Situation, position: Position, window_began: Instant) -> bool {
         let is_store_free = self.schedule.ends.is_empty();
-        let Some(time) = self.length.time.filter(|_| is_store_free) else { return false };
+        let ends_early = position.has_spilled && !self.is_saving(situation, position);
+        let time = self.length.time.or(ends_early.then_some(WINDOW_TIME));
+        let Some(time) = time.filter(|_| is_store_free) else { return false };
         // Just after a commit, the ranks' word on their room is out of date.
         let is_pressing = position.is_short_of_room
             && self.last_commit.is_none_or(|at| situation.now - at > WINDOW_TIME + 2 * situation.delay);
@@ -300,10 +302,11 @@ impl WindowScheduler {
     fn agree(&mut self, proposed: Step, situation: &Situation) {
         let proposed =
             if let Hold::Requested { earliest, .. } = self.hold { proposed.max(earliest) } else { proposed };
-        let is_for_handover = self.asks_for_handover();
+        let (is_for_hold, is_for_handover) =
+            (matches!(self.hold, Hold::Requested { .. }), self.asks_for_handover());
         let end = match self.length {
             WindowLength { steps: Some(steps), time: None, .. }
-                if self.until != OPEN_END && !is_for_handover =>
+                if self.until != OPEN_END && is_for_hold && !is_for_handover =>
             {
                 multiple_after(proposed - 1, steps)
             }
@@ -314,7 +317,7 @@ impl WindowScheduler {
         (*request, self.agreed) = (None, Some(situation.now));
         // Ranks that have slowed down may propose less than is agreed already. None of them has got there.
         ends.retain(|&agreed| agreed <= end);
-        let is_needed = ends.is_empty() || matches!(self.hold, Hold::Requested { .. });
+        let is_needed = ends.is_empty() || is_for_hold;
         if is_needed && !is_for_handover && end > situation.committed && ends.last() < Some(&end) {
             ends.push(end);
         }
@@ -346,6 +349,7 @@ mod tests {
                     steps_per_s: 10.0,
                     proposal,
                     is_short_of_room: false,
+                    has_spilled: false,
                 }),
                 delay: Duration::ZERO,
                 has_store_trouble: false,
@@ -407,6 +411,7 @@ mod tests {
                 steps_per_s: 1.0,
                 proposal,
                 is_short_of_room: false,
+                has_spilled: false,
             }),
             delay: Duration::ZERO,
             has_store_trouble: false,

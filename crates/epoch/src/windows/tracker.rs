@@ -47,6 +47,8 @@ pub struct WindowTracker {
     has_come_to_dead_end: bool,
     /// See [`Position::is_short_of_room`].
     pub is_short_of_room: bool,
+    /// See [`Position::has_spilled`].
+    pub has_spilled: bool,
     /// What the controller permits and asks for, if the run is open-ended.
     pub instructions: Option<InstructionQueue>,
 }
@@ -78,6 +80,7 @@ impl WindowTracker {
             told: None,
             has_come_to_dead_end: false,
             is_short_of_room: false,
+            has_spilled: false,
             instructions: (until == OPEN_END).then(|| InstructionQueue::new(start)),
         }
     }
@@ -186,6 +189,7 @@ impl WindowTracker {
             steps_per_s: self.speedometer.latest(step),
             proposal,
             is_short_of_room: self.is_short_of_room,
+            has_spilled: self.has_spilled,
         };
         let is_due = self.told.is_none_or(|told| {
             let has_reached_limit = step >= self.schedule.limit && told.step != step;

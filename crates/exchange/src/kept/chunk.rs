@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ranvier_model::{NeuronId, Payload, Spike, Step};
 use ranvier_plan::{has_neuron, neurons_among};
 use serde::{Deserialize, Serialize};
+
+use super::encoded::Encoded;
 
 /// Some spikes with their payloads.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,7 +43,7 @@ pub struct Chunk {
     pub(super) after: Step,
     pub(super) through: Step,
     /// For each step with spikes its number, their count and the gaps between their neurons. Then the payloads.
-    encoded: Bytes,
+    pub(super) encoded: Encoded,
 }
 
 impl Chunk {
@@ -57,12 +58,12 @@ impl Chunk {
             numbers.extend(spikes.windows(2).map(|pair| pair[1].neuron.wrapping_sub(pair[0].neuron)));
         }
         let encoded = postcard::to_stdvec(&(numbers, &fired.payloads)).expect("spikes are plain data");
-        Self { neurons, after, through, encoded: encoded.into_boxed_slice().into() }
+        Self { neurons, after, through, encoded: Encoded::InMemory(encoded.into_boxed_slice().into()) }
     }
 
     fn fired(&self) -> Fired {
         let (numbers, payloads): (Vec<u32>, _) =
-            postcard::from_bytes(&self.encoded).expect("a rank of this run has encoded it");
+            postcard::from_bytes(&self.encoded.read()).expect("a rank of this run has encoded it");
         let (mut spikes, mut numbers) = (Vec::with_capacity(numbers.len()), numbers.into_iter());
         while let Some((step, count)) = numbers.next().zip(numbers.next()) {
             spikes.extend(numbers.by_ref().take(count as usize).scan(0, |neuron: &mut NeuronId, gap| {
@@ -75,7 +76,12 @@ impl Chunk {
 
     /// The memory that it takes.
     pub(super) fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.neurons) + self.encoded.len()
+        size_of::<Self>() + size_of_val(&*self.neurons) + self.encoded.lengths().0
+    }
+
+    /// What it takes in a temporary file.
+    pub(super) fn spilled_bytes(&self) -> usize {
+        self.encoded.lengths().1
     }
 
     /// For each of some sets of neurons, what it has of them in the steps `(after, through]`, if it has any of those.

@@ -18,6 +18,7 @@
 //! In a handover the kept spikes move with their neurons, so a later loss is no different from any other.
 
 mod chunk;
+mod encoded;
 #[cfg(test)]
 mod tests;
 
@@ -32,10 +33,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::chunk::{Chunk, Fired};
 use self::chunk::{Playback, count, whole_through};
+use self::encoded::Encoded;
 use crate::Exchange;
 
 /// A chunk ends early if it has so many spikes.
 const CHUNK_SPIKES: usize = 1 << 15;
+
+/// Temporary files take at most so many times the room in memory. They only have to last until the next commit.
+const MOST_SPILLED: usize = 16;
 
 /// Neurons have fired other spikes than the first time that these steps were taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,7 +60,7 @@ pub struct PastSpikes {
     whole_from: Step,
 }
 
-/// Stands between a rank's engine and its [`Exchange`], and outlives both. It does no I/O.
+/// Stands between a rank's engine and its [`Exchange`], and outlives both. It does no I/O, unless it is [`spilling`](Self::spilling).
 ///
 /// [`begin`](Self::begin) each epoch. Then, over and over:
 /// 1. [`publish_ahead`](Self::publish_ahead), and [note](Self::note_received) all that the engine receives;
@@ -67,6 +72,9 @@ pub struct KeptSpikes {
     /// For its own chunks and the copies together. Nothing is kept if this is 0.
     most_bytes: usize,
     bytes: usize,
+    may_spill: bool,
+    /// Of its own chunks.
+    spilled_bytes: usize,
     memory_steps: Step,
     chunk_steps: Step,
     /// No two of them overlap.
@@ -105,6 +113,21 @@ impl KeptSpikes {
         Self { memory_steps, chunk_steps, ..Self::default() }
     }
 
+    /// The same, but spikes for which it has no room go to temporary files.
+    pub fn spilling(self) -> Self {
+        Self { may_spill: true, ..self }
+    }
+
+    /// One with its settings and no spikes.
+    fn emptied(&self) -> Self {
+        Self { may_spill: self.may_spill, ..Self::new(self.memory_steps, self.chunk_steps) }
+    }
+
+    /// Whether some of its spikes are in temporary files.
+    pub fn has_spilled(&self) -> bool {
+        self.spilled_bytes > 0
+    }
+
     /// Whether it has all that the rank has fired since a commit, with the spikes that were then in flight.
     pub fn reaches_back_to(&self, committed: Step) -> bool {
         self.most_bytes > 0 && self.whole_from <= committed
@@ -112,7 +135,7 @@ impl KeptSpikes {
 
     /// Whether half of its room is taken. The rest has to last until the next window is committed.
     pub fn is_short_of_room(&self) -> bool {
-        self.bytes - self.earlier_bytes > self.most_bytes / 2
+        self.has_spilled() || self.bytes - self.earlier_bytes > self.most_bytes / 2
     }
 
     /// What its copies have of the neurons of each of some `heirs`, since the `committed` step.
@@ -133,6 +156,11 @@ impl KeptSpikes {
     pub fn past_of(&mut self, sets: &[&[Range<NeuronId>]]) -> Vec<PastSpikes> {
         let last = self.close_chunk();
         self.own.extend(last);
+        // The parts are made in memory, where the spilled chunks have no room.
+        let spilled = self.own.iter().filter(|chunk| chunk.spilled_bytes() > 0);
+        if let Some(through) = spilled.map(|chunk| chunk.through).max() {
+            self.forget_before(through.saturating_add(self.memory_steps));
+        }
         let empty = |_| PastSpikes { whole_from: self.whole_from, ..PastSpikes::default() };
         let mut all = Vec::from_iter(sets.iter().map(empty));
         for chunk in &self.own {
@@ -174,7 +202,7 @@ impl KeptSpikes {
             open_after: start,
             known: start,
             published: start,
-            ..Self::new(self.memory_steps, self.chunk_steps)
+            ..self.emptied()
         };
         let in_flight = in_flight.clone().extract(|it| start - it.step < self.memory_steps);
         exchange.attach(&in_flight.payloads);
@@ -227,7 +255,7 @@ impl KeptSpikes {
             published: start,
             to_publish: playback.clone(),
             to_feed: playback,
-            ..Self::new(self.memory_steps, self.chunk_steps)
+            ..self.emptied()
         };
         let in_flight = self.to_publish.take_through(start).extract(|it| start - it.step < self.memory_steps);
         exchange.attach(&in_flight.payloads);
@@ -340,7 +368,24 @@ impl KeptSpikes {
             for chunks in [&mut self.own, &mut self.copies] {
                 chunks.retain(|chunk| chunk.through.saturating_add(self.memory_steps) > committed);
             }
-            self.bytes = self.own.iter().chain(&self.copies).map(Chunk::bytes).sum();
+            self.count_bytes();
+        }
+    }
+
+    fn count_bytes(&mut self) {
+        self.bytes =
+            self.earlier_bytes + self.own.iter().chain(&self.copies).map(Chunk::bytes).sum::<usize>();
+        self.spilled_bytes = self.own.iter().map(Chunk::spilled_bytes).sum();
+    }
+
+    /// Moves its own spikes out of memory, if that frees a fair part of it.
+    fn spill(&mut self) {
+        let in_memory = self.own.iter_mut().filter(|chunk| chunk.spilled_bytes() == 0);
+        let in_memory = Vec::from_iter(in_memory.map(|chunk| &mut chunk.encoded));
+        let freed: usize = in_memory.iter().map(|encoded| encoded.lengths().0).sum();
+        let has_room = self.spilled_bytes / MOST_SPILLED < self.most_bytes;
+        if has_room && freed > self.most_bytes / MOST_SPILLED && Encoded::spill(in_memory).is_ok() {
+            self.count_bytes();
         }
     }
 
@@ -356,10 +401,13 @@ impl KeptSpikes {
         })
     }
 
-    /// If there is no room, the copies go first, since they only save time. Then the older half of the steps goes, and
-    /// the rank can keep its work again once those are committed.
+    /// If there is no room, the copies go first, since they only save time. Then its own spikes are spilled. If that
+    /// fails, the older half of the steps goes, and the rank can keep its work again once those are committed.
     fn keep(&mut self, chunk: Chunk, exchange: &mut Exchange) {
-        exchange.send_copy(&chunk);
+        if chunk.spilled_bytes() == 0 {
+            exchange.send_copy(&chunk);
+        }
+        self.spilled_bytes += chunk.spilled_bytes();
         self.bytes += chunk.bytes();
         self.own.push(chunk);
         // A rank that is two leads beyond a handover knows that all have begun, and have long sent their copies anew.
@@ -370,6 +418,9 @@ impl KeptSpikes {
             && let Some(copy) = self.copies.pop()
         {
             self.bytes -= copy.bytes();
+        }
+        if self.bytes > self.most_bytes && self.may_spill {
+            self.spill();
         }
         while self.bytes > self.most_bytes {
             let last = self.own.iter().map(|chunk| chunk.through).fold(self.whole_from, Step::max);

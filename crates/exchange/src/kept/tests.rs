@@ -71,3 +71,21 @@ fn a_rank_stays_within_its_bound_and_can_keep_its_work_again_after_a_later_commi
     let first = Playback::new(rank.0.own).take_through(1000).spikes[0].step;
     assert!((986..=991 - MEMORY_STEPS).contains(&first), "{first}");
 }
+
+#[test]
+fn spikes_beyond_the_bound_are_spilled_until_a_commit() {
+    let (kept, exchange) = rank(&NEURONS, &[], 200_000);
+    let mut rank = (kept.spilling(), exchange);
+    for step in 1..=1000 {
+        take_step(&mut rank, step, &all_fire(0..100, step)).unwrap();
+        assert!(rank.0.own.iter().map(Chunk::bytes).sum::<usize>() <= 200_000);
+    }
+    assert!(rank.0.reaches_back_to(0) && rank.0.has_spilled());
+    let mut playback = Playback::new(rank.0.own.clone());
+    assert!((1..=1000).all(|step| playback.take_through(step) == all_fire(0..100, step)));
+    rank.0.forget_before(1000 + MEMORY_STEPS);
+    assert!(!rank.0.has_spilled());
+
+    (1001..=5000).for_each(|step| take_step(&mut rank, step, &all_fire(0..100, step)).unwrap());
+    assert!(rank.0.spilled_bytes <= (MOST_SPILLED + 1) * 200_000 && !rank.0.reaches_back_to(1100));
+}

@@ -130,14 +130,14 @@ impl Beginning<'_> {
 
     /// Has the neurons of an earlier computation wait, so that only the others are left to `build`.
     fn keep(&mut self, waiting: &mut Computation, build: &mut Build) -> Result<(), Interruption> {
+        let (step, all) = (waiting.engine.step(), count(&build.owned));
+        waiting.flush(self.context, true);
+        waiting.retain(self.context, &build.owned).map_err(|error| self.failure(error))?;
         if !waiting.kept.reaches_back_to(build.step) {
             return Err(Interruption::CannotKeep(
                 "has had no memory for all its spikes since the last commit",
             ));
         }
-        let (step, all) = (waiting.engine.step(), count(&build.owned));
-        waiting.flush(self.context, true);
-        waiting.retain(self.context, &build.owned).map_err(|error| self.failure(error))?;
         self.windows.keep_work(&waiting.windows, step);
         build.owned = neurons_without(&build.owned, &waiting.all_neurons());
         if self.assignment.plan.turns.is_some() {

@@ -90,7 +90,7 @@ impl Computation {
             waiting: waiting.map(Box::new),
             config,
             joined_tally: Tally::default(),
-            kept: kept.unwrap_or_else(|| KeptSpikes::new(network.memory_steps(), CHUNK_STEPS)),
+            kept: kept.unwrap_or_else(|| KeptSpikes::new(network.memory_steps(), CHUNK_STEPS).spilling()),
             windows,
             steps_so_far: 0,
             spikes_for_reply: Vec::new(),
@@ -102,6 +102,7 @@ impl Computation {
     /// Tells the machine where the rank stands, if that is due.
     pub fn report_position(&mut self, context: &RankContext) {
         self.windows.is_short_of_room = self.kept.is_short_of_room();
+        self.windows.has_spilled = self.kept.has_spilled();
         if let Some(position) = self.windows.poll_position(self.engine.step(), self.stopwatch.now().into()) {
             context.send(Message::Event(RankEvent::Position { epoch: self.epoch, position }));
         }
