@@ -65,20 +65,3 @@ def test_a_weight_may_begin_above_wmax(nest: Any, weight: float) -> None:
         nest.Connect(cell, cell, syn_spec={"synapse_model": "stdp_synapse", "weight": weight})
         nest.Simulate(5.0)
     assert nest.GetConnections().weight == weight
-
-
-@fails_with("synapse", "bernoulli_synapse", control="static_synapse")
-def test_the_last_seed_decides_the_noise_beside_synapses_that_fail(nest: Any, synapse: str) -> None:
-    """The later seed then becomes a trial, which is 0 if both seeds are equal."""
-
-    def voltage(wiring_seed: int) -> Any:
-        nest.ResetKernel()
-        nest.rng_seed = wiring_seed
-        cells, alone = nest.Create("iaf_psc_alpha", 200), nest.Create("iaf_psc_exp")
-        nest.Connect(cells, cells, {"rule": "fixed_indegree", "indegree": 100}, synapse)
-        nest.Connect(nest.Create("poisson_generator", params={"rate": 999.0}), alone)
-        nest.rng_seed = 2
-        nest.Simulate(30)
-        return alone.V_m
-
-    require(voltage(1) == voltage(2), "an unconnected neuron has other noise")

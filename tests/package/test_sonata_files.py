@@ -1,5 +1,6 @@
 """What SONATA's files mean."""
 
+import math
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -194,11 +195,12 @@ def test_a_weight_function_gives_the_same_bits_on_any_cpu(decay: Callable[[Any],
 
     def weights(_edges: Any, sources: Any, _targets: Any) -> Any:
         found.extend([decay(sources), sources.x**-0.7, 3**sources.x, np.power(sources.x, sources.x.values)])
+        found.append(sources.x.map(lambda it: math.exp(-it)))
         return found[0]
 
     rv.sonata.load("config.json", weight_functions={"decay": weights})
     powers = [portable.power(*it) for it in ((x, -0.7), (3, x), (x, x))]
-    assert np.array_equal(found, [portable.exp(-x), *powers])
+    assert np.array_equal(found, [portable.exp(-x), *powers, portable.exp(-x)])
 
 
 @pytest.mark.parametrize(("t_ref", "interval"), [(float(np.float32(2.2)), 2.3), (2.2004, 2.3), (2.2006, 2.4)])

@@ -107,12 +107,13 @@ def test_the_seed_before_simulate_decides_the_noise_and_no_synapse(both: Both) -
         return [it.V_m for it in targets]
 
     def agreements(nest: Any) -> Any:
-        first, *others = (voltages(nest, *it) for it in ((1, 9), (2, 9), (1, 8)))
+        first, *others = (voltages(nest, *it) for it in ((1, 9), (2, 9), (1, 8), (9, 9)))
         return [[a == b for a, b in zip(first, it, strict=True)] for it in others]
 
     for may_fail in False, True:
         ours, theirs = both(agreements)
         assert ours[0][:3] == theirs[0][:3] == [True, False, False]
+        assert ours[2][:3] == theirs[2][:3] == [True, False, False]
         assert ours[1] == theirs[1] == [False, True, True, not may_fail]
 
 
@@ -131,4 +132,20 @@ def test_so_it_does_if_a_random_rule_has_become_a_list(nest: Any, time: float, r
     nest.GetConnections(cells[0]).weight = 2.0
     nest.Simulate(5.0)
     with pytest.raises(rv.RanvierError, match="seed") if rule else nullcontext():
+        rv.run(nest.get_run().model, duration=1, seed=2, threads=1, progress=False)
+
+
+@pytest.mark.parametrize("time", [0.0, 1.0])
+@pytest.mark.parametrize("is_set", [True, False], ids=["set", "only read"])
+def test_so_it_does_if_values_may_follow_from_a_random_rule(nest: Any, time: float, is_set: bool) -> None:
+    nest.Connect(
+        cells := nest.Create("iaf_psc_exp", 200), cells, {"rule": "fixed_outdegree", "outdegree": 50}
+    )
+    nest.Simulate(time)
+    indegrees = np.bincount(nest.GetConnections().target)[1:]
+    if is_set:
+        cells.I_e = indegrees
+    nest.Connect(cells, nest.Create("spike_recorder", params={"start": 1.0}))
+    nest.Simulate(5.0)
+    with pytest.raises(rv.RanvierError, match="seed") if is_set else nullcontext():
         rv.run(nest.get_run().model, duration=1, seed=2, threads=1, progress=False)

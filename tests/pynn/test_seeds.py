@@ -255,7 +255,20 @@ def test_equal_connectors_connect_the_same_pairs_of_a_scattered_view(view_is_fir
 
 
 @pytest.mark.parametrize(
-    "kind", ["rule", "read rule", "own list", "list", "listed rule", "clone", "background", "cells", "noise"]
+    "kind",
+    [
+        "rule",
+        "read rule",
+        "own list",
+        "list",
+        "listed rule",
+        "clone",
+        "background",
+        "cells",
+        "noise",
+        "summed",
+        "counted",
+    ],
 )
 def test_the_model_of_a_store_refuses_a_seed_that_would_repeat_its_draws(kind: str) -> None:
     sim.setup(threads=1)
@@ -270,6 +283,10 @@ def test_the_model_of_a_store_refuses_a_seed_that_would_repeat_its_draws(kind: s
             sim.Projection(cells, cells, sim.DistanceDependentProbabilityConnector("d / 9", rng=generator))
         case "listed rule":
             rule[0].weight = 1
+        case "summed":
+            cells.set(i_offset=np.nansum(rule.get("delay", "array"), axis=0))
+        case "counted":
+            rule.set(weight=1 / len(rule))
         case "clone":
             sim.Projection(cells, cells, sim.CloneConnector(rule))
         case "background":

@@ -58,6 +58,8 @@ class _Portable:
         ):
             # Such as a series of pandas, which calls again with its array.
             return NotImplemented
+        if ufunc is np.matmul and not keywords and _are_doubles(inputs):
+            return wrapped(_product(*inputs))
         name = INEXACT.get(ufunc.__name__) if method == "__call__" else None
         if name is None or any(np.asarray(it).dtype.kind not in "biuf" for it in inputs):
             return wrapped(getattr(ufunc, method)(*inputs, **keywords))
@@ -71,14 +73,41 @@ class _Portable:
         return wrapped(result)
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, keywords: Any) -> Any:
-        return wrapped(
-            np.empty(0).__array_function__(function, (), unwrapped(arguments), unwrapped(keywords))
-        )
+        arguments, keywords = unwrapped((arguments, keywords))
+        if function is np.linalg.norm and not keywords and _are_doubles(arguments * 2):
+            return wrapped(np.sqrt(np.square(arguments[0]).sum()))
+        if function in (np.dot, np.inner) and not keywords and _are_doubles(arguments):
+            return wrapped(
+                _product(arguments[0], np.transpose(arguments[1]) if function is np.inner else arguments[1])
+            )
+        return wrapped(np.empty(0).__array_function__(function, (), arguments, keywords))
+
+
+def _are_doubles(factors: Any) -> bool:
+    """Tell whether these are two plain vectors or matrices whose product has double precision."""
+    return (
+        len(factors) == 2
+        and all(type(it) in (np.ndarray, list, tuple) and np.ndim(it) in (1, 2) for it in factors)
+        and np.result_type(*map(np.asarray, factors)) == np.float64
+    )
+
+
+def _product(left: Any, right: Any) -> Any:
+    """Multiply vectors or matrices. BLAS would choose the order of its sums by the CPU."""
+    left, right, total = np.asarray(left), np.asarray(right), np.zeros_like(np.matmul(left, right))
+    if right.ndim == 1:
+        return (left * right).sum(axis=-1)
+    for column, row in zip(left.T, right, strict=True):
+        total += np.multiply.outer(column, row)
+    return total
 
 
 class _Array(_Portable, np.ndarray):
     def __getitem__(self, key: Any) -> Any:
         return wrapped(super().__getitem__(key))
+
+    def dot(self, *others: Any, **keywords: Any) -> Any:
+        return np.dot(self, *others, **keywords)
 
 
 class _Number(_Portable):

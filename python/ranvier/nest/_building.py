@@ -59,6 +59,10 @@ def Connect(
     with kernel.timing("time_construction_connect"), kernel.network.connecting():
         network = kernel.network
         spec, synapses = ConnSpec.of(conn_spec), _connecting.syn_specs(network, syn_spec)
+        if not isinstance(post, NodeCollection) or any(
+            it.block.model.role != Role.SPIKE_RECORDER for it in post._parts
+        ):
+            network.note_values()
         if spec.rule == "one_to_one" and not (
             isinstance(pre, NodeCollection) and isinstance(post, NodeCollection)
         ):
@@ -149,6 +153,7 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
             # Bounds may be set one by one, and only have to fit each other at the first `Simulate`.
             check_params(kind.with_values(shared | {"Wmin": 0.0, "Wmax": 1.0}), network.dt)
     found.defaults |= values
+    network.note_values()
     if "weight" in shared:
         GetConnections(synapse_model=model).set(weight=shared.pop("weight"))
     if shared:
@@ -160,6 +165,7 @@ def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) 
     catalog = kernel.network.catalog
     values = _properties.converted_defaults(catalog[existing], params or {})
     catalog.copy(existing, new).defaults |= values
+    kernel.network.note_values()
 
 
 def Models(mtype: str = "all", sel: str | None = None) -> tuple[str, ...]:

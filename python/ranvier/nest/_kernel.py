@@ -262,7 +262,9 @@ class Kernel:
         """Return the number of all connections, or of those of one synapse model."""
         table, rules = self.network.table, [it for it in self.network.rules if it.rows is None]
         listed = np.array([model in (None, it.model) for it in table.kinds], bool)[table.kind].sum()
-        return int(listed) + sum(it.count for it in rules if model in (None, it.kind.model))
+        rules = [it for it in rules if model in (None, it.kind.model)]
+        self.network.has_shown_draws |= any(it.is_random and it.count != it.expected for it in rules)
+        return int(listed) + sum(it.count for it in rules)
 
     def _new_runner(self) -> Runner:
         network = self.network

@@ -38,6 +38,8 @@ class Network:
         changed_nodes: By block and property, the indices of the nodes that were set since they last heard.
         changed_weights: The same for rows of the table.
         are_kinds_changed: The same for the parameters of any synapses.
+        has_shown_draws: Whether the script has read synapses of a rule that another seed would change.
+        may_follow_draws: Whether it has set any value since, which it may have worked out from those.
         measured_synapses: How many have been drawn only to find their shortest and their longest delay.
         seeds_of_laws: For each distribution that ranks draw for a list, the `rng_seed` of its `Connect`.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
@@ -49,7 +51,7 @@ class Network:
         self.prepared_at = self.simulated_nodes = 0
         self.changed_nodes: defaultdict[Block, dict[str, list[Ints]]] = defaultdict(dict)
         self.changed_weights: list[Ints] = []
-        self.are_kinds_changed = False
+        self.are_kinds_changed = self.has_shown_draws = self.may_follow_draws = False
         self.delay_limits: tuple[int, int] | None = None
         self._delays: tuple[int, int] | None = None
         self._first_seed: int | None = None
@@ -65,6 +67,10 @@ class Network:
         self._has_drawn = self.has_drawn
         self.rng_seed, self._drawn_since_seed = seed, b""
         _parameters.reseed(seed)
+
+    def note_values(self) -> None:
+        """Note that the script gives the model some."""
+        self.may_follow_draws = self.has_shown_draws
 
     @property
     def has_drawn(self) -> bool:
@@ -87,15 +93,14 @@ class Network:
     @property
     def seeds(self) -> dict[str, int]:
         """The `seed` and the `trial` of the run. As in NEST, the last `rng_seed` alone decides the noise."""
-        # The failures of a rule follow from the seed of its pairs, and from the trial.
-        others = {self.rule_seed, *(it.seed for it in self.rules if it.kind.base == "bernoulli_synapse")}
-        return {"seed": self.rule_seed, "trial": 0 if others == {self.rng_seed} else self.rng_seed}
+        return {"seed": self.rule_seed, "trial": 0 if self.rule_seed == self.rng_seed else self.rng_seed}
 
-    def wired_by(self, stream: Any, seed: int) -> Any:
-        """Spell a stream so that it follows this seed."""
+    def wired_by(self, stream: Any, seed: int, kind: Kind) -> Any:
+        """Spell a stream so that its synapses follow this seed, and their failures the last one too."""
         if _old_runs.is_resumed or seed == self.rng_seed:
             return stream
-        return (stream if isinstance(stream, dict) else {"pairs": stream}) | {"seed": seed}
+        failures = {"p_transmit": mixed(self.rng_seed, stream)} if kind.base == "bernoulli_synapse" else {}
+        return (stream if isinstance(stream, dict) else {"pairs": stream}) | {"seed": seed} | failures
 
     def new_stream(self, seed: int) -> int:
         """Return a number that keys the draws of one projection with this seed."""
@@ -107,7 +112,7 @@ class Network:
     def stream_of_list(self, kind: Kind) -> Any:
         """Return a new one for listed synapses. It keys their failures, or the parameters that ranks draw."""
         seed = next((self.seeds_of_laws[it] for _, it in kind.params if isinstance(it, str)), self.rng_seed)
-        return self.wired_by(self.new_stream(seed), seed)
+        return self.wired_by(self.new_stream(seed), seed, kind)
 
     def streams_of(self, rule: object) -> Callable[[], int]:
         """Return what gives the streams of a rule. As in NEST, the same draws after the same seed agree."""

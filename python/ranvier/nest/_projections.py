@@ -82,7 +82,7 @@ class Projections:
             return None
         rule.projection = self._add(rule.kind, rule).number
         keys = {"source": ends[0], "target": ends[1], **rule.keys, **self._model_keys(rule.kind)}
-        keys["stream"] = self._network.wired_by(keys["stream"], rule.seed)
+        keys["stream"] = self._network.wired_by(keys["stream"], rule.seed, rule.kind)
         return given(**keys, receptor=receptors.pop())
 
     def add_rows(self, rows: Ints) -> list[Tree]:

@@ -60,6 +60,8 @@ def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
     for block, indices, copies, names in changes:
         for name in names:
             block.take(name, indices, copies)
+            if block.model.role < Role.SPIKE_RECORDER:
+                kernel.network.note_values()
             if kernel.network.has_run and block.model.role < Role.SPIKE_RECORDER:
                 kernel.network.changed_nodes[block].setdefault(name, []).append(indices)
 

@@ -97,6 +97,13 @@ class Ranks:
 
     def keep_seed(self) -> None:
         """Have the stored model refuse other seeds, with which it would repeat what the script has drawn."""
+
+        def action(simulation: Simulation) -> None:
+            simulation.model._tree["drawn_with_seed"] = self._options["seed"]
+            simulation.model._note_change()
+
+        if self.has_begun and "drawn_with_seed" not in self._tree and not _old_runs.is_resumed:
+            self._do(action)
         self._tree["drawn_with_seed"] = self._options["seed"]
 
     def limit_weights(self, number: int, most: float) -> None:
@@ -150,7 +157,6 @@ class Ranks:
             entry = model._tree["projections"][number]
             params = entry.get("params", {}) | keys.get("params", {})
             model._tree["projections"][number] = given(**entry | keys | {"params": params or None})
-            model._tree |= given(drawn_with_seed=self._tree.get("drawn_with_seed"))
             model._lists = self._lists
             model._note_change()
 

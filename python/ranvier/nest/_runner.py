@@ -104,6 +104,8 @@ class Runner:
         network = self._network
         self.weights.follow_listings()
         self.weights.raise_limits()
+        if network.may_follow_draws:
+            self.ranks.keep_seed()
         if self._translation.is_behind():
             self._extend()
         elif not (network.changed_nodes or network.changed_weights or network.are_kinds_changed):

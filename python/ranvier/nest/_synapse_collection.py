@@ -67,6 +67,7 @@ def find(
     for number, rule in enumerate(network.rules):
         if rule.rows is None and fits(rule.kind) and rule.may_join(sources, targets):
             source, target, delay, weight = rule.drawn(sources, targets)
+            network.has_shown_draws |= rule.is_random
             pieces.append(
                 _connections(source, target, repeats_before(pair_keys(source, target)), number, delay, weight)
             )
@@ -321,6 +322,7 @@ class SynapseCollection:
         table = self._network.table
         # The spikes so far have taken their way to the recorders as it was.
         kernel.recorders.deal_out()
+        self._network.note_values()
         for at, owner in self._pieces():
             own = values[at] if values.ndim else values
             if name == "weight" and self[at]._has_weights(owner, own):

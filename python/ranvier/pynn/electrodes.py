@@ -114,8 +114,8 @@ class CurrentSource(Untranslated):
             values[name] = (
                 np.array(ArrayParameter(value).value, float) if lazy.dtype is not float else float(value)
             )
-        self._values, simulator.state.is_edited = self._on_grid(values), True
-        self._changed_at = simulator.state.step
+        self._values, self._changed_at = self._on_grid(values), simulator.state.step
+        simulator.state.note_values()
 
     def _on_grid(self, values: dict[str, Any]) -> dict[str, Any]:
         return values

@@ -17,12 +17,13 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._fronts import portable
-from ranvier.pynn import old_runs
+from ranvier.pynn import attempts, old_runs
 
-# Below these, NumPy takes a von Mises distribution for uniform, and computes its constant by a series.
-_FLAT_KAPPA, _SMALL_KAPPA = 1e-8, 1e-5
 # It raises NumPy's errors for wrong arguments. What it draws is dropped.
 _CHECKER = np.random.RandomState(0)
+_METHODS = [it for it in dir(np.random.RandomState) if not it.startswith("_")]
+# Fewer values are drawn one by one. So many uniform draws are looked at together.
+_FEWEST_AT_ONCE, _DRAWS_AT_ONCE = 20, 2**14
 
 
 def _as_numpys(method: Callable[..., Any]) -> Any:
@@ -32,7 +33,7 @@ def _as_numpys(method: Callable[..., Any]) -> Any:
     @wraps(method)
     def draw(self: PortableState, *arguments: Any, **keywords: Any) -> Any:
         if old_runs.is_resumed:
-            return replaced(self, *arguments, **keywords)
+            return replaced(self._given or self, *arguments, **keywords)
         is_one = isinstance(replaced(_CHECKER, *arguments, **keywords), float)
         with self._spare_taken():
             values = method(self, *arguments, **keywords)
@@ -46,21 +47,25 @@ class PortableState(np.random.RandomState):
 
     # Normal draws come in pairs.
     _spare: tuple[float, ...] = ()
+    _given: np.random.RandomState | None = None
 
     @classmethod
     def of(cls, state: Any) -> Any:
-        """Return one that goes on where a `RandomState` is. Anything else is left as it is."""
+        """Return one that draws from a `RandomState`. Anything else is left as it is."""
         if type(state) is not np.random.RandomState:
             return state
         made = cls(state._bit_generator)
-        made.set_state(state.get_state(legacy=False))
+        # Its spare normal draw is no part of the bit generator, and the script may use or seed it too.
+        vars(made).update({it: getattr(state, it) for it in _METHODS if it not in vars(cls)}, _given=state)
         return made
 
     @contextmanager
     def _spare_taken(self) -> Iterator[None]:
         """Between calls it is in NumPy's own state, where all its other methods look for it."""
         state: Any = self.get_state(legacy=False)
-        self._spare = (super().standard_normal(),) if state["has_gauss"] else ()
+        self._spare = (state["gauss"],) if state["has_gauss"] else ()
+        if self._spare:
+            self.set_state(state | {"has_gauss": 0, "gauss": 0.0})
         yield
         for spare in self._spare:
             state = self.get_state(legacy=False)
@@ -68,8 +73,12 @@ class PortableState(np.random.RandomState):
 
     @_as_numpys
     def standard_normal(self, size: Any = None) -> Any:
-        """Draw as NumPy does. Its `randn` calls this."""
+        """Draw as NumPy does."""
         return self._normals(_shape(size))
+
+    def randn(self, *shape: int) -> Any:
+        """Draw as NumPy does."""
+        return self.standard_normal(shape or None)
 
     @_as_numpys
     def normal(self, loc: Any = 0.0, scale: Any = 1.0, size: Any = None) -> Any:
@@ -90,12 +99,40 @@ class PortableState(np.random.RandomState):
     @_as_numpys
     def gamma(self, shape: Any, scale: Any = 1.0, size: Any = None) -> Any:
         """Draw as NumPy does."""
-        return np.asarray(scale, float) * _each(self._gamma, _shape(size, shape, scale), shape)
+        drawn = self._rejecting(self._gamma, attempts.of_gamma, _shape(size, shape, scale), shape)
+        return np.asarray(scale, float) * drawn
 
     @_as_numpys
     def vonmises(self, mu: Any, kappa: Any, size: Any = None) -> Any:
         """Draw as NumPy does."""
-        return _each(self._von_mises, _shape(size, mu, kappa), mu, kappa)
+        angles = self._rejecting(self._von_mises, attempts.of_von_mises, _shape(size, mu, kappa), kappa)
+        moved = np.asarray(mu, float) + angles
+        wrapped = np.sign(moved) * (np.fmod(abs(moved) + np.pi, math.tau) - np.pi)
+        return np.where(np.asarray(kappa) < attempts.FLAT_KAPPA, angles, wrapped)
+
+    def _rejecting(
+        self, draw: Callable[[float], float], tried: attempts.Method, shape: tuple[int, ...], parameter: Any
+    ) -> NDArray[np.float64]:
+        """Draw values one by one, or the same values many at once while they share their parameter."""
+        each, found, count = np.broadcast_to(np.asarray(parameter, float), shape).ravel(), [], 0
+        are_alike = len(each) > _FEWEST_AT_ONCE and attempts.FLAT_KAPPA <= each.min() == each.max() < math.inf
+        while are_alike and len(each) - count > _FEWEST_AT_ONCE:
+            # A spare normal draw comes before all uniform ones, if the method takes any.
+            spare = self._spare
+            found.append(np.array([draw(each.item(0))]))
+            if spare == self._spare or not self._spare:
+                # Attempts that fail after the last of these belong to a further value.
+                found.append(self._at_once(tried, each.item(0), len(each) - count - 2))
+                count += len(found[-1])
+            count += 1
+        return np.concatenate([*found, [*map(draw, each[count:].tolist())]]).reshape(shape)
+
+    def _at_once(self, tried: attempts.Method, parameter: float, most: int) -> NDArray[np.float64]:
+        before = self.get_state(legacy=False)
+        values, used = tried(self.random_sample(min(5 * most, _DRAWS_AT_ONCE)), parameter).in_turn(most)
+        self.set_state(before)
+        self.random_sample(used)
+        return values
 
     def _normals(self, shape: tuple[int, ...]) -> NDArray[np.float64]:
         """Draw by Marsaglia's polar method."""
@@ -128,31 +165,23 @@ class PortableState(np.random.RandomState):
             if u < 1 - 0.0331 * (x * x) * (x * x) or _at("log", u) < x * x / 2 + b * (1 - v + _at("log", v)):
                 return b * v
 
-    def _von_mises(self, mu: float, kappa: float) -> float:
-        """Draw as Best and Fisher (1979) do."""
+    def _von_mises(self, kappa: float) -> float:
+        """Draw around 0, as Best and Fisher (1979) do."""
         if math.isnan(kappa):
             return kappa
-        if kappa < _FLAT_KAPPA:
+        if kappa < attempts.FLAT_KAPPA:
             return math.pi * (2 * self.random_sample() - 1)
-        r = 1 + math.sqrt(1 + 4 * kappa * kappa)
-        rho = (r - math.sqrt(2 * r)) / (2 * kappa)
-        s = 1 / kappa + kappa if kappa < _SMALL_KAPPA else (1 + rho * rho) / (2 * rho)
+        s = attempts.von_mises_constant(kappa)
         while True:
             z = _at("cos", math.pi * self.random_sample())
             w = (1 + s * z) / (s + z)
             y, v = kappa * (s - w), self.random_sample()
             if y * (2 - y) >= v or _at("log", y / v) + 1 >= y:
-                angle = math.copysign(_at("acos", w), self.random_sample() - 0.5)
-                return math.remainder(mu + angle, math.tau)
+                return math.copysign(_at("acos", w), self.random_sample() - 0.5)
 
 
 def _shape(size: Any, *parameters: Any) -> tuple[int, ...]:
     return np.broadcast_shapes(*(map(np.shape, parameters) if size is None else [size]))
-
-
-def _each(draw: Callable[..., float], shape: tuple[int, ...], *parameters: Any) -> NDArray[np.float64]:
-    columns = (np.broadcast_to(np.asarray(it, float), shape).ravel().tolist() for it in parameters)
-    return np.fromiter(map(draw, *columns), float).reshape(shape)
 
 
 def _at(function: str, *arguments: float) -> float:

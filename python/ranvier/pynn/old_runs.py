@@ -9,12 +9,12 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
-from ranvier._fronts import portable_arrays
+from ranvier._fronts import portable_names
 
 # Whether the store of the last `setup()` has such a run. PyNN draws and computes values without a simulator.
 is_resumed = False
 
 
 def call(function: Callable[..., Any], *arguments: Any) -> Any:
-    """Call a script's function with portable arguments, unless its run began with NumPy's."""
-    return function(*arguments) if is_resumed else portable_arrays.call(function, *arguments)
+    """Call a script's function so that it is portable, unless its run began with NumPy's bits."""
+    return function(*arguments) if is_resumed else portable_names.call(function, *arguments)

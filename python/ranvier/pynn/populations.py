@@ -103,7 +103,7 @@ class Cells:
         values = _evaluated(ParameterSpace(parameters, schema, (self.size,), type(self.celltype)), self.size)
         for name, array in values.items():
             self.whole.parameters[name][self.indices] = array
-        simulator.state.is_edited = True
+        simulator.state.note_values()
 
     def initialize(self, **initial_values: Any) -> None:
         """Set variables now, and for the start of each later segment."""
@@ -208,7 +208,7 @@ class Population(Cells, common.Population):
             self.assignments.append(
                 {"time": state.t, "variable": name, "value": value, "neurons": part(chosen)}
             )
-        state.is_edited = True
+        state.note_values()
 
     def rewind(self) -> None:
         """Go back to time 0."""

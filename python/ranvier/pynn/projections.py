@@ -81,6 +81,7 @@ class Projection(common.Projection):
         self.state.projections.append(self.wiring)
 
     def __len__(self) -> int:
+        self.state.has_shown_draws |= bool(self.wiring.rule and not self.wiring.rule.is_count_exact)
         return self.wiring.count
 
     def __getitem__(self, index: int | slice) -> Connection | list[Connection]:
@@ -284,7 +285,8 @@ class Projection(common.Projection):
             self.state.change_structure("setting the weights of synapses that learn")
         if self.state.step > 0 and not old_runs.is_resumed:
             self.state.translation.transit_of(self.wiring).is_edited = True
-        self.wiring.native, self.state.is_edited = None, True
+        self.wiring.native = None
+        self.state.note_values()
 
     @property
     def _has_weights_of_one_sign(self) -> bool:
@@ -310,13 +312,19 @@ class Projection(common.Projection):
             return Clock(dt).all_ms(steps.astype(np.int64).ravel()).reshape(array.shape)
         return array
 
+    def shown(self, name: str) -> NDArray[Any]:
+        """Return a `column` to the script."""
+        values = self.column(name)
+        self.state.has_shown_draws |= self.wiring.has_listed_draws
+        return values
+
     def _get_attributes_as_list(self, names: list[str]) -> list[tuple[float, ...]]:
-        return list(zip(*(self.column(name).tolist() for name in names), strict=True))
+        return list(zip(*(self.shown(name).tolist() for name in names), strict=True))
 
     def _get_attributes_as_arrays(
         self, names: list[str], multiple_synapses: str = "sum"
     ) -> list[NDArray[np.float64]]:
-        return [self.wiring.table.matrix(self.column(name), self.shape, multiple_synapses) for name in names]
+        return [self.wiring.table.matrix(self.shown(name), self.shape, multiple_synapses) for name in names]
 
     def _set_initial_value_array(self, variable: str, values: object) -> None:
         refuse(f"setting {variable} of synapses", "Their variables begin at rest.")
@@ -355,7 +363,7 @@ class Connection(common.Connection):
 
     def __getattr__(self, name: str) -> Any:
         try:
-            return vars(self)["_projection"].column(name)[self._row].item()
+            return vars(self)["_projection"].shown(name)[self._row].item()
         except KeyError:
             raise AttributeError(f"a synapse of this type has no {name}") from None
 

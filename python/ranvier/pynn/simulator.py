@@ -72,6 +72,8 @@ class State(common.control.BaseState):
         self._delay_extremes: list[float] = []
         self.lists, self.files, self.streams = Lists(), Files(), Streams(self.seed)
         self.segment_counter, self._has_run = -1, False
+        # Whether the script has read synapses that another seed would change, and has given any value since.
+        self.has_shown_draws = self._may_follow_draws = False
         self.reset()
 
     @property
@@ -154,7 +156,9 @@ class State(common.control.BaseState):
         self.step, self.is_edited = until, False
 
     def _model(self) -> Model:
-        has_draws = self.streams.has_served_script or self.translation.may_list_draws()
+        has_draws = (
+            self.streams.has_served_script or self._may_follow_draws or self.translation.may_list_draws()
+        )
         seed = self.seed if has_draws and not old_runs.is_resumed else None
         return self.translation.model(self.t, self.current_sources, seed)
 
@@ -173,7 +177,11 @@ class State(common.control.BaseState):
         """Note a change that a run cannot make on its way."""
         if self.step > 0:
             refuse(f"{what} after run()", "Do that before the first run, or after reset().")
-        self.is_edited = True
+        self.note_values()
+
+    def note_values(self) -> None:
+        """Note that the script gives the model some. It may have worked them out from what it has read."""
+        self.is_edited, self._may_follow_draws = True, self.has_shown_draws
 
     def note_delays(self, delays: NDArray[np.float64]) -> None:
         """Note that synapses have these delays. As in NEST, the limits that they widen never narrow again."""
@@ -184,7 +192,7 @@ class State(common.control.BaseState):
     def connect_current(self) -> None:
         """Note that a current is injected. NEST connects it with `min_delay`, which then cannot rise."""
         self.note_delays(np.array([self.min_delay]))
-        self.is_edited = True
+        self.note_values()
 
     def cell_set(self, cells: Any) -> CellSet:
         """Take the cells of a population, a view or an assembly, or any iterable of cells."""

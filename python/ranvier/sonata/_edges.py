@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ranvier._fronts import portable_names
 from ranvier.activity import _optional
 from ranvier.errors import ModelError
 from ranvier.model import Model
@@ -146,7 +147,7 @@ class _Edges:
         if "syn_weight" in edges:
             edges["syn_weight"] = rows.numbers("syn_weight")
         nodes = (self._nodes.table.loc[it].set_index("node_id") for it in ends.values())
-        result = np.asarray(functions[name](*map(portable_frame, (edges, *nodes))))
+        result = np.asarray(portable_names.call(functions[name], *map(portable_frame, (edges, *nodes))))
         weights, wrong = as_numbers(_optional("pandas").Series(np.ravel(result)))
         if len(weights) not in (1, len(edges)) or wrong is not None:
             gave = (
