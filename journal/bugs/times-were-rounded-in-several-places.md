@@ -11,3 +11,5 @@
 **Test.** `tests/package/test_time_grid.py`.
 
 **Cost.** `run_until` of a time between two steps can end a step later than it did.
+
+**Found later,** by a tester of this fix. A store of numerics 7 then refused such a script. There a stage now ends where it did, which `tests/package/test_old_scripts.py` shows.

@@ -79,6 +79,21 @@ def acting_at(points: list[Point | None], assignments: list[Assignment], dt: flo
     ]
 
 
+def left_behind(assignments: list[Assignment]) -> dict[str, list[Assignment]]:
+    """Return them by the stores of the runs in which they were set."""
+    by_store: dict[str, list[Assignment]] = {}
+    for it in assignments:
+        if it.set_at and it.set_at.place:
+            by_store.setdefault(it.set_at.place, []).append(it)
+    return by_store
+
+
+def left_at(point: Point | None, left: dict[str, list[Assignment]], dt: float) -> list[Assignment]:
+    """Return those with which a run has ended at this point. Its store may have got another one since."""
+    of_run = point and Point(point.time, None, point.identities)
+    return acting_at([of_run], [it for each in left.values() for it in each], dt) if point else []
+
+
 def joined(earlier: list[Assignment], later: list[Assignment]) -> list[Assignment]:
     """Return those of two models in order. One may be a copy of the other, and share some with it."""
     shared = set(map(id, earlier))

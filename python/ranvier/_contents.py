@@ -49,6 +49,8 @@ class Contents:
     _tree_of_run: Tree | None = None
     # That of its run, if it has one.
     _seed = 1
+    # The seed and the trial of its latest simulation, which outlast that.
+    _simulated_seeds: tuple[int, int]
     # What passes changes on to its simulation, while that is alive.
     _feed: weakref.ref[Feed] | None = None
 
@@ -57,10 +59,14 @@ class Contents:
         self._is_under_way = False
         # The variables that were set since its last step.
         self._waiting: list[Assignment] = []
+        # Those with which its earlier runs have ended, by their stores. Each fork from there gets them.
+        self._left: dict[str, list[Assignment]] = {}
         # The next `draw` of each parameter and each value of a stimulus, by population and name.
         self._draws: dict[tuple[str, str], int] = {}
         # Whether a simulation of it has ever taken a step, and the values of stimuli set since the last.
         self._was_simulated, self._new_patterns = False, set[tuple[str, str]]()
+        # Those values whose `draw` was not the script's own.
+        self._given_draws = set[tuple[str, str]]()
         # Whether its simulation goes on with a run of numerics 7, whose stimuli kept their numbers.
         self._is_in_old_run: Callable[[], bool] = bool
         self._lists = Lists()
@@ -112,7 +118,8 @@ class Contents:
     def _copy(self) -> Self:
         other = copy.copy(self)
         other._waiting, other._draws = list(self._waiting), dict(self._draws)
-        other._new_patterns = set(self._new_patterns)
+        other._new_patterns, other._left = set(self._new_patterns), dict(self._left)
+        other._given_draws = set(self._given_draws)
         return other._adopt(copy.deepcopy(self._tree))
 
     def _add_entry(self, entry: Tree) -> Population:

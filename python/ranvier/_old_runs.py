@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _request
 from ranvier._assignments import Assignment, with_assignments
+from ranvier._clock import Clock
 from ranvier._initial import initial_values_of_run, make_initial
 from ranvier._values import get_values, names_of
-from ranvier.errors import DamagedStoreError, DifferentRunError, NoRunError
+from ranvier.errors import DamagedStoreError, DifferentRunError, NoRunError, UsageError
 from ranvier.model import Model
 from ranvier.reading import Run
+
+_OLD_MARGIN = 1e-3
 
 
 class OldRun:
@@ -24,6 +29,25 @@ class OldRun:
         """Say whether there is one."""
         self._was_seen = (self._was_seen and not self._overwrite) or bool(self._open())
         return self._was_seen
+
+    def step_until(self, clock: Clock, time: float) -> int:
+        """Return the last step of a stage that ends at this time. In such a run it is the nearest."""
+        step = clock.step_until(time)
+        return (
+            step - 1 if math.isfinite(time) and round(time / clock.dt) == step - 1 and self.exists() else step
+        )
+
+    def whole_steps(self, clock: Clock, duration: float) -> int:
+        """Return the steps of a stage. In such a run it may be a thousandth of one off."""
+        try:
+            return clock.whole_steps(duration)
+        except UsageError:
+            if (
+                abs(duration / clock.dt - (steps := clock.nearest_steps(duration))) <= _OLD_MARGIN
+                and self.exists()
+            ):
+                return steps
+            raise
 
     def has_assigned(self, model: Model, after_read: list[Assignment], seeds: tuple[int, int]) -> bool:
         """Say whether it took initial values that were set after a read as assignments, to the same effect.

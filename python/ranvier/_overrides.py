@@ -3,8 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from fnmatch import fnmatchcase
 from functools import partial
 from itertools import groupby
@@ -14,7 +13,7 @@ from ranvier import _native
 from ranvier._assignments import Assignment, gained, with_assignments
 from ranvier._contents import Contents, names_at
 from ranvier._feed import complete
-from ranvier._patterns import Draws, draw_pattern, note_patterns
+from ranvier._patterns import Pattern, draw_pattern, note_patterns
 from ranvier._setting import draw_anew, next_draw
 from ranvier._tree import Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import is_timed_array
@@ -188,20 +187,39 @@ def _drawn_anew(model: Contents, values: Tree) -> dict[tuple[str, str], int]:
     return draws
 
 
-def _new_patterns(model: Contents, values: Tree) -> Draws:
-    """The same for the values of stimuli."""
-    draws = Draws()
-    for path, value in values.items():
-        if found := re.fullmatch(r"populations\.(.+)\.(currents|poisson)\.(\d+|\*)\.(\w+).*", path):
-            places = [
-                (name, found[2], place)
-                for name, entry in model._entries.items()
-                if name == found[1] or fnmatchcase(name, found[1])
-                for place in range(len(entry.get(found[2], [])))
-                if found[3] in ("*", str(place))
+def _new_patterns(model: Contents, values: Tree) -> list[Pattern]:
+    """The same for the values of stimuli, and for parameters by any other path."""
+    patterns = []
+    for (_, item, table, *rest), value in (
+        it for path in values for it in _fields(path.split("."), values[path])
+    ):
+        names = (
+            [item]
+            if item in model._entries
+            else [
+                name for name, place in model._places.items() if item == str(place) or fnmatchcase(name, item)
             ]
-            draws |= draw_pattern(model, places, found[4], value)
-    return draws
+        )
+        places = [
+            (name, ".".join([table, str(key), *rest[1:]]))
+            for name in names
+            for key in (range(len(model._entries[name].get(table, []))) if rest[0] == "*" else rest[:1])
+        ]
+        patterns += draw_pattern(model, places, value)
+    return patterns
+
+
+def _fields(keys: list[str], value: Any) -> Iterator[tuple[list[str], Any]]:
+    """Yield the parameters and the values of stimuli in the `value` at these `keys`, with their keys."""
+    match keys:
+        case ["populations", _, "params", _, *_]:
+            yield keys[:4], value
+        case ["populations", _, "currents" | "poisson", place, _, *_] if place == "*" or place.isdecimal():
+            yield keys[:5], value
+        case ["populations"] | ["populations", _] | ["populations", _, "params" | "currents" | "poisson", *_]:
+            items = dict(enumerate(value)) if isinstance(value, list) else value
+            for key, it in items.items() if isinstance(items, dict) else ():
+                yield from _fields([*keys, str(key)], it)
 
 
 def _gives_initial_value(model: Contents, overrides: list[str], waiting: Assignment) -> bool:

@@ -1,34 +1,69 @@
-"""A stimulus that is set to a distribution again draws other numbers than those that were simulated."""
+"""A value that is set to a distribution again draws other numbers than those that were simulated.
+
+Numerics 7 did that only for parameters that were set by name, which `_setting` numbers.
+"""
 
 from __future__ import annotations
 
 from collections.abc import Iterable
+from typing import Any, NamedTuple
 
 from ranvier._by_neuron import distributions_in
 from ranvier._contents import Contents
-from ranvier._setting import draw_anew
-
-Draws = dict[tuple[str, str], int]
+from ranvier._tree import Tree
 
 
-def draw_pattern(model: Contents, places: Iterable[tuple[str, str, int]], field: str, value: object) -> Draws:
-    """Give the new `value` of a `field` its `draw`, and return what `note_patterns` is to be told.
+class Pattern(NamedTuple):
+    """The `draw` of the value at a `path` in a `population`, and whether that `was_given` to it here."""
 
-    Each of the `places` has a population, the key of its list of stimuli, and a position in that.
+    population: str
+    path: str
+    draw: int
+    was_given: bool
+
+
+def draw_pattern(model: Contents, places: Iterable[tuple[str, str]], value: object) -> list[Pattern]:
+    """Give a new `value` its `draw`, and return what `note_patterns` is to be told.
+
+    Each of the `places` has a population, and a path in that such as `currents.0.amplitude`.
     """
-    draws: Draws = {}
-    for population, kind, place in places:
-        key, entries = (population, f"{kind}.{place}.{field}"), model._entries[population].get(kind, [])
-        present = distributions_in([it.get(field) for it in entries[place : place + 1]])
+    keys, draw = list(places), 0
+    for key in keys:
         is_used = (model._is_under_way or model._was_simulated) and key not in model._new_patterns
-        draws[key] = max([model._draws.get(key, 0), *(it.get("draw", 0) + is_used for it in present)])
-    draw = max(draws.values(), default=0)
-    if draw and distributions_in(value) and not model._is_in_old_run():
-        draw_anew(value, draw)
-    return dict.fromkeys(draws, draw)
+        of_parameter = model._draws.get((key[0], key[1].removeprefix("params.")), 0) if is_used else 0
+        present = (it.get("draw", 0) + is_used for it in _distributions_at(model, *key))
+        draw = max(draw, model._draws.get(key, 0), of_parameter, *present)
+    tables = [it for it in distributions_in(value) if "draw" not in it]
+    if is_given := bool(draw and tables) and not model._is_in_old_run():
+        for table in tables:
+            table["draw"] = draw
+    return [Pattern(*key, draw, is_given) for key in keys]
 
 
-def note_patterns(model: Contents, draws: Draws) -> None:
+def note_patterns(model: Contents, patterns: list[Pattern]) -> None:
     """Note that the model has taken those values."""
-    model._draws |= draws
-    model._new_patterns.update(draws)
+    for population, path, draw, was_given in patterns:
+        model._draws[key := (population, path)] = draw
+        model._new_patterns.add(key)
+        (model._given_draws.add if was_given else model._given_draws.discard)(key)
+        if was_given and path.startswith("params."):
+            model._draws[population, path.removeprefix("params.")] = draw + 1
+
+
+def keep_first_patterns(model: Contents) -> None:
+    """Take those draws out again, for a run of numerics 7."""
+    for key in model._given_draws:
+        for table in _distributions_at(model, *key):
+            if table.get("draw") == model._draws[key]:
+                del table["draw"]
+    model._given_draws = set()
+
+
+def _distributions_at(model: Contents, population: str, path: str) -> list[Tree]:
+    value: Any = model._entries.get(population)
+    for key in path.split("."):
+        if isinstance(value, list):
+            value = value[int(key)] if int(key) < len(value) else None
+        else:
+            value = value and value.get(key)
+    return distributions_in(value)

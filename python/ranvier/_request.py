@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import math
 import numbers
@@ -15,7 +16,7 @@ from typing import Any, TypeAlias, TypeVar
 
 from ranvier import _command, _holders, _native
 from ranvier._assignments import Point
-from ranvier.errors import StoreUnavailableError, UsageError
+from ranvier.errors import StoreError, StoreUnavailableError, UsageError
 from ranvier.reading import Run
 
 RunOrPlace: TypeAlias = Run | str | os.PathLike[str]
@@ -57,8 +58,15 @@ def start_of(parent: RunOrPlace | None, store: str | None = None, *, overwrite: 
 
 def point_of(run: RunOrPlace | None, time: float) -> Point | None:
     """Return a time of a run, if there is one."""
-    identities = {run._identity()} if isinstance(run, Run) else set()
-    return Point(time, _holders.place_of(place_of(run)), identities) if run else None
+    if not run:
+        return None
+    point = Point(time, _holders.place_of(place_of(run)))
+    # A fork that exists needs no parent, and any other launch says what is wrong with that.
+    with contextlib.suppress(StoreError):
+        point.identities.add(
+            (run if isinstance(run, Run) else patiently(lambda: Run(place_of(run))))._log.identity
+        )
+    return point
 
 
 def patiently(read: Callable[[], _Result]) -> _Result:

@@ -204,7 +204,7 @@ class Session:
         machines = self._running()
         identity = machines.call(machines.controller.commit)
         run = _request.patiently(lambda: Run(self.destination.store, identity))
-        self.point.identities.add(run._identity())
+        self.point.identities.add(run._log.identity)
         return run._ending_at(self.time)
 
     def let_go(self, *, leaves: bool) -> None:
@@ -222,6 +222,8 @@ class Session:
         """End the run, as the script's last word on it unless an exception is on its way."""
         if self._controller and self._machines:
             self._machines.finish_run()
+            if identity := self._machines.call(self._controller.commit):
+                self.point.identities.add(identity)
 
     def close(self) -> None:
         """Commit, and end the processes."""

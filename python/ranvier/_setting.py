@@ -26,6 +26,9 @@ from ranvier.population import Neurons, Population, select
 from ranvier.stimulus import as_signal, share_of
 from ranvier.values import reusable
 
+# The count of the draws that were given to a model, and not just to one of its runs.
+_OF_MODEL = " of the model"
+
 
 def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) -> None:
     """Give neurons new values. If any is refused, none is given."""
@@ -107,11 +110,14 @@ def edit_of(model: Contents, part: Population, values: Mapping[str, Any]) -> _na
     return _native.Edit.set(model._places[part.name], part._for_ranks, spelt)
 
 
-def next_draw(model: Contents, population: str, name: str) -> int:
-    """Return a number for a new distribution of this parameter that none of its earlier ones has had."""
+def next_draw(model: Contents, population: str, name: str, among: str = "") -> int:
+    """Return a number for a new distribution of this parameter that none of its earlier ones has had.
+
+    `among` names another count than that of all.
+    """
     entry = model._entries[population]
     present = distributions_in(entry.get("params", {}).get(name) or entry.get("initial", {}).get(name))
-    return max([model._draws.get((population, name), 0), *(it.get("draw", 0) + 1 for it in present)])
+    return max([model._draws.get((population, name + among), 0), *(it.get("draw", 0) + 1 for it in present)])
 
 
 def draw_anew(value: object, draw: int) -> int:
@@ -145,7 +151,8 @@ class _Change:
                 continue
             self.given[name] = value
             if part.size:
-                self.draws[part.name, name] = draw_anew(value, next_draw(model, part.name, name))
+                following = draw_anew(value, next_draw(model, part.name, name))
+                self.draws[part.name, name] = self.draws[part.name, name + _OF_MODEL] = following
             if part._holds_all:
                 self.values[name] = ByNeuron(value) if isinstance(value, np.ndarray) else value
             elif self.is_source and name == "times":
@@ -220,9 +227,7 @@ class _Change:
             not it["time"] and it["variable"] == name for it in self.entry.get("assignments", [])
         )
         if is_initial := name in self.names.initial and not (self.model._is_under_way or is_assigned):
-            self.draws[self.part.name, name] = draw_anew(value, next_draw(self.model, self.part.name, name))
-            for table in distributions_in(value):
-                table.setdefault("draw", 0)
+            self._draw_initial_value(name, value)
         elif distributions_in(value):
             # The step keys an assignment's draws, so it would repeat those of an earlier call in this one.
             earlier = (
@@ -239,6 +244,24 @@ class _Change:
             )
         point = feed.point if (feed := self.model._live_feed()) else None
         return Assignment(self.part.name, name, value, self.part._spelt, is_initial, point)
+
+    def _draw_initial_value(self, name: str, value: Any) -> None:
+        """Each seed and trial counts its own draws, so that it is the same alone and in a loop.
+
+        Numerics 7 counted those of all runs together.
+        """
+        model, population = self.model, self.part.name
+        draw = next_draw(model, population, name)
+        tables = distributions_in(value)
+        self.draws[population, name] = draw + bool(tables)
+        if model._live_feed():
+            of_run = f" of {model._simulated_seeds}"
+            own = max(next_draw(model, population, name, it) for it in (_OF_MODEL, of_run))
+            self.draws[population, name + of_run] = own + bool(tables)
+            if tables and own != draw and not model._is_in_old_run():
+                draw = own
+        for table in tables:
+            table.setdefault("draw", draw)
 
     def _meets(self, assignment: Assignment) -> bool:
         other = part_of(self.model, assignment) if assignment.population == self.part.name else None

@@ -14,6 +14,8 @@ from typing import ClassVar
 
 from ranvier.errors import StoreError
 
+_PREFIX = "ranvier-run-"
+
 
 class TemporaryStore:
     """A directory that is removed once nothing refers to this object, or when Python ends."""
@@ -22,7 +24,7 @@ class TemporaryStore:
 
     def __init__(self) -> None:
         try:
-            self.path = tempfile.mkdtemp(prefix="ranvier-run-")
+            self.path = tempfile.mkdtemp(prefix=_PREFIX)
         except OSError as error:
             raise StoreError(f"cannot make a temporary store: {error}; name a place as `out`") from None
         self._removal = weakref.finalize(self, _remove, self.path, os.getpid())
@@ -35,6 +37,11 @@ class TemporaryStore:
             return None
         path = Path(os.path.realpath(store))
         return next(filter(None, map(cls._all.get, (path, *path.parents))), None)
+
+    @staticmethod
+    def is_gone(store: str) -> bool:
+        """Return whether a store was such a one, and has been removed."""
+        return _PREFIX in store and not Path(store).exists()
 
     def __reduce__(self) -> tuple[type[str], tuple[str]]:
         """Keep the directory: a pickled run may outlive this process, as when a worker returns it."""

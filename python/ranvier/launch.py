@@ -11,6 +11,8 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ranvier import _command, _holders, _native, _request
+from ranvier._old_runs import OldRun
+from ranvier._patterns import keep_first_patterns
 from ranvier._temporary import TemporaryStore, removed_if_killed
 from ranvier._time_grid import on_grid
 from ranvier._tree import parse
@@ -200,7 +202,9 @@ def _launch(
     if isinstance(model, Model):
         if what["seed"] is None and not parent and what["change_at"] is None:
             what["seed"] = model._seed
-        if model._waiting or unsaved:
+        if model._given_draws and OldRun(store, overwrite=False).exists():
+            keep_first_patterns(model := model.copy())
+        if model._waiting or model._left or unsaved:
             model = _with_variables(model, store, what, unsaved)
     with contextlib.ExitStack() as inputs:
         named = _model_file(model, inputs, store if launcher else None) if isinstance(model, Model) else model

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _connecting, _native, _overrides
-from ranvier._assignments import Point, acting_at, joined, with_assignments
+from ranvier._assignments import Point, acting_at, joined, left_at, with_assignments
 from ranvier._contents import Contents
 from ranvier._indices import Indices
 from ranvier._initial import make_initial
@@ -72,8 +72,6 @@ class Model(Contents):
 
     # Its one simulation. The script decides how long that lives, and with it its processes.
     _simulation: weakref.ref[_Simulation] | None = None
-    # The seed and the trial of that one's run, which outlast it.
-    _simulated_seeds: tuple[int, int]
 
     def __init__(
         self, name: str = "model", *, dt: float = DEFAULT_DT, rate_limit: float | None = None
@@ -419,13 +417,14 @@ class Model(Contents):
 
     def _for_run(self, start: Point | None = None, unsaved: Unsaved | None = None) -> Self:
         """Return one for a run from `start` or time 0, with its variables and a parent's `unsaved` input."""
-        if not self._waiting and not (unsaved and unsaved.has_input):
+        left = left_at(start, self._left, self.dt)
+        if not (left or self._waiting or (unsaved and unsaved.has_input)):
             return self
         other, of_parent = self.copy(), unsaved.model._waiting if unsaved else []
         if not start or start.time == 0:
             make_initial(other)
             return other
-        waiting = joined(of_parent, acting_at([start], self._waiting, self.dt))
+        waiting = joined(of_parent, joined(left, acting_at([start], self._waiting, self.dt)))
         tree, other._waiting = with_assignments(other._tree, waiting, start.time), []
         if unsaved and unsaved.inputs:
             tree = parse(_native.Controller.with_inputs(to_json(tree), unsaved.inputs))

@@ -79,7 +79,7 @@ class Run(LearningRun, ReplayableRun):
         """
         if self._unsaved:
             model = self._unsaved.model.copy()
-            model._waiting, model._is_under_way, model._seed = [], False, self.seed
+            model._waiting, model._left, model._is_under_way, model._seed = [], {}, False, self.seed
             return model
         self._log.refresh()
         return self._model(self._log.model(self._step_limit))

@@ -11,12 +11,14 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _holders, _native
-from ranvier._assignments import Assignment, acting_at, joined
+from ranvier._assignments import Assignment, acting_at, joined, left_at, left_behind
 from ranvier._feed import complete
 from ranvier._initial import initial_values_of_run, make_initial
 from ranvier._inputs import chosen_synapses, factors_by_target, plain_weights, spikes_to_fire
+from ranvier._patterns import keep_first_patterns
 from ranvier._recording import recorded_neurons
 from ranvier._session import Destination, Session
+from ranvier._temporary import TemporaryStore
 from ranvier._values import get_values, names_of
 from ranvier.activity import Spikes
 from ranvier.errors import ModelError, NoRunError, UsageError
@@ -104,7 +106,9 @@ class Simulation:
     def run_until(self, time: float) -> Run:
         """The same up to this time, which is rounded up to the grid, as a `duration` is."""
         clock = self._current().clock
-        return self._run_to(self._later(clock.step_until(clock.time(time))))
+        return self._run_to(
+            self._later(self._session.destination.old_run.step_until(clock, clock.time(time)))
+        )
 
     def advance(self, duration: float) -> Spikes:
         """Simulate so many more ms without waiting for a commit, and return their recorded spikes."""
@@ -234,7 +238,13 @@ class Simulation:
             earlier._end("its model was given to another; to keep both, give each its own `model.copy()`")
         here = [self._session.point, self._session.destination.forks_at if self.time == self.start else None]
         theirs = acting_at(here, model._waiting, model.dt) if self.time else model._waiting
-        session, model._feed, waiting = self._session, None, joined(ours, theirs)
+        session, model._feed = self._session, None
+        model._left = {
+            store: it
+            for store, it in (model._left | left_behind(model._waiting)).items()
+            if store != session.destination.place and not TemporaryStore.is_gone(store)
+        }
+        waiting = joined(ours, joined(left_at(here[1], model._left, model.dt), theirs))
         session.is_current = False
         if is_under_way:
             session.unsent = session.unsent + waiting[len(ours) :]
@@ -249,6 +259,8 @@ class Simulation:
             model._waiting = kept
         model._is_under_way, model._simulated_seeds = is_under_way, session.destination.seeds(model)
         model._is_in_old_run = session.destination.old_run.exists
+        if model._given_draws and model._is_in_old_run():
+            keep_first_patterns(model)
         self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(session)
 
     def _end(self, why: str) -> None:
@@ -343,7 +355,8 @@ class Simulation:
 
     def _step_after(self, duration: Any) -> int:
         clock = self._current().clock
-        return self._later(self._session.step + clock.whole_steps(clock.time(duration)))
+        steps = self._session.destination.old_run.whole_steps(clock, clock.time(duration))
+        return self._later(self._session.step + steps)
 
     def _later(self, step: int) -> int:
         if step <= self._session.step:

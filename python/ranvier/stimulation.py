@@ -11,7 +11,7 @@ from ranvier._by_neuron import distributions_in
 from ranvier._contents import Contents
 from ranvier._feed import complete
 from ranvier._indices import from_tree
-from ranvier._patterns import Draws, draw_pattern, note_patterns
+from ranvier._patterns import Pattern, draw_pattern, note_patterns
 from ranvier._tree import Tree, as_tree, to_json
 from ranvier._worked_out import note_apart, note_joined, note_limits
 from ranvier.errors import ModelError, UnknownNameError
@@ -71,7 +71,7 @@ class Stimulation:
         return f"<Stimulation: a {type(self.stimulus).__name__} for {sum(map(len, self._members)):,} neurons>"
 
     def _give(self, stimulus: Poisson | Current, changed: Collection[str]) -> None:
-        entries, draws = self._shares(stimulus), Draws()
+        entries, draws = self._shares(stimulus), list[Pattern]()
         for entry, earlier in zip(entries, self._entries, strict=False):
             entry |= {
                 name: it for name, it in earlier.items() if name not in changed and distributions_in(it)
@@ -79,7 +79,9 @@ class Stimulation:
         placed = list(zip(self._members, self._places, entries, strict=True))
         for member, place, entry in placed:
             for name in changed:
-                draws |= draw_pattern(self._model, [(member.name, self._key, place)], name, entry.get(name))
+                draws += draw_pattern(
+                    self._model, [(member.name, f"{self._key}.{place}.{name}")], entry.get(name)
+                )
 
         def keep() -> None:
             self._entries, self.stimulus = entries, stimulus

@@ -187,7 +187,7 @@ def _write_models(
 
     def save(model: Model, path: Path) -> None:
         unsaved = parent._unsaved if isinstance(parent, Run) else None
-        start = _request.start_of(parent) if model._waiting or unsaved else 0
+        start = _request.start_of(parent) if model._waiting or model._left or unsaved else 0
         model._for_run(_request.point_of(parent, start), unsaved).save(path, lists=lists)
 
     # A list of synapses cannot be spelt as an override, so such points get models of their own.

@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from .expecting import fails_with, require_no, require_success
+from .expecting import fails_with, require_success
 from .lab import call, ranvier
 from .last_release import scripts
 
@@ -30,22 +30,3 @@ def test_a_trimmed_run_is_restored_although_its_results_were_wrong(seed: int) ->
     assert not run["whole"]
     require_success(call("restore", "store", run["run"]), "its synapses read")
     ranvier("verify", "store")
-
-
-@fails_with("name", "rounded_down", control="rounded_up")
-def test_an_old_script_whose_stage_ends_between_two_steps_is_run_again(name: str) -> None:
-    """`run_until` went to the nearest step, and now goes up."""
-    unpack(name)
-    with require_no("a different run"):
-        scripts.two_stages("store", scripts.FIRST_ENDS[name])
-
-
-@fails_with("warm_up", None, control="warm")
-def test_an_old_script_that_sets_a_stimulus_after_a_temporary_warm_up_is_run_again(
-    warm_up: str | None,
-) -> None:
-    """Whether it draws anew follows the store of the warm-up, and not the one that it goes into."""
-    unpack("second_pattern")
-    shutil.copytree(Path(scripts.__file__).with_name("first_pattern"), "warm")
-    with require_no("a different run"):
-        scripts.two_patterns(warm_up, "store")

@@ -14,6 +14,8 @@ SCRIPTS = {
     "unread": f"E.set(V_m={DRAWN})",
     "wrong": f"s.weights(); E.set(V_m={DRAWN})",
     "patterns": "for _ in range(3): light.set(amplitude=rv.Uniform(0, 900)); s.advance(5)",
+    "rounded": "s.run_until(1.23); E.set(I_e=700); s.run_until(2.27); E.set(I_e=650); "
+    "s.run(3.10001); E.set(I_e=900)",
 }
 
 
@@ -28,11 +30,37 @@ def play(lines: str, store: str, until: float, **options: Any) -> rv.Run:
     return simulation.results
 
 
+def after_a_warm_up(store: str, until: float) -> rv.Run:
+    light = (model := rv.Model()).stimulate(model.add_population("E", 2), rv.Current(rv.Normal(500, 50)))
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    light.set(amplitude=rv.Normal(900, 50))
+    if store.endswith("launched"):
+        return rv.run(model, store, until, threads=1, progress=False)
+    with rv.Simulation(model, store, threads=1, progress=False) as simulation:
+        return simulation.run(until)
+
+
+def second_trial(store: str, until: float) -> rv.Run:
+    cells = (model := rv.Model()).add_population("E", 2)
+    with rv.Simulation(model, threads=1, progress=False) as simulation:
+        for trial, out in enumerate([None, store]):
+            simulation.reset(out, trial=trial)
+            cells.set(V_m=rv.Uniform(-70, -56))
+            model.set("populations.E.params", {"I_e": rv.Uniform(600, 900)})
+            simulation.run(until)
+    return simulation.results
+
+
+WHOLE_SCRIPTS = {"simulated": after_a_warm_up, "launched": after_a_warm_up, "second": second_trial}
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder:
         for name, script in SCRIPTS.items():
             play(script, f"{folder}/{name}", 20)
-            shutil.rmtree(f"{folder}/{name}/provenance")
+        for name, whole in WHOLE_SCRIPTS.items():
+            whole(f"{folder}/{name}", 20)
+        for it in Path(folder).glob("*/provenance"):
+            shutil.rmtree(it)
         for it in Path(folder).rglob("*secret"):
             it.unlink()
         shutil.make_archive("old_scripts", "gztar", folder)

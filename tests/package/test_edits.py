@@ -269,3 +269,28 @@ def test_a_stimulus_draws_anew_when_it_is_set_to_a_distribution_again(by_path: b
         assert pattern(stop=90) == seen[-1]
         simulation.reset()
         assert len({*seen, pattern(amplitude=drawn)}) == 6
+
+
+@pytest.mark.parametrize("resets", [False, True])
+@pytest.mark.parametrize(
+    ("path", "value"),
+    [
+        ("0.currents.0.amplitude", DRAWN := rv.Normal(100, 30)),
+        ("E.currents.0", rv.Current(DRAWN)),
+        ("*.currents", [rv.Current(DRAWN)]),
+        ("E.params", {"I_e": DRAWN}),
+        ("E.params.I_e", DRAWN),
+    ],
+)
+def test_a_distribution_draws_anew_by_any_path(path: str, value: Any, resets: bool) -> None:
+    cells, seen = (model := rv.Model()).add_population("E", 4), set()
+    model.stimulate(cells, rv.Current(0))
+    with living(model) as simulation:
+        for _ in range(3):
+            if resets:
+                simulation.reset()
+            model.set(f"populations.{path}", value)
+            cells.set(V_m=-70)
+            simulation.advance(300)
+            seen.add(tuple(cells.get("V_m").round(6)))
+    assert len(seen) == 3

@@ -7,7 +7,7 @@ import pytest
 
 import ranvier as rv
 
-from .old_scripts import SCRIPTS, play
+from .old_scripts import SCRIPTS, WHOLE_SCRIPTS, play
 
 
 @pytest.fixture(autouse=True)
@@ -39,3 +39,12 @@ def test_a_stimulus_keeps_its_one_pattern_in_an_old_run_and_not_in_a_new_fork_of
     for _ in range(2):
         fork = play(script, "fork", 50, start_from=old)
         assert fork.model.to_dict()["populations"][0]["currents"][0]["amplitude"]["uniform"]["draw"] == 2
+
+
+def test_stages_that_end_between_two_steps_are_rounded_as_they_were() -> None:
+    assert list(play(SCRIPTS["rounded"], "rounded", 30).models()) == [0, 1.2, 2.3, 5.4]
+
+
+@pytest.mark.parametrize("name", WHOLE_SCRIPTS)
+def test_a_script_goes_on_whose_earlier_run_had_a_temporary_store(name: str) -> None:
+    assert WHOLE_SCRIPTS[name](name, 30).committed == 30

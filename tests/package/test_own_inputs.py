@@ -229,3 +229,36 @@ def test_a_model_tells_the_drawn_parameters_of_its_simulation_when_that_is_gone(
     shutil.rmtree("warm")
     living(model, "fork", start_from="warm").close()
     assert cells.get("I_e").tolist() == expected
+
+
+@EITHER_WAY
+def test_all_trials_get_a_variable_that_was_set_at_the_end_of_their_warm_up(go: Way) -> None:
+    model, cell = resting()
+    with living(model, "warm") as simulation:
+        go(simulation, 1)
+        cell.set(V_m=-60)
+        for parent in "warm", "warm@1", "copy", "run":
+            simulation.reset(start_from=rv.open("warm") if parent == "run" else parent)
+            assert cell.get("V_m") == -60
+            go(simulation, 1)
+            cell.set(V_m=-65)
+            if parent == "warm":
+                rv.open("warm").save("copy")
+        assert is_kicked(rv.run(model, 2, start_from="warm", **QUIET))
+        assert not is_kicked(rv.run(model, 2, start_from="warm@0.5", **QUIET))
+        rv.run(resting()[0], "warm", 1, seed=2, overwrite=True, **QUIET)
+        assert not is_kicked(rv.run(model, 2, start_from="warm", **QUIET))
+
+
+@pytest.mark.parametrize("option", ["trial", "seed"])
+def test_a_trial_draws_its_initial_values_whatever_trials_came_before(option: str) -> None:
+    def last_of(*trials: Any) -> object:
+        cells = (model := rv.Model()).add_population("E", 3)
+        with living(model) as simulation:
+            for trial in trials:
+                simulation.reset(**{option: trial})
+                cells.set(V_m=rv.Uniform(-70, -60))
+                simulation.advance(1)
+            return cells.get("V_m").tolist()
+
+    assert last_of(0, 2, 1) == last_of(1) != last_of(1, 1)
