@@ -22,6 +22,7 @@ So `status` says of silent machines that they may be paused or unable to write. 
 
 **Looked at again,** without a change. A state `silent` of its own would be that of every job which a scheduler has killed, for good, and scripts that requeue `stopped` runs would miss them. `unheard_machines` tells the same.
 For `--force` to want more evidence, there would have to be some that a dead host gives and a cut-off one does not. Both give none, so it would have to refuse every killed run, or ask for a second `--force`.
+For a host that is cut off only from its store, [there is such evidence](a-cut-off-run-was-removed.md).
 
 **An expected failure that passed by chance.** On a busy host, `remove` saw the machine of that test as live in 4 of 48 tries. Its failing writes were slow enough to show themselves by a lock.
 The test now fails its locks too, as a cut does, and the run was then removed in 96 of 96.

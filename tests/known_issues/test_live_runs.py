@@ -6,38 +6,46 @@ import time
 
 from .expecting import fails_with, require
 from .faults import calls_fail, on_host, with_clock, with_patience
-from .lab import RANVIER, Lab, call, execute
+from .lab import RANVIER, Lab, Machine, call, execute
 from .models import pair
 
 
-def call_beside_a_failing_store(
-    lab: Lab, can_touch: bool, *words: object
-) -> subprocess.CompletedProcess[str]:
-    """The run is on another host, and its heartbeat is overdue."""
-    machine = lab.launch(pair(20), "--timeout", 2, prefix=on_host("elsewhere"))
+def cut_off_run(lab: Lab, has_network: bool) -> Machine:
+    """The run is on another host, which may be cut off from ours as well."""
+    own_network = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    prefix = on_host("elsewhere") + ([] if has_network else own_network)
+    machine = lab.launch(pair(20), "--timeout", 2, prefix=prefix)
     lab.wait_for(lab.committed)
+    return machine
+
+
+def call_beside_a_failing_store(
+    lab: Lab, has_network: bool, *words: object
+) -> subprocess.CompletedProcess[str]:
+    machine = cut_off_run(lab, has_network)
     # A slow write shows itself by a lock, which a machine that is cut off cannot take either.
-    with calls_fail(machine, "/rename" if can_touch else "/rename,utimensat,fcntl"):
+    with calls_fail(machine, "/rename,utimensat,fcntl"):
         lab.wait_for(lambda: machine.says("Input/output error"))
         time.sleep(3)
-        # A busy host must not hide a touch that is to come.
-        return execute(*(with_patience() if can_touch else []), RANVIER, *words)
+        # A busy host must not hide an answer that is to come.
+        return execute(*(with_patience() if has_network else []), RANVIER, *words)
 
 
-@fails_with("can_touch", False, control=True)
-def test_a_run_on_another_host_that_cannot_reach_its_store_is_not_removed(lab: Lab, can_touch: bool) -> None:
-    """It can neither write nor touch its heartbeat, so the store is just as if it had died."""
-    removal = call_beside_a_failing_store(lab, can_touch, "remove", lab.store, "--force")
+@fails_with("has_network", False, control=True)
+def test_a_run_on_another_host_that_cannot_reach_its_store_is_not_removed(
+    lab: Lab, has_network: bool
+) -> None:
+    """It can neither touch its heartbeat nor answer a knock, just as if its host had died."""
+    removal = call_beside_a_failing_store(lab, has_network, "remove", lab.store, "--force")
     require(removal.returncode != 0, "a live run was removed")
     assert "elsewhere" in removal.stderr
 
 
-@fails_with("can_touch", False, control=True)
+@fails_with("has_network", False, control=True)
 def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(
-    lab: Lab, can_touch: bool
+    lab: Lab, has_network: bool
 ) -> None:
-    """A full bucket takes no touches either."""
-    status = call_beside_a_failing_store(lab, can_touch, "status", lab.store)
+    status = call_beside_a_failing_store(lab, has_network, "status", lab.store)
     require("stopped" not in status.stdout, "a live run was called stopped")
     assert "waiting" in status.stdout, status
 

@@ -46,6 +46,7 @@ mod tests {
             store: None,
             network,
             hint_address: None,
+            knock_address: None,
         }
     }
 

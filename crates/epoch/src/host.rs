@@ -55,6 +55,9 @@ pub struct Process {
     /// Where it takes hints. `None` for a machine that runs alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hint_address: Option<SocketAddr>,
+    /// Where a machine that runs alone says that it lives, while it is cut off from its store. Others do so where they take hints.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub knock_address: Option<SocketAddr>,
 }
 
 impl fmt::Display for Process {

@@ -1,6 +1,8 @@
 //! The heartbeats that machines write to the store. No result depends on them: one may be old, lost or deleted at any
 //! time, so its machine must keep writing it.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -19,11 +21,18 @@ impl Store {
     /// fails, as on a full disk, the old one is [touched](Store::heartbeat_touches).
     pub async fn write_heartbeat(&self, run: RunId, machine: &str, heartbeat: &impl Serialize) -> Result<()> {
         let key = run.key(HEARTBEATS, machine);
+        self.seen().heartbeat_due.get_or_insert_with(Instant::now);
         let outcome = self.backend.overwrite(&key, seal(heartbeat)).await;
-        if outcome.is_err() {
-            self.backend.file_system().touch(&key).await;
+        match outcome {
+            Ok(()) => self.seen().heartbeat_due = None,
+            Err(_) => self.backend.file_system().touch(&key).await,
         }
         Ok(outcome?)
+    }
+
+    /// For how long this handle and its clones have been trying to write a heartbeat.
+    pub fn heartbeat_delay(&self) -> Duration {
+        self.seen().heartbeat_due.map_or(Duration::ZERO, |due| due.elapsed())
     }
 
     /// Reads a machine's heartbeat. One that a power cut has garbled counts as missing.

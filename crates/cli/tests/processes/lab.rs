@@ -109,7 +109,12 @@ impl Lab {
 
     /// Starts a run into `store` that does not end by itself.
     pub fn start_run(&self, store: &str, options: &str) -> Job {
-        self.start(&run_line(store, FOR_EVER_MS, &format!("--json --progress none {options}")), "summary")
+        let is_knocked_at = self.launcher.starts_with(ELSEWHERE) && !options.contains("--address");
+        let address = if is_knocked_at { "--address 127.0.0.1" } else { "" };
+        self.start(
+            &run_line(store, FOR_EVER_MS, &format!("--json --progress none {address} {options}")),
+            "summary",
+        )
     }
 
     /// Null until the run is created.

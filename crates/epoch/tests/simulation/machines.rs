@@ -110,6 +110,7 @@ impl Machine {
                 store: None,
                 network: Default::default(),
                 hint_address: (settings.machines > 1 || settings.spare).then(|| address_of(index)),
+                knock_address: None,
             },
             experiment,
             settings,

@@ -19,6 +19,15 @@ const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// This machine's addresses, the likeliest for others to reach first: the one that its name resolves to, since that
 /// is how a cluster's machines find each other, then that of the default route, then the rest.
 pub fn candidates() -> Vec<IpAddr> {
+    in_order(addresses_of_name)
+}
+
+/// The likeliest that can be found without a name server.
+pub fn of_default_route() -> IpAddr {
+    in_order(Vec::new)[0]
+}
+
+fn in_order(addresses_of_name: fn() -> Vec<IpAddr>) -> Vec<IpAddr> {
     let mut addresses = addresses();
     addresses.retain(|(_, address)| !address.is_loopback());
     let routes = procfs::net::route().unwrap_or_default();

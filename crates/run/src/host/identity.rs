@@ -25,6 +25,7 @@ pub fn this_process(id: u64, store: &Store) -> ranvier_epoch::Process {
         store: Some(store.to_string()),
         network: address::network_stack(),
         hint_address: None,
+        knock_address: None,
     }
 }
 
@@ -33,10 +34,15 @@ pub fn user() -> String {
     User::from_uid(getuid()).ok().flatten().map_or_else(|| getuid().to_string(), |user| user.name)
 }
 
+/// Whether its process id means the same here. Machines that were cloned from one snapshot share a boot id, so the name
+/// must match too.
+pub(super) fn is_here(other: &ranvier_epoch::Process) -> bool {
+    other.host == name() && pid_space().is_some_and(|ours| ours == other.pid_space)
+}
+
 /// What is certain of `other`, which is nothing unless it ran on this machine. A zombie process counts as ended.
 fn state_of(other: &ranvier_epoch::Process) -> ProcessState {
-    // Machines that were cloned from one snapshot share a boot id, so the name must match too.
-    if other.host != name() || pid_space().is_none_or(|ours| ours != other.pid_space) {
+    if !is_here(other) {
         return ProcessState::Unknown;
     }
     let pid = other.pid.cast_signed();

@@ -3,6 +3,7 @@
 pub mod address;
 mod allocator;
 mod identity;
+pub mod knock;
 mod program;
 mod system;
 mod threads;

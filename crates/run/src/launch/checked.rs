@@ -23,6 +23,7 @@ use super::mpi_node::missing_nodes_error;
 use super::recompute::take_part;
 use super::{Launch, Resident, secret};
 use crate::control::{Setup, ToController, TraceFile};
+use crate::host::knock::Door;
 use crate::host::{self, address};
 use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
@@ -190,7 +191,9 @@ impl CheckedLaunch {
                 cost_so_far.set(host.cost_so_far.get());
                 doubtful_joins.set(host.doubtful_joins.get());
             });
+            let door = Door { id: host.process.id, store: store.clone() };
             let shared = tokio::select! {
+                never = door.attend(host.process.knock_address) => never,
                 outcome = taking_part => match outcome {
                     Err(Error::Run(shared @ ranvier_epoch::Error::SharedAddress { .. })) => shared,
                     Err(Error::Run(ranvier_epoch::Error::SecretRenewed)) if can_rejoin => {
@@ -250,9 +253,11 @@ impl Launch {
         let mut process = host::this_process(getrandom::u64()?, store);
         process.network.shared_addresses = shared_addresses.to_vec();
         // A machine that finds no port for hints does without them.
-        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone(), timeouts).ok();
+        let door = Door { id: process.id, store: store.clone() };
+        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone(), timeouts, door).ok();
         let hint_socket = (!self.is_alone()).then(bind).flatten();
         process.hint_address = hint_socket.as_ref().and_then(UdpHintSocket::address);
+        process.knock_address = self.is_alone().then(|| self.cluster.knock_address(process.id)).flatten();
         Ok(Host {
             hint_socket,
             process,

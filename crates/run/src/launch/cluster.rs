@@ -1,8 +1,13 @@
 //! The options for a run on several machines.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
+
+use crate::host::address;
+
+/// No service is registered for these.
+const DYNAMIC_PORTS: RangeInclusive<u16> = 49152..=65535;
 
 /// The options that matter only if several machines take part.
 #[derive(Clone, Debug, Default)]
@@ -19,4 +24,14 @@ pub struct ClusterOptions {
     pub address: Option<IpAddr>,
     /// The ports to choose from.
     pub ports: Option<RangeInclusive<u16>>,
+}
+
+impl ClusterOptions {
+    /// Where the launch with this random `id` answers knocks, if it runs alone.
+    pub(super) fn knock_address(&self, id: u64) -> Option<SocketAddr> {
+        let named = self.address.or_else(|| address::of_interface(self.interface.as_ref()?).ok());
+        let mut ports = self.ports.clone().unwrap_or(DYNAMIC_PORTS);
+        let port = ports.nth((id as usize).checked_rem(ports.len())?)?;
+        Some(SocketAddr::new(named.unwrap_or_else(address::of_default_route), port))
+    }
 }

@@ -16,12 +16,15 @@ use nix::sys::socket::{setsockopt, sockopt::RcvBuf};
 use ranvier_epoch::{Hint, HintKey, HintSocket, Timeouts};
 use tokio::net::UdpSocket;
 
+use crate::host::knock::Door;
+
 /// Holds a round of hints from thousands of machines while the leader is busy. The kernel may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 
 pub struct UdpHintSocket {
     sender: Arc<Sender>,
     receiver: UdpSocket,
+    door: Door,
 }
 
 struct Sender {
@@ -35,7 +38,12 @@ struct Sender {
 
 impl UdpHintSocket {
     /// Takes the first of `ports` that is free, or else any. UDP's ports are apart from those of the ranks.
-    pub fn bind(ip: IpAddr, ports: Option<RangeInclusive<u16>>, timeouts: Timeouts) -> io::Result<Self> {
+    pub fn bind(
+        ip: IpAddr,
+        ports: Option<RangeInclusive<u16>>,
+        timeouts: Timeouts,
+        door: Door,
+    ) -> io::Result<Self> {
         let choices: Vec<_> = ports.unwrap_or(0..=0).map(|port| SocketAddr::new(ip, port)).collect();
         let socket = std::net::UdpSocket::bind(&choices[..])?;
         socket.set_nonblocking(true)?;
@@ -46,7 +54,7 @@ impl UdpHintSocket {
         thread::Builder::new()
             .name("hints".to_owned())
             .spawn(move || repeat_while_busy(&repeater, timeouts))?;
-        Ok(Self { sender, receiver })
+        Ok(Self { sender, receiver, door })
     }
 
     pub fn address(&self) -> Option<SocketAddr> {
@@ -90,7 +98,11 @@ impl HintSocket for UdpHintSocket {
     }
 
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize> {
-        self.receiver.try_recv(buffer).ok()
+        let (length, from) = self.receiver.try_recv_from(buffer).ok()?;
+        if let Some(answer) = self.door.answer(&buffer[..length]) {
+            _ = self.sender.socket.send_to(&answer, from);
+        }
+        Some(length)
     }
 
     async fn readable(&self) {

@@ -3,6 +3,7 @@
 use ranvier_epoch::{Presence, Process, ProcessState, live_machine, machines_present};
 use ranvier_store::{Removal, RunId, Scope, Store};
 
+use crate::host::knock;
 use crate::{Error, host};
 
 /// What to assume of a machine that has fallen silent without signing off, and that is not known to have ended.
@@ -83,12 +84,13 @@ async fn refuse_if_in_use(
             "the run in {store} is live on {process}; stop it first, or use another store"
         ))
     };
-    let Some(mut likeliest) = look().await?.into_iter().next() else { return Ok(()) };
+    let present = look().await?;
+    let Some(mut likeliest) = present.first().cloned() else { return Ok(()) };
     if silent == SilentMachines::HaveEnded {
         store.check_signs_of_life_pass().await.map_err(|error| {
             Error::Refused(format!("cannot tell whether the run is live while no machine can write: {error}"))
         })?;
-        return live_machine(store, run, host::state_in(store)).await?.map(is_live).map_or(Ok(()), Err);
+        return watch_and_knock(store, run, present).await?.map(is_live).map_or(Ok(()), Err);
     }
     // A machine without a heartbeat is about to write one or to sign off, unless it is paused or dead.
     if !matches!(likeliest, Presence::Heard { .. }) {
@@ -113,4 +115,28 @@ async fn refuse_if_in_use(
         ),
     };
     Err(Error::Refused(format!("{doubt} ended, give the command `{forced}`")))
+}
+
+/// A machine that shows in the store that it lives, or else says so when it is asked.
+async fn watch_and_knock(
+    store: &Store,
+    run: RunId,
+    present: Vec<Presence>,
+) -> Result<Option<Process>, Error> {
+    let machines = Vec::from_iter(present.into_iter().filter_map(|it| match it {
+        Presence::Heard { process, .. } | Presence::Missing(process) => Some(process),
+        Presence::Garbled => None,
+    }));
+    let knocking = async {
+        loop {
+            match knock::first_to_answer(&machines).await {
+                Some(process) => return process.clone(),
+                None => tokio::time::sleep(knock::PAUSE).await,
+            }
+        }
+    };
+    tokio::select! {
+        seen = live_machine(store, run, host::state_in(store)) => Ok(seen?),
+        heard = knocking => Ok(Some(heard)),
+    }
 }

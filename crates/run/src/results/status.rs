@@ -7,7 +7,11 @@ use serde::Serialize;
 
 use super::retired::{RetiredReport, retired_runs};
 use super::summary::Results;
+use crate::host::knock;
 use crate::{Error, host};
+
+/// So many silent machines of a run are asked whether they live. `list` does that for many runs at once.
+const MOST_MACHINES_ASKED: usize = 8;
 
 /// What `ranvier status` shows, from one reading of the log and of the machines' heartbeats.
 #[derive(Clone, Debug, Serialize)]
@@ -90,7 +94,12 @@ impl StatusReport {
         Ok(silence.lasts(store, host::state_in(store)).await?)
     }
 
-    async fn new(store: &Store, seen: Status) -> Result<Self, Error> {
+    async fn new(store: &Store, mut seen: Status) -> Result<Self, Error> {
+        let asked = &seen.unheard[..seen.unheard.len().min(MOST_MACHINES_ASKED)];
+        if let Some(process) = knock::first_to_answer(asked).await {
+            seen.state = State::Waiting(format!("for the store: {process} is alive, but cannot write to it"));
+            seen.unheard.clear();
+        }
         let ms = |step| seen.log.header().time_grid().ms(step);
         let (state, waiting) = match seen.state {
             State::Running => ("running", None),

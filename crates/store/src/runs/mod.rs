@@ -13,6 +13,7 @@ mod unrecorded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{MutexGuard, PoisonError};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join3};
@@ -131,6 +132,8 @@ pub(crate) struct Seen {
     begun: Option<RunId>,
     /// The records that they have written and not yet copied, with their keys, by the key of the copy.
     pub uncopied: BTreeMap<String, (String, Bytes)>,
+    /// Since when they have been trying to write a heartbeat.
+    pub heartbeat_due: Option<Instant>,
 }
 
 impl Store {
