@@ -130,14 +130,21 @@ async fn a_removal_spares_a_run_that_has_been_used_since_its_checks() {
 
 #[test]
 fn a_run_stays_whole_if_its_file_server_protects_one_file() {
-    let lab = Lab::new();
-    let expected = lab.run("store", 10.0, "");
-    let name = files(&lab.path("store/state/epoch-1")).pop().unwrap();
-    let calls = "unlinkat,/rename";
-    let protecting =
-        format!("strace -fqq -o /dev/null -P {name} -e trace={calls} -e inject={calls}:error=EPERM");
-    assert!(!lab.wrapped(&protecting, "remove store").output().unwrap().status.success());
-    assert_eq!(results(&lab.json("verify store")), results(&expected));
+    for (folder, calls) in
+        [("state/epoch-1", "unlinkat,/rename"), ("state/epoch-1", "unlinkat"), ("headers", "unlinkat")]
+    {
+        let lab = Lab::new();
+        let expected = lab.run("store", 10.0, "");
+        let folder = lab.path("store").join(folder);
+        // The copy of a header has its name.
+        lose_copies(&lab, "store");
+        let name = files(&folder).pop().unwrap();
+        let protecting =
+            format!("strace -fqq -o /dev/null -P {name} -e trace={calls} -e inject={calls}:error=EPERM");
+        assert!(!lab.wrapped(&protecting, "remove store").output().unwrap().status.success());
+        assert_eq!(results(&lab.json("verify store")), results(&expected));
+        assert_eq!(files(&folder), [name]);
+    }
 }
 
 #[tokio::test]
@@ -163,4 +170,19 @@ fn the_record_of_a_removal_does_not_count_if_it_arrives_after_an_extension() {
     assert_eq!(results(&lab.json("verify store")), results(&expected));
     lab.stdout("remove store");
     assert!(files(&lab.path("store")).is_empty());
+}
+
+#[test]
+fn nor_does_it_if_it_arrives_in_a_backup() {
+    for scope in ["", "--retired"] {
+        let lab = Lab::new();
+        overwrite_with(&lab, [1, 2]);
+        copy_into(&lab.path("store"), &lab.path("backup"));
+        let expected = lab.status("backup");
+        fs::write(lab.path("store/report.html"), "").unwrap();
+        lab.stdout(&format!("remove store {scope}"));
+        let record = lab.of_run("store/run-log", "0000000003.json");
+        fs::copy(&record, lab.path("backup/run-log").join(record.file_name().unwrap())).unwrap();
+        assert_eq!(lab.status("backup"), expected);
+    }
 }

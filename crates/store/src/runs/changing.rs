@@ -159,6 +159,12 @@ impl Store {
                 return Ok(runs);
             }
             self.check_is_certain(&runs)?;
+            // Such a record would be disregarded, and so be written again and again.
+            if let Some(premise) = runs.premise.as_ref().filter(|_| runs.premise != before.premise)
+                && self.is_void(premise).await?
+            {
+                return Err(StoreError::UsedMeanwhile(self.to_string()));
+            }
             let current = runs.current;
             if self.record_runs(runs).await? {
                 self.seen().begun = current;

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join3;
+use bytes::Bytes;
+use futures::future::{OptionFuture, try_join3};
 use serde::{Deserialize, Serialize};
 
 use super::log::Tip;
 use super::{RetiredRun, Runs};
-use crate::layout::{RUN_LOG, header_key, record_key};
-use crate::{Result, RunId, Store, StoreError};
+use crate::layout::{PROBES, RUN_LOG, header_key, record_key};
+use crate::{BackendError, Result, RunId, Store, StoreError};
 
 /// What shows that a run has been used.
 #[derive(Clone, Debug)]
@@ -27,19 +28,22 @@ impl Usage {
     }
 }
 
-/// The store as a removal saw it. Its record can arrive after it has died, when the run has gone on.
+/// The store as a removal saw it. Its record can arrive late, when a run has gone on or a backup has been put back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Premise {
-    pub current: RunId,
+    /// The first of the runs that it deletes.
+    pub run: RunId,
     /// The length of that run's log.
     records: u64,
+    /// Names an empty object of that run, which the removal has written first. No earlier backup has it.
+    ticket: Option<u32>,
+    current: RunId,
     retired: Vec<RetiredRun>,
 }
 
 impl Premise {
-    pub fn of(seen: &Runs, usages: &[(RunId, Usage)]) -> Option<Self> {
-        let (current, usage) = usages.iter().find(|(run, _)| Some(*run) == seen.current)?;
-        Some(Self { current: *current, records: usage.records, retired: seen.retired.clone() })
+    pub fn ticket_key(&self) -> Option<String> {
+        Some(self.run.key(PROBES, &format!("{:016x}", self.ticket?)))
     }
 }
 
@@ -98,13 +102,48 @@ impl Store {
         Ok(false)
     }
 
-    /// Disregards a removal whose run has since got two more records, and is still `found` by its header. One may be a late call.
+    /// For a removal that has `seen` these runs, and is to delete those of the `usages`.
+    pub(super) async fn new_premise(
+        &self,
+        seen: &Runs,
+        usages: &[(RunId, Usage)],
+    ) -> Result<Option<Premise>> {
+        let Some((current, &(run, Usage { records, .. }))) = seen.current.zip(usages.first()) else {
+            return Ok(None);
+        };
+        // In the formats 1 and 2 the header goes last, so it would outlast the ticket.
+        let ticket = (!run.is_old()).then_some(self.writer as u32);
+        let mut premise = Premise { run, records, ticket, current, retired: seen.retired.clone() };
+        if let Some(key) = premise.ticket_key() {
+            match self.backend.put(&key, vec![Bytes::new()]).await {
+                Err(BackendError::Full(_)) => premise.ticket = None,
+                outcome => outcome?,
+            }
+        }
+        Ok(Some(premise))
+    }
+
+    /// Whether its run still has its header, and lacks the ticket or has got two more records. One may be a late call.
+    pub(super) async fn is_void(&self, premise: &Premise) -> Result<bool> {
+        let has_ticket =
+            OptionFuture::from(premise.ticket_key().as_deref().map(|key| self.exists(key))).await;
+        let is_outdated = has_ticket.transpose()? == Some(false)
+            || self.exists(&record_key(premise.run, premise.records.saturating_add(1))).await?;
+        // In this order, since the removal deletes the header before the ticket.
+        Ok(is_outdated && self.exists(&header_key(premise.run)).await?)
+    }
+
+    /// Disregards a removal whose premise is void. These runs were `found` by their headers.
     pub(super) async fn undo_outdated_removal(&self, runs: &mut Runs, found: &BTreeSet<RunId>) -> Result<()> {
-        if let Some(Premise { current, records, retired }) = runs.premise.clone()
-            && found.contains(&current)
-            && self.exists(&record_key(current, records.saturating_add(1))).await?
+        if let Some(premise) = runs.premise.clone()
+            && found.contains(&premise.run)
+            && self.is_void(&premise).await?
         {
-            runs.take_back(&Runs { current: Some(current), retired, ..Runs::default() });
+            runs.take_back(&Runs {
+                current: Some(premise.current),
+                retired: premise.retired,
+                ..Runs::default()
+            });
             runs.is_outdated = true;
         }
         Ok(())

@@ -207,6 +207,40 @@ impl Store {
         }
         self.check_may_delete(&objects).await?;
         self.check_is_unused(&removal.usages).await?;
+        let premise = self.new_premise(seen, &removal.usages).await?;
+        if let Some(premise) = &premise {
+            objects.entry(premise.run).or_default().extend(premise.ticket_key());
+        }
+        let outcome = self.record_and_sweep(seen, removal, &premise, doomed, objects).await;
+        // After a passing error, the deletion of a header may still be on its way.
+        if let Some(key) = premise.and_then(|it| it.ticket_key())
+            && let Err(error) = &outcome
+            && !error.is_transient()
+            && self.has_all_headers(&removal.runs).await == Ok(true)
+            && self.backend.delete(&key).await.is_ok()
+        {
+            _ = self.change_runs(|_| Ok(())).await;
+        }
+        outcome
+    }
+
+    async fn has_all_headers(&self, runs: &[RunId]) -> Result<bool> {
+        for &run in runs {
+            if !self.exists(&header_key(run)).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn record_and_sweep(
+        &self,
+        seen: &Runs,
+        removal: &Removal,
+        premise: &Option<Premise>,
+        doomed: BTreeSet<RunId>,
+        objects: Objects,
+    ) -> Result<bool> {
         let delete = |runs: &mut Runs| {
             if runs.current.is_some() && runs.current != seen.current || runs.all().any(|run| !seen.has(run))
             {
@@ -217,18 +251,20 @@ impl Store {
                 };
             }
             if runs.all().any(|run| doomed.contains(&run)) {
-                runs.premise = Premise::of(seen, &removal.usages);
+                runs.premise.clone_from(premise);
             }
             runs.deleting.extend(doomed.difference(&runs.deleted));
             runs.deleted.extend(&doomed);
             runs.current = runs.current.filter(|run| !doomed.contains(run));
             runs.retired.retain(|run| !doomed.contains(&run.id));
-            runs.is_in_doubt &= scope != Scope::All;
+            runs.is_in_doubt &= removal.scope != Scope::All;
             Ok(())
         };
         match self.change_runs(delete).await {
             // Only the deletion itself can make room for its record.
             Err(full) if full.is_full() => {
+                delete(&mut self.runs().await?)?;
+                self.check_is_unused(&removal.usages).await?;
                 self.sweep(objects).await?;
                 unless_full(self.change_runs(delete).await)?;
             }
@@ -284,11 +320,13 @@ impl Store {
         Ok(self.backend.delete(&format!("{}.none", header_key(any))).await?)
     }
 
-    /// Finds the protection that shows only by trying. No header is tried, since one that comes back stops other removals.
+    /// Finds the protection that shows only by trying. No header is tried, since one that comes back stops other removals,
+    /// and no ticket, which must not be missed.
     async fn rehearse(&self, objects: &Objects) -> Result<()> {
-        let keys = Vec::from_iter(
-            objects.values().flatten().filter(|key| !key.starts_with(HEADERS) && !old::shows_its_run(key)),
-        );
+        let keys =
+            Vec::from_iter(objects.values().flatten().filter(|key| {
+                !key.starts_with(HEADERS) && !key.starts_with(PROBES) && !old::shows_its_run(key)
+            }));
         for key in keys {
             self.backend.file_system().rehearse_deletion(key).await?;
         }
@@ -328,7 +366,7 @@ impl Store {
         }
         let record = |runs: &mut Runs| {
             runs.deleting.retain(|run| !gone.contains(run));
-            runs.premise.take_if(|it| gone.contains(&it.current));
+            runs.premise.take_if(|it| gone.contains(&it.run));
             Ok(())
         };
         unless_full(self.change_runs(record).await)
