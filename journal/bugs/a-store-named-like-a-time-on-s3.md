@@ -11,3 +11,5 @@
 **Test.** `test_a_name_that_is_both_a_store_and_a_time_of_another_is_refused`.
 
 **Cost.** A few listings for each such name.
+
+**Found later,** by a tester of this fix. It spelt the number anew, and so missed `warm@050`. A name now keeps the spelling that it was given.

@@ -31,8 +31,8 @@ def name_of(run: RunOrPlace) -> dict[str, Any]:
     """Name a file, a `STORE`, a `STORE@MS`, or a `Run` at its own time."""
     if isinstance(run, Run):
         return run._name()
-    location, at_ms = _native.parse_name(_command.location(run))
-    return {"location": location, "at_ms": at_ms}
+    location, at_ms, spelt_time = _native.parse_name(_command.location(run))
+    return {"location": location, "at_ms": at_ms, "spelt_time": spelt_time}
 
 
 def place_of(run: RunOrPlace) -> str:

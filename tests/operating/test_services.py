@@ -106,8 +106,8 @@ def test_a_launch_outlasts_failed_reads_of_its_list(lab: Lab, failures: int) -> 
 
 
 @pytest.mark.usefixtures("bucket")
-@pytest.mark.parametrize("ms", [5, 5.0], ids=repr)
-def test_a_name_that_is_both_a_store_and_a_time_of_another_is_refused(lab: Lab, ms: float) -> None:
+@pytest.mark.parametrize("ms", ["5", "5.0", "05"])
+def test_a_name_that_is_both_a_store_and_a_time_of_another_is_refused(lab: Lab, ms: str) -> None:
     launch = ["run", lab.file_of(pair(20)), "--threads=1", "--json", "--out"]
     for seed, name in (1, URL), (2, f"{URL}@{ms}"):
         ranvier(*launch, name, "--duration=5", "--seed", seed)

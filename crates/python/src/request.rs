@@ -9,11 +9,11 @@ use ranvier_store::Store;
 use crate::error::{PythonError, Result};
 use crate::waiting::wait;
 
-/// The place and the time in `STORE` or `STORE@MS`.
+/// The place, the time and its spelling in `STORE` or `STORE@MS`.
 #[pyfunction]
-pub fn parse_name(text: OsString) -> (OsString, Option<f64>) {
-    let RunName { location, at_ms, .. } = RunName::parse(text);
-    (location.into(), at_ms)
+pub fn parse_name(text: OsString) -> (OsString, Option<f64>, Option<String>) {
+    let RunName { location, at_ms, spelt_time, .. } = RunName::parse(text);
+    (location.into(), at_ms, spelt_time)
 }
 
 /// The time at which the run of a request begins, or has begun.

@@ -1,6 +1,5 @@
 //! How a request names a run: `STORE`, or `STORE@MS`.
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -18,6 +17,9 @@ pub struct RunName {
     pub location: PathBuf,
     /// The time that is meant.
     pub at_ms: Option<f64>,
+    /// How the user has spelt that time after a URL.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spelt_time: Option<String>,
     /// The run that a script holds, as an [`ExpectedRun`](ranvier_store::ExpectedRun). Without it, the store's current run
     /// is meant.
     pub run_id: Option<String>,
@@ -31,7 +33,8 @@ impl RunName {
         let whole = PathBuf::from(text.into());
         let timed = whole.to_str().and_then(|text| text.rsplit_once('@')).and_then(|(store, time)| {
             let at_ms = time.parse().ok().filter(|ms: &f64| ms.is_finite())?;
-            Some(Self { location: store.into(), at_ms: Some(at_ms), ..Self::default() })
+            let spelt_time = store.contains("://").then(|| time.into());
+            Some(Self { location: store.into(), at_ms: Some(at_ms), spelt_time, ..Self::default() })
         });
         timed.filter(|_| !whole.exists()).unwrap_or(Self { location: whole, ..Self::default() })
     }
@@ -45,27 +48,15 @@ impl RunName {
     pub async fn check_is_clear(&self) -> Result<(), Error> {
         let location = self.location.to_string_lossy();
         let is_typed = self.run_id.is_none() && self.fingerprint.is_none();
-        let Some(ms) = self.at_ms.filter(|_| {
-            is_typed
-                && location.contains("://")
-                && location.matches('/').count() > 2
-                && !location.ends_with('/')
-        }) else {
-            return Ok(());
-        };
-        // A script may have written 50 as 50.0.
-        for ms in BTreeSet::from([format!("{ms}"), format!("{ms:?}")]) {
-            match Store::open(&format!("{location}@{ms}"))?.run_id().await {
-                Ok(Some(_)) => {
-                    return Err(Error::Refused(format!(
-                        "{location}@{ms} is both a store and a time of another; write {location}@{ms}/ or {location}/@{ms}"
-                    )));
-                }
-                Err(error) if error.is_transient() => return Err(error.into()),
-                _ => {}
-            }
+        let may_be_a_name = is_typed && location.matches('/').count() > 2 && !location.ends_with('/');
+        let Some(ms) = self.spelt_time.as_ref().filter(|_| may_be_a_name) else { return Ok(()) };
+        match Store::open(&format!("{location}@{ms}"))?.run_id().await {
+            Ok(Some(_)) => Err(Error::Refused(format!(
+                "{location}@{ms} is both a store and a time of another; write {location}@{ms}/ or {location}/@{ms}"
+            ))),
+            Err(error) if error.is_transient() => Err(error.into()),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// A handle that reads the run which is meant.
