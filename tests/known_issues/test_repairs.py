@@ -5,18 +5,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .expecting import fails_with, require_success
-from .lab import Lab, call, ranvier
-from .models import listed, pair
-
-
-@fails_with("compression", "zstd", control="snappy")
-def test_a_damaged_list_is_repaired_from_its_recompressed_file(lab: Lab, compression: str) -> None:
-    """`replace_list` wants the same bytes, where a launch wants the same rows."""
-    lab.run(listed(), duration_ms=50)
-    (copy,) = lab.store.glob("connection-lists/*")
-    lab.run(listed(compression), duration_ms=100)
-    copy.write_bytes(b"")
-    require_success(call("verify", "--repair", lab.store), "is gone or has changed")
+from .lab import Lab, call
+from .models import pair
 
 
 def back_up(lab: Lab, meanwhile: Callable[[], object]) -> None:
@@ -48,12 +38,3 @@ def test_a_backup_of_a_live_run_in_the_documented_order_resumes(lab: Lab, is_liv
     later_ms = lab.committed() / 10 + 10
     lab.store = Path("backup")
     require_success(call(*lab.words(pair(20), duration_ms=later_ms)), "is missing")
-
-
-@fails_with("emptied", "*-secret", control="state/*/*.part")
-def test_a_store_that_has_been_repaired_resumes(lab: Lab, emptied: str) -> None:
-    """`verify` does not look at the secret."""
-    lab.run(pair(20), duration_ms=5)
-    next(lab.store.glob(emptied)).write_bytes(b"")
-    ranvier("verify", "--repair", lab.store)
-    require_success(call(*lab.words(pair(20), duration_ms=10)), "secret")

@@ -1,6 +1,7 @@
 //! The store's own copies of connection lists. With them, a run needs no file outside its store.
 //!
-//! A copy is named by its run and its contents, so any number of machines may write it, and a reader can check it.
+//! A copy is named by its run and its contents, so any number of machines may write it, and a reader can check it. A repair
+//! may give it the same rows in another encoding.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -56,9 +57,9 @@ impl Store {
                 }
             } else if let Some(copy) = self.list_path(run, &list.id).filter(|copy| *copy != list.path)
                 && !list.id.was_seen_in(&copy)
-                && !holds(&copy, &list.id)?
+                && (!holds(&copy, &list.id)? || !list.id.is_in(&copy) && list.id.is_in(&list.path))
             {
-                // Ranks read a directory's copy, and the original may go while they run.
+                // Ranks read a directory's copy, by the row groups of the original, which may go while they run.
                 self.replace_list(run, list).await?;
             } else {
                 self.backend.make_durable(&key).await?;
@@ -81,7 +82,12 @@ impl Store {
     pub async fn repair_lists(&self, run: RunId, network: &Network) -> Result<()> {
         for list in network.lists() {
             if !self.has_sound_list(run, &list.id).await? {
-                self.replace_list(run, list).await?;
+                let (mut source, downloads) = (list.clone(), Downloads::default());
+                match self.find_list(list, &env::temp_dir(), &downloads).await {
+                    Err(StoreError::LostList { .. }) => {}
+                    found => source.path = found?,
+                }
+                self.replace_list(run, &source).await?;
             }
         }
         Ok(())
@@ -136,10 +142,9 @@ impl Store {
         for key in &keys {
             copies.extend(self.plain_file(key).await.ok().flatten());
         }
-        if let Some(path) =
-            copies.into_iter().chain([list.path.clone()]).find(|path| list.id.was_seen_in(path))
-        {
-            return Ok(path);
+        let same_file = copies.iter().chain([&list.path]).find(|path| list.id.was_seen_in(path));
+        if let Some(path) = same_file.or_else(|| copies.iter().find(|copy| list.id.has_its_rows_in(copy))) {
+            return Ok(path.clone());
         }
         for key in keys.iter().filter(|_| !self.is_directory()) {
             if let Some(path) = self.download_list(key, &list.id, folder, downloads).await? {
@@ -172,7 +177,7 @@ impl Store {
     async fn replace_list(&self, run: RunId, list: &ConnectionList) -> Result<()> {
         // The copy is deleted only if another file can replace it. The original may be a link to the copy.
         let is_only_file = self.list_path(run, &list.id).is_some_and(|copy| is_same_file(&copy, &list.path));
-        if is_only_file || !list.id.is_in(&list.path) {
+        if is_only_file || !list.id.has_its_rows_in(&list.path) {
             return Err(self.lost(run, list));
         }
         // On S3 an upload replaces what is there, and a deletion could arrive after it.
@@ -198,7 +203,7 @@ impl Store {
         let is_unchanged = || {
             let why =
                 format!("the list {} has changed while it was copied into the store", list.path.display());
-            let (is_sound, now) = (list.id.is_in(&opened), stamp());
+            let (is_sound, now) = (list.id.has_its_rows_in(&opened), stamp());
             let before = std::mem::replace(&mut *known.lock().unwrap_or_else(PoisonError::into_inner), now);
             match (is_sound, now == before) {
                 (true, true) => Ok(()),
@@ -242,7 +247,7 @@ impl Store {
                 break;
             }
         }
-        if id.is_in(&path) {
+        if id.has_its_rows_in(&path) {
             return Ok(Some(path));
         }
         downloads.files().retain(|name| **name != *path);
@@ -260,13 +265,13 @@ impl Store {
 
 /// Whether the file at `path` holds a list. A copy that does not is deleted, so a read that fails is an error, not a no.
 fn holds(path: &Path, id: &ListId) -> Result<bool> {
-    if id.is_in(path) {
+    if id.has_its_rows_in(path) {
         return Ok(true);
     }
     // The reader of lists does not tell a failed read from bad bytes. So see that the bytes can be read, and ask again
     // while that very file is open.
     match File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink()).map(|_| file)) {
-        Ok(file) => Ok(id.is_in(&path_of(&file))),
+        Ok(file) => Ok(id.has_its_rows_in(&path_of(&file))),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Err(error) => Err(BackendError::unreadable(path, &error).into()),
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::layout::{SECRET, TEMP_MARK, target_of};
-use crate::{Access, BackendError, Creation, Result, RunId, Store};
+use crate::{Access, BackendError, Creation, Damage, PartContent, Result, RunId, Store};
 
 /// Ends the name of the file by which the machines agree on the next secret.
 const SUCCESSOR_MARK: &str = ".next";
@@ -23,7 +23,25 @@ impl Store {
             return Ok(fresh);
         }
         let found = self.durable_secret(&key).await?;
-        found[..].try_into().map_err(|_| self.unfit(format!("its `{key}` is damaged; delete that file")))
+        found[..].try_into().map_err(|_| {
+            self.unfit(format!("its `{key}` is damaged; `ranvier verify --repair` deletes that file"))
+        })
+    }
+
+    /// The secret as damage, if its file cannot be one. Those who may not read it find none.
+    pub(crate) async fn damaged_secret(&self, run: RunId) -> Result<Option<Damage>> {
+        let key = run.name(SECRET);
+        let found = match self.read_secret(&key).await {
+            Err(error) if !error.is_transient() => None,
+            outcome => outcome?,
+        };
+        let damage = Damage { key, why: "is no secret".into(), end: 0, content: PartContent::Record };
+        Ok(found.filter(|secret| secret.len() != 32).map(|_| damage))
+    }
+
+    /// Deletes a damaged secret. The next launch makes another.
+    pub async fn repair_secret(&self, run: RunId) -> Result<()> {
+        self.delete_all(Vec::from_iter(self.damaged_secret(run).await?.map(|it| it.key))).await.map(drop)
     }
 
     /// Who may read the secret, and a number that tells its file from any before it. `None` if there is none, or the

@@ -56,7 +56,7 @@ pub enum PartContent {
     List,
     /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
     LogCheckpoint,
-    /// A record of either log, or its copy.
+    /// A record of either log, its copy, or the secret.
     Record,
 }
 
@@ -99,6 +99,7 @@ impl Store {
         }
         damage.extend(wrong_checkpoints);
         damage.extend(self.hidden_damage(&history).await?);
+        damage.extend(self.damaged_secret(header.id).await?);
         damage.extend(self.verify_lists(&history).await?);
         let recordings = self.recordings(&history).await?;
         let recorded =

@@ -65,7 +65,12 @@ impl ListId {
         Scan::read(path).is_ok_and(|scan| scan.summary.id() == *self)
     }
 
-    /// The same, but a file that this process has read is not read again while its size and times stay. So it may miss
+    /// Whether that file has the rows of this list, however they are grouped and compressed.
+    pub fn has_its_rows_in(&self, path: &Path) -> bool {
+        Scan::read(path).is_ok_and(|scan| scan.summary.digest == self.digest)
+    }
+
+    /// Like [`Self::is_in`], but a file that this process has read is not read again while its size and times stay. So it may miss
     /// a disk's fault, which a rank finds when it reads the rows.
     pub fn was_seen_in(&self, path: &Path) -> bool {
         Scan::recall_or_read(path).is_ok_and(|scan| scan.summary.id() == *self)

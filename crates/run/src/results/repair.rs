@@ -24,10 +24,11 @@ pub async fn repair(
     let Verification { history, damage, .. } = verification;
     let header = history.header();
     store.replace_log_checkpoints(history).await?;
+    store.repair_secret(header.id).await?;
     let has = |content| damage.iter().any(|damage| damage.content == content);
     if has(PartContent::List) {
         for change in iter::once(None).chain(history.changes().iter().map(Some)) {
-            let (network, _downloads) = ModelSource::of_run(store, header, change)?.network().await?;
+            let network = ModelSource::of_run(store, header, change)?.model.check_for_reading()?;
             store.repair_lists(header.id, &network).await?;
         }
     }
