@@ -13,4 +13,14 @@ No two clocks have to agree, and a wrong one can only cause or miss a refusal.
 
 **Cost.** A replacement or a removal reads the whole run log. Of two different launches that are given together, the slower may now be refused where it retired the other.
 
-**What is left.** A run that begins within 2 s of the command on S3 or 50 ms in a directory, and file systems whose clients date their own files. A requeued job is a new command. What it retires stays whole.
+**Three more cases,** which that fix had left, are decided beside it in `epoch/src/command.rs`.
+
+- On one host no date is needed. The kernel tells to 10 ms whether the run's first leader began after the command was given. The command's own start would be wrong there, since a shell hands its process to its last command.
+- Where clients date their own files, the dates were not used at all. They now count, with the 2 s of doubt that S3 has. A wrong clock costs only a refusal, and only if its error matches the run's age.
+- A requeued job gives its commands anew. But the store has recorded each launch's job. If one of this job's runs is retired, and another has begun the current one later, the job leaves that.
+  Unlike [the earlier guesses](../a-launch-names-its-inputs.md), this needs no note outside the store and never chooses a run. It only refuses. A launch that the job makes without Slurm's variables, as by `ssh`, counts as another's.
+
+The tests are the one above and `tests/operating/test_later_runs.py`. It costs one more reading of the run's log.
+
+**What is left.** A run that another host begins within 2 s of the command, or 50 ms on a file server with one clock: nothing orders two such commands. Refusing in doubt would refuse every script that replaces its last run at once.
+And a requeued job that had not come to a store before knows nothing of it, so it replaces what is there as a first start would.

@@ -16,5 +16,8 @@ and says that `--trust-clocks` takes them. With that option the earlier checks s
 **Tried in vain.** `ctime` comes from the client there too. A probe file only shows the clock of whoever prunes. The dates of the model file or of the program are lower bounds, and old ones say nothing.
 Counting from when `prune` first saw a run would delete nothing for 90 days.
 
-**What is left.** A local disk has one clock, but if that was far behind and has since been set right, its runs seem older than they are. No second clock was there to ask.
-One is left to try: a launch could record the boot id and the uptime of its host, which tell its true age on that host until the next boot.
+**One clock that was behind.** A local disk has one clock, and if that was far behind and has since been set right, its runs seemed older than they were. The uptime is a second clock, which nobody sets.
+An epoch names the boot id of its leader and the tick at which that began, also in stores of dba2d284. So `prune` keeps a run whose leader this host has begun too recently. `--trust-clocks` overrides that, for a virtual machine that was frozen.
+The test is `clocks::the_uptime_spares_a_new_run_if_the_only_clock_was_behind`. The other tests had made their old runs in just that way, and now make them under another host's name. It costs one more reading of the log's end.
+
+**What is left.** After a reboot, or from another host, no clock is left to ask: such a run is in every byte and date one that a right clock made long ago. An unknown boot id cannot count as doubt, since most old runs have one.

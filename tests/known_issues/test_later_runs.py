@@ -1,29 +1,9 @@
 """A command that was given before a run began, and strikes that run."""
 
-import json
-
-import pytest
-
 from .bucket import Bucket
 from .expecting import fails_with, require
 from .lab import Lab, call, ranvier
 from .models import pair
-
-
-@fails_with("other_seed", 2, control=1)
-def test_a_requeued_job_leaves_a_run_that_was_made_while_it_waited(lab: Lab, other_seed: int) -> None:
-    """Each start of a job is a new command."""
-
-    def job(restarts: int) -> None:
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("SLURM_JOB_ID", "7")
-            patch.setenv("SLURM_RESTART_COUNT", str(restarts))
-            assert call(*lab.words(pair(20), "--overwrite", duration_ms=10)).returncode <= restarts
-
-    job(0)
-    lab.run(pair(20), "--seed", other_seed, "--overwrite", duration_ms=20)
-    job(1)
-    require(json.loads(ranvier("status", lab.store, "--json"))["committed_ms"] == 20, "that run was retired")
 
 
 @fails_with("arrives", True, control=False)

@@ -54,9 +54,11 @@ def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(
 def test_prune_does_not_take_a_new_run_for_old_by_a_clock_that_was_behind(
     lab: Lab, dates_files: bool
 ) -> None:
-    """`prune` checks the dates in the log against those of the files, which may have the same clock."""
+    """The log and the files may have the same clock, and only its own host can ask its uptime."""
     lab.store = lab.folder / "runs/new"
-    assert lab.launch(pair(20), duration_ms=100, prefix=with_clock("-100d")).wait() == 0
+    assert (
+        lab.launch(pair(20), duration_ms=100, prefix=on_host("elsewhere") + with_clock("-100d")).wait() == 0
+    )
     if dates_files:
         then = time.time() - 100 * 24 * 3600
         for file in lab.store.rglob("*"):

@@ -1,5 +1,6 @@
 //! Choosing among runs.
 
+use ranvier_epoch::Epoch;
 use ranvier_store::{Store, StoreError};
 use wildmatch::WildMatch;
 
@@ -55,6 +56,16 @@ impl Filter {
         let now = ranvier_run::unix_ms();
         let age = store.time_since_last_record(&log).await?;
         Ok(self.chooses_time(Some(now.saturating_sub(age.as_millis() as u64))))
+    }
+
+    /// Whether this host has begun a run's last leader too recently for the chosen age. That holds whatever its clock showed.
+    pub async fn is_belied_by_uptime(&self, entry: &CatalogEntry) -> Result<bool, StoreError> {
+        let Some(limit) = self.written_before_unix_ms else { return Ok(false) };
+        let store = Store::open(&entry.store)?.of_run(entry.run);
+        let epoch = store.existing_summary().await?.epoch().map(Epoch::of).transpose()?;
+        let now = ranvier_run::unix_ms();
+        let age = epoch.and_then(|epoch| ranvier_run::time_since_start_of(&epoch.metadata.leader, &store));
+        Ok(age.is_some_and(|age| now.saturating_sub(age.as_millis() as u64) >= limit))
     }
 
     /// Whether a store is as old as is asked for, if a restore counts as a use. No run's own log shows one.

@@ -23,6 +23,8 @@ pub struct Settings {
     pub invitation: Vec<u8>,
     /// Whether this process has tested the store in an earlier launch.
     pub is_store_tested: bool,
+    /// A run that has come to the store since is not retired.
+    pub given: crate::Given,
     /// The leader's value holds.
     pub window: WindowLength,
     /// The steps whose state stays in the store. The leader's value holds.
@@ -71,6 +73,7 @@ impl Settings {
             controller: None,
             invitation: Vec::new(),
             is_store_tested: false,
+            given: crate::Given::default(),
             window,
             keep: KeepSchedule::default(),
             part_bytes: PART_BYTES,

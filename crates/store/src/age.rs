@@ -12,7 +12,7 @@ use crate::{BackendError, LogSummary, Result, RunId, Store};
 /// The start of 2024, which is before any run. A clock that has lost its time begins again at some such date.
 const BEFORE_ANY_RUN_UNIX_MS: u64 = 1_704_067_200_000;
 
-/// By so much the difference of two dates may be wrong, where they have fractions of a second and where they have none.
+/// By so much the difference of two dates may be wrong, where one clock gives them fractions of a second, and elsewhere.
 const FINE_ERROR_MS: u64 = 50;
 const COARSE_ERROR_MS: u64 = 2000;
 
@@ -49,15 +49,15 @@ impl Store {
     pub async fn is_newer_than(&self, run: RunId, time: Duration) -> bool {
         let age_ms = async {
             let time_ms = time.as_millis() as u64;
-            if time_ms <= FINE_ERROR_MS || !self.has_own_clock().await.ok()? {
+            if time_ms <= FINE_ERROR_MS {
                 return None;
             }
             let mut begun = self.backend.modified_unix_ms(&header_key(run)).await.ok()??;
             if let Some(key) = self.record_of_last_use(false).await.ok()? {
                 begun = begun.max(self.time_of(&key).await.ok()?);
             }
-            let error_ms =
-                if self.is_directory() && begun % 1000 > 0 { FINE_ERROR_MS } else { COARSE_ERROR_MS };
+            let is_fine = self.is_directory() && begun % 1000 > 0 && self.has_own_clock().await.ok()?;
+            let error_ms = if is_fine { FINE_ERROR_MS } else { COARSE_ERROR_MS };
             Some(self.now_unix_ms().await.ok()?.checked_sub(begun)? + error_ms)
         };
         age_ms.await.is_some_and(|age_ms| Duration::from_millis(age_ms) < time)

@@ -144,6 +144,10 @@ async fn doubt_about_age(
         Some(
             "its file system has no clock of its own; if those of the run's machines were right, give --trust-clocks",
         )
+    } else if !trust_clocks && filter.is_belied_by_uptime(entry).await? {
+        Some(
+            "by this host's uptime it is newer than its dates say; if the clocks were right, give --trust-clocks",
+        )
     } else {
         None
     })

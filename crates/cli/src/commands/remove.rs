@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use anyhow::{Result, bail};
-use ranvier_run::{SilentMachines, remove_runs};
+use anyhow::Result;
+use ranvier_run::{SilentMachines, check_is_meant, remove_runs};
 use ranvier_store::{Scope, Store};
 
 use crate::args::RemoveArgs;
@@ -14,13 +14,7 @@ pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs, given: Ins
     let store = Store::open(&store)?.pinned().await?;
     let removal = store.plan_removal(if retired { Scope::Retired } else { Scope::All }).await?;
     let removal = removal.unless_used(&store).await?;
-    if let Some(run) = removal.current()
-        && store.is_newer_than(run, given.elapsed()).await
-    {
-        bail!(
-            "the run in {store} has come there since this command was given; if you mean it, give the command again"
-        );
-    }
+    check_is_meant(&store.past_bad_sectors(), &removal, given).await?;
     let silent = if force { SilentMachines::HaveEnded } else { SilentMachines::MayReturn };
     let had_any = remove_runs(&store, &removal, silent).await?;
     match (retired, removal.runs.iter().filter(|&&run| Some(run) != removal.current()).count()) {

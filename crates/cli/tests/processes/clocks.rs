@@ -17,6 +17,12 @@ pub fn with_clock(offset: &str) -> String {
     format!("env LD_PRELOAD={library} FAKETIME={offset} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1")
 }
 
+/// A host whose uptime `prune` cannot ask, and whose clock is behind by so many `days`.
+pub fn days_ago(lab: &Lab, days: u64) -> Lab {
+    fs::write(lab.path("rename.sh"), r#"hostname elsewhere && exec "$@""#).unwrap();
+    lab.under(&format!("unshare --map-root-user --uts sh rename.sh {}", with_clock(&format!("-{days}d"))))
+}
+
 pub fn date_files(path: &Path, time: SystemTime) {
     match path.read_dir() {
         Ok(entries) => entries.for_each(|entry| date_files(&entry.unwrap().path(), time)),
@@ -39,7 +45,7 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
     let lab = Lab::new();
     let is_there = |store: &str| lab.committed_ms(store) > 0.0;
     for store in ["runs/new", "runs/old"] {
-        lab.under(&with_clock("-100d")).run(store, 10.0, "");
+        days_ago(&lab, 100).run(store, 10.0, "");
     }
     assert_eq!(
         lab.json("list runs --older-than 90d")["runs"].as_array().unwrap().len(),
@@ -58,10 +64,21 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
 }
 
 #[test]
+fn the_uptime_spares_a_new_run_if_the_only_clock_was_behind() {
+    let lab = Lab::new();
+    lab.under(&with_clock("-100d")).run("runs/new", 10.0, "");
+    date_files(&lab.path("runs/new"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
+    lab.stdout("prune runs --older-than 90d --delete");
+    assert_eq!(lab.committed_ms("runs/new"), 10.0);
+    lab.stdout("prune runs --older-than 90d --delete --trust-clocks");
+    assert!(!lab.path("runs/new").exists());
+}
+
+#[test]
 fn a_file_system_with_no_inode_left_still_tells_a_runs_age() {
     let lab = Lab::new();
     for store in ["runs/new", "runs/old"] {
-        lab.under(&with_clock("-100d")).run(store, 10.0, "");
+        days_ago(&lab, 100).run(store, 10.0, "");
     }
     date_files(&lab.path("runs/old"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
     let script = r#"mkdir full && mount -t tmpfs -o nr_inodes=200 none full && cp -a runs full && cd full || exit
@@ -76,7 +93,7 @@ fn a_file_system_with_no_inode_left_still_tells_a_runs_age() {
 #[test]
 fn where_clients_date_their_files_a_run_is_pruned_by_age_only_if_its_clocks_are_trusted() {
     let lab = Lab::new();
-    lab.under(&with_clock("-100d")).run("runs/new", 10.0, "");
+    days_ago(&lab, 100).run("runs/new", 10.0, "");
     date_files(&lab.path("runs/new"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
     // The kind of a file system is the first field of the answer, and this is Lustre's.
     let on_lustre =
@@ -94,7 +111,7 @@ fn where_clients_date_their_files_a_run_is_pruned_by_age_only_if_its_clocks_are_
 fn where_clients_date_their_files_one_right_clock_or_an_absurd_date_spares_a_run() {
     let lab = Lab::new();
     for (store, days, folder) in [("runs/leader", 100, "log"), ("runs/reset", 9000, "")] {
-        lab.under(&with_clock(&format!("-{days}d"))).run(store, 10.0, "");
+        days_ago(&lab, days).run(store, 10.0, "");
         date_files(&lab.path(store).join(folder), SystemTime::now() - Duration::from_secs(days * 24 * 3600));
         lab.stdout("prune runs --older-than 90d --delete");
         assert_eq!(lab.committed_ms(store), 10.0);

@@ -5,6 +5,7 @@ use std::process::Stdio;
 
 use nix::sys::signal::{Signal, killpg};
 
+use crate::clocks::{date_files, days_ago};
 use crate::lab::{Job, Lab, eventually, results};
 use crate::old_stores::copy_into;
 use crate::removing::files;
@@ -83,15 +84,20 @@ fn a_paused_launch_changes_nothing_in_a_backup() {
 
 #[test]
 fn a_command_that_is_paused_before_it_looks_spares_a_run_that_has_begun_since() {
-    for words in
-        ["run model --duration 10 --threads 1 --seed 3 --overwrite --out", "remove", "remove --retired"]
-    {
+    let commands =
+        ["run model --duration 10 --threads 1 --seed 3 --overwrite --out", "remove", "remove --retired"];
+    for (words, is_elsewhere) in commands.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let lab = Lab::new();
         lab.run("store", 10.0, "");
         let overwrite = || {
-            // The dates of files are only so exact.
-            std::thread::sleep(std::time::Duration::from_millis(2100));
-            lab.run("store", 10.0, "--overwrite --seed 2");
+            // The dates of files are only so exact, and this host does without them.
+            std::thread::sleep(std::time::Duration::from_millis(if is_elsewhere { 2100 } else { 20 }));
+            if is_elsewhere {
+                days_ago(&lab, 0).run("store", 10.0, "--overwrite --seed 2");
+            } else {
+                lab.run("store", 10.0, "--overwrite --seed 2");
+                date_files(&lab.path("store"), std::time::UNIX_EPOCH);
+            }
         };
         assert_eq!(
             pause(&lab, &format!("{words} store"), ("openat", "store"), overwrite),

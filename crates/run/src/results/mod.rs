@@ -12,7 +12,7 @@ mod wiring;
 
 pub use ranvier_request::{ModelSource, other_numerics, other_wiring};
 pub(crate) use removal::at_work;
-pub use removal::{SilentMachines, check_may_retire, check_removal, remove_runs};
+pub use removal::{SilentMachines, check_is_meant, check_may_retire, check_removal, remove_runs};
 pub use repair::repair;
 pub use replay::{PartialReplay, Replay, ReplayRequest, ReplaySubject, Replayed};
 pub use retired::{RetiredReport, restore, retired_runs, run_to_restore, tidy};

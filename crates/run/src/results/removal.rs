@@ -1,5 +1,7 @@
 //! The gate through which all runs are deleted: none goes while a machine may still take it further.
 
+use std::time::Instant;
+
 use ranvier_epoch::{Presence, Process, ProcessState, live_machine, machines_present};
 use ranvier_store::{Removal, RunId, Scope, Store};
 
@@ -19,6 +21,19 @@ pub enum SilentMachines {
 pub async fn remove_runs(store: &Store, removal: &Removal, silent: SilentMachines) -> Result<bool, Error> {
     check_removal(store, removal, silent).await?;
     Ok(store.remove(removal).await?)
+}
+
+/// Fails if the current run has come to the store since the command for this `removal` was `given`.
+pub async fn check_is_meant(store: &Store, removal: &Removal, given: Instant) -> Result<(), Error> {
+    if let Some(run) = removal.current()
+        && host::given_at(given).is_before(store, run, &host::this_process(0, store), given.elapsed()).await?
+    {
+        return Err(Error::Refused(format!(
+            "the run in {store} has come there since this command was given, or since its requeued job first began; if \
+             you mean it, give the command again yourself"
+        )));
+    }
+    Ok(())
 }
 
 /// Fails unless all machines that could take one of its runs further are known to have ended.
