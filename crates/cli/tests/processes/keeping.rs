@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use crate::clocks::{date_files, with_clock};
+use crate::clocks::{date_files, days_ago};
 use crate::lab::{Lab, eventually, results};
 use crate::mending::{flip_a_bit, lose_copies};
 use crate::old_stores::copy_into;
@@ -12,7 +12,7 @@ use crate::retiring::{overwrite_with, retired};
 
 /// Makes runs that are 100 days old by their logs and by their files.
 fn old_runs(lab: &Lab, seeds: &[u32]) {
-    overwrite_with(&lab.under(&with_clock("-100d")), seeds.iter().copied());
+    overwrite_with(&days_ago(lab, 100), seeds.iter().copied());
     date_files(&lab.path("store"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
 }
 
