@@ -31,9 +31,12 @@ The test on Ceph has that case. It costs a few more calls.
 A kill meanwhile leaves only garbage. A second link to each file would also undo real deletions, but a protected file would keep that link for good.
 The test is `a_run_stays_whole_if_its_file_server_protects_one_file`, with injected errors and no real server. It costs two renamings for each file, one after another.
 
-**A rule that allows renaming** is found by deleting a second link under the file's own name, once the renaming has passed. That costs a link and a deletion more for each file. A refusal at the first header [takes the record back](a-late-record-hid-a-backup.md). The same test has both.
+**A protected header** is the first thing that a removal meets, so it can still [take its record back](a-late-record-hid-a-backup.md). The same test has that.
 
-**Still open.** A policy on S3 that names single objects, or the protection of only one of several headers, still ends a removal halfway. Only the deletion itself tells of those, and it cannot be undone without a copy of all that went before it.
+**Built and not kept:** deleting a second link under each file's own name, to find a rule that allows renaming. It found the injected one. But it doubles the time in which a kill leaves a whole run hidden, and two tests of killed removals
+then failed. And where the protection goes with the file, the second link stays for good.
+
+**Still open.** A policy on S3 that names single objects, a protection that allows renaming, or that of only one of several headers still ends a removal halfway. Only the deletion itself tells of those, and it cannot be undone without a copy of all that went before it.
 A deletion with a false `If-Match` would ask about the very key, but a service that ignores the condition would carry it out. `tests/known_issues/test_believing.py` shows it.
 
 A later tester showed that Ceph does not match `*-note` with a name that has one more hyphen. So a second key is tried, of the same shape as the real one.

@@ -1,25 +1,22 @@
 """Commands that believe what they find, where it may not be what the user means."""
 
 import json
+import os
 
-from .bucket import Bucket, error
 from .expecting import fails_with, require
-from .lab import Lab, call, ranvier
-from .models import pair
+from .lab import RANVIER, Lab, call, execute, ranvier
+from .models import cells, network, pair
 
 
 @fails_with("is_protected", True, control=False)
-def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(
-    lab: Lab, bucket: Bucket, is_protected: bool
-) -> None:
-    """Only a deletion tells of a policy on S3 that names one object."""
-    ranvier("run", lab.file_of(pair(20)), "--out=s3://bucket/run", "--threads=1", "--duration=5")
-    part = next(key for key in bucket.objects if "/state/" in key)
-    refusal = error(403, "AccessDenied") if is_protected else None
-    bucket.intercept = lambda method, key: refusal if (method, key) == ("DELETE", part) else None
-    assert call("remove", "s3://bucket/run").returncode == int(is_protected)
-    is_whole = call("verify", "s3://bucket/run").returncode == 0
-    require(part not in bucket.objects or is_whole, "the run was deleted in part")
+def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(lab: Lab, is_protected: bool) -> None:
+    """This file may be renamed. Only a deletion tells of it, or of a policy on S3 that names it."""
+    lab.run(network([cells("E", 1)], []), duration_ms=5)
+    part = next(lab.store.glob("state/*/*.part"))
+    fail = ["-e", "inject=unlinkat:error=EPERM", "-P", part.name] if is_protected else []
+    tracing = ["strace", "-f", "-o", os.devnull, "-e", "trace=unlinkat", *fail]
+    assert execute(*tracing, RANVIER, "remove", lab.store).returncode == int(is_protected)
+    require(not part.exists() or call("verify", lab.store).returncode == 0, "the run was deleted in part")
 
 
 def status(lab: Lab, field: str) -> object:

@@ -28,8 +28,9 @@ def test_a_damaged_list_is_repaired_from_its_recompressed_file(lab: Lab, rows_in
     rv.run(rv.open(lab.store).model, "anew", 100, **QUIET)
     rv.run(lab.store, "fork", 100, start_from=lab.store, **QUIET)
     rv.run(lab.store, lab.store, 100, **QUIET)
-    for store in "anew", "fork", lab.store:
+    for store in "anew", lab.store:
         assert json.loads(ranvier("verify", store, "--json"))["spike_digest"] == expected["spike_digest"]
+    assert ranvier("spikes", "fork") == ranvier("spikes", "calm", "--from=50")
 
 
 def test_a_damaged_secret_is_found_and_repaired(lab: Lab) -> None:

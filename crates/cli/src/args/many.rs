@@ -144,7 +144,7 @@ pub struct PruneArgs {
     // Turn it on once you have read that list (journal/provenance-and-sharing.md).
     #[arg(long)]
     pub delete: bool,
-    /// Go by a run's age even where its machines dated its files themselves, as on Lustre, GPFS or CephFS
+    /// Go by a run's age even where its machines dated its files themselves, as on Lustre, GPFS or CephFS, or where this host's uptime belies it
     // Lets `prune` go by age there at all, so there is no gain to measure. It is off because a new run looks
     // old there if its machines' clocks were behind. Turn it on if you know that they were right
     // (journal/bugs/prune-trusted-the-clients-clocks.md).

@@ -130,9 +130,7 @@ async fn a_removal_spares_a_run_that_has_been_used_since_its_checks() {
 
 #[test]
 fn a_run_stays_whole_if_its_file_server_protects_one_file() {
-    for (folder, calls) in
-        [("state/epoch-1", "unlinkat,/rename"), ("state/epoch-1", "unlinkat"), ("headers", "unlinkat")]
-    {
+    for (folder, calls) in [("state/epoch-1", "unlinkat,/rename"), ("headers", "unlinkat")] {
         let lab = Lab::new();
         let expected = lab.run("store", 10.0, "");
         let folder = lab.path("store").join(folder);

@@ -165,8 +165,7 @@ impl FileSystem for Directory {
         Ok(())
     }
 
-    /// A file server asks for the same right to rename a file as to delete it, and a renaming can be undone. So can the
-    /// deletion of a second link, which is for rules that tell the two apart.
+    /// A file server asks for the same right to rename a file as to delete it, and a renaming can be undone.
     async fn rehearse_deletion(&self, key: &str) -> Result<(), BackendError> {
         let rehearse = |this: &Self, names: &[&str]| {
             let (folder, name) = this.locate(names)?;
@@ -174,14 +173,9 @@ impl FileSystem for Directory {
             let aside = format!("{}{TEMP_MARK}{:016x}", target_of(name), fastrand::u64(..));
             check()?;
             folder.rename(name, &aside)?;
-            let deletion =
-                check().and_then(|()| folder.link(&aside, name)).map(|()| folder.remove_file(name));
             // Another removal may have emptied the place meanwhile.
-            match (deletion, check()) {
-                (Ok(Err(refusal)), _) if refusal.kind() != ErrorKind::NotFound => {
-                    folder.remove_file(&aside).and(Err(refusal))
-                }
-                (_, Err(error)) if error.kind() == ErrorKind::InvalidData => folder.remove_file(&aside),
+            match check() {
+                Err(error) if error.kind() == ErrorKind::InvalidData => folder.remove_file(&aside),
                 _ => folder.rename(&aside, name),
             }
         };
