@@ -19,3 +19,5 @@ A launch that ends at the run's end deletes void marks. One that has taken steps
 A heartbeat would have an idle notebook write for days, and would call a suspended script dead.
 
 **What is left.** Nothing tells whether a script on another host has died. Its followers wait, as for any run that was killed, and name it.
+
+**Found later,** by an independent search of the operator's tools. A mark that had met a full disk was never written. Each later call now tries again.

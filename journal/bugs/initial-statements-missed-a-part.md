@@ -14,4 +14,5 @@
 
 **Tried in vain.** On paper: listing only the variable that was set. With `h = 2*v; v += 1` that changes `h` of the other neurons.
 
-**Left.** Where such a variable passes to another run from time 0 or to a saved model, no seed is known, and it is still an assignment. That needs a model that can leave some neurons to the statement.
+**Mended later.** Where such a variable passed to another run from time 0 or to a saved model, no seed was known, and it stayed an assignment. Now an initial value may have an `except` without `all`, and the statements hold for the other neurons.
+It is still an assignment if no other variable follows from it, so that the runs of numerics 7 which were right resume. The test is `test_initial_statements_see_a_part_that_passes_to_another_run`.

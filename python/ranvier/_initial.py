@@ -6,11 +6,12 @@ from typing import TypeVar
 
 import numpy as np
 
+from ranvier import _native
 from ranvier._assignments import Assignment
 from ranvier._contents import Contents
 from ranvier._indices import as_index
 from ranvier._setting import part_of, set_values
-from ranvier._tree import given
+from ranvier._tree import Tree, given, to_json
 from ranvier._values import get_values, is_left_to_the_run, names_of
 from ranvier._worked_out import NOTES
 from ranvier.errors import ModelError
@@ -26,8 +27,32 @@ def make_initial(model: Contents) -> None:
             try:
                 set_values(model, part, {it.variable: it.value})
             except ModelError:
-                # The equations work out the initial values of the other neurons.
-                model._entries[it.population].setdefault("assignments", []).append(it.entry(0.0))
+                _replace_statement_in_part(model, it)
+
+
+def _replace_statement_in_part(model: Contents, own: Assignment) -> None:
+    """Give some neurons an initial value that the `initial` statements work out for the others.
+
+    If no other variable follows from it, it is an assignment at time 0, as it was in a run of numerics 7.
+    """
+    entry, spelt = model._entries[own.population], own.entry(0.0)
+    initial, assignments = entry.get("initial", {}), entry.get("assignments", [])
+    exceptions = [
+        *initial.get(own.variable, {}).get("except", []),
+        given(neurons=spelt.get("neurons", {}), value=spelt["value"]),
+    ]
+    stated = entry | {"initial": initial | {own.variable: {"except": exceptions}}}
+    assigned = entry | {"assignments": [*assignments, spelt]}
+
+    def others(entry: Tree) -> list[bytes]:
+        alone, names = (
+            to_json(model._alone([entry])),
+            names_of(model, own.population).initial - {own.variable},
+        )
+        return [_native.values_at_start(alone, (1, 0), 0, it).tobytes() for it in sorted(names)]
+
+    is_overruled = any(it["variable"] == own.variable and not it["time"] for it in assignments)
+    entry |= assigned if is_overruled or others(stated) == others(assigned) else stated
 
 
 def with_initial_values_of_run(model: _Model, seeds: tuple[int, int]) -> _Model:

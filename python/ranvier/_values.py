@@ -64,7 +64,7 @@ def by_neuron(model: Contents, population: str, name: str, *, for_a_file: bool =
         value = dict(params + initial)[name] or None
     whole = model._populations[population]
     values, has_exceptions = ByNeuron(np.empty(whole.size)), isinstance(value, dict) and "except" in value
-    for layer in [{"value": value["all"]}, *value["except"]] if has_exceptions else [{"value": value}]:
+    for layer in [{"value": value.get("all")}, *value["except"]] if has_exceptions else [{"value": value}]:
         own = layer["value"]
         if (
             not is_distribution(own)

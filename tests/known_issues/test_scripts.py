@@ -3,11 +3,10 @@
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_no
+from .expecting import fails_with, require
 from .lab import QUIET
 
 
@@ -27,17 +26,3 @@ def test_stages_that_set_the_weights_of_a_list_take_room_in_proportion(step: str
 
     growth = room(20) / room(5)
     require(growth < 8, f"4 times the stages take {growth} times the room")
-
-
-@fails_with("times", 2, control=1)
-def test_a_script_that_calms_a_runaway_can_be_run_again(times: int) -> None:
-    for _ in range(times):
-        model = rv.Model(rate_limit=100)
-        cell = model.add_population("E", 1)
-        with require_no("a different run"), rv.Simulation(model, "store", window=100, **QUIET) as simulation:
-            simulation.run(100)
-            cell.set(I_e=5000)
-            with pytest.raises(rv.RunawayError):
-                simulation.run(10_000)
-            cell.set(I_e=0)
-            simulation.run(100)

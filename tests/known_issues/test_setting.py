@@ -9,17 +9,6 @@ from .expecting import fails_with, require
 from .lab import QUIET
 
 
-@fails_with("count", 1, control=3)
-def test_initial_statements_see_a_part_that_passes_to_another_run(count: int) -> None:
-    """A model has no initial value that leaves some neurons to a statement."""
-    cell, model = rv.NeuronModel("cell", "v : 1; h : 1", initial="v = rand(); h = 2*v"), rv.Model()
-    cells = model.add_population("cells", 3, cell, record=["h"])
-    with rv.Simulation(model, **QUIET) as simulation:
-        simulation.run(1)
-        cells[:count].set(v=-40)
-    require(rv.run(model, 1, **QUIET).samples("h").values[0] == -80, "h has not followed v")
-
-
 @fails_with("is_listed", False, control=True)
 def test_a_light_weight_that_is_set_keeps_its_digits_in_a_long_list(is_listed: bool) -> None:
     """`fixed_point_scale` heeds the lightest row, but no assignment."""

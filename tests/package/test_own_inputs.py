@@ -262,3 +262,26 @@ def test_a_trial_draws_its_initial_values_whatever_trials_came_before(option: st
             return cells.get("V_m").tolist()
 
     assert last_of(0, 2, 1) == last_of(1) != last_of(1, 1)
+
+
+@pytest.mark.parametrize("value", [-40, [-40, -30], rv.Uniform(-40, -30)])
+def test_initial_statements_see_a_part_that_passes_to_another_run(value: Any) -> None:
+    cell, model = rv.NeuronModel("cell", "v : 1; h : 1", initial="v = rand(); h = 2*v"), rv.Model()
+    cells = model.add_population("cells", 5, cell, record=["v", "h"])
+    with living(model) as simulation:
+        drawn = cells.get("v")
+        simulation.run(1)
+        cells[[3, 0]].set(v=value)
+        cells[1].set(v=-20)
+        model.save("model.json")
+        runs = [rv.run(it, 1, **QUIET) for it in (model, model.copy(), "model.json")]
+        simulation.reset()
+        runs.append(simulation.run(1))
+        for run in runs:
+            v, h = (run.samples(it).values[:5] for it in "vh")
+            assert (h == 2 * v).all()
+            assert (v[[0, 1, 3]] <= -20).all()
+            assert (v[[2, 4]] == drawn[[2, 4]]).all()
+        simulation.reset()
+        cells[2].set(v=7)
+        assert cells.get("h").tolist() == [*h[:2], 14, *h[3:]]

@@ -224,3 +224,51 @@ def test_steps_that_another_launch_has_gone_on_from_give_way_no_longer() -> None
         cell.set(I_e=0)
         with pytest.raises(rv.DifferentRunError):
             simulation.run(1)
+
+
+@pytest.mark.parametrize("step", ["run", "advance"])
+@pytest.mark.parametrize(("warm_up", "keeps"), [(0, False), (100, False), (100, True)])
+def test_a_script_that_calms_a_runaway_can_be_run_again(step: str, warm_up: int, keeps: bool) -> None:
+    def script(current: float) -> object:
+        cell = (model := rv.Model(rate_limit=100)).add_population("E", 1)
+        with rv.Simulation(model, "store", window=100, threads=1, progress=False) as simulation:
+            go = getattr(simulation, step)
+            if warm_up:
+                go(warm_up)
+            for more in 0, 1000:
+                cell.set(I_e=current + more)
+                with pytest.raises(rv.RunawayError, match="E fired at"):
+                    go(1000)
+                if keeps:
+                    simulation.advance(100)
+            cell.set(I_e=400)
+            go(100)
+        return simulation.time, simulation.results.digest, len(simulation.results.status()["retired"])
+
+    assert script(5000) == script(5000)
+    with pytest.raises(rv.DifferentRunError):
+        script(4000)
+
+
+@pytest.mark.parametrize("commits_early", [False, True])
+def test_a_loop_hears_of_a_runaway_at_once_and_can_calm_it(commits_early: bool) -> None:
+    def script(calms: bool = True) -> list[float]:
+        cell = (model := rv.Model(rate_limit=100)).add_population("E", 1, params={"I_e": 5000})
+        times: list[float] = []
+        with living(model, "store", window=100) as simulation:
+            while simulation.time < 250 and (calms or not times):
+                try:
+                    if commits_early and simulation.time == 50 and not times:
+                        assert simulation.results.committed == 50
+                    simulation.advance(10)
+                except rv.RunawayError:
+                    assert not times
+                    times.append(simulation.time)
+                    cell.set(I_e=400)
+        assert simulation.results.spikes().times.max() > simulation.time - 40
+        return times
+
+    if commits_early:
+        assert 50 <= script()[0] <= 90
+    else:
+        assert script(calms=False) == script() == script() == [90]

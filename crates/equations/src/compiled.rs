@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codegen::{self, SlotUpdates};
 use crate::definition::{Definition, Usage};
 use crate::error::Result;
-use crate::graph::{Graph, Id, Substitution};
+use crate::graph::{Graph, Substitution};
 use crate::machine::{Program, Routine, Slot};
 use crate::step::{self, StepRoutine};
 use crate::system::{self, System};
@@ -163,23 +163,26 @@ impl Compiled {
     }
 }
 
-/// A variable begins at the population's value for it. If there is none it begins at 0, and the definition may set it.
+/// A variable begins at the neuron's value for it. If there is none it begins at 0, and the definition may set it.
 fn initial_state(
     graph: &mut Graph,
     system: &System,
     usage: Usage,
     hidden: &[step::HiddenVariable],
 ) -> SlotUpdates {
-    let is_given = |variable: usize| usage.initialised.contains(&system.variables[variable].name.as_str());
-    let first_value = |nth| {
-        let value = if is_given(nth) { graph.slot(Slot::Initial(nth)) } else { graph.constant(0.0) };
-        system::converted(graph, value.into(), system.variables[nth].kind).id
-    };
-    let mut values: Vec<Id> = (0..system.variables.len()).map(first_value).collect();
-    for &(variable, value) in system.initial.iter().filter(|(variable, _)| !is_given(*variable)) {
+    let (mut values, mut is_given) = (Vec::new(), Vec::new());
+    for (nth, variable) in system.variables.iter().enumerate() {
+        let has_value = usage.initialised.contains(&&*variable.name);
+        let given = if has_value { graph.slot(Slot::Initial(nth)) } else { graph.constant(Usage::NOT_GIVEN) };
+        is_given.push(graph.is_finite(given));
+        let value = graph.select(is_given[nth], given, 0.0);
+        values.push(system::converted(graph, value.into(), variable.kind).id);
+    }
+    for &(variable, value) in &system.initial {
         let now: Substitution =
             system.variables.iter().map(|variable| variable.value).zip(values.clone()).collect();
-        values[variable] = graph.substitute(value, &now);
+        let stated = graph.substitute(value, &now);
+        values[variable] = graph.select(is_given[variable], values[variable], stated);
     }
     values.extend(hidden.iter().map(|&(_, value)| graph.constant(value)));
     values.into_iter().enumerate().map(|(nth, value)| (Slot::State(nth), value)).collect()

@@ -153,6 +153,11 @@ pub struct Usage<'a> {
     pub initialised: &'a [&'a str],
 }
 
+impl Usage<'_> {
+    /// Such a value for a neuron that is left to the definition.
+    pub const NOT_GIVEN: f64 = f64::INFINITY;
+}
+
 /// A parameter, or a list of them.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Parameter {

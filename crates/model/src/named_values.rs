@@ -77,7 +77,10 @@ impl Dynamics {
                         .contains(name.trim_end_matches(|it: char| it.is_ascii_digit() || it == '_'))
                 };
                 let default = |name| (!is_mentioned(name)).then(|| NeuronValue::constant(0.0));
-                variables.map(|(name, value)| (&**name, value.clone().or_else(|| default(name)))).collect()
+                let is_whole = |value: &NeuronValue| value.mean().is_finite();
+                variables
+                    .map(|(name, value)| (&**name, value.clone().or_else(|| default(name)).filter(is_whole)))
+                    .collect()
             }
             _ => Vec::new(),
         }

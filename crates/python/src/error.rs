@@ -15,6 +15,7 @@ mod raise {
     import_exception!(ranvier.errors, StoreError);
     import_exception!(ranvier.errors, NoRunError);
     import_exception!(ranvier.errors, DifferentRunError);
+    import_exception!(ranvier.errors, RunawayError);
     import_exception!(ranvier.errors, DamagedStoreError);
     import_exception!(ranvier.errors, StoreUnavailableError);
 }
@@ -122,6 +123,9 @@ impl From<ControlError> for PythonError {
             ControlError::Launch(exit) => Self(LaunchFailed::new_err((exit,))),
             ControlError::MachinesGone => Self(LaunchFailed::new_err((None::<u8>,))),
             ControlError::Script(error) => Self(*error.downcast().expect("the script is Python's")),
+            ControlError::Other(ranvier_run::Error::Run(ranvier_epoch::Error::Runaway { .. })) => {
+                Self(raise::RunawayError::new_err(error.to_string()))
+            }
             ControlError::Different(_) | ControlError::Other(ranvier_run::Error::Run(_)) => Self(
                 raise::DifferentRunError::new_err(error.to_string().replace("--overwrite", "overwrite=True")),
             ),

@@ -72,7 +72,7 @@ fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) ->
     }
     let initial_of = |name: &String| {
         let given = initial.iter().find(|(given, _)| given == name);
-        given.map(|(_, node)| definition.defaults.value_of_variable(name, *node, size))
+        given.map(|(_, node)| definition.defaults.initial_value(name, *node, size))
     };
     let plain_names = definition.defaults.plain_names(&parameters, &compiled.variables);
     Ok(EquationModel {

@@ -1,11 +1,11 @@
 //! The parameters of a neuron model that is made of equations: their defaults, their units, and a population's values.
 
 use ranvier_equations::{
-    Declaration, Definition, Dimension, Dimensions, KnownUnits, NumberKind, SampledFunction, Unit,
+    Declaration, Definition, Dimension, Dimensions, KnownUnits, NumberKind, SampledFunction, Unit, Usage,
 };
 use serde_json::Value as Json;
 
-use super::value::{LARGEST, neuron_value, value};
+use super::value::{LARGEST, neuron_value, value, with_exceptions};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{NeuronValue, schema};
@@ -171,6 +171,17 @@ impl<'a> Defaults<'a> {
         let name = self.declared_name(variable);
         let value = neuron_value(self.with_unit(node, name, None, true), size)?;
         self.check_shared(node, name, &value).map(|()| value)
+    }
+
+    /// The same at time 0, where an `except` without `all` leaves the other neurons to the definition.
+    pub fn initial_value(&self, variable: &str, node: Node, size: u32) -> Result<NeuronValue> {
+        if node.get("all").is_some() || node.get("except").is_none() {
+            return self.value_of_variable(variable, node, size);
+        }
+        let others = NeuronValue::constant(Usage::NOT_GIVEN);
+        let value =
+            with_exceptions(others, node, size, &|node, size| self.value_of_variable(variable, node, size))?;
+        self.check_shared(node, self.declared_name(variable), &value).map(|()| value)
     }
 
     /// Whether a plain number would be misread as a weight of the receptor at this place in the `texts`. That is so

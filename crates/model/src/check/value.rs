@@ -91,12 +91,8 @@ pub(super) fn by_neuron(node: Node, size: u32, read: &dyn Fn(Node) -> Result<Val
         return read(node).map(NeuronValue::Common);
     }
     if node.json.is_object() {
-        let mut value = by_neuron(node.table(schema::EXCEPTIONS)?.require("all")?, size, read)?;
-        for exception in node.each_of("except", |it| it.table(schema::EXCEPTION))? {
-            let part = indices::part(exception.require("neurons")?, size)?;
-            value.set(size, &part, &by_neuron(exception.require("value")?, part.size(), read)?);
-        }
-        return Ok(value);
+        let all = by_neuron(node.table(schema::EXCEPTIONS)?.require("all")?, size, read)?;
+        return with_exceptions(all, node, size, &|node, size| by_neuron(node, size, read));
     }
     let numbers = node.each(|item| item.number().and_then(|number| read(item).map(|_| number)))?;
     if numbers.len() != size as usize {
@@ -104,6 +100,20 @@ pub(super) fn by_neuron(node: Node, size: u32, read: &dyn Fn(Node) -> Result<Val
         return node.refuse(problem, "give one for each neuron, or a single number for all");
     }
     Ok(NeuronValue::of_numbers(numbers))
+}
+
+/// A `value` of so many neurons, with those in the `except` of a `table`. `read` gives each for the size of its part.
+pub(super) fn with_exceptions(
+    mut value: NeuronValue,
+    table: Node,
+    size: u32,
+    read: &dyn Fn(Node, u32) -> Result<NeuronValue>,
+) -> Result<NeuronValue> {
+    for exception in table.table(schema::EXCEPTIONS)?.each_of("except", |it| it.table(schema::EXCEPTION))? {
+        let part = indices::part(exception.require("neurons")?, size)?;
+        value.set(size, &part, &read(exception.require("value")?, part.size())?);
+    }
+    Ok(value)
 }
 
 fn distribution(name: &str, table: Node) -> Result<Value> {

@@ -52,6 +52,8 @@ pub struct AskedRun {
     pub held: Option<RunId>,
     /// Tells that mark from those of other simulations.
     mark: u64,
+    /// Whether the store was full or away when it was to be written.
+    owes_mark: bool,
 }
 
 /// The command line of a launch.
@@ -84,6 +86,7 @@ impl AskedRun {
                 downloads: Downloads::default(),
                 held: None,
                 mark,
+                owes_mark: false,
             },
             Stage::new(editor, start),
         ))
@@ -103,19 +106,20 @@ impl AskedRun {
     /// Shows followers and removals that the script may take this `run` further, and no other. Whoever may only read a
     /// store still gets its results.
     pub async fn hold(&mut self, run: Option<RunId>) {
-        if self.held == run {
+        if self.held == run && !self.owes_mark {
             return;
         }
         // This one does not wait for room in a full store.
         let Ok(store) = Store::open(&self.options.request.out) else { return };
-        if let Some(earlier) = self.held {
+        if let Some(earlier) = self.held.filter(|&it| Some(it) != run) {
             _ = store.mark_script(earlier, self.mark, None::<&()>).await;
             self.held = None;
         }
         if let Some(run) = run {
             // A call that is dropped or fails may still take effect.
-            self.held = Some(run);
-            _ = mark_script(&store, run, self.mark).await;
+            (self.held, self.owes_mark) = (Some(run), true);
+            let marked = mark_script(&store, run, self.mark).await;
+            self.owes_mark = marked.is_err_and(|error| error.is_transient() || error.is_full());
         }
     }
 

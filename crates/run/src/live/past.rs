@@ -143,6 +143,23 @@ impl Past {
         Ok((end, Vec::new()))
     }
 
+    /// Fails as a launch of the `stage` with this `end` has failed, if the run ran away at the last commit that the two share
+    /// on the way to `until`.
+    pub async fn check_rate_limit(&mut self, stage: &Stage, until: Step, end: Step) -> Result<(), Error> {
+        let (reached, _) = self.agrees_through(stage, until).await?;
+        let shared = self.history.commits().partition_point(|commit| commit.end() <= reached);
+        let Some(last) = self.history.commits()[..shared].last().filter(|it| it.end() > stage.step) else {
+            return Ok(());
+        };
+        let (mut then, mut records) =
+            (History::new(self.history.header().clone()), shared as u64 + last.epoch);
+        while then.committed() < last.end() {
+            records += 1;
+            self.store.read_through(&mut then, records).await?;
+        }
+        Ok(ranvier_epoch::check_rate_limit(&self.store, &then, stage.network(), end).await?)
+    }
+
     /// The first step from `start` on at which the run took on a whole model.
     fn next_change(&self, start: Step) -> Step {
         let changes = self.history.changes();

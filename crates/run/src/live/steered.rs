@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ranvier_epoch::{EditedModel, Replies, Steering};
+use ranvier_epoch::{EditedModel, Instruction, Replies, Steering};
 use ranvier_model::{Change, Model, Network, Step};
+use ranvier_request::RunRequest;
 use ranvier_store::Store;
 
 use super::ControlError;
@@ -33,10 +34,13 @@ impl EditedModel for EditedNetwork {
 
 /// An open-ended launch, which is made again whenever its machines are lost.
 pub struct SteeredLaunch {
+    pub request: RunRequest,
     pub command: CommandLine,
     /// The first of its stage.
     pub model: Arc<Model>,
     pub steering: Steering<EditedNetwork>,
+    /// No window passes a multiple of this. It is read from the log when it is needed.
+    pub window_steps: Option<Step>,
 }
 
 /// Why a wait for the ranks has ended.
@@ -69,6 +73,19 @@ impl SteeredLaunch {
         let earlier = SpikeCursor::new(&store, &store.existing_summary().await?, step).through(since).await?;
         replies.spikes.splice(..0, earlier);
         Ok(Awaited::Done(replies))
+    }
+
+    /// Waits for a commit at this `step`, where the ranks stand.
+    pub async fn commit(
+        &mut self,
+        machines: &mut Machines,
+        script: &mut dyn Script,
+        step: Step,
+    ) -> Result<Awaited<()>, ControlError> {
+        if self.steering.committed() < step {
+            self.steering.give(Instruction::ending_window(step));
+        }
+        self.until(machines, script, |steering| (steering.committed() >= step).then_some(())).await
     }
 
     /// Tells the ranks of any new epoch what they need, and waits for nothing.

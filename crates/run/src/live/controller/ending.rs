@@ -112,6 +112,11 @@ impl Controller {
         (course.past, course.has_followed) = (None, false);
         let settled = self.machines.settle(script, FAREWELL).await;
         self.course.abandoned = self.machines.opened.filter(|_| was_ahead);
+        if let Some(run) = self.course.abandoned.filter(|_| self.machines.run.is_some()) {
+            // The launch may have retired the run that had our steps, and has then computed them again.
+            self.machines.see(run.into());
+        }
+        _ = tokio::time::timeout(FAREWELL, self.note_any_runaway()).await;
         settled
     }
 }

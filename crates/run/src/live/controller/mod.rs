@@ -6,6 +6,7 @@
 
 mod ending;
 mod idle;
+mod runaway;
 
 pub use ending::ScriptEnd;
 
@@ -66,6 +67,8 @@ struct Course {
     has_followed: bool,
     /// Whether the log's last epoch may be an open-ended one of ours.
     is_open: bool,
+    /// Whether a call has met the rate limit, and none has computed a step since.
+    has_run_away: bool,
     examined: Option<RunId>,
     /// Whether that run is one that does not [tell its own inputs](ranvier_store::RunHeader::tells_own_inputs).
     is_old: bool,
@@ -115,6 +118,9 @@ impl Controller {
     /// Edits the model from the next step on. After an error none of the `edits` is made.
     pub fn edit(&mut self, edits: &[Edit]) -> Result<(), ControlError> {
         self.stage.edit(edits)?;
+        if self.course.has_run_away {
+            self.stage.begin_again();
+        }
         self.course.answers.clear();
         Ok(())
     }
@@ -160,6 +166,7 @@ impl Controller {
         {
             let mut unwanted = None;
             if self.is_in_the_past(script).await? {
+                self.repeat_any_runaway(until, Step::MAX).await?;
                 let reached = self.stored_through(until).await?;
                 let past = self.course.past.as_mut().expect("the script is in it");
                 if reached > step {
@@ -179,8 +186,10 @@ impl Controller {
     pub async fn run(&mut self, until: Step, script: &mut dyn Script) -> Result<(), ControlError> {
         self.leave_launch(script).await?;
         let (step, mut unwanted) = (self.step(), None);
-        if self.is_in_the_past(script).await?
-            && let Some(past) = &mut self.course.past
+        if self.is_in_the_past(script).await? {
+            self.repeat_any_runaway(until, until).await?;
+        }
+        if let Some(past) = &mut self.course.past
             // A launch can compare only whole models with the store's.
             && (self.course.abandoned.is_some() || past.next_edit(step, until).await? < until)
         {
@@ -208,6 +217,7 @@ impl Controller {
         self.launch(request, &self.stage.first.clone(), script).await?;
         self.stage.arrive_at(until);
         self.stage.begin_again();
+        self.course.has_run_away &= self.course.has_followed;
         self.course.answers.clear();
         self.course
             .abandoned
@@ -220,12 +230,9 @@ impl Controller {
     pub async fn commit(&mut self, script: &mut dyn Script) -> Result<Option<RunId>, ControlError> {
         let step = self.step();
         if let Some(launch) = self.course.steered.as_mut().filter(|launch| launch.steering.committed() < step)
+            && let Awaited::Overtaken = launch.commit(&mut self.machines, script, step).await?
         {
-            launch.steering.give(Instruction::ending_window(step));
-            let is_committed = |steering: &mut Steering<_>| (steering.committed() >= step).then_some(());
-            if let Awaited::Overtaken = launch.until(&mut self.machines, script, is_committed).await? {
-                self.catch_up().await?;
-            }
+            self.catch_up().await?;
         }
         if let Some(run) = self.run_id().filter(|&run| self.course.examined != Some(run)) {
             let header = self.asked.store.of_run(run).header().await?;
@@ -276,12 +283,17 @@ impl Controller {
                 let stored = self.stored_editor().await?;
                 self.stage.begin_again_with(stored)?;
             }
-            let command = self
-                .asked
-                .command_line(RunRequest { replaces: unwanted, ..self.request() }, &self.stage.first)?;
+            let request = RunRequest { replaces: unwanted, ..self.request() };
+            let command = self.asked.command_line(request.clone(), &self.stage.first)?;
             let steering =
                 Steering::new(step, EditedNetwork(Arc::new(self.asked.network(&self.stage).await?)));
-            self.course.steered = Some(SteeredLaunch { command, model: self.stage.first.clone(), steering });
+            self.course.steered = Some(SteeredLaunch {
+                request,
+                command,
+                model: self.stage.first.clone(),
+                steering,
+                window_steps: None,
+            });
             (self.course.is_open, self.course.has_followed, self.course.past) = (true, false, None);
             self.stage.changes.clear();
         }
@@ -301,6 +313,8 @@ impl Controller {
         // The launch may have retired the run that was held.
         self.asked.hold(self.run_id()).await;
         if until > step {
+            self.await_verdict(until, script).await?;
+            self.course.has_run_away = false;
             self.stage.arrive_at(until);
             (self.course.answers, self.course.abandoned) = (Vec::new(), None);
         }
