@@ -108,7 +108,7 @@ struct Machine {
     store: String,
     /// A launcher merges the output of all its tasks, so only the first one reports on the run.
     is_reporter: bool,
-    /// An MPI job ends if its main thread hangs. So that thread prints, or a blocked stderr would hold the job for ever.
+    /// An MPI job ends if its main thread hangs. So that thread prints the last words, or a blocked stderr would hold the job for ever.
     is_watched: bool,
     progress: RunProgress,
     how_to_resume: String,
@@ -181,7 +181,7 @@ async fn prepare(
     let on_wait = move |error| RunProgress::wait_early(style, &format!("for the store: {error}"));
     let launch = aside(async move || launch.check(node, on_wait).await).await;
     let launch = launch.inspect_err(|error| RunProgress::fail_early(style, error))?;
-    let progress = RunProgress::new(style, launch.network(), duration_ms, is_watched);
+    let progress = RunProgress::new(style, launch.network(), duration_ms);
     let (until, json) = (launch.network().ceil_to_steps(duration_ms), args.json);
     Ok(Machine { launch, store, is_reporter, is_watched, progress, how_to_resume, until, json, _new_store })
 }

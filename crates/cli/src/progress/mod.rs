@@ -88,10 +88,8 @@ impl<N: Serialize> fmt::Display for JsonLine<'_, N> {
 }
 
 impl RunProgress {
-    /// If it `may_block`, the calling thread does the printing.
-    pub fn new(style: ProgressStyle, network: &Network, duration_ms: f64, may_block: bool) -> Self {
-        let printer = if may_block { Printer::direct() } else { Printer::new() };
-        let display = RunDisplay { printer, style: Display::new(style) };
+    pub fn new(style: ProgressStyle, network: &Network, duration_ms: f64) -> Self {
+        let display = RunDisplay { printer: Printer::new(), style: Display::new(style) };
         Self { tracker: ProgressTracker::new(network, duration_ms), display }
     }
 

@@ -287,12 +287,14 @@ fn a_main_thread_that_stays_blocked_is_named_and_ends_a_job_on_one_node() {
 }
 
 #[test]
-fn so_is_one_that_is_stuck_in_the_middle_of_a_message() {
+fn so_is_one_that_is_stuck_in_its_last_message_and_until_then_the_job_commits() {
     with_own_pids(|| {
         let lab = Lab::new();
         let lab = mpirun(&lab, &format!("-n 2 {}", preloading(&lab, include_str!("faulty_mpi.c"))));
         let mut job = under_way(&lab, "--timeout 2 --progress json");
         fs::write(lab.path("stick"), "").unwrap();
+        (0..5).for_each(|_| _ = lab.await_commit("store"));
+        kill(ranks(&lab)[0], Signal::SIGUSR1).unwrap();
         assert_ne!(job.exit_code(), Some(0));
         let words = fs::read_to_string(lab.path("complaints")).unwrap();
         assert!(words.contains("the main thread of a rank"), "{words}");
