@@ -31,4 +31,4 @@ and an open secret is tried again every 30 s. On a file system without rights, e
 `a_stop_is_not_forgotten_over_a_new_secret` shows that a stop outlasts the new join.
 
 **What is left.** If every new secret is opened and closed again before anybody has looked, only its dates tell. A service that labels each new file leaves the same dates, and to commit nothing there would refuse every run. An opening and closing within the milliseconds before a new secret is stamped leaves none.
-Until a machine's next part, or for 2 s, a poser can still be heard, which costs that same recovery.
+So ranks [no longer rest on the secret alone](a-reader-of-the-secret-could-pose-as-a-rank.md).

@@ -12,7 +12,7 @@ use ranvier_store::{CarriedOutput, EpochRecord, Handover, KeepSchedule, LogSumma
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, Saved, name_of};
-use crate::{DeadEnd, Listeners, Process, Recovery, Schedule, Timeouts, Timing};
+use crate::{DeadEnd, Listeners, Process, Recovery, Schedule, SealedKeys, Timeouts, Timing};
 
 /// An epoch. One without members is a machine's claim to lead; all ranks halt until the next.
 #[derive(Clone, Debug)]
@@ -75,6 +75,13 @@ pub struct EpochMetadata {
     /// The [controller](crate::Settings::controller) that steers it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controller: Option<u64>,
+    /// Whether a launch on the way to this end has died without a commit. A window may then be longer than a job lives, so
+    /// each launch begins with short ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_short_jobs: bool,
+    /// `None` if its leader is of an earlier release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keys: Option<SealedKeys>,
 }
 
 /// No result depends on a plan, and the next epoch can be planned without the last one's.
@@ -207,8 +214,9 @@ impl Epoch {
 
     /// What its ranks know each other by. A copy of the store has the same secret and counts its epochs alike, and may
     /// have another model. But it has other launches, and each launch has a random id.
-    pub fn secret(&self, secret_of_run: &[u8; 32]) -> [u8; 32] {
+    pub fn secret(&self, secret_of_run: &[u8; 32], key_of_leader: &[u8; 32]) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new_keyed(secret_of_run);
+        hasher.update(key_of_leader);
         self.ids().chain([self.metadata.leader.id]).for_each(|id| _ = hasher.update(&id.to_le_bytes()));
         hasher.finalize().into()
     }

@@ -10,11 +10,12 @@ use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, Trial}
 use serde::{Deserialize, Serialize};
 
 use crate::effort::Efforts;
+use crate::keys::PublicBytes;
 use crate::recovery::Paused;
 use crate::{DeadEnd, Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
 /// Machines work together only if they agree on this. It rises when one could get round a check of the other's.
-const PROTOCOL_VERSION: u32 = 1;
+const PROTOCOL_VERSION: u32 = 2;
 
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +24,9 @@ pub(crate) struct Heartbeat {
     /// Its [`PROTOCOL_VERSION`].
     #[serde(default)]
     pub protocol: u32,
+    /// See [`Keys`](crate::keys::Keys).
+    #[serde(default)]
+    pub public_key: Option<PublicBytes>,
     /// Grows with each write.
     #[serde(rename = "beat")]
     pub number: u64,
@@ -174,6 +178,7 @@ impl Heartbeat {
         Self {
             process: host.process.clone(),
             protocol: PROTOCOL_VERSION,
+            public_key: None,
             number: 0,
             unix_ms: 0,
             run_size: settings.machines,

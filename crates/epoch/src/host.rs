@@ -18,6 +18,8 @@ pub struct Host<S> {
     pub wall_clock: Box<dyn Fn() -> u64>,
     /// Random bytes, which become the run's secret if it has none yet.
     pub secret: [u8; 32],
+    /// Other random bytes, from which its own keys are made. They never leave the process.
+    pub seed_of_keys: [u8; 32],
     /// Its [`HintSocket`](crate::HintSocket).
     pub hint_socket: S,
     /// The machine notes this when it leaves, and one that is given such a note counts on from there.

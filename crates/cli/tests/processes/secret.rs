@@ -260,12 +260,12 @@ fn the_ranks_of_a_copy_are_strangers() {
         lab.run(store, 2.0, "");
         epoch_with_members(lab.path(store).to_str().unwrap()).unwrap()
     });
-    assert_ne!(first.secret(&secret), second.secret(&secret));
+    assert_ne!(first.secret(&secret, &[0; 32]), second.secret(&secret, &[0; 32]));
 }
 
-/// The transport's own tests show that no other secret gets a rank to talk. This one shows which secret does.
+/// So it does not matter to the spikes whether anybody has seen that the secret was readable.
 #[test]
-fn a_rank_talks_to_whoever_has_the_secret_in_the_store() {
+fn a_rank_does_not_talk_to_one_who_has_only_read_the_store_and_its_secret() {
     let lab = Lab::new();
     let options = "--machines 2 --min-machines 2 --ranks 2 --address 127.0.0.1 --timeout 1000 \
                    --exchange direct --placement interleaved";
@@ -291,12 +291,11 @@ fn a_rank_talks_to_whoever_has_the_secret_in_the_store() {
     let (rank, listeners) = (epoch.ranks_of(place).start, &epoch.members[place].listeners);
     let peers = [Peer { rank, address: SocketAddr::new(listeners.ip, listeners.ports[0]), is_local: false }];
     let mut listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), None).unwrap();
-    let (secret, timeout) = (epoch.secret(&secret_of(&lab, "store")), Duration::from_secs(1000));
+    let (secret, timeout) = (epoch.secret(&secret_of(&lab, "store"), &[0; 32]), Duration::from_secs(2));
     let mut tcp =
         Tcp::connect(&mut listener, rank + 1, epoch.number, secret, &peers, timeout, Duration::ZERO);
-    eventually("a frame from the rank", || {
-        let mut has_come = false;
-        tcp.receive(Duration::from_millis(10), &mut |_, _| has_come = true).unwrap();
-        has_come
+    eventually("the rank to refuse every handshake", || {
+        let outcome = tcp.receive(Duration::from_millis(10), &mut |_, _| panic!("it sends a frame"));
+        outcome.is_err_and(|error| error.cause.to_string().contains("broken off"))
     });
 }

@@ -23,6 +23,7 @@ use self::opening::{Opened, Opening};
 use self::requests::{LogTail, Requests, Response};
 use self::secret::SecretGuard;
 use crate::heartbeat::Heartbeat;
+use crate::keys::Keys;
 use crate::planning::Planning;
 use crate::protocol::{Action, Knowledge, Protocol};
 use crate::{
@@ -80,7 +81,8 @@ pub async fn take_part(
     let (Opened { log, rate_limit, secret, is_tested, warnings, past }, cost) = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
     heartbeat.invitation = crate::cipher(&settings.invitation, host.process.id, &secret);
-    let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat);
+    let keys = Keys::new(&host.seed_of_keys);
+    let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat, keys);
     known.log.meter.is_counting = cost.is_some() && !known.is_standalone();
     known.log.meter.cost = cost.unwrap_or(known.log.meter.cost);
     if log.committed() >= settings.until {

@@ -13,6 +13,7 @@ use super::log_view::LogView;
 use crate::detector::{FailureDetector, StoreAccess};
 use crate::heartbeat::{Heartbeat, HeartbeatNews, MachineRole};
 use crate::intervals::Intervals;
+use crate::keys::Keys;
 use crate::leader::LeaderView;
 use crate::{Command, EpochMetadata, Event, Probe, Settings};
 
@@ -26,6 +27,7 @@ pub(crate) struct Knowledge<'a> {
     /// What this machine will next say of itself in the store.
     pub heartbeat: Heartbeat,
     pub news: HeartbeatNews,
+    pub(super) keys: Keys,
     /// Has the heartbeats of the others.
     pub detector: FailureDetector,
     pub access: StoreAccess,
@@ -60,6 +62,7 @@ impl<'a> Knowledge<'a> {
         launched: Instant,
         log: &LogSummary,
         heartbeat: Heartbeat,
+        keys: Keys,
     ) -> Self {
         Self {
             settings,
@@ -71,7 +74,8 @@ impl<'a> Knowledge<'a> {
                 heartbeat.id(),
                 Intervals::new(settings.timeouts, settings.machines),
             ),
-            heartbeat,
+            heartbeat: Heartbeat { public_key: Some(keys.public), ..heartbeat },
+            keys,
             news: HeartbeatNews { is_unwritten: true, ..HeartbeatNews::default() },
             access: StoreAccess::default(),
             fault_search: FaultSearch::default(),

@@ -9,6 +9,7 @@ use ranvier_store::{Commit, Handover, LogSummary, LogViolation, Record, StoreErr
 use tokio::time::Instant;
 
 use super::knowledge::Knowledge;
+use super::log_view::LogView;
 use super::planner::Planner;
 use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
@@ -29,8 +30,10 @@ pub(crate) struct Leadership<'a> {
     refusals: u32,
     /// The machines of another release that it has warned of.
     left_out: BTreeSet<u64>,
-    /// The last epoch before its launch had no commit, so a window may be longer than a job lives.
-    follows_fruitless_launch: bool,
+    /// See [`EpochMetadata::has_short_jobs`].
+    has_short_jobs: bool,
+    /// Whether it has led an epoch with members.
+    has_led: bool,
 }
 
 /// What is next offered to the log.
@@ -68,9 +71,11 @@ impl<'a> Leadership<'a> {
             held_up: None,
             refusals: 0,
             left_out: BTreeSet::new(),
-            follows_fruitless_launch: log
-                .epoch_with_members()
-                .is_some_and(|last| log.committed() <= last.start),
+            has_short_jobs: log.epoch_with_members().is_some_and(|last| {
+                let had_them = || Epoch::of(last).is_ok_and(|last| last.metadata.has_short_jobs);
+                log.committed() <= last.start || log.committed() < last.until && had_them()
+            }),
+            has_led: false,
         }
     }
 
@@ -83,7 +88,10 @@ impl<'a> Leadership<'a> {
         self.leader = known.leads().then(|| self.leader.take().unwrap_or_else(first));
         if let Some(leader) = self.leader.as_mut().filter(|_| !epoch.members.is_empty()) {
             leader.epoch_began(epoch, known.settings, known.log.uncommitted_since);
-            if std::mem::take(&mut self.follows_fruitless_launch) && epoch.metadata.recovery.is_none() {
+            if !std::mem::replace(&mut self.has_led, true)
+                && self.has_short_jobs
+                && epoch.metadata.recovery.is_none()
+            {
                 leader.begin_with_short_windows();
             }
         }
@@ -227,7 +235,7 @@ impl<'a> Leadership<'a> {
             others.filter(|it| known.detector.has_shown_life(it.id()) && it.role != MachineRole::Standalone);
         for other in Vec::from_iter(living.map(|it| it.process.clone())) {
             let fault = "runs another release of Ranvier, and all machines of a run need the same";
-            if known.log.leader().is_some_and(|leader| leader.id == other.id) {
+            if known.log.leader().is_some_and(|leader| leader.id == other.id) && !is_usurped(known) {
                 return Err(Error::LocalRanks(format!(
                     "{other}, the leader, {fault}; stop the run, and launch it again"
                 )));
@@ -287,8 +295,10 @@ impl<'a> Leadership<'a> {
         let is_relieved = |worker: &&Member| {
             handover.is_some() && members.iter().all(|it| it.process.id != worker.process.id)
         };
-        let relieved =
+        let relieved: Vec<_> =
             log.workers().filter(is_relieved).map(|it| Member { hands_over: true, ..it.clone() }).collect();
+        let public_key = |member: &Member| known.view().heartbeat(member.process.id)?.public_key;
+        let keys = Some(known.keys.seal(members.iter().chain(&relieved).map(public_key)));
         let start = handover.unwrap_or(log.committed);
         let mut epoch = Epoch {
             number: log.latest_epoch + 1,
@@ -309,8 +319,10 @@ impl<'a> Leadership<'a> {
                 plan,
                 relieved,
                 recovery: None,
+                has_short_jobs: self.has_short_jobs && until != OPEN_END,
                 carried_costs: Vec::new(),
                 dead_end: None,
+                keys,
                 longest_until: (longest > until).then_some(longest),
                 controller: settings.controller,
             },
@@ -362,10 +374,20 @@ fn longest_until(known: &Knowledge, members: &[&Heartbeat]) -> Step {
     launches().map(|it| it.until).chain(inherited).fold(known.settings.until, Ord::max)
 }
 
+/// Whether a machine of an earlier release, which was left out, has claimed to lead those that this one has worked with.
+fn is_usurped(known: &Knowledge) -> bool {
+    let LogView { metadata, epoch, .. } = &known.log;
+    metadata.as_ref().is_some_and(|claim| claim.keys.is_none())
+        && epoch.as_ref().is_some_and(|last| last.metadata.keys.is_some() && last.involves(known.id()))
+}
+
 /// Why the run needs a new leader, if it does.
 fn vacancy(known: &Knowledge) -> Option<String> {
     let Knowledge { log, detector, heartbeat, .. } = known;
     let Some(leader) = log.leader() else { return Some("the run began".into()) };
+    if is_usurped(known) {
+        return Some(format!("{leader}, the leader, runs another release"));
+    }
     if known.access.is_at_fault(leader.id) && !heartbeat.cannot_use_store {
         return Some(format!("{leader}, the leader, cannot use the store"));
     }

@@ -81,7 +81,9 @@ impl Membership {
         let place = with_givers
             .working_places()
             .find(|&it| (with_givers.members[it].process.id, with_givers.members[it].restarts) == me);
-        let Some((place, plan)) = place.zip(with_givers.metadata.plan.clone()) else {
+        let key =
+            place.zip(epoch.metadata.keys.as_ref()).and_then(|(place, keys)| known.keys.open(keys, place));
+        let (Some(place), Some(key), Some(plan)) = (place, key, with_givers.metadata.plan.clone()) else {
             self.roll_back(known);
             if last.is_some() || work.is_some() {
                 known.command(Command::Halt);
@@ -141,7 +143,7 @@ impl Membership {
             ranks,
             working: epoch.workers_with_ranks().map(|(_, ranks)| ranks).collect(),
             addresses,
-            secret: epoch.secret(&self.secret),
+            secret: epoch.secret(&self.secret, &key),
             start,
             until,
             committed,

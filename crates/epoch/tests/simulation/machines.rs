@@ -253,6 +253,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
         launched: Instant::now(),
         wall_clock: Box::new(move || (clock.now() + sleeper.slept.get()).as_millis() as u64),
         secret: [machine.index as u8; 32],
+        seed_of_keys: blake3::hash(&machine.process.id.to_le_bytes()).into(),
         cost_so_far: None.into(),
         doubtful_joins: world.doubtful_joins.clone(),
         hint_socket: machine

@@ -88,16 +88,3 @@ fn a_machine_that_has_another_secret_than_a_store_on_s3_joins_again() {
         assert!(renews_within(world, &machine, 18).await);
     });
 }
-
-/// A known issue. Nothing tells it from the case above.
-#[test]
-#[should_panic(expected = "it commits")]
-fn but_not_if_that_is_a_loop_which_opens_each_and_closes_it_again_unseen() {
-    let aftermath = simulate(1, LONG, None, async |world| {
-        set_rights(world, Changed, Changed, true);
-        world.launch(&lasting());
-        world.within(20 * SECOND, || world.committed() > 0).await
-    });
-    assert_eq!(aftermath.breaches, []);
-    assert_eq!(aftermath.value, Some(false), "it commits");
-}

@@ -368,3 +368,21 @@ fn a_run_gets_ahead_although_each_job_is_killed_before_its_window_would_end() {
         });
     }
 }
+
+#[test]
+fn and_each_job_after_the_first_commits_a_good_part_of_its_steps() {
+    for machines in [1, 3] {
+        scenario(Physics { until: 1_000_000, ..QUICK }, async |world| {
+            let window = WindowLength { steps: None, time: Some(100 * SECOND) };
+            let settings = Settings { window, until: 1_000_000, ..by_clock(machines) };
+            for job in 0..4 {
+                let before = world.committed();
+                let launched = Vec::from_iter((0..machines).map(|_| world.launch(&settings)));
+                sleep(40 * SECOND).await;
+                launched.iter().for_each(|machine| machine.end(Fate::Killed));
+                let taken = launched.iter().map(|machine| machine.reached.get().1).max().unwrap() - before;
+                assert!(job == 0 || world.committed() - before > taken / 4, "job {job}");
+            }
+        });
+    }
+}

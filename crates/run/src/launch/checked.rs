@@ -248,8 +248,9 @@ impl Launch {
         timeouts: Timeouts,
         shared_addresses: &[IpAddr],
     ) -> io::Result<Host<Option<UdpHintSocket>>> {
-        let mut secret = [0; 32];
+        let (mut secret, mut seed_of_keys) = ([0; 32], [0; 32]);
         getrandom::fill(&mut secret)?;
+        getrandom::fill(&mut seed_of_keys)?;
         let mut process = host::this_process(getrandom::u64()?, store);
         process.network.shared_addresses = shared_addresses.to_vec();
         // A machine that finds no port for hints does without them.
@@ -265,6 +266,7 @@ impl Launch {
             launched: self.launched.into(),
             wall_clock: Box::new(host::unix_ms),
             secret,
+            seed_of_keys,
             cost_so_far: None.into(),
             doubtful_joins: 0.into(),
         })
