@@ -41,6 +41,9 @@ pub(crate) struct Heartbeat {
     /// See [`Settings::controller`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controller: Option<u64>,
+    /// See [`Settings::mpi_job`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mpi_job: Option<u32>,
     /// [`Settings::invitation`], enciphered.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub invitation: Vec<u8>,
@@ -190,6 +193,7 @@ impl Heartbeat {
             capacity: host.capacity,
             until: settings.until,
             controller: settings.controller,
+            mpi_job: settings.mpi_job,
             invitation: Vec::new(),
             leaving: false,
             has_lost_controller: false,

@@ -19,6 +19,8 @@ pub struct Settings {
     /// If the run is [open-ended](crate::OPEN_END), a random number that its controller has given all its machines. Machines
     /// work together only if they agree on this.
     pub controller: Option<u64>,
+    /// The same for the nodes of one MPI job, whose ranks can reach no others.
+    pub mpi_job: Option<u32>,
     /// How other machines can call the controller that this one serves. Empty if there is none.
     pub invitation: Vec<u8>,
     /// Whether this process has tested the store in an earlier launch.
@@ -71,6 +73,7 @@ impl Settings {
         Self {
             until,
             controller: None,
+            mpi_job: None,
             invitation: Vec::new(),
             is_store_tested: false,
             given: crate::Given::default(),

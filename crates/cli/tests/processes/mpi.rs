@@ -293,7 +293,7 @@ fn so_is_one_that_is_stuck_in_its_last_message_and_until_then_the_job_commits() 
         let lab = mpirun(&lab, &format!("-n 2 {}", preloading(&lab, include_str!("faulty_mpi.c"))));
         let mut job = under_way(&lab, "--timeout 2 --progress json");
         fs::write(lab.path("stick"), "").unwrap();
-        (0..5).for_each(|_| _ = lab.await_commit("store"));
+        (0..5).for_each(|_| lab.await_commit("store"));
         kill(ranks(&lab)[0], Signal::SIGUSR1).unwrap();
         assert_ne!(job.exit_code(), Some(0));
         let words = fs::read_to_string(lab.path("complaints")).unwrap();

@@ -120,7 +120,7 @@ fn lacks_instructions(view: &LeaderView, epoch: &Epoch, schedule: &Schedule) -> 
         && heartbeats.any(|it| it.has_lost_controller && it.epoch == epoch.number && is_stuck(it))
 }
 
-/// Whether any rank is at work on the recovery of uncommitted steps. Building and loading the lost neurons can take minutes
+/// Whether any rank is at work on the recovery or the handover of uncommitted steps. Building, loading and moving neurons can take minutes
 /// without a step or a part. A rank that hangs in that is restarted by its machine, but one may wait for a script for ever.
 fn is_recovering(view: &LeaderView, epoch: &Epoch) -> bool {
     let is_at_work = |it: &Heartbeat| {
@@ -129,8 +129,7 @@ fn is_recovering(view: &LeaderView, epoch: &Epoch) -> bool {
             && it.store_trouble.is_none()
             && view.liveness(it.id()) == Liveness::Alive
     };
-    epoch.metadata.recovery.is_some()
-        && view.committed < owed(epoch)
+    view.committed < owed(epoch)
         && view.me.store_trouble.is_none()
         && epoch.workers().filter_map(|member| view.heartbeat(member.process.id)).any(is_at_work)
 }

@@ -346,9 +346,13 @@ impl Leader {
         if view.me.leaving || epoch.workers().any(|member| staying(member).is_none()) {
             return Poll::Ready(None);
         }
+        let reached = view.position(epoch).map_or(0, |at| at.furthest);
         let eligibility = |id| {
             if view.is_member(id) {
                 Eligibility::Eligible
+            } else if view.heartbeat(id).is_some_and(|it| it.until <= reached) {
+                // No handover to it is possible, and it must not keep others from theirs.
+                Eligibility::Quarantined
             } else if self.quarantine.has_failed(id)
                 && view.heartbeat(id).is_some_and(|it| it.epoch < epoch.number)
             {

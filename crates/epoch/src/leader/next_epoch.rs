@@ -106,10 +106,12 @@ impl Leader {
             Vec::from_iter(selection.chosen.iter().copied().filter(|it| !last_resorts.contains(&it.id())));
         let lacks_room =
             matches!(plan, Poll::Ready(Err(_))) || plan.is_ready() && sound.len() < selection.chosen.len();
-        if lacks_room && only_saves && has_waited && self.has_work_to_save {
-            match self.plan_in_turns(view, sound, plan_for) {
-                Poll::Ready(Some((takers, in_turns))) => {
-                    (selection.chosen, plan) = (takers, Poll::Ready(Ok(in_turns)))
+        if lacks_room && only_saves && self.has_work_to_save {
+            let would_lose_work =
+                selection.chosen.iter().any(|it| kept.is_some_and(|kept| it.until < kept.reached));
+            match self.plan_for_a_stop(view, sound, has_waited || would_lose_work, plan_for) {
+                Poll::Ready(Some((savers, theirs))) => {
+                    (selection.chosen, plan) = (savers, Poll::Ready(Ok(theirs)))
                 }
                 Poll::Ready(None) => {}
                 Poll::Pending => plan = Poll::Pending,

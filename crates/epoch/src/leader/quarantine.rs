@@ -21,6 +21,8 @@ pub(crate) struct Quarantine {
     records: BTreeMap<u64, FailureRecord>,
     /// When machines were last kept out for their links.
     last_cut: Option<Duration>,
+    /// How many epochs have ended for cuts.
+    rounds: usize,
 }
 
 #[derive(Debug, Default)]
@@ -28,6 +30,8 @@ struct FailureRecord {
     failures: u32,
     /// The machines that it has been unable to reach, or that could not reach it.
     cut_from: BTreeSet<u64>,
+    /// Those of them that it may still be cut from, each with the round in which that last showed, and what was then committed.
+    recent_cuts: BTreeMap<u64, (usize, Step)>,
     /// When its quarantine began, and what was then committed.
     since: Option<(Duration, Step)>,
     /// The committed step when it was last quarantined, and how often that has happened at this step.
@@ -98,9 +102,16 @@ impl Quarantine {
         now: Duration,
         committed: Step,
     ) -> BTreeSet<u64> {
-        for &[a, b] in cuts.iter().filter(|[a, b]| a != b) {
-            self.records.entry(a).or_default().cut_from.insert(b);
-            self.records.entry(b).or_default().cut_from.insert(a);
+        // A partition may have moved. By then every machine has had two turns, in which a cut that lasts would have shown again.
+        let oldest = self.rounds.saturating_sub(2 * self.records.len());
+        for record in self.records.values_mut() {
+            record.recent_cuts.retain(|_, &mut (round, step)| round > oldest && step == committed);
+        }
+        self.rounds += 1;
+        for (a, b) in cuts.iter().filter(|[a, b]| a != b).flat_map(|&[a, b]| [(a, b), (b, a)]) {
+            let record = self.records.entry(a).or_default();
+            record.cut_from.insert(b);
+            record.recent_cuts.insert(b, (self.rounds, committed));
         }
         let mut culprits = losing_side(members, &cuts, unanswered, &is_near).unwrap_or_default();
         loop {
@@ -127,27 +138,28 @@ impl Quarantine {
         counts.into_iter().max_by_key(|&(id, count)| (count, past(id), !is_near(id))).map(|(id, _)| id)
     }
 
-    /// The largest of the `chosen` that is kept out for its links, with all from which it was never cut. Those
+    /// The largest of the `chosen` that is kept out for its links, with all from which it has not been cut of late. Those
     /// may be in the `reserve`, since the chosen include the leader even if that is alone on its side.
     pub fn other_side<'a>(
         &self,
         chosen: &[&'a Heartbeat],
         reserve: &[&'a Heartbeat],
     ) -> Option<Vec<&'a Heartbeat>> {
-        let is_cut_off = |record: &&FailureRecord| record.since.is_some() && !record.cut_from.is_empty();
+        let is_cut_off = |record: &&FailureRecord| record.since.is_some() && !record.recent_cuts.is_empty();
         let cut_off =
             chosen.iter().filter_map(|it| Some((it, self.records.get(&it.id()).filter(is_cut_off)?)));
         let (_, record) = cut_off.max_by_key(|(it, _)| it.capacity.memory_bytes)?;
         // Of the reserve, only one that was cut from the same machines is known to be on its side.
         let shares_a_cut = |it: &&&Heartbeat| {
-            self.records.get(&it.id()).is_some_and(|other| !other.cut_from.is_disjoint(&record.cut_from))
+            let mut cuts = self.records.get(&it.id()).into_iter().flat_map(|other| other.recent_cuts.keys());
+            cuts.any(|id| record.recent_cuts.contains_key(id))
         };
         let candidates = chosen.iter().chain(reserve.iter().filter(shares_a_cut)).copied();
         // They may be cut from each other too. Those with the most such cuts stay out.
-        let mut side = Vec::from_iter(candidates.filter(|it| !record.cut_from.contains(&it.id())));
+        let mut side = Vec::from_iter(candidates.filter(|it| !record.recent_cuts.contains_key(&it.id())));
         let blame = |it: &Heartbeat, side: &[&Heartbeat]| {
             let record = self.records.get(&it.id())?;
-            let cuts = side.iter().filter(|other| record.cut_from.contains(&other.id())).count();
+            let cuts = side.iter().filter(|other| record.recent_cuts.contains_key(&other.id())).count();
             (cuts > 0).then_some((cuts, record.since, it.id()))
         };
         while let Some((.., id)) = side.iter().filter_map(|it| blame(it, &side)).max() {

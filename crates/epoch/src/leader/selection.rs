@@ -33,6 +33,7 @@ impl<'a> MemberSelection<'a> {
             heartbeat.id() != view.me.id()
                 && !heartbeat.is_of_another_release()
                 && heartbeat.controller == view.me.controller
+                && heartbeat.mpi_job == view.me.mpi_job
                 && heartbeat.role != MachineRole::Standalone
                 && view.me.role != MachineRole::Standalone
         });

@@ -11,17 +11,21 @@ use crate::epoch::{Epoch, names};
 use crate::heartbeat::Heartbeat;
 
 impl Leader {
-    /// Those of the `sound` machines that are to take turns, and their plan. `None` if they need none, or turns would not help.
-    pub(super) fn plan_in_turns<'a>(
+    /// Those of the `sound` machines that are to save their work for a stop, and their plan, in turns if need be. `None` if they
+    /// have no work, or cannot save it.
+    pub(super) fn plan_for_a_stop<'a>(
         &self,
         view: &LeaderView<'a>,
         mut sound: Vec<&'a Heartbeat>,
+        may_take_turns: bool,
         plan_for: &mut PlanFor,
     ) -> Poll<Option<(Vec<&'a Heartbeat>, Plan)>> {
         let reached = self.recovery(view, &sound).map_or(0, |it| it.reached);
-        if reached <= view.committed
-            || ready!(plan_for(&sound, Some(Kept { reached, in_turns: false }))).is_ok()
-        {
+        if reached <= view.committed {
+            return Poll::Ready(None);
+        } else if let Ok(plan) = ready!(plan_for(&sound, Some(Kept { reached, in_turns: false }))) {
+            return Poll::Ready(Some((sound, plan)));
+        } else if !may_take_turns {
             return Poll::Ready(None);
         }
         // Neurons are dealt out by the machines' speeds, so a small newcomer would need many lots.

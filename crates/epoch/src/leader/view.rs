@@ -39,15 +39,18 @@ impl<'a> LeaderView<'a> {
         self.detector.liveness(id)
     }
 
-    /// The machines that have not been given up, whether they are members or not.
+    /// The machines that have not been given up, whether they are members or not. Those of another MPI job are of no use.
     pub(super) fn present(&self) -> impl Iterator<Item = &'a Heartbeat> {
-        self.detector.heartbeats().filter(|it| self.liveness(it.id()) < Liveness::Silent).chain([self.me])
+        let of_job = self.detector.heartbeats().filter(|it| it.mpi_job == self.me.mpi_job);
+        of_job.filter(|it| self.liveness(it.id()) < Liveness::Silent).chain([self.me])
     }
 
-    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can.
+    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can. But an MPI
+    /// job has to end then, since no other can come.
     pub(super) fn is_shut_out(&self, id: u64) -> bool {
         let able = || self.present().filter(|it| !it.cannot_use_store).count();
-        self.access.is_at_fault(id) && able() >= self.machines_needed()
+        self.access.is_at_fault(id)
+            && (able() >= self.machines_needed() || self.settings.carrier == Carrier::Mpi)
     }
 
     /// Whether a machine that takes part has been asked to stop.

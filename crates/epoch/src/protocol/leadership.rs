@@ -276,8 +276,9 @@ impl<'a> Leadership<'a> {
     ) -> NextRecord {
         let handover = if let Succession::Handover { step, .. } = succession { Some(step) } else { None };
         let Knowledge { settings, log, .. } = known;
-        // A leader whose own end the survivors have passed leaves with their next commit.
-        let is_passed = matches!(&succession, Succession::Recovery(it) if it.reached >= settings.until);
+        // A leader whose own end the ranks have passed leaves with their next commit.
+        let is_passed = matches!(&succession, Succession::Recovery(it) if it.reached >= settings.until)
+            || handover >= Some(settings.until);
         let ends =
             members.iter().map(|heartbeat| heartbeat.until).chain((!is_passed).then_some(settings.until));
         let until = ends.min().unwrap_or(settings.until);
@@ -423,7 +424,9 @@ fn what_a_follower_waits_for(known: &Knowledge, is_member: bool) -> Option<Strin
         _ if known.stands_by() => {
             Some("to be needed, as a spare: the run is faster without this machine".into())
         }
-        MachineRole::Regular if heartbeat.role != MachineRole::Standalone => {
+        MachineRole::Regular
+            if heartbeat.role != MachineRole::Standalone && heartbeat.mpi_job == known.heartbeat.mpi_job =>
+        {
             Some("to join the next epoch".into())
         }
         _ => Some(format!("for {leader}, which also runs in this store, to finish or fail")),

@@ -7,7 +7,8 @@ use tokio::time::Instant;
 use super::{Knowledge, Protocol};
 use crate::{Event, Interrupt};
 
-/// A recovery that fails again and again seems to make progress each time. After so many epochs that counts no more.
+/// A recovery that fails again and again seems to make progress each time. After so many epochs that counts no more, and
+/// after twice as many the time that it has earned is void.
 const MOST_EPOCHS_IN_A_STOP: u32 = 5;
 
 /// A follower hears of progress at most so much later than its leader.
@@ -31,6 +32,8 @@ pub(super) struct ClosingProgress {
     has_stalled: bool,
     /// What doubled timeouts have added to the grace since the last progress.
     added: Duration,
+    /// The latest epoch when this machine was asked to stop, and its deadline then.
+    asked: Option<(u64, Instant)>,
 }
 
 impl ClosingProgress {
@@ -39,12 +42,20 @@ impl ClosingProgress {
         let Some(told) = told.filter(|&told| self.most.is_none_or(|(most, _)| most < told)) else {
             return false;
         };
-        let Some(((epoch, _), heard)) = self.most.replace((told, Instant::now())) else { return false };
+        let Some(((epoch, _), heard)) = self.most.replace((told, Instant::now())) else {
+            // Most of the grace may have gone into giving up lost machines.
+            return self.asked.is_some_and(|(epoch, _)| epoch < told.0);
+        };
         if epoch < told.0 {
             self.later_epochs += 1;
             self.has_stalled |= heard.elapsed() + DELAY_OF_NEWS >= grace + self.added;
         }
         self.later_epochs < MOST_EPOCHS_IN_A_STOP && !self.has_stalled
+    }
+
+    fn is_in_vain(&self) -> bool {
+        self.later_epochs >= 2 * MOST_EPOCHS_IN_A_STOP
+            && self.asked.is_some_and(|(_, first_deadline)| Instant::now() >= first_deadline)
     }
 }
 
@@ -52,7 +63,8 @@ impl Protocol<'_> {
     pub fn handle_stop_request(&mut self, interrupt: Interrupt) {
         let known = &mut self.known;
         known.heartbeat.has_lost_controller |= interrupt == Interrupt::ControllerLost;
-        self.stop_deadline.get_or_insert(Instant::now() + grace(known));
+        let deadline = *self.stop_deadline.get_or_insert(Instant::now() + grace(known));
+        self.closing_progress.asked.get_or_insert((known.log.latest_epoch, deadline));
         (known.heartbeat.leaving, known.news.is_unwritten) = (true, true);
     }
 
@@ -108,5 +120,6 @@ impl Protocol<'_> {
             || is_dismissed
             || self.leadership.has_nothing_to_save(known)
             || Instant::now() >= deadline
+            || self.closing_progress.is_in_vain()
     }
 }

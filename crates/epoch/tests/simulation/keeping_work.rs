@@ -325,7 +325,8 @@ fn a_machine_of_an_earlier_release_that_claims_the_lead_is_deposed_at_once() {
         claim.number = log.epoch().unwrap().number + 1;
         claim.plan["leader"] = serde_json::json!(intruder.process);
         claim.plan.as_object_mut().unwrap().remove("keys");
-        store.append(&mut log, ranvier_store::Record::Epoch(claim.clone())).await.unwrap();
+        let appended = store.append(&mut log, ranvier_store::Record::Epoch(claim.clone())).await.unwrap();
+        assert_ne!(appended, ranvier_store::Appended::Lost);
         sleep(3 * SECOND / 2).await;
         assert!(world.history().await.epoch().unwrap().number > claim.number);
         world.pass(0).await;

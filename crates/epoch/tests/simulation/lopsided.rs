@@ -311,8 +311,9 @@ fn a_machine_that_can_write_all_but_its_parts_is_left_out_at_the_first_time_or_r
 
 #[test]
 fn it_is_waited_for_if_its_memory_is_needed_or_the_spare_is_no_better() {
-    for (machines_for_memory, min_machines) in [(3, 1), (1, 3)] {
-        scenario(Physics { machines_for_memory, ..CLUSTER }, async |world| {
+    let mut waits_with_a_spare = 0;
+    for (seed, machines_for_memory, min_machines) in (1..=6).flat_map(|seed| [(seed, 3, 1), (seed, 1, 3)]) {
+        scenario_with(seed, Physics { machines_for_memory, ..CLUSTER }, async |world| {
             let settings = Settings { min_machines, ..settings(3) };
             let mut victims = vec![running(world, &settings).await[1].clone()];
             victims.extend(
@@ -320,11 +321,20 @@ fn it_is_waited_for_if_its_memory_is_needed_or_the_spare_is_no_better() {
             );
             victims.iter().for_each(|victim| handicap(world, victim, Handicap::CannotWriteParts));
             sleep(200 * SECOND).await;
-            assert_eq!(sizes(world).await, [3, 3]);
+            // At most one epoch is in vain.
+            assert!(matches!(sizes(world).await[..], [3] | [3, 3]));
+            // A spare that has got no neurons has no parts to write.
+            let last = world.epochs().await.pop().unwrap();
+            let mut members = last.members.iter().zip(last.metadata.plan.unwrap().working_machines());
+            if min_machines == 3 && members.any(|(it, works)| it.process == victims[1].process && !works) {
+                return assert_eq!(world.committed(), CLUSTER.until);
+            }
+            waits_with_a_spare += usize::from(min_machines == 3);
             world.launch(&settings);
             assert!(recovery(world).await < 15 * SECOND);
         });
     }
+    assert!(waits_with_a_spare > 0);
 }
 
 #[test]

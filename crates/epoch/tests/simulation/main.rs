@@ -17,6 +17,7 @@ mod losses_in_a_row;
 mod machines;
 mod medium;
 mod neurons;
+mod other_launches;
 mod own_bugs;
 mod pace;
 mod partitions;

@@ -87,3 +87,23 @@ fn the_sound_machines_are_found_whichever_links_are_lost() {
         }
     }
 }
+
+#[test]
+fn the_larger_side_goes_on_although_one_of_its_machines_was_cut_off_before() {
+    for (seed, window) in (1..=3).flat_map(|seed| [(seed, 20), (seed, 20_000)]) {
+        scenario_with(seed, Physics { until: 20_000, ..CLUSTER }, async |world| {
+            let window = WindowLength::fixed(window);
+            let settings = Settings { min_machines: 3, until: 20_000, window, ..settings(5) };
+            let mut machines = vec![world.launch(&settings)];
+            sleep(2 * SECOND).await;
+            machines.extend((1..5).map(|_| world.launch(&settings)));
+            for side in [&machines[..0], &machines[2..3], &machines[..2]] {
+                world.cuts.borrow_mut().clear();
+                cut_off(world, side);
+                sleep(20 * SECOND).await;
+                let furthest = world.auditor.furthest.get();
+                assert!(world.within(120 * SECOND, || world.auditor.furthest.get() > furthest + 100).await);
+            }
+        });
+    }
+}

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use crate::machines::Machine;
 use crate::medium::Rights;
 use crate::recovery::{CLUSTER, SECOND, running, settings};
-use crate::world::{Physics, World, scenario, simulate};
+use crate::world::{Physics, World, scenario};
 
 const LONG: Physics = Physics { until: 100_000, ..CLUSTER };
 

@@ -13,26 +13,26 @@ use tokio::time::sleep;
 
 use crate::auditor::Promise;
 use crate::machines::{Fate, Machine};
-use crate::recovery::{CLUSTER, SECOND, settings};
+use crate::recovery::{CLUSTER, SECOND, next_epoch, settings};
 use crate::seeded::assert_no_breaches;
 use crate::world::{Aftermath, Physics, World, scenario, simulate};
 
 const STOPS_WITH_LOSSES: u64 = 8_000_000_000;
 /// From this seed on, the model needs the memory of all machines.
 const STOPS_IN_TURNS: u64 = 8_500_000_000;
-const ENDLESS: Physics = Physics { until: 5000, ..CLUSTER };
+pub const ENDLESS: Physics = Physics { until: 5000, ..CLUSTER };
 
-fn in_one_window(machines: usize) -> Settings {
+pub fn in_one_window(machines: usize) -> Settings {
     Settings { until: ENDLESS.until, window: WindowLength::fixed(ENDLESS.until), ..settings(machines) }
 }
 
 /// Starts a run, and lets it take some steps.
-async fn at_work(world: &Rc<World>, settings: &Settings) {
+pub async fn at_work(world: &Rc<World>, settings: &Settings) {
     (0..settings.machines).for_each(|_| _ = world.launch(settings));
     assert!(world.within(600 * SECOND, || world.auditor.furthest.get() > 300).await);
 }
 
-async fn leader(world: &World) -> Rc<Machine> {
+pub async fn leader(world: &World) -> Rc<Machine> {
     world.machine(Epoch::of(world.history().await.epoch().unwrap()).unwrap().metadata.leader.pid as usize)
 }
 
@@ -370,4 +370,63 @@ fn a_stop_waits_for_a_timeout_that_pauses_have_doubled() {
             assert!(others.iter().all(|machine| machine.outcome().log.committed() >= taken));
         });
     }
+}
+
+#[test]
+fn below_min_machines_a_stop_does_without_a_shorter_spare() {
+    scenario(ENDLESS, async |world| {
+        let settings = Settings { min_machines: 2, ..in_one_window(2) };
+        at_work(world, &settings).await;
+        world.launch(&Settings { spare: true, until: 100, ..settings });
+        sleep(5 * SECOND).await;
+        let leader = leader(world).await;
+        let taken = stop(std::slice::from_ref(&leader));
+        world.machine(leader.index ^ 1).end(Fate::Killed);
+        assert!(world.within(100 * SECOND, || !leader.is_alive()).await);
+        assert!(leader.outcome().log.committed() >= taken);
+    });
+}
+
+#[test]
+fn a_stop_waits_for_a_handover_that_takes_minutes() {
+    scenario(Physics { build: 120 * SECOND, ..ENDLESS }, async |world| {
+        at_work(world, &in_one_window(2)).await;
+        world.launch(&in_one_window(2));
+        next_epoch(world).await;
+        sleep(3 * SECOND).await;
+        stop(&world.alive());
+        world.settle().await;
+        assert!(world.committed() >= world.epochs().await[1].handover.unwrap().step);
+    });
+}
+
+#[test]
+fn a_recovery_that_begins_at_the_very_end_of_the_grace_is_waited_for() {
+    for tenths in 225..243 {
+        scenario(Physics { build: 10 * SECOND, ..ENDLESS }, async |world| {
+            at_work(world, &in_one_window(3)).await;
+            world.planning_time.set(tenths * SECOND / 10);
+            world.machine((leader(world).await.index + 1) % 3).interrupt(Interrupt::Abort);
+            sleep(SECOND / 10).await;
+            let taken = stop(&world.alive());
+            world.settle().await;
+            assert!(world.committed() >= taken, "after {tenths} tenths of a second");
+        });
+    }
+}
+
+#[test]
+fn a_loss_during_turns_does_not_send_them_to_the_end_of_a_fixed_window() {
+    scenario(Physics { machines_for_memory: 4, ..ENDLESS }, async |world| {
+        world.longest_range_in_a_turn.set(usize::MAX);
+        at_work(world, &in_one_window(4)).await;
+        let leader = leader(world).await;
+        let taken = stop(&world.alive());
+        sleep(2 * SECOND).await;
+        world.machine((leader.index + 1) % 4).end(Fate::Killed);
+        assert!(world.within(30 * SECOND, || leader.has_warned("in turns")).await);
+        world.machine((leader.index + 2) % 4).end(Fate::Killed);
+        world.settle().await;
+        assert!((taken..2 * taken).contains(&world.committed()));
+    });
 }

@@ -15,11 +15,10 @@ use ranvier_epoch::{
 use ranvier_model::Network;
 use ranvier_plan::Carrier;
 use ranvier_store::{Downloads, Store};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::hint_socket::UdpHintSocket;
-use super::mpi_node::missing_nodes_error;
+use super::mpi_node::Absence;
 use super::recompute::take_part;
 use super::{Launch, Resident, secret};
 use crate::control::{Setup, ToController, TraceFile};
@@ -147,12 +146,11 @@ impl CheckedLaunch {
         }
         secret::renew_if_unfit(&store).await?;
 
+        let settings = Settings { mpi_job: node.as_ref().map(|node| node.job), ..settings };
         let mut externals = node.map(|node| node.externals);
-        let (lacking, lack) = watch::channel(None);
+        let absence = Absence::new();
         let mut on_event = |event: Event| {
-            if matches!(event, Event::Waiting(_) | Event::Resumed) {
-                lacking.send_replace(event.lack_of_machines().map(str::to_owned));
-            }
+            absence.see(&event);
             on_event(event);
         };
         // The ranks of an MPI job cannot be started again, and no stranger can call them.
@@ -202,7 +200,7 @@ impl CheckedLaunch {
                     }
                     outcome => return outcome,
                 },
-                error = missing_nodes_error(lack.clone(), settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),
+                error = absence.error(settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),
             };
             // The machine joins again as a new one, with its next address.
             tried += 1;

@@ -12,6 +12,8 @@ pub struct MpiNode {
     pub cores_a_rank: u32,
     /// The number of cores that its ranks may use between them.
     pub(crate) cores: u32,
+    /// Tells its job from any other.
+    pub(crate) job: u32,
     /// How many nodes the job has.
     pub(crate) count: u32,
     /// A made-up address that identifies the job and the node. Nothing listens there.

@@ -70,6 +70,7 @@ pub fn initialise(tasks: Option<u32>, purpose: &str) -> Result<(Universe, Addres
         is_first: first == 0,
         cores_a_rank,
         cores,
+        job,
         count,
         ip,
         externals,

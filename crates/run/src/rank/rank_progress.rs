@@ -11,6 +11,9 @@ use ranvier_plan::Rank;
 use super::lock::lock;
 use crate::control::{HEARTBEAT_INTERVAL, RankHeartbeat};
 
+/// A shorter one is not told of. It may only be the time between two frames of neurons that move over a slow link.
+const SHORTEST_STANDSTILL: Duration = Duration::from_secs(4);
+
 #[derive(Default)]
 pub struct RankProgress(Mutex<ProgressState>);
 
@@ -103,7 +106,7 @@ impl HeartbeatSampler {
             least_wait: wait,
             most_wait: wait,
             standstill: Standstill {
-                time: *standstill,
+                time: if *standstill < SHORTEST_STANDSTILL { Duration::ZERO } else { *standstill },
                 waiter: last_awaited.map(|peer| Waiter { step: *step, rank, peer }),
             },
         })

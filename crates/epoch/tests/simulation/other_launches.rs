@@ -1,0 +1,89 @@
+//! Launches in a run's store that cannot work with its machines. All times are simulated.
+
+use ranvier_epoch::Settings;
+use ranvier_plan::Carrier;
+use tokio::time::sleep;
+
+use crate::lopsided::handicap;
+use crate::machines::Fate;
+use crate::medium::Handicap;
+use crate::recovery::{CLUSTER, SECOND, next_epoch, running, settings, sizes};
+use crate::stops_with_losses::{ENDLESS, at_work, in_one_window, leader};
+use crate::world::scenario;
+
+#[test]
+fn a_machine_joins_beside_a_launch_whose_end_has_been_passed() {
+    scenario(ENDLESS, async |world| {
+        at_work(world, &in_one_window(2)).await;
+        world.launch(&Settings { until: 100, ..in_one_window(2) });
+        sleep(SECOND).await;
+        world.launch(&in_one_window(2));
+        sleep(15 * SECOND).await;
+        assert_eq!(sizes(world).await, [2, 3]);
+    });
+}
+
+#[test]
+fn so_it_does_if_that_launch_leads() {
+    scenario(ENDLESS, async |world| {
+        at_work(world, &in_one_window(2)).await;
+        let spare = world.launch(&Settings { spare: true, until: 100, ..in_one_window(2) });
+        sleep(5 * SECOND).await;
+        let survivor = world.machine(leader(world).await.index ^ 1);
+        survivor.set_paused(true);
+        leader(world).await.end(Fate::Killed);
+        while leader(world).await.index != spare.index {
+            sleep(SECOND / 50).await;
+        }
+        survivor.set_paused(false);
+        next_epoch(world).await;
+        world.launch(&in_one_window(2));
+        world.settle().await;
+        assert_eq!(spare.outcome().log.committed(), ENDLESS.until);
+        assert_eq!(sizes(world).await, [2, 1, 2]);
+    });
+}
+
+fn mpi_job(number: u32) -> Settings {
+    Settings { carrier: Carrier::Mpi, mpi_job: Some(number), min_machines: 2, ..settings(2) }
+}
+
+#[test]
+fn an_mpi_job_takes_in_no_other_launch_and_joins_none() {
+    let tcp = || Settings { min_machines: 2, ..settings(2) };
+    for (first, second) in [(mpi_job(1), mpi_job(2)), (mpi_job(1), tcp()), (tcp(), mpi_job(1))] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &first).await;
+            let others = [(); 2].map(|()| world.launch(&second));
+            sleep(15 * SECOND).await;
+            assert!(others[0].has_waited("also runs in this store"));
+            machines.iter().for_each(|machine| machine.end(Fate::Killed));
+            world.settle().await;
+            assert_eq!((sizes(world).await, world.committed()), (vec![2, 2], CLUSTER.until));
+        });
+    }
+}
+
+/// That is what ends the job.
+#[test]
+fn an_mpi_job_misses_a_node_that_cannot_write_its_parts() {
+    for victim in [0, 1] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &mpi_job(1)).await;
+            handicap(world, &machines[victim], Handicap::CannotWriteParts);
+            sleep(60 * SECOND).await;
+            let events = machines[victim ^ 1].events.take();
+            assert!(
+                events.iter().any(|event| event.lack_of_machines().is_some_and(|it| it.contains("1 here")))
+            );
+            sleep(60 * SECOND).await;
+            assert!(
+                machines[victim ^ 1]
+                    .events
+                    .take()
+                    .iter()
+                    .all(|it| matches!(it, ranvier_epoch::Event::Progress { .. }))
+            );
+        });
+    }
+}
