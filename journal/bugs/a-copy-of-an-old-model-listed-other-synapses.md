@@ -11,3 +11,5 @@
 **Test.** `test_a_copy_of_an_old_run_s_model_has_its_synapses_under_any_name`.
 
 **Cost.** One comparison of the trees for each call.
+
+**Found later,** by an independent search for its siblings. A `rate_limit` makes no other model either, and is now excepted like the name.

@@ -29,4 +29,9 @@ The follower must end in the first, say after t. Until T nothing that it can rea
 **Since then** the remaining case is in the manual, under `ranvier status`: the store is just as if the longer launch had been ended for good.
 
 **Checked again, on paper.** A record of what each launch has asked for adds nothing: the epochs have that, and it is the same in both histories. The argument rests on one premise, that a shorter launch alone ends the follower.
-What it leaves open is to drop that, and have the user give a longer end up in so many words. That was not built.
+What it leaves open is to drop that, and have the user give a longer end up in so many words.
+
+**Built and run:** dropping that premise for the follower alone, so that it waits for any end which it has seen a launch set out for, and says so. That ended the bug, and hung the project's own fault tests.
+They end an endless launch, finish the run with a shorter one, and wait for their followers, as the manual of dba2d284 allows. That is the bug's very history with the opposite demand, so it was not kept.
+Waiting only for a launch that has left no farewell does not help: `tests/under_faults` ends it by SIGTERM, but three tests in `faults.rs` by `kill -9`. A wait of some seconds would satisfy both sides' tests, and outlast no queue.
+So any fix makes working scripts hang until they give the longer end up.

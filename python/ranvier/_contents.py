@@ -111,9 +111,9 @@ class Contents:
             feed.is_current = False
 
     def _is_as_in_its_run(self) -> bool:
-        """Return whether this is the model of a run, or a copy of one, under whatever name."""
-        nameless = {"name": None}
-        return self._tree_of_run is not None and self._tree | nameless == self._tree_of_run | nameless
+        """Return whether this is the model of a run, or a copy of one, under whatever name and limit."""
+        aside = {"name": None, "rate_limit": None}
+        return self._tree_of_run is not None and self._tree | aside == self._tree_of_run | aside
 
     def _copy(self) -> Self:
         other = copy.copy(self)

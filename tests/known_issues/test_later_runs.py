@@ -1,9 +1,38 @@
 """A command that was given before a run began, and strikes that run."""
 
-from .bucket import Bucket
+import threading
+import time
+from email.utils import formatdate
+
+from .bucket import Answer, Bucket
 from .expecting import fails_with, require
+from .faults import on_host
 from .lab import Lab, call, ranvier
 from .models import pair
+
+
+@fails_with("is_elsewhere", True, control=False)
+def test_a_removal_that_is_held_up_spares_a_run_that_begins_just_after_it(
+    lab: Lab, bucket: Bucket, is_elsewhere: bool
+) -> None:
+    """Only the store's dates order the commands of two hosts, and on S3 they have whole seconds."""
+    lock, get, given = threading.Lock(), bucket.get, formatdate(usegmt=True)
+
+    def dated(key: str, byte_range: str) -> Answer:
+        status, body, headers = get(key, byte_range)
+        return status, body, headers | {"Last-Modified": given}
+
+    def begin(_method: str, _key: str) -> None:
+        with lock:
+            if not lab.store.exists():
+                time.sleep(0.02)
+                lab.launch(pair(20), duration_ms=5, prefix=on_host("elsewhere") * is_elsewhere).wait()
+                files = (it for it in lab.store.rglob("*") if it.is_file())
+                bucket.objects = {f"run/{it.relative_to(lab.store)}": it.read_bytes() for it in files}
+
+    bucket.intercept, bucket.get = begin, dated  # type: ignore[method-assign]
+    call("remove", "s3://bucket/run")
+    require(bucket.objects, "the later run was removed")
 
 
 @fails_with("arrives", True, control=False)

@@ -1,6 +1,9 @@
-"""What `verify --repair` mends besides parts and records."""
+"""What `verify --repair` finds and mends besides parts."""
 
 import json
+import shutil
+import time
+import zlib
 
 import pytest
 from known_issues.lab import QUIET, Lab, call, ranvier
@@ -39,3 +42,43 @@ def test_a_damaged_secret_is_found_and_repaired(lab: Lab) -> None:
     assert "secret" in call("verify", lab.store).stderr
     ranvier("verify", "--repair", lab.store)
     assert lab.run(pair(20), duration_ms=10)["committed_ms"] == 10
+
+
+@pytest.mark.parametrize("windows", [2, 3])
+def test_a_run_whose_last_commit_is_lost_without_a_copy_is_not_read_as_a_shorter_one(
+    lab: Lab, windows: int
+) -> None:
+    expected = lab.run(pair(20), "--window", 10, duration_ms=10 * windows)["spike_digest"]
+    time.sleep(0.05)
+    for file in lab.store.glob(f"log*/*-{windows + 1:010}.json"):
+        file.unlink()
+    for command in "spikes", "status", "verify":
+        assert "has lost its last records" in call(command, lab.store).stderr
+    ranvier("verify", "--repair", lab.store)
+    assert json.loads(ranvier("status", lab.store, "--json"))["committed_ms"] == 10 * (windows - 1)
+    assert lab.run(pair(20), duration_ms=10 * windows)["spike_digest"] == expected
+
+
+def test_a_sound_copy_comes_before_a_header_that_seems_to_have_one_flipped_bit(lab: Lab) -> None:
+    """In a long header two flipped bits can look so, and this one has the checksum of another seed's."""
+    lab.run(pair(20), "--seed", 4, duration_ms=5)
+    (header,) = lab.store.glob("headers/*")
+    sound = header.read_bytes()
+    body = sound.partition(b'"body":')[2].strip()[:-1].strip()
+    other = body.replace(b'"seed":4', b'"seed":5')
+    checksums = [f"{zlib.crc32(it):08x}".encode() for it in (body, other)]
+    assert other != body
+    assert checksums[0] in sound
+    header.write_bytes(sound.replace(checksums[0], checksums[1]).replace(b'"seed":4', b'"seed":7'))
+    ranvier("verify", "--repair", lab.store)
+    assert header.read_bytes() == sound
+
+
+def test_a_backup_in_the_documented_order_is_repaired_although_an_epoch_has_begun_meanwhile(lab: Lab) -> None:
+    lab.run(pair(20), duration_ms=50)
+    for name in "run-log", "headers", "log":
+        shutil.copytree(lab.store / name, f"backup/{name}")
+    expected = lab.run(pair(20), duration_ms=100)["spike_digest"]
+    for name in "spikes", "state", "log-copies":
+        shutil.copytree(lab.store / name, f"backup/{name}")
+    assert json.loads(ranvier("verify", "--repair", "backup", "--json"))["spike_digest"] == expected

@@ -41,7 +41,7 @@ def test_an_old_run_is_read_also_once_it_is_retired_and_is_restored(store_format
 
 def test_a_copy_of_an_old_run_s_model_has_its_synapses_under_any_name() -> None:
     old = old_run(3)
-    for model in old.model.copy(), old.model.set("name", "figure 2"):
+    for model in old.model.copy(), old.model.set("name", "figure 2"), old.model.set("rate_limit", 30):
         np.testing.assert_array_equal(model.synapses("E"), old.model.synapses("E"))
 
 

@@ -74,7 +74,7 @@ fn dispatch(
         CliCommand::List(args) => block_on(commands::list(args)),
         CliCommand::Diff(args) => block_on(commands::diff(args)),
         CliCommand::Note(args) => block_on(commands::set_note(args)),
-        CliCommand::Prune(args) => block_on(commands::prune(args)),
+        CliCommand::Prune(args) => block_on(commands::prune(args, launched)),
         CliCommand::Status(args) => block_on(commands::status(args)),
         CliCommand::Spikes(args) => block_on(commands::spikes(args)),
         CliCommand::Voltages(args) => block_on(commands::voltages(args)),

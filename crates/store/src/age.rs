@@ -14,7 +14,7 @@ const BEFORE_ANY_RUN_UNIX_MS: u64 = 1_704_067_200_000;
 
 /// By so much the difference of two dates may be wrong, where one clock gives them fractions of a second, and elsewhere.
 const FINE_ERROR_MS: u64 = 50;
-const COARSE_ERROR_MS: u64 = 2000;
+pub(crate) const COARSE_ERROR_MS: u64 = 2000;
 
 impl Store {
     /// Whether one clock dates all its objects. If not, nothing in it tells an old run from one whose clocks were behind.
@@ -37,10 +37,16 @@ impl Store {
         Ok(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(written)))
     }
 
-    /// The time since a run was last restored here, or began to be computed again. `None` if none ever was.
+    /// The time since a run was last restored here, was launched with nothing to compute, or began to be computed again. `None` if none ever was.
     pub async fn time_since_last_use(&self) -> Result<Option<Duration>> {
-        let Some(key) = self.record_of_last_use(true).await? else { return Ok(None) };
-        let recorded = self.time_of(&key).await?;
+        let mut dates = Vec::new();
+        if let Some(key) = self.record_of_last_use(true).await? {
+            dates.push(self.time_of(&key).await?);
+        }
+        if let Some(run) = self.run_id().await? {
+            dates.extend(self.backend.modified_unix_ms(&crate::ends::latest_key(run)).await?);
+        }
+        let Some(recorded) = dates.into_iter().max() else { return Ok(None) };
         Ok(Some(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(recorded))))
     }
 

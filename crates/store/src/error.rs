@@ -73,7 +73,7 @@ pub enum StoreError {
     #[error(
         "an earlier release has written the run log of {location}, and nothing shows that it has not lost a `restore`; see \
          which run `ranvier status {location}` calls current, confirm the right one as in `ranvier restore {location} {run}`, \
-         and give this command again"
+         and give this command again. If the store is too full for that, and the right run is current, add --force"
     )]
     Unconfirmed {
         /// The directory or URL.

@@ -1,6 +1,7 @@
 //! The heartbeats that machines write to the store. No result depends on them: one may be old, lost or deleted at any
 //! time, so its machine must keep writing it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::layout::{HEARTBEATS, PROBES, TEMP_MARK, WORK_MARK, bare, farewell_key, name_in, owner_of};
 use crate::seal::{seal, unseal};
-use crate::{Result, RunId, Store};
+use crate::{BackendError, Result, RunId, Store};
 
 /// More than most heartbeats take.
 const HEARTBEAT_BYTES: usize = 16 << 10;
@@ -18,13 +19,17 @@ const OF_SCRIPT: &str = "-script";
 
 impl Store {
     /// Replaces a machine's heartbeat, without a sync. Its name may hold letters, digits, `.`, `_` and `-`. If that
-    /// fails, as on a full disk, the old one is [touched](Store::heartbeat_touches).
+    /// fails, as on a full disk, the old one is [touched](Store::heartbeat_touches). Without one it
+    /// leaves an empty one, which takes no block.
     pub async fn write_heartbeat(&self, run: RunId, machine: &str, heartbeat: &impl Serialize) -> Result<()> {
         let key = run.key(HEARTBEATS, machine);
         self.seen().heartbeat_due.get_or_insert_with(Instant::now);
         let outcome = self.backend.overwrite(&key, seal(heartbeat)).await;
         match outcome {
             Ok(()) => self.seen().heartbeat_due = None,
+            Err(BackendError::Full(_)) if self.is_directory() && self.exists(&key).await == Ok(false) => {
+                _ = self.backend.overwrite(&key, Bytes::new()).await
+            }
             Err(_) => self.backend.file_system().touch(&key).await,
         }
         Ok(outcome?)
@@ -65,13 +70,28 @@ impl Store {
         Ok(self.backend.file_system().touches(&run.key(HEARTBEATS, machine)).await?)
     }
 
+    /// Those numbers for all the heartbeats of a run, also for those that cannot be read.
+    pub async fn all_heartbeat_touches(&self, run: RunId) -> Result<BTreeSet<u64>> {
+        let mut touches = BTreeSet::new();
+        for name in self.heartbeat_names(run).await? {
+            touches.extend(self.heartbeat_touches(run, &name).await?);
+        }
+        Ok(touches)
+    }
+
     /// Returns once a live machine can show that it lives, so that silence means something. A frozen file system holds
     /// this up, and a full one still takes touches. Another medium that is full fails it.
     pub async fn check_signs_of_life_pass(&self) -> Result<()> {
+        let written = self.try_a_write().await?;
+        if self.is_directory() { Ok(()) } else { written }
+    }
+
+    /// Gives the outcome of a small write, once it has deleted that.
+    pub(crate) async fn try_a_write(&self) -> Result<Result<()>> {
         let key = format!("{PROBES}/{:016x}", self.writer);
         let written = self.backend.overwrite(&key, vec![0; HEARTBEAT_BYTES].into()).await;
         self.backend.delete(&key).await?;
-        if self.is_directory() { Ok(()) } else { Ok(written?) }
+        Ok(written.map_err(Into::into))
     }
 
     /// Leaves word that this process computes `run` again, or takes that back if there is no `worker`. It is no machine of the run,
@@ -96,6 +116,24 @@ impl Store {
             Some(worker) => Ok(self.backend.overwrite(key, seal(worker)).await?),
             None => Ok(self.backend.delete(key).await?),
         }
+    }
+
+    /// Takes back the word of those who have computed `run` again, and of whom each `has_ended`.
+    pub async fn forget_workers<T: DeserializeOwned>(
+        &self,
+        run: RunId,
+        has_ended: fn(&T) -> bool,
+    ) -> Result<()> {
+        let is_mark = |name: &str| {
+            bare(name).strip_prefix(WORK_MARK).is_some_and(|id| u64::from_str_radix(id, 16).is_ok())
+        };
+        for key in self.keys_where(PROBES, |name| run.owns(name) && is_mark(name)).await? {
+            if self.get_sealed(&key).await?.is_some_and(|bytes| unseal(&bytes).is_ok_and(|it| has_ended(&it)))
+            {
+                self.backend.delete(&key).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The workers that have left such word, each with its run.

@@ -55,11 +55,17 @@ impl Store {
         }))
     }
 
-    pub(crate) async fn note(&self, run: RunId) -> Result<Option<String>> {
-        self.note_among(run, &self.names_of(run, PROVENANCE).await?).await
+    /// The note after the number of its version.
+    pub(crate) async fn note(&self, run: RunId) -> Result<(u32, Option<String>)> {
+        let (version, note) = self.last_note(run, &self.names_of(run, PROVENANCE).await?).await?;
+        Ok((version, note.text))
     }
 
-    /// The same, for a caller that has listed the `names` of the run's provenance.
+    pub(crate) async fn has_note_after(&self, run: RunId, version: u32) -> Result<bool> {
+        self.exists(&key_of(run, version.wrapping_add(1))).await
+    }
+
+    /// The note, for a caller that has listed the `names` of the run's provenance.
     pub(crate) async fn note_among(&self, run: RunId, names: &[String]) -> Result<Option<String>> {
         Ok(self.last_note(run, names).await?.1.text)
     }

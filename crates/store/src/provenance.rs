@@ -8,6 +8,9 @@ use crate::layout::{PROVENANCE, parse_record_name, record_name};
 use crate::seal::{seal, unseal};
 use crate::{Result, RunId, Store};
 
+/// The record of a run's first launch is looked for among so many epochs. A leader may take one to gather its machines.
+const FIRST_EPOCHS: usize = 4;
+
 /// One launch that took a run further.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LaunchRecord {
@@ -28,6 +31,15 @@ pub struct LaunchRecord {
     /// The job of Slurm in which the command was given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<BatchJob>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredLaunch {
+    #[serde(flatten)]
+    launch: LaunchRecord,
+    /// Whether an earlier launch was on record. So this one does not pass for the first if that record is lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    follows_another: bool,
 }
 
 /// A job of Slurm.
@@ -54,7 +66,7 @@ pub struct GitState {
 pub struct Provenance {
     /// The launches in order. The first one created the run.
     pub launches: Vec<LaunchRecord>,
-    /// Whether a launch is left out of them, since its record cannot be read.
+    /// Whether a launch is left out of them, since its record is lost or cannot be read.
     #[serde(skip)]
     pub lacks_a_launch: bool,
     /// What a person has written about the run.
@@ -64,7 +76,13 @@ pub struct Provenance {
 impl Store {
     /// Records the launch that began with this `epoch`. Of several machines that were launched together, the first counts.
     pub async fn record_launch(&self, run: RunId, epoch: u64, launch: &LaunchRecord) -> Result<()> {
-        self.backend.create(&run.key(PROVENANCE, &record_name(epoch)), seal(launch)).await?;
+        let mut follows_another = false;
+        for earlier in (1..epoch).take(FIRST_EPOCHS) {
+            follows_another =
+                follows_another || self.exists(&run.key(PROVENANCE, &record_name(earlier))).await?;
+        }
+        let stored = StoredLaunch { launch: launch.clone(), follows_another };
+        self.backend.create(&run.key(PROVENANCE, &record_name(epoch)), seal(&stored)).await?;
         Ok(())
     }
 
@@ -76,7 +94,10 @@ impl Store {
         names.sort_unstable();
         let read = async |name: String| self.get_sealed(&format!("{PROVENANCE}/{name}")).await;
         let records: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
-        let launches = Vec::from_iter(records.iter().flatten().filter_map(|bytes| unseal(bytes).ok()));
-        Ok(Provenance { lacks_a_launch: launches.len() < records.len(), launches, note })
+        let stored: Vec<StoredLaunch> =
+            records.iter().flatten().filter_map(|bytes| unseal(bytes).ok()).collect();
+        let lacks_a_launch =
+            stored.len() < records.len() || stored.first().is_some_and(|it| it.follows_another);
+        Ok(Provenance { lacks_a_launch, launches: stored.into_iter().map(|it| it.launch).collect(), note })
     }
 }

@@ -1,11 +1,11 @@
 //! `ranvier list`, `ranvier prune` and `ranvier note`
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use ranvier_catalog::{Catalog, CatalogEntry, Filter};
-use ranvier_run::{SilentMachines, check_removal, remove_runs};
+use ranvier_run::{SilentMachines, check_is_meant, check_removal, remove_runs};
 use ranvier_store::{Removal, Scope, Store};
 use serde_json::json;
 
@@ -27,7 +27,10 @@ pub async fn list(ListArgs { folder, json, conditions }: ListArgs) -> Result<Exi
     Ok(Exit::Done)
 }
 
-pub async fn prune(PruneArgs { folder, delete, trust_clocks, conditions }: PruneArgs) -> Result<Exit> {
+pub async fn prune(
+    PruneArgs { folder, delete, trust_clocks, conditions }: PruneArgs,
+    given: Instant,
+) -> Result<Exit> {
     let filter = Filter::from(conditions);
     ensure!(
         filter != Filter::default(),
@@ -38,7 +41,7 @@ pub async fn prune(PruneArgs { folder, delete, trust_clocks, conditions }: Prune
     for entry in chosen {
         // A run that the removal would keep must not be shown as one to delete.
         let check = async {
-            let (store, removal) = plan(&entry, &filter, trust_clocks).await?;
+            let (store, removal) = plan(&entry, &filter, trust_clocks, given).await?;
             anyhow::Ok(check_removal(&store, &removal, SilentMachines::MayReturn).await?)
         };
         match check.await {
@@ -63,7 +66,7 @@ pub async fn prune(PruneArgs { folder, delete, trust_clocks, conditions }: Prune
     // A store inside another goes first, so that the outer one's directory is empty in its turn.
     to_delete.sort_by(|a, b| b.store.cmp(&a.store));
     for CatalogEntry { store, .. } in &to_delete {
-        match delete_if_still_chosen(store, &filter, trust_clocks).await {
+        match delete_if_still_chosen(store, &filter, trust_clocks, given).await {
             Ok(()) => deleted += 1,
             Err(error) if Store::open(store)?.run_id().await.is_ok_and(|run| run.is_some()) => {
                 note(format_args!("keeping {store}: {error}"))
@@ -90,10 +93,16 @@ pub async fn set_note(NoteArgs { store, text, run_id }: NoteArgs) -> Result<Exit
 
 /// The removal of a store whose current run the filter has chosen. The retired runs go with it, so each has to meet all the
 /// conditions too. The error is the reason to keep the store.
-async fn plan(current: &CatalogEntry, filter: &Filter, trust_clocks: bool) -> Result<(Store, Removal)> {
+async fn plan(
+    current: &CatalogEntry,
+    filter: &Filter,
+    trust_clocks: bool,
+    given: Instant,
+) -> Result<(Store, Removal)> {
     let store = Store::open(&current.store)?.pinned().await?;
     let removal = store.plan_removal(Scope::All).await?.unless_used(&store).await?;
     ensure!(removal.current() == Some(current.run), "another run has replaced it");
+    check_is_meant(&store, &removal, given).await?;
     // Only what is read from here on holds until the deletion.
     let current = &CatalogEntry::at(&store).await?;
     ensure!(filter.chooses(current), "it no longer meets the conditions");
@@ -154,11 +163,17 @@ async fn doubt_about_age(
 }
 
 /// Deleting many runs takes a while, in which someone may have extended or replaced this one, or given it a note.
-async fn delete_if_still_chosen(location: &str, filter: &Filter, trust_clocks: bool) -> Result<()> {
+async fn delete_if_still_chosen(
+    location: &str,
+    filter: &Filter,
+    trust_clocks: bool,
+    given: Instant,
+) -> Result<()> {
     let entry = CatalogEntry::at(&Store::open(location)?).await?;
     ensure!(filter.chooses(&entry), "it has changed meanwhile");
-    let (store, removal) =
-        plan(&entry, filter, trust_clocks).await.map_err(|why| anyhow!("it has changed meanwhile: {why}"))?;
+    let (store, removal) = plan(&entry, filter, trust_clocks, given)
+        .await
+        .map_err(|why| anyhow!("it has changed meanwhile: {why}"))?;
     remove_runs(&store, &removal, SilentMachines::MayReturn).await?;
     Ok(())
 }

@@ -12,7 +12,9 @@ use crate::output::note;
 
 pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs, given: Instant) -> Result<Exit> {
     let store = Store::open(&store)?.pinned().await?;
-    let removal = store.plan_removal(if retired { Scope::Retired } else { Scope::All }).await?;
+    let scope = if retired { Scope::Retired } else { Scope::All };
+    let removal =
+        if force { store.plan_forced_removal(scope).await? } else { store.plan_removal(scope).await? };
     let removal = removal.unless_used(&store).await?;
     check_is_meant(&store.past_bad_sectors(), &removal, given).await?;
     let silent = if force { SilentMachines::HaveEnded } else { SilentMachines::MayReturn };

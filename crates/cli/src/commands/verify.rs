@@ -41,6 +41,9 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
             Err(error) if error.is_full() => patient.mend_records().await?,
             outcome => outcome?,
         };
+        if let Some(lost) = store.accept_lost_commit().await? {
+            note(format_args!("warning: {lost}; a launch computes the rest again"));
+        }
     }
     let mut verification = store.verify().await?;
     if args.repair {
@@ -58,6 +61,12 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));
+    }
+
+    if args.run_id.is_none() && !store.runs().await?.retired.is_empty() {
+        note(format_args!(
+            "note: this checks only the current run; `rv.open(STORE, run=NAME).verify()` checks a retired one"
+        ));
     }
 
     let Verification { history, damage, .. } = &verification;

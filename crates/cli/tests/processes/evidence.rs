@@ -1,6 +1,7 @@
 //! One lost file, or a pause, never lets a command take a run for another or for a shorter one.
 
 use std::fs;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ranvier_store::{Scope, Store, StoreError};
 
@@ -34,19 +35,20 @@ fn a_backup_that_was_put_back_outlasts_one_lost_file() {
     }
 }
 
-/// A store of the release that made no copies. A file has left its run log long after the last one came.
-fn lab_that_may_have_lost_a_restore() -> Lab {
+/// A store of the release that made no copies. A file has left its run log long after the last one came. Its launches have this `date`.
+fn lab_that_may_have_lost_a_restore(date: SystemTime) -> Lab {
     let lab = lab_with_copy_of("trimmed");
     for name in files(&lab.path("store/run-log")) {
         let file = fs::File::open(lab.path("store/run-log").join(name)).unwrap();
-        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        file.set_modified(UNIX_EPOCH).unwrap();
     }
+    crate::clocks::date_files(&lab.path("store/provenance"), date);
     lab
 }
 
 #[test]
 fn retired_runs_stay_while_a_restore_may_be_lost() {
-    for lab in [lab_that_may_have_lost_a_restore(), lab_with_copy_of("trimmed")] {
+    for lab in [lab_that_may_have_lost_a_restore(UNIX_EPOCH), lab_with_copy_of("trimmed")] {
         lab.stdout("verify store --repair");
         let said = lab.refusal("remove store --retired");
         assert_eq!(lab.status("store")["retired"].as_array().unwrap().len(), 3);
@@ -183,4 +185,37 @@ fn nor_does_it_if_it_arrives_in_a_backup() {
         fs::copy(&record, lab.path("backup/run-log").join(record.file_name().unwrap())).unwrap();
         assert_eq!(lab.status("backup"), expected);
     }
+}
+
+#[test]
+fn a_launch_of_a_retired_run_shows_that_its_restore_is_lost() {
+    let lab = lab_that_may_have_lost_a_restore(UNIX_EPOCH + Duration::from_secs(2_000_000_000));
+    let said = lab.refusal("spikes store");
+    let restored = lab.stdout(said.rsplit('`').nth(1).unwrap().strip_prefix("ranvier ").unwrap());
+    assert!(!lab.json("status store")["retired"].to_string().contains(restored.trim()));
+}
+
+/// Before a launch is recorded, its run is as the release of format 4 left an edited stage that was killed.
+#[test]
+fn a_draft_of_that_release_is_no_reason_for_doubt() {
+    let lab = lab_with_copy_of("trimmed");
+    let current = lab.stdout("spikes store");
+    let other = Lab::new();
+    other.run("draft", 10.0, "");
+    for folder in ["headers", "log"] {
+        copy_into(&other.path("draft").join(folder), &lab.path("store").join(folder));
+    }
+    assert_eq!(lab.stdout("spikes store"), current);
+}
+
+#[test]
+fn a_removal_that_is_taken_back_chooses_no_run_among_those_in_doubt() {
+    let lab = Lab::new();
+    overwrite_with(&lab, [1, 2]);
+    fs::remove_dir_all(lab.path("store/run-log")).unwrap();
+    let name = files(&lab.path("store/state/epoch-1")).pop().unwrap();
+    let protecting =
+        format!("strace -fqq -o /dev/null -P {name} -e trace=/rename -e inject=/rename:error=EPERM");
+    assert!(!lab.wrapped(&protecting, "remove store").output().unwrap().status.success());
+    assert!(lab.refusal("remove store --retired").contains("nothing tells which is current"));
 }

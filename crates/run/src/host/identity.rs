@@ -16,6 +16,9 @@ use ranvier_store::Store;
 use super::address;
 use super::system::{name, number_in};
 
+/// Linux fixes this for programs. Asking it through `procfs` crashes under Valgrind.
+const TICKS_PER_SECOND: u64 = 100;
+
 /// This launch, as other machines will know it.
 pub fn this_process(id: u64, store: &Store) -> ranvier_epoch::Process {
     ranvier_epoch::Process {
@@ -37,7 +40,7 @@ pub fn given_at(moment: Instant) -> Given {
     let age = moment.elapsed();
     let since_boot = uptime().and_then(|now| now.checked_sub(age));
     Given {
-        ticks: since_boot.map(|time| time.as_millis() as u64 * procfs::ticks_per_second() / 1000),
+        ticks: since_boot.map(|time| time.as_millis() as u64 * TICKS_PER_SECOND / 1000),
         requeued_job: number_in("SLURM_JOB_ID").filter(|_| number_in("SLURM_RESTART_COUNT") > Some(0)),
     }
 }
@@ -45,7 +48,7 @@ pub fn given_at(moment: Instant) -> Given {
 /// How long ago `other` began, if that was on this host and since its boot. No setting of a clock changes that.
 pub fn time_since_start_of(other: &ranvier_epoch::Process, store: &Store) -> Option<Duration> {
     let ticks = other.start_ticks.filter(|_| other.has_boot_of(&this_process(0, store)))?;
-    uptime()?.checked_sub(Duration::from_millis(ticks.saturating_mul(1000) / procfs::ticks_per_second()))
+    uptime()?.checked_sub(Duration::from_millis(ticks.saturating_mul(1000) / TICKS_PER_SECOND))
 }
 
 fn uptime() -> Option<Duration> {

@@ -68,6 +68,7 @@ pub(crate) async fn at_work<T>(
     store.mark_work(run, Some(&host::this_process(0, store))).await?;
     let outcome = work.await;
     _ = store.mark_work(run, None::<&Process>).await;
+    _ = store.forget_workers(run, host::has_ended).await;
     outcome
 }
 
@@ -105,7 +106,14 @@ async fn refuse_if_in_use(
         store.check_signs_of_life_pass().await.map_err(|error| {
             Error::Refused(format!("cannot tell whether the run is live while no machine can write: {error}"))
         })?;
-        return watch_and_knock(store, run, present).await?.map(is_live).map_or(Ok(()), Err);
+        let touches = store.all_heartbeat_touches(run).await?;
+        watch_and_knock(store, run, present).await?.map(is_live).map_or(Ok(()), Err)?;
+        return match store.all_heartbeat_touches(run).await?.is_subset(&touches) {
+            true => Ok(()),
+            false => Err(Error::Refused(format!(
+                "the run in {store} is live, and waits for its store; stop it first"
+            ))),
+        };
     }
     // A machine without a heartbeat is about to write one or to sign off, unless it is paused or dead.
     if !matches!(likeliest, Presence::Heard { .. }) {
@@ -122,8 +130,8 @@ async fn refuse_if_in_use(
             silence.as_secs()
         ),
         Presence::Garbled => format!(
-            "a heartbeat of the run in {store} cannot be read, and its machine may only be paused; if all its \
-             processes have"
+            "a heartbeat of the run in {store} cannot be read, and its machine may only be paused or wait for \
+             room; if all its processes have"
         ),
         Presence::Missing(process) => format!(
             "{process} has not signed off from the run in {store}, and may only be paused; if that process has"

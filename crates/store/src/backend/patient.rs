@@ -74,7 +74,14 @@ impl Backend for Patient {
     }
 
     async fn make_durable(&self, key: &str) -> Outcome<()> {
-        self.insist(|| self.medium.make_durable(key)).await
+        // No wait brings back an object that has been deleted.
+        let sync = || async {
+            match self.medium.make_durable(key).await {
+                Err(error) if self.medium.get_range(key, 0..1).await?.is_none() => Ok(Err(error)),
+                outcome => outcome.map(Ok),
+            }
+        };
+        self.insist(sync).await?
     }
 
     async fn get(&self, key: &str) -> Outcome<Option<Bytes>> {
@@ -130,5 +137,18 @@ impl Backend for Patient {
 impl fmt::Display for Patient {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.medium.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backend::Directory;
+
+    #[tokio::test]
+    async fn it_does_not_wait_to_sync_what_has_been_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let patient = Patient::new(Arc::new(Directory::new(folder.path())), |why| panic!("it waits: {why}"));
+        assert!(patient.make_durable("run-log/0000000001.json").await.is_err());
     }
 }

@@ -148,6 +148,7 @@ impl Store {
             return Ok(Some(try_join(self.confirm(expected.id), self.header_of(expected.id)).await?.1));
         }
         let runs = self.glance_at_runs().await?;
+        self.check_no_restore_is_lost(&runs).await?;
         let header = async {
             match runs.current {
                 None => self.check_holds_no_run(&runs).await.map(|()| None),
@@ -198,7 +199,7 @@ impl Store {
         if log.summary().records() == 1 {
             self.check_no_epoch_is_lost(log.summary()).await?;
         }
-        Ok(())
+        self.check_no_commit_is_lost(log.summary()).await
     }
 
     /// For a reader, the copy of a record that lies beyond the end of the log.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, try_join3};
+use futures::future::{OptionFuture, try_join_all, try_join3};
 use serde::{Deserialize, Serialize};
 
 use super::log::Tip;
 use super::{RetiredRun, Runs};
-use crate::layout::{PROBES, RUN_LOG, header_key, record_key};
+use crate::age::COARSE_ERROR_MS;
+use crate::layout::{PROBES, PROVENANCE, RUN_LOG, header_key, name_in, parse_record_name, record_key};
 use crate::{BackendError, Result, RunId, Store, StoreError};
 
 /// What shows that a run has been used.
@@ -16,6 +17,7 @@ use crate::{BackendError, Result, RunId, Store, StoreError};
 pub(super) struct Usage {
     records: u64,
     machines: BTreeSet<String>,
+    notes: u32,
     note: Option<String>,
 }
 
@@ -23,6 +25,7 @@ impl Usage {
     /// What is lacking may have been deleted by another removal.
     fn exceeds(&self, before: &Self) -> bool {
         self.records > before.records
+            || self.notes > before.notes
             || !self.machines.is_subset(&before.machines)
             || self.note.is_some() && self.note != before.note
     }
@@ -35,6 +38,8 @@ pub(super) struct Premise {
     pub run: RunId,
     /// The length of that run's log.
     records: u64,
+    /// How many versions its note has had.
+    notes: u32,
     /// Names an empty object of that run, which the removal has written first. No earlier backup has it.
     ticket: Option<u32>,
     current: RunId,
@@ -56,9 +61,9 @@ impl Runs {
 
 impl Store {
     pub(super) async fn usage(&self, run: RunId) -> Result<Usage> {
-        let (records, machines, note) =
+        let (records, machines, (notes, note)) =
             try_join3(self.listed_records(run, 1), self.heartbeat_names(run), self.note(run)).await?;
-        Ok(Usage { records, machines: machines.into_iter().collect(), note })
+        Ok(Usage { records, machines: machines.into_iter().collect(), notes, note })
     }
 
     /// Fails if one of these runs has been used since.
@@ -82,6 +87,37 @@ impl Store {
             return Err(StoreError::Unconfirmed { location: self.to_string(), run });
         }
         Ok(())
+    }
+
+    /// Fails if a retired run has been launched since the last record, which only a restore can have allowed. A copy dates its files
+    /// anew, and a host's clock may be ahead, so both dates of the launch must say so.
+    pub(crate) async fn check_no_restore_is_lost(&self, runs: &Runs) -> Result<()> {
+        if !runs.needs_confirming() {
+            return Ok(());
+        }
+        let Some(recorded) = self.backend.modified_unix_ms(&runs.tip.last_key()).await? else {
+            return Ok(());
+        };
+        let launches = self.keys_where(PROVENANCE, |name| parse_record_name(name).is_some()).await?;
+        let check = async |run: RunId| {
+            let Some(last) = launches.iter().filter(|key| run.owns(name_in(key))).max() else {
+                return Ok(());
+            };
+            let written = self.backend.modified_unix_ms(last).await?.unwrap_or(0);
+            let since = recorded + COARSE_ERROR_MS..written + COARSE_ERROR_MS;
+            let is_later = !since.is_empty()
+                && self.provenance(run).await?.launches.last().is_some_and(|it| since.contains(&it.unix_ms));
+            // The release of an older format knows no run log.
+            if !is_later || self.has_old_format(run).await? {
+                return Ok(());
+            }
+            Err(self.unfit(format!(
+                "its run {run} has been launched since it was retired, so the run log has lost its end; choose the \
+                 current run, as with `ranvier restore {self} {run}`"
+            )))
+        };
+        let outcome = try_join_all(Vec::from_iter(runs.retired.iter().map(|it| check(it.id)))).await;
+        if outcome.is_err() && self.exists(&runs.tip.next_key()).await? { Ok(()) } else { outcome.map(drop) }
     }
 
     /// Whether the dates show that the run log has lost nothing. Those that a copy has given its files show nothing.
@@ -108,12 +144,12 @@ impl Store {
         seen: &Runs,
         usages: &[(RunId, Usage)],
     ) -> Result<Option<Premise>> {
-        let Some((current, &(run, Usage { records, .. }))) = seen.current.zip(usages.first()) else {
+        let Some((current, &(run, Usage { records, notes, .. }))) = seen.current.zip(usages.first()) else {
             return Ok(None);
         };
         // In the formats 1 and 2 the header goes last, so it would outlast the ticket.
         let ticket = (!run.is_old()).then_some(self.writer as u32);
-        let mut premise = Premise { run, records, ticket, current, retired: seen.retired.clone() };
+        let mut premise = Premise { run, records, notes, ticket, current, retired: seen.retired.clone() };
         if let Some(key) = premise.ticket_key() {
             match self.backend.put(&key, vec![Bytes::new()]).await {
                 Err(BackendError::Full(_)) => premise.ticket = None,
@@ -123,11 +159,12 @@ impl Store {
         Ok(Some(premise))
     }
 
-    /// Whether its run still has its header, and lacks the ticket or has got two more records. One may be a late call.
+    /// Whether its run still has its header, and lacks the ticket or has got a note or two more records. One may be a late call.
     pub(super) async fn is_void(&self, premise: &Premise) -> Result<bool> {
         let has_ticket =
             OptionFuture::from(premise.ticket_key().as_deref().map(|key| self.exists(key))).await;
         let is_outdated = has_ticket.transpose()? == Some(false)
+            || self.has_note_after(premise.run, premise.notes).await?
             || self.exists(&record_key(premise.run, premise.records.saturating_add(1))).await?;
         // In this order, since the removal deletes the header before the ticket.
         Ok(is_outdated && self.exists(&header_key(premise.run)).await?)

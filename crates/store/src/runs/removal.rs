@@ -62,6 +62,15 @@ impl Removal {
 impl Store {
     /// Finds out which runs a removal would delete, and changes nothing. It fails unless that is certain.
     pub async fn plan_removal(&self, scope: Scope) -> Result<Removal> {
+        self.removal_of(scope, false).await
+    }
+
+    /// The same for a user who vouches for the current run, which counts if the store has no room to record that.
+    pub async fn plan_forced_removal(&self, scope: Scope) -> Result<Removal> {
+        self.removal_of(scope, true).await
+    }
+
+    async fn removal_of(&self, scope: Scope, is_forced: bool) -> Result<Removal> {
         let seen = match self.runs().await {
             Err(StoreError::DamagedRunLog { .. }) if scope == Scope::All => {
                 let runs = Vec::from_iter(self.objects_by_run().await?.into_keys());
@@ -76,7 +85,11 @@ impl Store {
             seen => seen?,
         };
         if scope == Scope::Retired {
-            self.check_current_is_known(&seen).await?;
+            match self.check_current_is_known(&seen).await {
+                Err(StoreError::Unconfirmed { .. })
+                    if is_forced && self.try_a_write().await?.is_err_and(|it| it.is_full()) => {}
+                outcome => outcome?,
+            }
         }
         let runs = Vec::from_iter(seen.all().filter(|&run| scope == Scope::All || Some(run) != seen.current));
         let mut continuable = Vec::new();

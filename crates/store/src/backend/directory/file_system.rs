@@ -104,10 +104,24 @@ impl FileSystem for Directory {
         Ok(Some(unix_ms(self.at("touch", folder, date).await?)))
     }
 
+    async fn has_changed_since_its_files(&self, folder: &str) -> Result<bool, BackendError> {
+        self.at("read", folder, move |this, names| {
+            let Some(folder) = if_found(this.open_folder(names))? else { return Ok(false) };
+            let status = folder.as_file().metadata()?;
+            let changed = ms(status.mtime(), status.mtime_nsec());
+            for name in folder.try_clone()?.names(false)? {
+                let Ok(file) = folder.open_file(&name).and_then(|it| it.metadata()) else { return Ok(false) };
+                if changed.saturating_sub(ms(file.ctime(), file.ctime_nsec())) <= LINKING_MS {
+                    return Ok(false);
+                }
+            }
+            // Otherwise a tool may have given it the date of its original.
+            Ok(changed == ms(status.ctime(), status.ctime_nsec()))
+        })
+        .await
+    }
+
     async fn has_lost_no_file(&self, folder: &str) -> Result<bool, BackendError> {
-        let ms = |seconds: i64, nanoseconds: i64| {
-            seconds.saturating_mul(1000).saturating_add(nanoseconds / 1_000_000)
-        };
         self.at("read", folder, move |this, names| {
             let Some(folder) = if_found(this.open_folder(names))? else { return Ok(false) };
             let changed = folder.as_file().metadata().map(|it| ms(it.mtime(), it.mtime_nsec()))?;
@@ -198,4 +212,8 @@ impl FileSystem for Directory {
             |this: &Self, names: &[&str]| this.locate(names).and_then(|(it, name)| it.remove_folder(name));
         _ = self.at("remove", folder, remove).await;
     }
+}
+
+fn ms(seconds: i64, nanoseconds: i64) -> i64 {
+    seconds.saturating_mul(1000).saturating_add(nanoseconds / 1_000_000)
 }
