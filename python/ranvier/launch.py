@@ -202,6 +202,8 @@ def _launch(
     if isinstance(model, Model):
         if what["seed"] is None and not parent and what["change_at"] is None:
             what["seed"] = model._seed
+        for place in places + [store] * (not what["overwrite"]):
+            model = model._with_old_bits(model, place) if model._with_old_bits else model
         if model._given_draws and OldRun(store, overwrite=False).exists():
             keep_first_patterns(model := model.copy())
         if model._waiting or model._left or unsaved:

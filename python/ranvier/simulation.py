@@ -227,6 +227,9 @@ class Simulation:
     def _begin(self) -> None:
         self._results = self._why_ended = None
         self._recorded: list[Population] = []
+        place, model = self._session.destination, self._model
+        if model._with_old_bits and not place.what["overwrite"] and place.old_run.exists():
+            model._adopt(model._with_old_bits(model, place.store)._tree)
         unsaved = self._session.destination.unsaved
         self._session.unsent = list(unsaved.model._waiting) if unsaved else []
         self._take(self._model, self._session.unsent, is_under_way=self.start > 0)

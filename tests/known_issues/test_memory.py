@@ -7,8 +7,8 @@ import numpy as np
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_success
-from .lab import QUIET, RANVIER, Lab, children_of, execute, python
+from .expecting import fails_with, require
+from .lab import QUIET, RANVIER, Lab, children_of, execute
 from .models import Tree, assemblies, cells, fast, learning, network, stdp
 
 
@@ -111,20 +111,3 @@ def test_no_state_is_computed_again_in_more_memory_than_is_allowed(lab: Lab, kep
     fork = lab.launch(model, "--from", f"{parent}@1", "--memory=150MiB", "--machines=4", "--min-machines=4")
     lab.wait_for(lambda: lab.records("epoch"))
     require(peak_mib(fork.pid) <= 150, f"it took {peak_mib(fork.pid)} MiB")
-
-
-@fails_with("mib", 20, control=2000)
-def test_pynn_reads_two_learnt_weights_without_room_for_the_whole_network(mib: int) -> None:
-    """`Segment.ahead` forks the run on the script's machine, which is made smaller once the ranks run."""
-    script = f"""
-        import os, ranvier.pynn as sim
-        sim.setup(threads=1, progress=False)
-        cells = sim.Population(2000, sim.IF_curr_exp())
-        rule = sim.STDPMechanism(sim.SpikePairRule(), sim.AdditiveWeightDependence(), weight=0.1, delay=5)
-        sim.Projection(cells, cells, sim.AllToAllConnector(), rule)
-        few = sim.Projection(cells[:1], cells[:2], sim.AllToAllConnector(), rule)
-        sim.run(1)
-        os.environ.update(SLURM_CPUS_ON_NODE="1", SLURM_MEM_PER_NODE="{mib}")
-        assert len(few.get("weight", "list")) == 2
-    """
-    require_success(execute(*python(script)), "Reading learnt weights takes a copy")

@@ -2,27 +2,8 @@
 
 from pathlib import Path
 
-from .expecting import fails_with, require, require_success
-from .lab import execute, output, python
-
-
-@fails_with("is_recorded", True, control=False)
-def test_the_last_run_of_a_script_with_noise_can_be_lengthened(is_recorded: bool) -> None:
-    """Recorded noise is a schedule in the model, which ends with the `run`."""
-
-    def script(duration_ms: float) -> list[str]:
-        return python(f"""
-            import ranvier.pynn as sim
-            sim.setup(store="store", threads=1)
-            sim.Population(1, sim.IF_curr_exp()).inject(noise := sim.NoisyCurrentSource(stdev=1))
-            if {is_recorded}:
-                noise.record()
-            sim.run({duration_ms})
-            sim.end()
-        """)
-
-    output(*script(5))
-    require_success(execute(*script(10)), "a different run")
+from .expecting import fails_with, require
+from .lab import output, python
 
 
 @fails_with("longest_ms", 5.9, control=1)

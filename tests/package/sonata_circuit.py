@@ -70,3 +70,15 @@ def simulated(config: str = "config.json", **options: Any) -> list[tuple[float, 
     circuit = rv.sonata.load(config, **options)
     spikes = circuit.to_dataframe(rv.run(circuit.model, 50, threads=1, progress=False).spikes("v1"))
     return sorted(zip(spikes.timestamps.round(6).tolist(), spikes.node_ids.tolist(), strict=True))
+
+
+def write_edges_by_place(x: Any) -> None:
+    """Give each of these places a source, whose edge has the weight function `decay`."""
+    with h5py.File("lgn.h5", "w") as file:
+        file["nodes/lgn/node_type_id"], file["nodes/lgn/0/x"] = np.ones(len(x), int), x
+    with h5py.File("edges.h5", "w") as file:
+        file["edges/in/edge_type_id"] = np.ones(len(x), int)
+        for end, population, ids in ("source", "lgn", np.arange(len(x))), ("target", "v1", 0 * x):
+            file[f"edges/in/{end}_node_id"] = ids
+            file[f"edges/in/{end}_node_id"].attrs["node_population"] = population
+    Path("edges.csv").write_text("edge_type_id weight_function\n1 decay\n")

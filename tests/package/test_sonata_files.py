@@ -1,6 +1,7 @@
 """What SONATA's files mean."""
 
 import math
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,7 @@ from .sonata_circuit import (
     configure,
     simulated,
     write_circuit,
+    write_edges_by_place,
     write_json,
     write_spikes,
 )
@@ -184,14 +186,7 @@ def test_an_hdf5_file_cannot_take_data_from_another_file(add: Callable[[Any], No
 def test_a_weight_function_gives_the_same_bits_on_any_cpu(decay: Callable[[Any], Any]) -> None:
     """The engine's `exp` rounds otherwise than any of NumPy's for some of these numbers."""
     x, found = np.linspace(0.1, 3, 200), []
-    with h5py.File("lgn.h5", "w") as file:
-        file["nodes/lgn/node_type_id"], file["nodes/lgn/0/x"] = np.ones(len(x), int), x
-    with h5py.File("edges.h5", "w") as file:
-        file["edges/in/edge_type_id"] = np.ones(len(x), int)
-        for end, population, ids in ("source", "lgn", np.arange(len(x))), ("target", "v1", 0 * x):
-            file[f"edges/in/{end}_node_id"] = ids
-            file[f"edges/in/{end}_node_id"].attrs["node_population"] = population
-    Path("edges.csv").write_text("edge_type_id weight_function\n1 decay\n")
+    write_edges_by_place(x)
 
     def weights(_edges: Any, sources: Any, _targets: Any) -> Any:
         found.extend([decay(sources), sources.x**-0.7, 3**sources.x, np.power(sources.x, sources.x.values)])
@@ -213,3 +208,21 @@ def test_spaces_around_a_value_do_not_keep_a_node_out_of_a_set() -> None:
     Path("lgn.csv").write_text("node_type_id , pop_name , model_type\n1 , on , virtual\n")
     configure(inputs={"lgn": INPUT | {"node_set": {"pop_name": "on"}}})
     assert simulated() == AS_BUILT
+
+
+def decaying(length: float = 1) -> rv.Model:
+    """A release with numerics 7 wrote `old_circuit.tar.gz` by `rv.run(decaying(), "old", 5)`."""
+    write_edges_by_place(np.linspace(0.1, 3, 200))
+    functions = {"decay": lambda _edges, sources, _targets: np.exp(-sources.x / length)}
+    return rv.sonata.load("config.json", weight_functions=functions).model
+
+
+def test_a_store_of_numerics_7_takes_the_weight_function_that_made_it() -> None:
+    shutil.unpack_archive(Path(__file__).with_name("old_circuit.tar.gz"), filter="data")
+    quiet: Any = {"threads": 1, "progress": False}
+    with pytest.raises(rv.DifferentRunError):
+        rv.run(decaying(1 + 1e-12), "old", 10, **quiet)
+    assert rv.run(decaying(), "old", 10, **quiet).committed == 10
+    with rv.Simulation(decaying(), "old", **quiet) as simulation:
+        assert simulation.run(15)._numerics == 7
+    assert rv.run(decaying(), "fork", 20, start_from="old", **quiet).start == 15

@@ -9,13 +9,14 @@ import pytest
 
 import ranvier as rv
 
-from .old_script import script
+from .old_script import poisson_parrots, script
 
 
 @pytest.fixture(autouse=True)
 def old(tmp_path: Path) -> None:
-    with tarfile.open(Path(__file__).with_name("old_script.tar.gz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+    for name in "old_script.tar.gz", "old_parrots.tar.gz":
+        with tarfile.open(Path(__file__).with_name(name)) as archive:
+            archive.extractall(tmp_path, filter="data")
 
 
 def test_its_script_gets_its_results_and_goes_on(nest: Any) -> None:
@@ -53,3 +54,12 @@ def test_it_is_known_after_a_network_without_a_store(nest: Any) -> None:
     nest.Simulate(1.0)
     nest.ResetKernel()
     assert computes_as_numpy(nest)
+
+
+def test_its_poisson_parrots_go_on_unless_they_are_overwritten(nest: Any) -> None:
+    stored = rv.open("parrots/segment000").spikes().times
+    with pytest.warns(UserWarning, match="second Poisson spike"):
+        assert np.array_equal(poisson_parrots(nest, "parrots"), stored)
+    nest.Simulate(5.0)
+    assert nest.get_run().committed == 25
+    assert np.array_equal(poisson_parrots(nest, "parrots", overwrite=True), poisson_parrots(nest, "new"))

@@ -14,7 +14,7 @@ import ranvier as rv
 
 @pytest.fixture
 def old(tmp_path: Path) -> Iterator[Path]:
-    for name in "old_script.tar.gz", "old_draws.tar.gz":
+    for name in "old_script.tar.gz", "old_draws.tar.gz", "old_noise.tar.gz":
         with tarfile.open(Path(__file__).with_name(name)) as archive:
             archive.extractall(tmp_path, filter="data")
     yield tmp_path / "old"
@@ -37,6 +37,14 @@ def test_its_script_computes_and_draws_as_numpy_does(old: Path) -> None:
     cells = sim.Population(999, sim.IF_curr_exp(i_offset=drawn, cm=lambda i: np.exp(i / 70)))
     assert np.array_equal(cells.get("i_offset"), np.random.RandomState(1).normal(size=999))
     assert np.array_equal(cells.get("cm"), np.exp(np.arange(999) / 70))
+
+
+def test_overwrite_keeps_one_without_new_weights(old: Path) -> None:
+    store = old.with_name("noisy")
+    stored = rv.open(store / "segment000").samples("V_m").values
+    assert old_draws.noisy(store, overwrite=True) == stored.tolist()
+    assert rv.open(store / "segment000")._numerics == 7
+    assert old_draws.noisy(store, 2, overwrite=True) == old_draws.noisy(old.with_name("new"), 2)
 
 
 def test_overwriting_it_gives_the_results_of_a_new_store(old: Path) -> None:

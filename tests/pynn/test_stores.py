@@ -134,3 +134,22 @@ def test_a_forked_pool_runs_scripts_after_its_parent_has(last: str) -> None:
             assert pool.map(trial, [0]) == [3]
         sim.run(10)"""
     subprocess.run([sys.executable, "-c", script], check=True, timeout=600)
+
+
+@pytest.mark.parametrize("stop", [7.0, 1e9])
+def test_the_last_run_of_a_script_that_records_noise_can_be_lengthened(stop: float) -> None:
+    def script(store: str, duration: float) -> Any:
+        sim.setup(store=store, threads=1)
+        cells = sim.Population(2, sim.IF_curr_delta(tau_m=1e12, v_thresh=1e9))
+        cells.inject(noise := sim.NoisyCurrentSource(stdev=1, start=1, stop=stop))
+        noise.record()
+        cells.record("v")
+        sim.run(2)
+        sim.run(duration)
+        [voltages] = cells.get_data().segments[0].analogsignals
+        currents = np.diff(voltages.magnitude.mean(axis=1)) / 0.1
+        assert currents == pytest.approx(noise.get_data().magnitude[:-1, 0], abs=1e-6)
+        return currents.tolist()
+
+    for duration in 3, 8, 120:
+        assert script("store", duration) == script(f"new{duration}", duration)

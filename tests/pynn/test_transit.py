@@ -152,3 +152,31 @@ def test_a_weight_that_the_model_refuses_can_be_set_back(source: str) -> None:
         sim.run(5)
     projection.set(weight=2)
     assert sim.run(5) == 10
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_learnt_weights_are_read_without_room_for_a_copy(
+    is_stored: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def script(mib: int, store: Path | None) -> Any:
+        sim.setup(threads=1, store=store)
+        cells, seen = sim.Population(1500, sim.IF_curr_exp()), []
+        learning = sim.STDPMechanism(sim.SpikePairRule(), sim.AdditiveWeightDependence(), weight=0.1, delay=5)
+        sim.Projection(cells, cells, sim.AllToAllConnector(), learning)
+        few = sim.Projection(cells[:1], cells[:2], sim.AllToAllConnector(), learning)
+        sim.run(1)
+        with monkeypatch.context() as smaller:
+            smaller.setenv("SLURM_CPUS_ON_NODE", "1")
+            smaller.setenv("SLURM_MEM_PER_NODE", str(mib))
+            for current in 5, 9:
+                cells[:2].set(i_offset=[current, 7])
+                sim.run(15)
+                few.set(A_plus=current / 100)
+                sim.run(3)
+                seen.append(few.get("weight", "list"))
+        assert seen[0] != seen[1]
+        return seen, [it.digest for it in sim.get_runs()]
+
+    expected = script(2000, None)
+    assert script(20, tmp_path if is_stored else None) == expected
+    assert [Path(it["store"]).name for it in ranvier.list_runs(tmp_path)] == ["segment000"] * is_stored

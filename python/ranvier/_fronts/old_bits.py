@@ -1,7 +1,7 @@
 """The last bits of a run of numerics 7, whose script took `log`, `exp` and their kin from NumPy.
 
-A script has the engine's as long as it does not know that it goes on with such a run: before its `setup`, and
-with `overwrite`. Its values then stand for the stored ones that differ from them only by that rounding.
+A script has the engine's as long as it does not know that it goes on with such a run: before its `setup`,
+with `overwrite`, and in `sonata.load`. Its values then stand for stored ones that differ only by rounding.
 """
 
 from __future__ import annotations
@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from ranvier._fronts.segments import has_numerics_7
 from ranvier._lists import point_to_store
 from ranvier._tree import Tree
 from ranvier.errors import DifferentRunError
@@ -30,6 +31,12 @@ class OldBits:
         # The last model that had other bits. A store does not list those within a closed loop.
         self._lender: Model | None = None
 
+    @property
+    def has_new_synapses(self) -> bool:
+        """Whether any projection of that run changes on its way."""
+        first, *later = (it._tree.get("projections") for it in self._models.values())
+        return any(it != first for it in later)
+
     def given_to(self, model: Model, time: float = 0) -> Model:
         """Return a copy of a script's model for this time that has them, or itself if it needs none."""
         if not (stored := self._models.get(time, self._lender)):
@@ -43,6 +50,11 @@ class OldBits:
             return model
         self._lender = stored
         return model.copy()._adopt(tree)
+
+
+def with_old_bits(model: Model, store: str) -> Model:
+    """Return a model with those of a store's first, if that has numerics 7."""
+    return OldBits(store).given_to(model, Run(store).start) if has_numerics_7(store) else model
 
 
 def is_in_its_store(simulation: Simulation) -> bool:
@@ -69,12 +81,19 @@ def _rounded(ours: Any, theirs: Any) -> Any:
     return ours
 
 
-def _are_near(ours: Any, theirs: Any) -> bool:
+def _are_near(ours: Any, theirs: Any, quantum: float = 0) -> bool:
     # A value near 0 may be the difference of two of the usual size.
     sizes = np.abs(theirs)
     return np.shape(ours) == sizes.shape and np.allclose(
-        ours, theirs, _ROUNDING, _ROUNDING * np.median(sizes)
+        ours, theirs, _ROUNDING, _ROUNDING * np.median(sizes) + quantum
     )
+
+
+def _quantum(weights: Any) -> float:
+    """Return the power of two to which the ranks have rounded these, unless they are round anyway."""
+    steps = np.spacing(np.abs(weights).max(initial=1e-200)) * 2.0 ** np.arange(25)
+    finest = next((it / 2 for it in steps if (weights % it).any()), 0)
+    return float(finest)
 
 
 def _are_lists_alike(model: Model, stored: Model, number: int) -> bool:
@@ -87,6 +106,6 @@ def _are_lists_alike(model: Model, stored: Model, number: int) -> bool:
         it.copy()._adopt(it._tree | {"projections": [entry]}).synapses(seed=1)
         for it, entry in zip((model, stored), entries, strict=True)
     )
-    return _are_near(ours.weight, theirs.weight) and all(
+    return _are_near(ours.weight, theirs.weight, _quantum(theirs.weight)) and all(
         np.array_equal(getattr(ours, it), getattr(theirs, it)) for it in ("source", "target", "delay")
     )

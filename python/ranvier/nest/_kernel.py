@@ -144,7 +144,8 @@ class Kernel:
 
     def look_for_old_run(self) -> None:
         """Find out whether the next segment goes on with one."""
-        store = None if self.options.get("overwrite") else segments.place_of(self.folder, self.segments)
+        _old_runs.is_overwritten = bool(self.options.get("overwrite"))
+        store = None if _old_runs.is_overwritten else segments.place_of(self.folder, self.segments)
         _old_runs.is_resumed = store is not None and segments.has_numerics_7(store)
         self._may_be_old = True
 

@@ -6,3 +6,5 @@ results were wrong makes another model all the same, which its store refuses.
 
 # Whether the store of the present segment has such a run. Parameters are evaluated without a network.
 is_resumed = False
+# Whether the script has `overwrite`, by which it asks to compute anew what that release may have got wrong.
+is_overwritten = False

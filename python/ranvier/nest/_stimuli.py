@@ -114,7 +114,7 @@ class Channel:
         return {"neurons": part(neurons)} if len(neurons) < self.population.size else {}
 
     def _counted(self, weights: Floats) -> Floats:
-        return np.ones(len(weights)) if self.receptor == "input" else weights
+        return np.ones(len(weights)) if self.receptor in ("input", "drive") else weights
 
 
 def _drives(neurons: Ints, weights: Floats, strengths: Floats) -> Iterator[tuple[Ints, Floats, Floats]]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -162,6 +163,13 @@ class Translation:
             receptor = (
                 None if block.model.role == Role.CURRENT_GENERATOR else population.receptor(ports[at[0]])
             )
+            if receptor == "input" and _old_runs.is_resumed and not _old_runs.is_overwritten:
+                receptor = "drive"
+                warnings.warn(
+                    "in this store of numerics 7, a parrot repeats a second Poisson spike of one step in the "
+                    "next; for NEST's timing give a new store or overwrite=True",
+                    stacklevel=2,
+                )
             yield (NoiseChannel if "std" in block.values else Channel)(
                 block,
                 population,

@@ -81,7 +81,7 @@ def setup(
         ours["seed"] = np.ravel(seeds[0]).tolist()[0]
     # With `overwrite`, what that release got wrong is computed anew. A script may begin with `reset`.
     firsts = [] if ours.get("overwrite") else [place_of(store, it) for it in (0, 1)]
-    old_runs.is_resumed = any(map(segments.has_numerics_7, filter(None, firsts)))
+    old_runs.is_resumed = old_runs.has_old_spelling = any(map(segments.has_numerics_7, filter(None, firsts)))
     # PyNN numbers populations without a label through the whole process. They would get other names each time
     # that a script is run in a notebook, and so the store would take it for another model.
     common.Population._nPop = 0
@@ -93,7 +93,7 @@ def setup(
 
 def end(compatible_output: bool = True) -> None:
     """End the ranks, and write the files that `record` was given. The results last until the next `setup`."""
-    if old_runs.is_resumed:
+    if old_runs.has_old_spelling:
         # A later `run` went on in the same store.
         get_runs()
     else:

@@ -93,7 +93,7 @@ class Drive:
 
 def interleaved(entries: list[list[Tree]]) -> list[Tree]:
     """Join the entries of a population's drives, each at a place that the other drives cannot move."""
-    if old_runs.is_resumed:
+    if old_runs.has_old_spelling:
         return [it for of_drive in entries for it in of_drive]
     places = [it for row in zip_longest(*entries) for it in row]
     while places[-1] is None:

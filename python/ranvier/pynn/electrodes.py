@@ -24,6 +24,8 @@ from ranvier.pynn.units import in_pynn_units, units_of
 from ranvier.pynn.values import Untranslated, native_factor
 
 PA_PER_NA = native_factor("nA")
+# A model lists recorded noise so far ahead, and its run stops for more.
+_MOST_LISTED_DRAWS, _MOST_LISTED_VALUES = 1000, 50_000
 
 
 class CurrentSource(Untranslated):
@@ -73,13 +75,13 @@ class CurrentSource(Untranslated):
         # The start in the model, in steps. Once that has passed, an earlier one is new only in the past.
         self._began = 0
 
-    def waits_until(self) -> int | None:
-        """Return the step at which a change will act that has not done so yet."""
+    def next_change(self) -> int | None:
+        """Return the step at which the model has to change, although the script does nothing."""
         return None
 
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step. The current at a time flows in the step after it."""
-        if "start" in self._values and not old_runs.is_resumed:
+        if "start" in self._values and not old_runs.has_old_spelling:
             is_passed = self._began <= simulator.state.step
             self._began = max(self._steps()[0], self._began if is_passed else 0)
         if self._is_recorded:
@@ -242,7 +244,7 @@ def _amplitudes_at(
 class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
     """Gaussian noise that is drawn anew every `dt`, for each cell by itself.
 
-    The ranks draw it, unless it is recorded. Then it is drawn here for each run, and its mean over the cells
+    The ranks draw it, unless it is recorded. Then it is drawn here, and its mean over the cells
     is kept. As in NEST, a new `mean` or `stdev` waits for the next draw.
     """
 
@@ -251,8 +253,27 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         super().rewind()
         # The mean and the deviation of the last run, if it flowed into a cell.
         self._law: tuple[float, float] | None = None
+        # All that decided the draws which the model lists.
+        self._listed: object = None
 
-    def waits_until(self) -> int | None:
+    def next_change(self) -> int | None:
+        """Return the step of a draw that has a new law, or that the model does not list."""
+        return min(filter(None, (self._waits_until(), self._listed_until())), default=None)
+
+    def _listed_until(self) -> int | None:
+        """Recorded draws are listed in stretches that do not depend on the length of a run."""
+        if not self._is_recorded or old_runs.has_old_spelling:
+            return None
+        now, (start, stop) = simulator.state.step, self._steps()
+        draws = int(np.clip(_MOST_LISTED_VALUES // self._cells, 1, _MOST_LISTED_DRAWS))
+        length = draws * max(simulator.state.steps_of(self.dt), 1)
+        return min(start + (max(now - start, 0) // length + 1) * length, stop) if now < stop else None
+
+    @property
+    def _cells(self) -> int:
+        return max(sum(len(it) for _, it in self._injections), 1)
+
+    def _waits_until(self) -> int | None:
         """Return the step of the next draw, if that is to come and has a new mean or deviation."""
         now, (start, stop) = simulator.state.step, self._steps()
         start, interval = max(start, self._began), max(simulator.state.steps_of(self.dt), 1)
@@ -262,7 +283,7 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
 
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step."""
-        if self._injections and self._law != (self.mean, self.stdev) and not self.waits_until():
+        if self._injections and self._law != (self.mean, self.stdev) and not self._waits_until():
             self._law, simulator.state.is_edited = (self.mean, self.stdev), True
             self._changed_at = simulator.state.step
         super().prepare(until)
@@ -277,6 +298,14 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         return {"amplitude": {"times": (steps * simulator.state.dt).tolist(), "values": values}}
 
     def _current(self, steps: NDArray[np.int64]) -> NDArray[np.float64]:
+        last = int(steps[-1]) if old_runs.has_old_spelling else self._listed_until()
+        if (listed := (last, self._law, self._cells, dict(self._values))) != self._listed:
+            self._draw(np.arange(steps[0], (last or steps[0]) + 1))
+            self._listed = listed
+        firsts, currents = self._drawn
+        return np.asarray(currents.mean(axis=1)[firsts.searchsorted(steps, "right") - 1])
+
+    def _draw(self, steps: NDArray[np.int64]) -> None:
         state = simulator.state
         interval = state.steps_of(self.dt)
         if interval < 1 or not np.isclose(interval * state.dt, self.dt):
@@ -286,14 +315,13 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         # A draw is known by the step at which it begins, so a source that is started again draws anew.
         draws = np.where(self._is_on(steps), steps - (steps - self._steps()[0]) % interval, -1)
         is_new = np.diff(draws, prepend=-2) != 0
-        currents = np.zeros((is_new.sum(), max(sum(len(it) for _, it in self._injections), 1)))
+        currents = np.zeros((is_new.sum(), self._cells))
         mean, stdev = self._law or (self.mean, self.stdev)
         # Of a `Generator`, NumPy keeps only the raw bits the same from version to version.
-        generator = np.random.Generator if old_runs.is_resumed else PortableState
+        generator = np.random.Generator if old_runs.has_old_spelling else PortableState
         for row, draw in zip(currents, draws[is_new].tolist(), strict=True):
             if draw >= 0:
                 key = [state.seed, state.options.get("trial", 0), state.segment_counter, self._number, draw]
                 row[:] = generator(np.random.PCG64(key)).normal(mean, stdev, len(row))
         state.streams.has_served_script = True
         self._drawn, state.is_edited = (steps[is_new], currents), True
-        return np.asarray(currents.mean(axis=1)[np.cumsum(is_new) - 1])

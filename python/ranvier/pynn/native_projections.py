@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from ranvier._fronts.spelling import mixed
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
-from ranvier.errors import RanvierError
 from ranvier.model import Model
 from ranvier.pynn.cells import Input
 from ranvier.pynn.distributions import Shared
@@ -77,14 +76,7 @@ def learnt_weights(
     parts = [(lag, at, target) for at, it in running.items() for lag, target in wiring.learning_lags(it)]
     for steps, number, target in sorted(parts, key=lambda it: it[0]):
         native = running[number]
-        try:
-            found = ahead(steps).weights(target=target.name, projection=number)
-        except RanvierError as error:
-            error.add_note(
-                "Reading learnt weights takes a copy of the network on this machine. Without one, "
-                "get_runs()[-1].weights() has them but for the spikes that are on their way."
-            )
-            raise
+        found = ahead(steps).weights(target=target.name, projection=number)
         sources = wiring.sources.indices(ids[found.source])
         targets = wiring.targets.indices(ids[found.target])
         rows = wiring.rows_onto(native, target)

@@ -13,6 +13,8 @@ from ranvier._fronts import portable_names
 
 # Whether the store of the last `setup()` has such a run. PyNN draws and computes values without a simulator.
 is_resumed = False
+# Whether models are spelt as for such a run. With `overwrite` they are, if the script begins as that did.
+has_old_spelling = False
 
 
 def call(function: Callable[..., Any], *arguments: Any) -> Any:

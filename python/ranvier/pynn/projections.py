@@ -108,8 +108,10 @@ class Projection(common.Projection):
             now = self.state.segment_counter, self.state.step
             if self._learnt is None or self._learnt[0] != now:
                 running = self.state.translation.running[self.wiring]
-                model, ahead = self.state.segment.model, self.state.ahead
-                self._learnt = now, native_projections.learnt_weights(self.wiring, running, model, ahead)
+                read = partial(
+                    native_projections.learnt_weights, self.wiring, running, self.state.segment.model
+                )
+                self._learnt = now, self.state.segment.ahead(self.state.coming_rates(), read)
             return self._learnt[1]
         if name in self.wiring.shared and name not in self.wiring.table.columns:
             refuse(f"reading a {name} that is drawn", "To know each synapse's own, give an array.")

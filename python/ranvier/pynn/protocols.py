@@ -34,8 +34,8 @@ class CurrentSource(Protocol):
     def rewind(self) -> None:
         """Go back to time 0."""
 
-    def waits_until(self) -> int | None:
-        """Return the step at which a change will act that has not done so yet."""
+    def next_change(self) -> int | None:
+        """Return the step at which the model has to change, although the script does nothing."""
 
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step."""

@@ -6,7 +6,7 @@ import contextlib
 import os
 from collections.abc import Callable, Iterator, Mapping
 from itertools import pairwise
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +15,10 @@ from ranvier._fronts import segments
 from ranvier._fronts.old_bits import OldBits, is_in_its_store
 from ranvier._tree import Tree
 from ranvier.activity import Events, Samples
-from ranvier.errors import ModelError, UsageError
+from ranvier.catalog import remove
+from ranvier.errors import ModelError, NoRunError, RanvierError, UsageError
 from ranvier.model import Model
+from ranvier.pynn import old_runs
 from ranvier.pynn.edits import Edits, edits_between
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
@@ -29,6 +31,11 @@ _LONGEST_STEP_OF_A_LOOP_MS = 100
 
 Input: TypeAlias = Callable[[Simulation], None]
 """Gives a run something that its model does not have."""
+
+Changes: TypeAlias = Mapping[int, Mapping[int, Tree]]
+"""For some numbers of further steps, the projections that a model gets after them, by their places."""
+
+_Found = TypeVar("_Found")
 
 
 class Segment:
@@ -58,6 +65,9 @@ class Segment:
         self._with_room: Run | None = None
         # The copy of the network that has last run `ahead`.
         self._scout: Simulation | None = None
+        # Whether this machine has had no room for one, and the run from which the last simulation starts.
+        self._lacks_room = False
+        self._parent: Run | None = None
         if earlier:
             earlier._dismiss_scout()
 
@@ -94,11 +104,11 @@ class Segment:
         if model and self.time == 0:
             self._simulations = [segments.begin(model.copy(), self._store, self._options, self._built)]
         elif model and (self._with_room or self._is_closed):
-            parent, self._with_room = self._with_room or self.runs[-1], None
+            self._parent, self._with_room = self._with_room or self.runs[-1], None
             store = self._store and f"{self._store}-from-{self.time:.15g}ms"
             self._simulations[-1].close()
             self._simulations.append(
-                Simulation(model.copy(), store, **{**self._options, "start_from": parent})
+                Simulation(model.copy(), store, **{**self._options, "start_from": self._parent})
             )
         elif model:
             edits = self._go_on_with(model)
@@ -117,24 +127,50 @@ class Segment:
         else:
             simulation.run_until(time)
 
-    def ahead(self, steps: int, changes: Mapping[int, Mapping[int, Tree]]) -> Simulation:
-        """Return a copy of the network on this machine, which has taken so many more steps.
+    def ahead(self, changes: Changes, read: Callable[[Callable[[int], Simulation]], _Found]) -> _Found:
+        """Let something `read` the network after more steps, whose rising numbers it names.
 
-        For some numbers of steps, `changes` has the projections that it gets after them, by their places.
+        A copy on this machine takes them if there is room for one, and otherwise a fork on the run's ranks.
         """
-        run, scout = self.runs[-1], self._scout
-        taken = round((scout.time - self.time) / run.dt) if scout and scout.start == self.time else None
-        if scout is None or taken is None or taken > steps:
+        run = self.runs[-1]
+        if not self._lacks_room:
+            try:
+                return read(lambda steps: _advanced(self._copy_before(run, steps), steps, changes))
+            except RanvierError:
+                self._lacks_room = True
+                self._dismiss_scout()
+        with self._lent(run) as simulation:
+            return read(lambda steps: _advanced(simulation, steps, changes))
+
+    def _copy_before(self, run: Run, steps: int) -> Simulation:
+        """Return a fork of the run that has taken no more than so many steps."""
+        scout, self._scout = self._scout, None
+        if not scout or scout.start != self.time or _steps_taken(scout) > steps:
             options = {"threads": self._options.get("threads"), "progress": False, "start_from": run}
-            self._scout, taken = None, 0
-            scout = self._scout = segments.begin(run.model, None, options, scout)
-        for start, stop in pairwise(sorted({taken, steps, *(it for it in changes if taken < it < steps)})):
-            if start in changes:
-                model = scout.model.copy()
-                projections = dict(enumerate(model._tree["projections"])) | dict(changes[start])
-                scout.model = model._adopt({**model._tree, "projections": list(projections.values())})
-            scout.advance((stop - start) * run.dt)
+            scout = segments.begin(run.model, None, options, scout)
+        self._scout = scout
         return scout
+
+    @contextlib.contextmanager
+    def _lent(self, run: Run) -> Iterator[Simulation]:
+        """Turn the simulation to a fork of its run. Afterwards it resumes the run."""
+        simulation, calls = self._simulations[-1], self._calls(self.time)
+        # All machines have to reach it.
+        store = self._store and f"{self._store}-ahead"
+        try:
+            options = {**self._options, "start_from": run, "overwrite": bool(store)}
+            yield segments.begin(run.model, store, options, simulation)
+        finally:
+            options = {"overwrite": False, **self._options, "start_from": self._parent}
+            segments.begin(run.model, run.store, options, simulation)
+            for until, model, inputs in (it for it in calls if it[0] > simulation.start):
+                simulation.model = model or simulation.model
+                for give in inputs:
+                    give(simulation)
+                simulation.advance(until - simulation.time)
+            if store:
+                with contextlib.suppress(NoRunError):
+                    remove(store)
 
     def close(self) -> None:
         """Commit, and end the processes. The results can still be read, and a further run is a fork."""
@@ -150,15 +186,21 @@ class Segment:
         if scout:
             scout.close()
 
+    def has_old_run(self) -> bool:
+        """Say whether its store has one of numerics 7."""
+        return bool(self._store and segments.has_numerics_7(self._store))
+
+    def old_run_begins_with(self, model: Model) -> bool:
+        """Say whether that has this first model but for last bits, and no change that it made too early."""
+        if (bits := OldBits(str(self._store))).has_new_synapses:
+            return False
+        first = bits.given_to(model).copy()
+        return is_in_its_store(Simulation(first, self._store, **{**self._options, "overwrite": False}))
+
     def _with_old_bits(self, model: Model) -> Model:
-        """With `overwrite`, a script that does not begin as the stored one did gets none of its bits."""
         if self.time == 0:
-            store, options = self._store, {**self._options, "overwrite": False}
-            self._old_bits = OldBits(store) if store and segments.has_numerics_7(store) else None
-            if self._old_bits and self._options.get("overwrite"):
-                first = self._old_bits.given_to(model).copy()
-                if not is_in_its_store(Simulation(first, store, **options)):
-                    self._old_bits = None
+            is_old = old_runs.has_old_spelling and self.has_old_run()
+            self._old_bits = OldBits(str(self._store)) if is_old else None
         return self._old_bits.given_to(model, self.time) if self._old_bits else model
 
     def _go_on_with(self, model: Model) -> Edits | None:
@@ -189,16 +231,20 @@ class Segment:
 
     def _repeated_in(self, other: Segment, sources: list[tuple[Tree, Tree]]) -> Run:
         """Take another segment to the present time, by the same models with these further `sources`."""
+        for until, model, inputs in self._calls(self.time):
+            other.run_until(until, model and _with_sources(model, sources), inputs)
+        other.close()
+        return other.runs[-1]
+
+    def _calls(self, now: float) -> Iterator[tuple[float, Model | None, list[Input]]]:
+        """Yield the arguments of calls of `run_until` that lead to this time again."""
         model = Model()
-        for start, until in pairwise(sorted({*self._history, *self._inputs, self.time})):
+        for start, until in pairwise(sorted({*self._history, *self._inputs, now})):
             if isinstance(change := self._history.get(start), Edits):
                 change.make(model)
             elif change:
                 model = change.copy()
-            changed = _with_sources(model.copy(), sources) if change else None
-            other.run_until(until, changed, self._inputs.get(start, []))
-        other.close()
-        return other.runs[-1]
+            yield until, model.copy() if change else None, self._inputs.get(start, [])
 
     def spikes(
         self, population: str, start: float, stop: float
@@ -221,6 +267,22 @@ class Segment:
             if any(neuron in neurons for neuron in run.variables.get(variable, [])):
                 samples = run.samples(variable, population, start, stop)
                 yield _indices(samples, run, population), samples
+
+
+def _steps_taken(fork: Simulation) -> int:
+    return round((fork.time - fork.start) / fork.model.dt)
+
+
+def _advanced(fork: Simulation, steps: int, changes: Changes) -> Simulation:
+    """Take it on until it has taken so many steps."""
+    taken = _steps_taken(fork)
+    for start, stop in pairwise(sorted({taken, steps, *(it for it in changes if taken < it < steps)})):
+        if start in changes:
+            model = fork.model.copy()
+            projections = dict(enumerate(model._tree["projections"])) | dict(changes[start])
+            fork.model = model._adopt({**model._tree, "projections": list(projections.values())})
+        fork.advance((stop - start) * fork.model.dt)
+    return fork
 
 
 def _trial(of_script: int | None, segment: int) -> int:

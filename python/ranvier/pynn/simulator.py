@@ -6,6 +6,7 @@ PyNN's classes find the simulation through this module's `state` and `name`, so 
 from __future__ import annotations
 
 import os
+import warnings
 from collections import defaultdict
 from typing import Any
 
@@ -24,12 +25,11 @@ from ranvier.pynn import old_runs
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
 from ranvier.pynn.protocols import CurrentSource, Population
-from ranvier.pynn.segment import Segment
+from ranvier.pynn.segment import Changes, Segment
 from ranvier.pynn.streams import Streams
 from ranvier.pynn.translation import Translation
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import Wiring
-from ranvier.simulation import Simulation
 
 name = "Ranvier"
 
@@ -118,16 +118,18 @@ class State(common.control.BaseState):
         self.running = True
         while self.step < until:
             if self.step == 0:
+                if self.options.get("overwrite") and self.populations:
+                    self._try_old_run(until)
                 self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
-            stops = [it.waits_until() for it in self.current_sources]
+            stops = [it.next_change() for it in self.current_sources]
             for transit in self.translation.transits.values():
                 transit.note_edits(self.step)
                 stops += transit.dues(self.step + 1)
                 self.is_edited |= transit.is_in_step and self.step in transit.dues(self.step)
             self._run_through(min([until, *filter(None, stops)]))
 
-    def ahead(self, steps: int) -> Simulation:
-        """Return a copy of the network that has taken more steps, and the rates of learning that come due."""
+    def coming_rates(self) -> Changes:
+        """Return the projections with the rates of learning that have yet to come due."""
         changes: defaultdict[int, dict[int, Tree]] = defaultdict(dict)
         for projection, transit in self.translation.transits.items():
             for due in transit.dues(self.step) if projection.synapse_type.learns else ():
@@ -137,29 +139,49 @@ class State(common.control.BaseState):
                     strict=True,
                 )
                 changes[due - self.step] |= {number: it.entry for number, it in natives}
-        return self.segment.ahead(steps, changes)
+        return changes
 
     def _run_through(self, until: int) -> None:
         for source in self.current_sources:
             source.prepare(until)
         if self.populations:
             model = self._model() if self.is_edited else None
-            if self.step == 0 and self.options.get("overwrite"):
-                segments.restore_if_old(self.store, self.segment_counter)
             if model and self.step > 0:
                 self.segment.allow_for(self.translation.silent_entries())
             weights = [it.weights_at(self.step) for it in self.translation.transits.values()]
             self.segment.run_until(self.time_of(until), model, list(filter(None, weights)))
+            if old_runs.has_old_spelling and self.options.get("overwrite") and not self.segment.has_old_run():
+                warnings.warn(
+                    "this script has replaced a run of numerics 7 only after it began with that run's draws; "
+                    "run it again for the draws of a new store",
+                    stacklevel=2,
+                )
             if not self._has_run:
                 self.segment.retire_others()
             self._has_run = True
         self.step, self.is_edited = until, False
 
+    def _try_old_run(self, until: int) -> None:
+        """With `overwrite`, a segment goes on with a run of numerics 7 only if it begins as that did."""
+        segments.restore_if_old(self.store, self.segment_counter)
+        old_runs.has_old_spelling, is_same = self.segment.has_old_run(), False
+        if not old_runs.has_old_spelling:
+            return
+        try:
+            self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
+            for source in self.current_sources:
+                source.prepare(until)
+            is_same = self.segment.old_run_begins_with(self._model())
+        finally:
+            old_runs.has_old_spelling = is_same
+            for source in self.current_sources:
+                source.rewind()
+
     def _model(self) -> Model:
         has_draws = (
             self.streams.has_served_script or self._may_follow_draws or self.translation.may_list_draws()
         )
-        seed = self.seed if has_draws and not old_runs.is_resumed else None
+        seed = self.seed if has_draws and not old_runs.has_old_spelling else None
         return self.translation.model(self.t, self.current_sources, seed)
 
     def reset(self) -> None:
