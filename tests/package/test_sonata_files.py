@@ -225,4 +225,4 @@ def test_a_store_of_numerics_7_takes_the_weight_function_that_made_it() -> None:
     assert rv.run(decaying(), "old", 10, **quiet).committed == 10
     with rv.Simulation(decaying(), "old", **quiet) as simulation:
         assert simulation.run(15)._numerics == 7
-    assert rv.run(decaying(), "fork", 20, start_from="old", **quiet).start == 15
+    assert rv.run(decaying(), "fork", 20, start_from="old@15", **quiet).start == 15
