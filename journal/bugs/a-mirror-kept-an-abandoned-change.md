@@ -16,3 +16,5 @@
 
 **What is left.** The records of earlier releases have no fingerprint, and nothing else in them shows their model. `an_epoch_of_an_earlier_release_does_not_follow_another_change` is expected to fail.
 No fix is possible: those files are written, and the mirror differs from a sound store of the abandoned change only in spikes that it would take a simulation to tell from its own. Refusing every change without a fingerprint would refuse all old stores that have one.
+
+**Looked at again, on paper.** Each record names its writer, and a change is mostly followed by an epoch of the same one. But not on several machines, or after a kill between the two, so that would refuse sound stores.

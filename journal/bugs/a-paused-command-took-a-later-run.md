@@ -24,3 +24,5 @@ The tests are the one above and `tests/operating/test_later_runs.py`. It costs o
 
 **What is left.** A run that another host begins within 2 s of the command, or 50 ms on a file server with one clock: nothing orders two such commands. Refusing in doubt would refuse every script that replaces its last run at once.
 And a requeued job that had not come to a store before knows nothing of it, so it replaces what is there as a first start would.
+
+The campaign now pauses a launch at its start in each turn of the scenario `restore`, and wakes it in the next.

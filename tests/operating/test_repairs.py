@@ -6,7 +6,8 @@ import time
 import zlib
 
 import pytest
-from known_issues.lab import QUIET, Lab, call, ranvier
+from known_issues.bucket import Answer, Bucket, error
+from known_issues.lab import QUIET, RANVIER, Lab, call, ranvier
 from known_issues.models import listed, pair
 from pyarrow import parquet
 
@@ -82,3 +83,16 @@ def test_a_backup_in_the_documented_order_is_repaired_although_an_epoch_has_begu
     for name in "spikes", "state", "log-copies":
         shutil.copytree(lab.store / name, f"backup/{name}")
     assert json.loads(ranvier("verify", "--repair", "backup", "--json"))["spike_digest"] == expected
+
+
+def test_a_repair_does_not_succeed_without_the_copies(lab: Lab, bucket: Bucket) -> None:
+    ranvier("run", lab.file_of(pair(20)), "--out=s3://bucket/run", "--threads=1", "--duration=5")
+    bucket.objects = {key: it for key, it in bucket.objects.items() if "/log-copies/" not in key}
+
+    def refuse(method: str, key: str) -> Answer | None:
+        return error(400, "InvalidRequest") if method == "PUT" and "/log-copies/" in key else None
+
+    bucket.intercept = refuse
+    repair = lab.start(RANVIER, "verify", "--repair", "s3://bucket/run")
+    lab.wait_for(lambda: repair.says("log-copies") or not repair.is_alive())
+    assert repair.exit_code(0) != 0

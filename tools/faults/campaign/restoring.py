@@ -7,6 +7,7 @@ import json
 import random
 import time
 from dataclasses import dataclass
+from pathlib import Path
 from signal import SIGKILL
 
 from . import networks
@@ -19,6 +20,8 @@ from .slow_client import SlowClient
 from .trimming import trim
 
 KEEP_EVERY_MS, WARM_MS = 130, 400
+# The store's dates do not order commands that are closer than this.
+DOUBT_S = 4
 
 
 @dataclass
@@ -68,6 +71,7 @@ class Turns:
         words = [self.model, "--out", lab.store, "--duration", 10**6, "--overwrite", *history.arguments]
         words += ["--machines", 3, "--threads", 1, "--placement", "area", "--keep-state-every", KEEP_EVERY_MS]
         hosts = [f"h{len(lab.launches) % 7}{number}" for number in range(3)]
+        sleeper = self._pause_at_its_start(words)
         launches = [lab.launch(host, words) for host in hosts]
         if draw.random() < 0.5:
             time.sleep(draw.choice([0.3, 2]) * draw.random())
@@ -75,7 +79,6 @@ class Turns:
             launches[0].signal(SIGKILL)
             launches[0].wait(20)
             launches[0] = lab.launch(hosts[0], words)
-        # One that is paused before it has opened the store would rightly overwrite the next run.
         assert wait_for(lambda: all(it.last("epoch") for it in launches), 90), "a machine does not join"
         goal_ms = max(history.told_ms, history.start_ms) + draw.uniform(50, 400)
         assert wait_for(lambda: _told_ms(launches[1]) > goal_ms, 150), f"no progress: {launches[1].lines}"
@@ -91,7 +94,19 @@ class Turns:
                 launch.signal(SIGKILL)
         self._see_off()
         trim(lab)
-        self.living = [(history, launch) for launch in launches]
+        self.living = [(history, launch) for launch in [*launches, sleeper]]
+        time.sleep(max(0, sleeper.signals[0][0] + DOUBT_S - now()))
+
+    def _pause_at_its_start(self, words: list[object]) -> Launch:
+        """A spare that sleeps from about its first look at the store until the next run has begun (B13)."""
+        sleeper = self.lab.launch(f"h{len(self.lab.launches) % 7}3", [*words, "--spare"])
+        threads = Path(f"/proc/{sleeper.pid}/task")
+        # Its second thread shows that it has noted when it was given.
+        while len(list(threads.iterdir())) < 2:
+            pass
+        sleeper.pause()
+        self.lab.begin("launch_paused_at_its_start", [sleeper.host])
+        return sleeper
 
     def _is_whole(self, history: History) -> bool:
         retired = json.loads(read("status --json", self.lab.store))["retired"]
@@ -101,13 +116,20 @@ class Turns:
 
     def _see_off(self) -> None:
         """The machines of the run that has been retired wake, and must end."""
+        current = self.lab.current_run()
         for _, launch in self.living:
             launch.wake()
         for history, launch in self.living:
-            if not launch.wait(60) or not (launch.code == -SIGKILL or "retired" in str(launch.lines)):
+            has_ended = launch.wait(60)
+            says_why = any(
+                words in str(launch.lines) for words in ("retired", "has just begun a different run")
+            )
+            if not has_ended or not (launch.code == -SIGKILL or says_why):
                 self.lab.complain("N2", f"{launch.host} ends with {launch.code}: {launch.lines[-2:]}")
                 launch.signal(SIGKILL)
             history.told_ms = max(history.told_ms, _told_ms(launch))
+        if self.lab.current_run() != current:
+            self.lab.complain("B13", "a paused launch has retired a later run")
         self.living = []
 
     def restore(self, history: History) -> None:

@@ -175,11 +175,16 @@ fn so_it_does_after_a_copy_that_has_no_run_log() {
 #[test]
 fn a_log_that_has_lost_its_last_epochs_is_not_written_on() {
     let lab = Lab::new();
-    lab.run("store", 40.0, "--window 20");
+    let run = lab.run("store", 40.0, "--window 20");
     lose_records(&lab, 1);
     for line in ["run model --out store --duration 20", "verify store", "verify store --repair"] {
         let message = refusal_without_a_write(&lab, line);
         assert!(message.contains("has lost the end of its log") && message.contains("epoch-1"), "{message}");
+        // Retired runs share those folders.
+        assert!(
+            message.contains(&format!("delete the files `{}-*`", run["run_id"].as_str().unwrap())),
+            "{message}"
+        );
     }
 
     for folder in ["store/spikes/epoch-1", "store/state/epoch-1"] {
