@@ -100,14 +100,3 @@ def test_the_launch_of_a_model_with_many_spike_times_stays_within_the_memory(lab
     """The plan does not count the text of the model, nor what is parsed from it."""
     sources = cells("S", 1000, model="spike_source", params={"times": [list(range(1, spikes + 1))] * 1000})
     require_within(lab, network([sources], []), mib=80, duration_ms=2)
-
-
-@fails_with("kept", [], control=["--keep-state-at", 1])
-def test_no_state_is_computed_again_in_more_memory_than_is_allowed(lab: Lab, kept: list[object]) -> None:
-    """`Stage::at` goes by the machine's memory. The first of the fork's machines waits for the others."""
-    model = learning(20_000, 1000)
-    lab.run(model, *kept, duration_ms=2)
-    parent, lab.store = lab.store, lab.folder / "fork"
-    fork = lab.launch(model, "--from", f"{parent}@1", "--memory=150MiB", "--machines=4", "--min-machines=4")
-    lab.wait_for(lambda: lab.records("epoch"))
-    require(peak_mib(fork.pid) <= 150, f"it took {peak_mib(fork.pid)} MiB")

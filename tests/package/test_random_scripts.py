@@ -6,6 +6,7 @@
 import contextlib
 import os
 import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -158,6 +159,19 @@ class Ways:
                     s.reset(f"detour-{nth}", start_from=self._draw.choice(warm))
 
         assert self._play("detour", self._body, detour)[: len(self._body)] == self._seen[: len(self._body)]
+
+    def in_a_fork_whose_state_is_computed_again_in_lots(self) -> None:
+        run = rv.open("reference")
+        parent, until = run.at(self._draw.randrange(1, round(2 * run.committed)) / 2), run.committed + 9
+        # No machine of so little memory could hold the network. This one then waits for a second.
+        options: Names = {"memory": "8MiB", "machines": 2, "min_machines": 2, "address": "127.0.0.1"}
+        job = rv.start(parent, "lots", until, start_from=parent, threads=1, **options)
+        while not any(Path("lots").glob("log/*")) and job.running:
+            time.sleep(0.01)
+        job.stop()
+        forks = [rv.run(parent, it, until, start_from=parent, **QUIET) for it in ("lots", "at once")]
+        assert contents(forks[0]) == contents(forks[1])
+        assert any('"deleted"' in it.read_text() for it in Path("lots").glob("run-log/*")), "it took no lots"
 
     def replayed_and_repaired(self) -> None:
         run = rv.open(self._copy("repaired"))

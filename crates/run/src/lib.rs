@@ -36,8 +36,8 @@ pub use host::{
     unix_ms, user,
 };
 pub use launch::{
-    CheckedLaunch, ClusterOptions, KeepRequest, Launch, Launcher, ProvenanceWriter, Resident, recompute,
-    resolve_caller,
+    CheckedLaunch, ClusterOptions, KeepRequest, Launch, Launcher, ProvenanceWriter, RecomputeLimits,
+    Resident, recompute, resolve_caller,
 };
 pub use live::*;
 pub use local_ranks::{MpiNode, work};

@@ -42,6 +42,7 @@ mod state;
 mod store;
 mod trial;
 mod verify;
+mod waypoint;
 
 pub use backend::{Access, Backend, BackendError, Creation, FileSystem};
 pub use buffer::{BufferReuse, PooledBuffer};
@@ -65,3 +66,4 @@ pub use state::{SavedState, StateReader};
 pub use store::Store;
 pub use trial::{Transfer, Trial};
 pub use verify::{Damage, PartContent, Verification};
+pub use waypoint::Waypoint;

@@ -75,7 +75,8 @@ impl StateReader {
         Some(Self::new(history, parts, neurons))
     }
 
-    fn new(log: &LogSummary, parts: &Parts, neurons: &[Range<NeuronId>]) -> Self {
+    /// For any `parts` with a state of the run that has this `log`.
+    pub fn new(log: &LogSummary, parts: &Parts, neurons: &[Range<NeuronId>]) -> Self {
         let filter = SectionFilter::new(&[SectionKind::States, SectionKind::Spikes], neurons);
         let files = parts.files(STATE).filter(|(_, part)| !filter.overlapping(&part.neurons).is_empty());
         let unread = files.map(|(key, part)| (key, part.clone())).collect();

@@ -29,7 +29,7 @@ pub use self::cluster::ClusterOptions;
 pub use self::keep::KeepRequest;
 pub use self::launcher::Launcher;
 pub use self::provenance::{ProvenanceWriter, resolve_caller};
-pub use self::recompute::recompute;
+pub use self::recompute::{RecomputeLimits, recompute};
 pub use self::resident::Resident;
 use crate::Error;
 use crate::control::TraceFile;

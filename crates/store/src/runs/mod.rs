@@ -118,7 +118,7 @@ impl Runs {
     }
 
     /// Whether it is a draft that may still become current.
-    fn awaits(&self, run: RunId) -> bool {
+    pub(crate) fn awaits(&self, run: RunId) -> bool {
         self.drafts.contains(&run) && !self.deleted.contains(&run)
     }
 }

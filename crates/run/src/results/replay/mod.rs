@@ -5,16 +5,16 @@ mod known;
 mod partial;
 
 use std::collections::VecDeque;
-use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{iter, slice};
 
 use ranvier_engine::{BuildError, Config, Engine, footprint};
 use ranvier_model::{Answer, Editor, Network, NeuronId, Query, Seeds, Step};
 use ranvier_request::{ModelSource, other_numerics};
 use ranvier_store::{
-    Activity, Downloads, History, Input, ModelChange, Piece, RankOutput, SavedState, StateReader, Store,
-    StoreError,
+    Activity, Downloads, History, Input, ModelChange, Parts, Piece, RankOutput, SavedState, StateReader,
+    Store, StoreError,
 };
 
 use self::focus::Focus;
@@ -62,13 +62,26 @@ struct Stage {
 impl Replay {
     /// Builds the network, and loads the state at `start`, which [`Store::nearest_state`] has given.
     pub async fn open(store: &Store, history: &History, start: Step) -> Result<Self, Error> {
-        Self::focused(store, history, start, None).await
+        Self::within(None, store, history, start, None).await
     }
 
-    async fn focused(
+    /// The same in so much memory. The state may be one that was `saved` elsewhere.
+    pub async fn within(
+        memory_bytes: Option<u64>,
         store: &Store,
         history: &History,
         start: Step,
+        saved: Option<(&Store, Parts)>,
+    ) -> Result<Self, Error> {
+        Self::focused(memory_bytes, store, history, start, saved, None).await
+    }
+
+    async fn focused(
+        memory_bytes: Option<u64>,
+        store: &Store,
+        history: &History,
+        start: Step,
+        saved: Option<(&Store, Parts)>,
         focus: Option<Focus>,
     ) -> Result<Self, Error> {
         if let Some(difference) = other_numerics(store, history).await? {
@@ -79,13 +92,16 @@ impl Replay {
         // As in a replay that has come from further back, a change at `start` is made only before the next step.
         let is_made = |change: &&ModelChange| change.step < start || change.step == history.header().start();
         let change = history.changes().iter().rfind(is_made);
-        let stage = Stage::at(store, history, change, start, None, focus.as_ref()).await?;
+        let stage = Stage::at(store, history, change, start, memory_bytes, focus.as_ref()).await?;
         let Stage { network, seeds, neurons, config, resources, .. } = &stage;
         let (mut engine, mut in_flight) =
             (ranvier_engine::build(network.clone(), *seeds, neurons, config, start)?, Vec::new());
-        let mut reader = StateReader::of_step(history, start, neurons);
+        let (source, mut reader) = match saved {
+            Some((other, parts)) => (other, Some(StateReader::new(history, &parts, neurons))),
+            None => (store, StateReader::of_step(history, start, neurons)),
+        };
         while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
-            for state in reader.next(store, part_bytes(&resources.machine), &[]).await? {
+            for state in reader.next(source, part_bytes(&resources.machine), &[]).await? {
                 engine.load(&state.states).map_err(BuildError::from)?;
                 in_flight.extend(state.in_flight);
             }
@@ -173,6 +189,22 @@ impl Replay {
         }))
     }
 
+    /// The present state of these `neurons`, once all output so far has been taken.
+    pub fn state_of(&mut self, neurons: Range<NeuronId>) -> impl Iterator<Item = Piece> {
+        let mut is_over = false;
+        iter::from_fn(move || {
+            if is_over {
+                return None;
+            }
+            let (RankOutput { step, states, in_flight, .. }, is_last) =
+                self.recorder.end_window(&mut *self.engine, self.stage.piece_bytes());
+            is_over = is_last;
+            let SavedState { states, in_flight, .. } =
+                SavedState { step, states, in_flight }.slice(slice::from_ref(&neurons));
+            Some(RankOutput { step, states, in_flight, ..RankOutput::default() }.encode(&self.stage.network))
+        })
+    }
+
     /// What ranks would answer that have the present state and this `network`, whatever the run went on with.
     pub fn read_with(&mut self, network: &Network, query: &Query) -> Result<Answer, Error> {
         self.is_lent = true;
@@ -187,9 +219,15 @@ impl Replay {
         let change = change_at(&self.history, step);
         let is_changed = change.is_some() && self.stage.changed_at != Some(step);
         if is_changed {
-            self.stage =
-                Stage::at(&self.store, &self.history, change, step, Some(&self.stage), self.focus.as_ref())
-                    .await?;
+            self.stage = Stage::at(
+                &self.store,
+                &self.history,
+                change,
+                step,
+                Some(self.stage.resources.machine.memory_bytes),
+                self.focus.as_ref(),
+            )
+            .await?;
         }
         if std::mem::take(&mut self.is_lent) || is_changed {
             self.restart(self.stage.editor.network().clone())?;
@@ -269,14 +307,14 @@ fn config_for_some(
 }
 
 impl Stage {
-    /// The model of a `change`, or else the run's first, with the edits before `start`. The engine of an `earlier` stage
-    /// holds some of the memory that this one may use.
+    /// The model of a `change`, or else the run's first, with the edits before `start`. Its memory is by default all that
+    /// is free, of which the engine of an earlier stage would hold some.
     async fn at(
         store: &Store,
         history: &History,
         change: Option<&ModelChange>,
         start: Step,
-        earlier: Option<&Self>,
+        memory_bytes: Option<u64>,
         focus: Option<&Focus>,
     ) -> Result<Self, Error> {
         let header = history.header();
@@ -284,7 +322,6 @@ impl Stage {
         let source = ModelSource::of_run(store, header, change)?;
         let (network, _downloads) = source.network().await?;
         let network = Network { past: store.run_past(history, since).await?, ..network };
-        let memory_bytes = earlier.map(|earlier| earlier.resources.machine.memory_bytes);
         let (layout, end) = (LayoutRequest { memory_bytes, ..LayoutRequest::default() }, history.committed());
         let resources = Resources::new(&network, &layout, Step::MAX, end)?;
         let mut editor = Editor::new(source.model, network);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ranvier_model::{Answer, Network, NeuronId, Query, Sample, Spike, Step, Synapse, SynapseChoice};
 use ranvier_request::ModelSource;
-use ranvier_store::{History, Recording, Store};
+use ranvier_store::{History, Piece, Recording, Store};
 
 use super::focus::{Focus, inputs};
 use super::known::KnownSpikes;
@@ -64,6 +64,8 @@ pub struct Replayed {
     pub weights: Option<Vec<Synapse>>,
     /// How many committed spikes have come out again.
     pub spikes: usize,
+    /// Those of all neurons that it computes, whether or not they were recorded.
+    pub fired: Vec<Spike>,
 }
 
 /// An engine with some neurons of a run, which is given the committed spikes of all others.
@@ -83,7 +85,17 @@ pub struct PartialReplay {
 
 impl PartialReplay {
     /// Builds the neurons. It refuses if spikes that they need were not recorded.
-    pub async fn open(store: &Store, history: &History, mut request: ReplayRequest) -> Result<Self, Error> {
+    pub async fn open(store: &Store, history: &History, request: ReplayRequest) -> Result<Self, Error> {
+        Self::within(None, store, history, request).await
+    }
+
+    /// The same in so much memory.
+    pub async fn within(
+        memory_bytes: Option<u64>,
+        store: &Store,
+        history: &History,
+        mut request: ReplayRequest,
+    ) -> Result<Self, Error> {
         request.steps.end = request.steps.end.min(history.committed());
         let mut chosen = Vec::from_iter(request.neurons.iter().cloned().flatten());
         chosen.sort_unstable();
@@ -121,7 +133,7 @@ impl PartialReplay {
                 unit = focus.sample(&network, &chosen, name, interval_steps)?;
             }
         }
-        let replay = Replay::focused(store, history, start, Some(focus.clone())).await?;
+        let replay = Replay::focused(memory_bytes, store, history, start, None, Some(focus.clone())).await?;
         let known = KnownSpikes::open(store, history, start, &replay.stage.network, &focus).await?;
         Ok(Self { replay, known, recordings, request, query, interval_steps, is_fresh: true, unit })
     }
@@ -186,8 +198,19 @@ impl PartialReplay {
         {
             replayed.weights = Some(all.into_iter().map(|(_, synapse)| synapse).collect());
         }
-        self.check(outputs.into_iter().flat_map(|output| output.spikes).collect(), &committed)?;
+        replayed.fired = outputs.into_iter().flat_map(|output| output.spikes).collect();
+        self.check(replayed.fired.clone(), &committed)?;
         Ok(Some(replayed))
+    }
+
+    /// The present state of some of its `neurons`.
+    pub fn state_of(&mut self, neurons: Range<NeuronId>) -> impl Iterator<Item = Piece> {
+        self.replay.state_of(neurons)
+    }
+
+    /// Has it go on to another `end` in the same window.
+    pub fn end_at(&mut self, end: Step) {
+        self.request.steps.end = end;
     }
 
     fn check(&self, mut fired: Vec<Spike>, committed: &[Spike]) -> Result<(), Error> {

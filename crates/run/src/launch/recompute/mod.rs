@@ -1,0 +1,176 @@
+//! Beginning a run from a state that was not kept. One machine computes that state again, and writes it for the new run,
+//! which becomes the store's current one only when it is complete.
+
+mod new_run;
+mod way;
+
+use std::pin::pin;
+
+use futures::channel::{mpsc, oneshot};
+use futures::future::{Either, OptionFuture, select};
+use futures::{Stream, StreamExt, stream};
+use ranvier_epoch::{Ending, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome, Settings};
+use ranvier_model::{Continuation, Step};
+use ranvier_request::Recomputation;
+use ranvier_store::{RunId, Store};
+use tokio::runtime::Handle;
+
+use self::new_run::NewRun;
+use self::way::{Way, random};
+use super::keep::missed_states;
+use crate::results::at_work;
+use crate::{Error, tidy};
+
+/// What a launch allows for computing a state again.
+#[derive(Clone, Copy)]
+pub struct RecomputeLimits {
+    /// All of the machine's.
+    pub memory_bytes: u64,
+    /// The work is saved after each stretch of so many steps, as well as by the clock.
+    pub window_steps: Option<Step>,
+}
+
+/// As [`ranvier_epoch::take_part`], with the work that the protocol leaves to its caller: computing a state again, and
+/// telling what the store's retired runs take.
+pub(super) async fn take_part(
+    store: &Store,
+    experiment: &Experiment,
+    settings: &Settings,
+    host: &Host<impl HintSocket>,
+    ranks: &mut impl LocalRanks,
+    interrupts: impl Stream<Item = Interrupt>,
+    mut on_event: impl FnMut(Event),
+) -> Result<Outcome, Error> {
+    let (mut interrupts, mut tidying) = (pin!(interrupts.chain(stream::pending())), None);
+    let mut tidy_on_retirement = |event| match event {
+        Event::Retired => {
+            let store = store.clone();
+            tidying = Some(aside(async move || tidy(&store).await.ok().flatten()));
+        }
+        other => on_event(other),
+    };
+    let window_steps = settings.window.steps.filter(|_| settings.window.time.is_none());
+    let limits = RecomputeLimits { memory_bytes: host.capacity.memory_bytes, window_steps };
+    let outcome = loop {
+        let events = &mut tidy_on_retirement;
+        let (state, replaces) =
+            match ranvier_epoch::take_part(store, experiment, settings, host, ranks, &mut interrupts, events)
+                .await
+            {
+                Err(ranvier_epoch::Error::NotKept { state, replaces }) => (state, replaces),
+                outcome => break outcome?,
+            };
+        tokio::select! {
+            biased;
+            Some(interrupt) = interrupts.next() => {
+                let ending = if interrupt.is_stop() { Ending::Stopped } else { Ending::Aborted };
+                return Err(ranvier_epoch::Error::Interrupted(ending).into());
+            }
+            begun = recompute(store, experiment, *state, replaces, limits, &mut tidy_on_retirement) => begun?,
+        }
+    };
+    if outcome.ending == Ending::Finished {
+        missed_states(&settings.keep, &outcome.log).into_iter().map(Event::Warning).for_each(&mut on_event);
+        tokio::select! {
+            _ = interrupts.next() => {}
+            sizes = OptionFuture::from(tidying) => if let Some(sizes) = sizes {
+                let retired = format!("the run that was in {store} is retired, and `ranvier restore {store}` brings it back");
+                on_event(Event::Notice(Vec::from_iter([retired].into_iter().chain(sizes)).join("; ")));
+            },
+        }
+    }
+    Ok(outcome)
+}
+
+/// Begins the run of `experiment` in `store` from a `state` that was not kept, in the place of the run that it `replaces`.
+/// Another launch may be quicker.
+pub async fn recompute(
+    store: &Store,
+    experiment: &Experiment,
+    state: Recomputation,
+    replaces: Option<RunId>,
+    limits: RecomputeLimits,
+    mut on_event: impl FnMut(Event),
+) -> Result<(), Error> {
+    // The stores say on other threads why they wait.
+    let (sender, mut events) = mpsc::unbounded();
+    let tell = move |event| drop(sender.unbounded_send(event));
+    let mut work = pin!(begin_run(store, experiment, state, replaces, limits, tell));
+    let begun = loop {
+        tokio::select! {
+            biased;
+            Some(event) = events.next() => on_event(event),
+            begun = &mut work => break begun,
+        }
+    };
+    events.close();
+    events.map(on_event).collect::<()>().await;
+    begun
+}
+
+async fn begin_run(
+    store: &Store,
+    experiment: &Experiment,
+    state: Recomputation,
+    replaces: Option<RunId>,
+    limits: RecomputeLimits,
+    tell: impl Fn(Event) + Clone + Send + Sync + 'static,
+) -> Result<(), Error> {
+    let Recomputation { store: old, step, continuation, warnings } = state;
+    let [old, patient] = [&old, store].map(|store| {
+        let tell = tell.clone();
+        store.with_patience(move |why| tell(Event::Warning(format!("waiting for the store: {why}"))))
+    });
+    let way = Way::new(patient.clone(), old, step, limits).await?;
+    let start = match continuation {
+        Continuation::Fork => way.old.nearest_state(&way.history, step - 1).await?,
+        // The new run needs parts of its own for all earlier windows.
+        Continuation::Change => way.history.header().start(),
+    };
+    let reached = way.whole_waypoints().await?.pop().map_or(start, |it| it.state.end.max(start));
+    let [start_ms, time_ms] = [reached, step].map(|step| experiment.network.time_ms(step));
+    tell(Event::Warning(format!(
+        "the state of {} at {time_ms} ms was not kept, so this machine first computes it again from {start_ms} ms",
+        way.old
+    )));
+    warnings.into_iter().map(Event::Warning).for_each(&tell);
+    patient.probe().await?;
+    let run = RunId::new(random()?);
+    let new = NewRun { way, run, replaces, start };
+    let experiment = experiment.clone();
+    let work = async move || match continuation {
+        Continuation::Fork => new.fork(&experiment).await,
+        Continuation::Change => new.branch(&experiment).await,
+    };
+    let begun = async {
+        patient.announce_draft(run).await?;
+        at_work(&patient, run, async { aside(work).await }).await
+    };
+    let begun = begun.await;
+    let current = patient.run_id().await?;
+    if current == Some(run) && replaces.is_some() {
+        tell(Event::Retired);
+    }
+    if current != replaces {
+        // Garbage only takes room, so the run begins even if it cannot be deleted.
+        _ = store.collect_runs().await;
+    }
+    // Whoever begins a run first deletes what the others have written, which is no failure.
+    if current == replaces { begun } else { Ok(()) }
+}
+
+/// Starts `work` on a thread of its own, so that signals are heard however long it computes. If the future is dropped, the
+/// work ends at its next `await`.
+fn aside<T: Send + 'static>(work: impl AsyncFnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
+    let (runtime, (is_wanted, is_dropped)) = (Handle::current(), oneshot::channel::<()>());
+    let done =
+        tokio::task::spawn_blocking(move || match runtime.block_on(select(pin!(work()), is_dropped)) {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        });
+    async move {
+        let _is_wanted = is_wanted;
+        let result = done.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        result.expect("the work is still wanted")
+    }
+}
