@@ -100,6 +100,7 @@ def complaint(code: int, output: str, failure: type[RanvierError]) -> RanvierErr
 def as_keywords(message: str) -> str:
     """Name options as a script does: `min_machines` for `--min-machines <N>`."""
     message = message.replace("--overwrite", "overwrite=True")
+    message = re.sub(r"--from ([\d.]+)(.*)--to ([\d.]+)", r"start=\1\2stop=\3", message)
     # An option at the end of a quoted command stays as it is.
     options = r"(?<![\w/-])--([a-z-]++)(?!`)( <[^>]*>)?"
     return re.sub(options, lambda option: option[1].replace("-", "_"), message)

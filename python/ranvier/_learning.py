@@ -64,10 +64,15 @@ class LearningRun(OpenedRun):
         *,
         projection: int | None = None,
         variable: str = "w",
+        start: float | None = None,
+        stop: float | None = None,
     ) -> WeightTraces:
-        """Read what one projection's `record={"weights": ...}` has kept. Choose it as for `weights`."""
+        """Read what one projection's `record={"weights": ...}` has kept. Choose it as for `weights`.
+
+        `start` and `stop` bound the times, which must not span a change of what is recorded.
+        """
         (sources, targets, *_), steps, weights = self._weights(source, target, projection, variable).traces(
-            *self._span(None, None)
+            *self._span(start, stop)
         )
         times = self._clock.all_ms(steps)
         return WeightTraces(times, sources, targets, weights.reshape(len(steps), len(sources)))
@@ -79,10 +84,12 @@ class LearningRun(OpenedRun):
         *,
         projection: int | None = None,
         variable: str = "w",
+        start: float | None = None,
+        stop: float | None = None,
     ) -> WeightHistograms:
         """Read what one projection's `record={"histogram": ...}` has kept, for all its targets or some."""
         edges, steps, counts = self._weights(source, target, projection, variable).histograms(
-            *self._span(None, None)
+            *self._span(start, stop)
         )
         return WeightHistograms(self._clock.all_ms(steps), edges, counts.reshape(len(steps), len(edges) - 1))
 

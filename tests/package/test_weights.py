@@ -166,3 +166,28 @@ def test_weights_that_a_run_would_refuse_are_not_listed() -> None:
     model.connect(sheet, sheet, rv.AllToAll(), weight="1 / (distance + 1e-9)", delay=1)
     with pytest.raises(rv.ModelError, match="would become 0"):
         model.synapses()
+
+
+@pytest.mark.parametrize("kind", ["weights", "histogram"])
+def test_recorded_weights_are_read_on_either_side_of_a_change_of_recording(
+    trained: rv.Run, kind: str
+) -> None:
+    with rv.Simulation(model := trained.model, threads=1, progress=False) as simulation:
+        simulation.run(250)
+        model.set(f"projections.0.record.{kind}.targets", [1])
+        model.set("populations.cells.record.spikes", {"neurons": {"stop": 2}})
+        run = simulation.run(250)
+    read = run.weight_traces if kind == "weights" else run.weight_histograms
+    assert (read(stop=250).times[-1], read(start=250).times[-1]) == (250, 500)
+    with pytest.raises(rv.RanvierError, match="give start=250 or stop=250"):
+        run.export("spikes.h5")
+
+
+def test_an_assignment_to_learnt_weights_in_the_past_is_not_passed_over(
+    trained: rv.Run, capfd: pytest.CaptureFixture[str]
+) -> None:
+    model = trained.model.set("projections.0.assignments", [{"time": 0, "weight": 0}])
+    rv.run(model, 501, start_from=trained, threads=1, progress=False)
+    assert "which is past" in capfd.readouterr().err
+    with pytest.raises(rv.DifferentRunError, match="which is past"):
+        rv.run(model, trained.save("store").store, 501, change_at=500, threads=1, progress=False)

@@ -1,6 +1,8 @@
 //! Whether a model can go on from the state that another has left: in a fork, or after a change in the same store.
 
-use ranvier_model::{Continuation, Digest, Edit, GivenSpike, Network, Relisted, Step, Synapse};
+use ranvier_model::{
+    Continuation, Digest, Edit, GivenSpike, Model, ModelError, Network, Relisted, Step, Synapse,
+};
 use ranvier_store::{LogSummary, Store};
 use ranvier_wiring::{synapse_digest, synapses};
 
@@ -79,7 +81,8 @@ impl Experiment {
         log: &LogSummary,
         committed: Step,
     ) -> Result<Option<String>, Error> {
-        let (mut earlier, mut since) = network_in_force(store, log, committed).await?;
+        let (mut earlier, mut since) =
+            network_in_force(store, log, committed, Model::check_for_reading).await?;
         if let Some(missed) = self.network.missed_assignment(&earlier, committed) {
             return Ok(Some(missed));
         }
@@ -87,7 +90,7 @@ impl Experiment {
         let mut spikes = self.network.spikes_not_in(&earlier, committed);
         while spikes.iter().any(|spike| spike.step <= since) {
             let end = since;
-            (earlier, since) = network_in_force(store, log, end).await?;
+            (earlier, since) = network_in_force(store, log, end, Model::check_populations).await?;
             spikes.retain(|spike| !(since < spike.step && spike.step <= end && earlier.fires(spike)));
         }
         // Nor is one that a script has fired, which no model keeps once it is past.
@@ -103,10 +106,15 @@ impl Experiment {
 
 /// The network that computed `step`, and the step after which it took over. The first one stands for all that came
 /// before a fork, too.
-async fn network_in_force(store: &Store, log: &LogSummary, step: Step) -> Result<(Network, Step), Error> {
+async fn network_in_force(
+    store: &Store,
+    log: &LogSummary,
+    step: Step,
+    check: fn(&Model) -> Result<Network, ModelError>,
+) -> Result<(Network, Step), Error> {
     let change = store.model_in_force(log, step).await?.filter(|change| change.step < step);
     let model = stored_model(log.header(), change.as_ref()).map_err(cannot_compare)?;
-    Ok((model.check_populations().map_err(cannot_compare)?, change.map_or(0, |change| change.step)))
+    Ok((check(&model).map_err(cannot_compare)?, change.map_or(0, |change| change.step)))
 }
 
 fn only_projection(mut network: Network, number: usize) -> Network {
