@@ -10,6 +10,7 @@
 A later launch goes on from the furthest, and an edited stage then copies the windows before it from the old run.
 If the network does not fit the launch's memory, each of up to 256 lots of neurons is computed from the committed spikes of the others, and saved as a waypoint. Machines take the lots in random order, and use each other's.
 The lots' spikes are compared with the recorded ones, and their sum with the digest of the last window.
+A machine gives up once another has begun the run. An independent search of the cluster had found that an MPI job ended while its slowest node was still computing.
 
 **Test.** `tests/operating/test_computing_again.py`. The random scripts of `tests/package/test_random_scripts.py` fork in lots at a random time.
 

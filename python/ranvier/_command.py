@@ -94,13 +94,13 @@ def complaint(code: int, output: str, failure: type[RanvierError]) -> RanvierErr
     output = output.strip().removeprefix("error: ")
     if code == BAD_USAGE and "--help" in output:
         return UsageError(as_keywords(output.partition("\n\n")[0]))
+    output = re.sub(r"give --from ([\d.]+) or --to ([\d.]+)", r"give start=\1 or stop=\2", output)
     return failure(output or f"the command ended with code {code}")
 
 
 def as_keywords(message: str) -> str:
     """Name options as a script does: `min_machines` for `--min-machines <N>`."""
     message = message.replace("--overwrite", "overwrite=True")
-    message = re.sub(r"--from ([\d.]+)(.*)--to ([\d.]+)", r"start=\1\2stop=\3", message)
     # An option at the end of a quoted command stays as it is.
     options = r"(?<![\w/-])--([a-z-]++)(?!`)( <[^>]*>)?"
     return re.sub(options, lambda option: option[1].replace("-", "_"), message)

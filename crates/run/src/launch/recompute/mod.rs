@@ -5,6 +5,7 @@ mod new_run;
 mod way;
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
 use futures::future::{Either, OptionFuture, select};
@@ -20,6 +21,9 @@ use self::way::{Way, random};
 use super::keep::missed_states;
 use crate::results::at_work;
 use crate::{Error, tidy};
+
+/// How often a launch looks whether another has been quicker.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// What a launch allows for computing a state again.
 #[derive(Clone, Copy)]
@@ -138,9 +142,24 @@ async fn begin_run(
     let run = RunId::new(random()?);
     let new = NewRun { way, run, replaces, start };
     let experiment = experiment.clone();
-    let work = async move || match continuation {
-        Continuation::Fork => new.fork(&experiment).await,
-        Continuation::Change => new.branch(&experiment).await,
+    let work = async move || {
+        let store = new.way.store.clone();
+        let own = async {
+            match continuation {
+                Continuation::Fork => new.fork(&experiment).await,
+                Continuation::Change => new.branch(&experiment).await,
+            }
+        };
+        let of_another = async {
+            while [replaces, Some(run)].contains(&store.run_id().await?) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            begun = own => begun,
+            begun = of_another => begun,
+        }
     };
     let begun = async {
         patient.announce_draft(run).await?;
