@@ -285,3 +285,41 @@ def test_initial_statements_see_a_part_that_passes_to_another_run(value: Any) ->
         simulation.reset()
         cells[2].set(v=7)
         assert cells.get("h").tolist() == [*h[:2], 14, *h[3:]]
+
+
+def staged_weights(store: str, stages: int, go: Way = rv.Simulation.run, **limit: Any) -> rv.Simulation:
+    model, places = rv.Model(**limit), np.arange(2000)
+    cells = model.add_population("E", 100, params={"I_e": 500})
+    model.connect(cells, cells, rv.FromArrays(places % 100, places // 20), weight=2, delay=1)
+    simulation = living(model, store, window=100)
+    for stage in range(stages):
+        draw = np.random.default_rng(stage)
+        simulation.set_weights(draw.uniform(1, 2, 2000))
+        simulation.scale_weights(draw.uniform(0.5, 1, 100), target=cells)
+        cells.set(I_e=900 + stage)
+        go(simulation, 2)
+    return simulation
+
+
+def test_stages_that_set_the_weights_of_a_list_take_room_in_proportion() -> None:
+    def room(stages: int) -> int:
+        staged_weights("store", stages).close()
+        return sum(file.stat().st_size for file in Path("store").rglob("*") if file.is_file())
+
+    assert 4 * room(5) > room(20)
+    with staged_weights("loop", 20, rv.Simulation.advance) as loop, staged_weights("store", 20) as staged:
+        assert loop.get("E", "V_m").tolist() == staged.get("E", "V_m").tolist()
+    assert list(rv.open("store").models()) == list(range(0, 40, 2))
+
+
+def test_such_a_stage_fails_as_a_whole() -> None:
+    digests = set()
+    for fails in False, True:
+        with staged_weights(f"store-{fails}", 5, rate_limit=200) as simulation:
+            if fails:
+                simulation.set("E", I_e=9000)
+                with pytest.raises(rv.RunawayError):
+                    simulation.run(200)
+            simulation.set("E", I_e=400)
+            digests.add(simulation.run(200).digest)
+    assert len(digests) == 1

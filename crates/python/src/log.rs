@@ -1,6 +1,6 @@
 //! A run's log, and readers of what it makes visible.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -155,7 +155,7 @@ impl Log {
     }
 
     /// Each model of the run, with the step after which it holds. Of those that a controller's edits have made, it
-    /// gives only the last before each whole model, and before the step `end`.
+    /// gives only the last before each whole model, the end of each stage, and the step `end`.
     fn models(&self, py: Python, end: Step) -> Result<Vec<(Step, String)>> {
         let mut models: BTreeMap<Step, String> = self.ask_history(py, |history| {
             let changes = history.changes().iter().map(|change| (change.step, &change.model));
@@ -164,9 +164,11 @@ impl Log {
         })?;
         models.retain(|&step, _| step < end);
         let log = self.summary(py);
-        for end in
-            Vec::from_iter(models.keys().copied().skip(1).chain([end]).filter(|_| log.edits().is_some()))
-        {
+        let mut ends: BTreeSet<Step> = self.ask_history(py, |history| {
+            history.epochs().iter().filter(|it| !it.members.is_empty()).map(|it| it.until.min(end)).collect()
+        })?;
+        ends.extend(models.keys().copied().skip(1).chain([end]));
+        for end in ends.into_iter().filter(|_| log.edits().is_some()) {
             let edited = wait(py, async || Ok(self.store()?.model_in_force(&log, end).await?))?;
             models.extend(edited.map(|edited| (edited.step, edited.model.to_string())));
         }

@@ -184,6 +184,9 @@ impl Controller {
 
     /// Takes the steps through `until` in an ordinary launch, which commits them.
     pub async fn run(&mut self, until: Step, script: &mut dyn Script) -> Result<(), ControlError> {
+        if self.step() + 1 < until && !self.stage.input.edits.is_empty() && self.stage.has_long_past() {
+            self.store_edits_as_such(script).await?;
+        }
         self.leave_launch(script).await?;
         let (step, mut unwanted) = (self.step(), None);
         if self.is_in_the_past(script).await? {
@@ -223,6 +226,19 @@ impl Controller {
             .abandoned
             .take_if(|_| self.course.past.as_ref().is_none_or(|it| it.history.committed() <= until));
         (self.course.before_call, self.course.is_open) = (None, self.course.has_followed);
+        Ok(())
+    }
+
+    /// Takes the first step of a new stage as [`advance`](Self::advance) does, so that its launch has no whole model to log.
+    async fn store_edits_as_such(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
+        if !self.is_in_the_past(script).await? {
+            self.commit(script).await?;
+            let before = self.stage.clone();
+            self.instruct(before.step + 1, Vec::new(), None, script).await?;
+            if self.step() > before.step {
+                (self.course.before_call, self.course.abandoned) = (Some(before), self.run_id());
+            }
+        }
         Ok(())
     }
 
