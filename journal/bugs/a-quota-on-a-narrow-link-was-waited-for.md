@@ -12,6 +12,8 @@ So a leader on a narrow link also makes the whole of such a trial before it blam
 **Test.** In the simulation's `large_parts.rs`: `so_it_does_on_a_very_narrow_link`, `so_it_does_on_a_store_that_is_slow_for_all_or_that_compresses` and `so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it_has_room`. `a_disk_that_is_full_for_all_evicts_nobody_for_a_narrow_link` and `nor_for_calls_that_are_slow` are the other side.
 
 **Cost.** One more field in the heartbeat, and the memory of one part during a trial. The verdict takes as long as the narrower of the two links needs for those trials. One that hangs is given up as late as a part would be.
-On Ceph with calls of 0.4, 1 and 1.5 s, a tester saw no commit for 50, 101 and 174 s. 59ab0a9 took 71 s in the last case. That is a known issue.
+On Ceph with calls of 0.4, 1 and 1.5 s, a tester saw no commit for 50, 101 and 174 s. 59ab0a9 took 71 s in the last case.
 
-**Tried in vain.** On paper: trying the part's whole size at once. A leader on a narrow link judges by as much as it moves promptly, and would then blame another machine for a disk that is full for all.
+**Made quicker later.** Such a trial has the part's whole size at once, on the leader too, so that it blames nobody for a disk that is full for all. It makes two calls in a row in place of three. And the leader counts all the time that it took,
+since the store's clock runs slowly where heartbeats do. With calls of up to 3 s, 16 seeds of the simulation commit again after 59 to 70 s without the second of these, and after 51 to 64 s with it: `and_within_a_minute_on_such_a_store`.
+Ceph was not tried again. A machine that was left out now needs room for two parts to come back.

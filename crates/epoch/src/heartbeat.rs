@@ -119,6 +119,8 @@ pub(crate) struct Heartbeat {
     /// Since its launch.
     #[serde(default)]
     pub parts_written: u64,
+    #[serde(default)]
+    pub last_write: LastWrite,
     pub saved: Vec<Saved>,
     /// Its durable output of the window in progress, up to where its ranks last stood still for a handover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -159,6 +161,20 @@ pub(crate) enum MachineRole {
 pub(crate) struct Saved {
     pub share: Share,
     pub timing: Timing,
+}
+
+/// How a machine's last part of a state has reached the store.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LastWrite {
+    /// With the parts that were on their way beside it.
+    pub bytes: u64,
+    pub time_ms: u64,
+}
+
+impl LastWrite {
+    pub fn bytes_per_s(self) -> u64 {
+        self.bytes.saturating_mul(1000) / self.time_ms.max(1)
+    }
 }
 
 /// How far the changes to this machine's own heartbeat have got on their way to the others.
@@ -222,6 +238,7 @@ impl Heartbeat {
             closing_progress: None,
             added_patience: Duration::ZERO,
             parts_written: 0,
+            last_write: LastWrite::default(),
             saved: Vec::new(),
             saved_so_far: None,
             awaits_first_neurons: false,

@@ -98,7 +98,7 @@ impl Store {
         };
         let write_bytes = write_bytes.max(if trial.writes_parts { TRIAL_BYTES.len() as u64 } else { 0 });
         let (own, ends, middle, written) = join4(
-            self.write_and_read_back(),
+            async { if trial.seeks_room { Ok(()) } else { self.write_and_read_back().await } },
             self.read_ends(log, &trial.reads),
             self.read_excerpts(log, excerpts, most_bytes.max(LEAST_READ_BYTES)),
             self.write_among_parts(log, write_bytes as usize),

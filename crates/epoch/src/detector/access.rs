@@ -14,13 +14,17 @@ const TOGETHER_DIVISOR: u32 = 8;
 pub(crate) struct StoreAccess {
     /// By the ids of the machines that say that they cannot use the store.
     complaints: BTreeMap<u64, Complaint>,
+    /// When the last trial passed, on the store clock.
+    last_pass: Duration,
+    /// What that clock has missed of the time with room, since it runs slowly on a slow store.
+    missed: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Complaint {
     /// The store may fail for this machine too.
     Untested,
-    /// It has worked for this machine since that moment, on the store clock.
+    /// It has worked for this machine since that moment, on the store clock with what that has missed.
     Tested(Duration),
     /// It has done so for long enough.
     OwnFault,
@@ -39,7 +43,9 @@ impl StoreAccess {
 
     /// A complaint is settled once trials have passed for the time of the `patience`. One fault reaches several machines a
     /// moment apart, and each verdict costs an epoch. So it waits for the complaints that came just after it.
-    pub fn note_passed_trial(&mut self, now: Duration, patience: Duration) {
+    pub fn note_passed_trial(&mut self, now: Duration, with_room: Duration, patience: Duration) {
+        self.missed += with_room.saturating_sub(now - std::mem::replace(&mut self.last_pass, now));
+        let now = now + self.missed;
         let open = Vec::from_iter(self.complaints.values().filter_map(|complaint| match *complaint {
             Complaint::Tested(since) if now - since < patience => Some(since),
             _ => None,
@@ -48,7 +54,7 @@ impl StoreAccess {
             |since| open.iter().any(|other| other.saturating_sub(since) <= patience / TOGETHER_DIVISOR);
         for complaint in self.complaints.values_mut() {
             *complaint = match *complaint {
-                Complaint::Untested => Complaint::Tested(now),
+                Complaint::Untested => Complaint::Tested(now - with_room),
                 Complaint::Tested(since) if !waits(since) => Complaint::OwnFault,
                 other => other,
             };

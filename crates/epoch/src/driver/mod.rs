@@ -240,7 +240,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 known.heartbeat.parts_written += 1;
             }
             Response::SecretRenewed => return Err(Error::SecretRenewed),
-            Response::Tried(time_taken) => known.handle_passed_trial(time_taken),
+            Response::Tried(time, seeks_room) => known.handle_passed_trial(time, seeks_room),
             Response::Collected(epochs, warning) => {
                 maintenance.collected = epochs;
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));

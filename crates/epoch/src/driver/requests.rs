@@ -47,8 +47,8 @@ pub(super) enum Response {
     Written(u64),
     /// A part may hold what a stranger has sent, so it must never be committed.
     SecretRenewed,
-    /// The store has passed a trial, in this time unless that does not count.
-    Tried(Option<Duration>),
+    /// The store has passed a trial, in this time, and whether that sought room.
+    Tried(Duration, bool),
     /// Garbage was collected, for the last time that of so many ended epochs. If that cannot be done, there is a warning.
     Collected(usize, Option<String>),
     /// The same for a checkpoint of so many records.
@@ -232,7 +232,7 @@ impl<'a> Requests<'a> {
                     .trial(&log, &trial, batch_bytes)
                     .await
                     .map_err(|error| BackendError::Transient(error.to_string()))?;
-                Ok(Response::Tried((!seeks_room).then(|| began.elapsed())))
+                Ok(Response::Tried(began.elapsed(), seeks_room))
             });
             if seeks_room {
                 calls.time_as_a_part(Trial);

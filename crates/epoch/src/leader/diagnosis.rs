@@ -14,6 +14,9 @@ use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 
+/// A machine's link to the store counts as poor only if it is so many times slower than those of the others.
+const MOST_SLOWNESS: u32 = 4;
+
 /// With the reason, for people.
 #[derive(Debug, PartialEq)]
 pub(super) enum Diagnosis {
@@ -183,8 +186,20 @@ impl FailureDiagnosis {
             window.late_parts = (parts, now);
         }
         // A stop would give up before that, unless they write a part now and then.
-        let holds_up_a_stop = view.is_stopping() && now - since.max(window.late_parts.1) >= patience;
-        let is_overdue = holds_up_a_stop || now - since >= patience.max(since - window.began);
+        let without_a_part = now - since.max(window.late_parts.1);
+        let holds_up_a_stop = view.is_stopping() && without_a_part >= patience;
+        // One that writes about as fast as the others only has more to save, and they would take as long for that.
+        let last_write = |id: &u64| view.heartbeat(*id).map(|it| it.last_write).unwrap_or_default();
+        let slowest = |ids: &[u64]| ids.iter().map(|id| last_write(id).bytes_per_s()).min().unwrap_or(0);
+        let allowed = patience.max(since - window.began);
+        let is_too_late = if slowest(&late) > slowest(&saved) / u64::from(MOST_SLOWNESS) {
+            let part_ms = saved.iter().map(|id| last_write(id).time_ms).max().unwrap_or(0);
+            without_a_part
+                >= allowed.max(patience + MOST_SLOWNESS * Duration::from_millis(part_ms).min(patience))
+        } else {
+            now - since >= allowed
+        };
+        let is_overdue = holds_up_a_stop || is_too_late;
         if !is_overdue || !may_do_without(view, &late, quarantine) {
             return Vec::new();
         }

@@ -89,6 +89,7 @@ impl Leader {
         let kept =
             self.recovery(view, &selection.chosen).map(|it| Kept { reached: it.reached, in_turns: false });
         let mut plan = plan_with_reserve(&mut selection, plan_for, kept);
+        let all = [&selection.chosen[..], &selection.reserve].concat();
         // The side that a partition left at work may be too small, and the other large enough by itself.
         let side = self
             .quarantine
@@ -98,6 +99,12 @@ impl Leader {
             && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, kept)
         {
             (plan, selection.chosen) = (alone, side);
+        }
+        let others = self.quarantine.without_cuts(&selection.chosen, all);
+        if let Some(others) = others.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
+            && let theirs @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&others, kept)
+        {
+            (plan, selection.chosen) = (theirs, others);
         }
         // Turns are slow, so a machine that may only have paused gets a moment to come back.
         let has_waited =

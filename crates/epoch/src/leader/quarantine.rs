@@ -14,6 +14,9 @@ const TIMEOUTS_TO_FORGET: u32 = 8;
 /// So often a machine may come back from quarantine without a commit in between, which can be hours away.
 const RETURNS_IN_A_WINDOW: u32 = 2;
 
+/// The search for machines that can reach each other begins with so many different ones.
+const MOST_SEARCHES: usize = 16;
+
 /// The leader's memory of failures. A new leader starts without it, which costs time and nothing else.
 /// Times are counted from the leader's launch.
 #[derive(Debug, Default)]
@@ -166,6 +169,31 @@ impl Quarantine {
             side.retain(|it| it.id() != id);
         }
         Some(side)
+    }
+
+    /// If two of the `chosen` are known to be cut from each other: as many of `all` machines, of which no two are. Each epoch
+    /// of those that fails shows a further cut, so the search cannot go round in a circle.
+    pub fn without_cuts<'a>(
+        &self,
+        chosen: &[&Heartbeat],
+        mut all: Vec<&'a Heartbeat>,
+    ) -> Option<Vec<&'a Heartbeat>> {
+        let cuts = |it: &Heartbeat| self.records.get(&it.id()).map(|record| &record.recent_cuts);
+        let is_cut = |it: &Heartbeat, from: &[&Heartbeat]| {
+            cuts(it).is_some_and(|cuts| from.iter().any(|other| cuts.contains_key(&other.id())))
+        };
+        chosen.iter().find(|it| is_cut(it, chosen))?;
+        all.sort_by_key(|it| cuts(it).map_or(0, BTreeMap::len));
+        (0..all.len().min(MOST_SEARCHES)).find_map(|first| {
+            let mut found = Vec::new();
+            for &next in all[first..].iter().chain(&all[..first]) {
+                if found.len() < chosen.len() && !is_cut(next, &found) {
+                    found.push(next);
+                }
+            }
+            found.sort_by_key(|&it| (&it.process.host, it.id()));
+            (found.len() == chosen.len()).then_some(found)
+        })
     }
 
     fn count_failure(&mut self, id: u64) -> &mut FailureRecord {

@@ -3,7 +3,7 @@
 //! While its trials pass, each moves twice as much as the last, and reads on where that has ended. They grow only while
 //! they are quick. So on a store that is merely slow they stay small, and none fails for its size alone.
 //! The same goes for a transfer that the leader adopts from another machine, whose link may be much wider.
-//! A trial that [seeks room](Trial::seeks_room) is given the time that it needs, and always counts as quick.
+//! A trial that [seeks room](Trial::seeks_room) is given the time that it needs, so it has its full size at once.
 
 use std::time::Duration;
 
@@ -47,7 +47,7 @@ impl FaultSearch {
         }
         // A slow store may fail even the smallest ordinary trial, so the first seeks room already.
         if failing.finds_no_room {
-            self.bytes = self.bytes.max(FIRST_BYTES);
+            self.bytes = failing.write_bytes.unwrap_or(FIRST_BYTES);
         }
         self.failing = failing;
     }
@@ -68,10 +68,11 @@ impl FaultSearch {
         Trial { reads, writes_parts: write_bytes.is_some(), transfer, seeks_room }
     }
 
-    /// As much of another machine's `transfer` as this one can expect to move promptly.
-    pub fn adopt(&mut self, transfer: Option<&Transfer>) -> Option<Transfer> {
-        self.adopted_bytes = transfer.map_or(0, |_| self.adopted_bytes.max(FIRST_BYTES));
-        let adopted = transfer.map(|it| it.cut_to(self.adopted_bytes));
+    /// As much of another machine's `transfer` as this one can expect to move promptly, or all of one that `seeks_room`.
+    pub fn adopt(&mut self, transfer: Option<&Transfer>, seeks_room: bool) -> Option<Transfer> {
+        self.adopted_bytes = transfer
+            .map_or(0, |_| if seeks_room { FIRST_BYTES } else { self.adopted_bytes.max(FIRST_BYTES) });
+        let adopted = transfer.map(|it| if seeks_room { it.clone() } else { it.cut_to(self.adopted_bytes) });
         self.is_adopted_in_part = adopted.as_ref() != transfer;
         adopted
     }

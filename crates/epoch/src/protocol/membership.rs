@@ -209,6 +209,7 @@ impl Membership {
     /// Tells the leader, through the heartbeat, which windows are durable and whether the ranks stand still.
     pub fn publish_progress(&mut self, known: &mut Knowledge) {
         known.heartbeat.has_slow_calls = self.saver.has_slow_calls();
+        known.heartbeat.last_write = self.saver.last_write;
         known.heartbeat.saved.extend(self.saver.take_saved());
         known.heartbeat.saved.sort_by_key(|saved| saved.share.end);
         if let Some(so_far) = self.saver.take_saved_so_far() {

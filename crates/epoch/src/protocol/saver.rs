@@ -9,7 +9,7 @@ use ranvier_store::{Author, EncodedPart, RunId, ShareBuilder};
 use tokio::time::Instant;
 
 use super::upload_limit::UploadLimit;
-use crate::heartbeat::Saved;
+use crate::heartbeat::{LastWrite, Saved};
 use crate::{PhaseTimes, RankPiece, Settings, Timing};
 
 /// Small parts take mostly latency, so more of them go side by side.
@@ -19,6 +19,7 @@ const MOST_WRITES: usize = 32;
 pub(crate) struct Saver {
     run: RunId,
     limit: UploadLimit,
+    pub(super) last_write: LastWrite,
     kept_state_bytes: u64,
     /// By epoch. There are several after a recovery.
     roles: BTreeMap<u64, Role>,
@@ -67,7 +68,18 @@ impl Saver {
         let (roles, windows, unwritten, kept) = Default::default();
         let mut limit = UploadLimit::new(part_bytes, timeouts.store);
         limit.most_parts = parts_in_flight;
-        Self { run, limit, so_far: None, kept_state_bytes, roles, windows, unwritten, next_number: 0, kept }
+        Self {
+            last_write: LastWrite::default(),
+            run,
+            limit,
+            so_far: None,
+            kept_state_bytes,
+            roles,
+            windows,
+            unwritten,
+            next_number: 0,
+            kept,
+        }
     }
 
     /// From now on it takes the pieces of these ranks in this epoch, for one of so many `shares`.
@@ -192,6 +204,11 @@ impl Saver {
 
     pub fn written(&mut self, number: u64, write: Range<Instant>) {
         let Some((start, part)) = self.unwritten.remove(&number) else { return };
+        if part.is_state() {
+            let side_by_side = part.bytes() + self.to_write().map(|(_, other)| other.bytes()).sum::<u64>();
+            self.last_write =
+                LastWrite { bytes: side_by_side, time_ms: (write.end - write.start).as_millis() as u64 };
+        }
         self.limit.set_busy(write.end);
         self.limit.written(part.bytes(), write);
         let kept_bytes: u64 = self.kept.iter().map(|(_, part)| part.bytes()).sum();

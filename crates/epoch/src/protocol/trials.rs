@@ -70,7 +70,8 @@ impl Knowledge<'_> {
         // could keep each other busy with it.
         let is_fit_to_judge = !self.fault_search.is_under_way()
             && (leads || trial.transfer.is_none() && !self.heartbeat.cannot_use_store);
-        let adopted = self.fault_search.adopt(of_another.as_ref().filter(|_| is_fit_to_judge && leads));
+        let adopted =
+            self.fault_search.adopt(of_another.as_ref().filter(|_| is_fit_to_judge && leads), seeks_room);
         self.is_trying_for_another = of_another.is_some() && is_fit_to_judge && !leads;
         if self.is_trying_for_another {
             return Trial { transfer: of_another, seeks_room, ..trial.clone() };
@@ -85,9 +86,10 @@ impl Knowledge<'_> {
         trial.clone()
     }
 
-    /// The time is `None` for a trial that only seeks room.
-    pub fn handle_passed_trial(&mut self, time_taken: Option<Duration>) {
-        let time_taken = time_taken.unwrap_or_default();
+    /// A trial that `seeks_room` is never too slow. It shows that there was room for as long as it has taken.
+    pub fn handle_passed_trial(&mut self, time: Duration, seeks_room: bool) {
+        let (time_taken, with_room) =
+            if seeks_room { (Duration::ZERO, time) } else { (time, Duration::ZERO) };
         self.heartbeat.trial = Trial::default();
         let timeout = self.intervals().timeouts.store;
         let is_growing = self.fault_search.note_passed_trial(time_taken, timeout);
@@ -103,6 +105,6 @@ impl Knowledge<'_> {
         let factor = if self.view().do_most_complain() { PATIENCE_WITH_MOST } else { 1 };
         // A larger trial may yet fail here too.
         let patience = if is_growing { Duration::MAX } else { factor * patience };
-        self.access.note_passed_trial(self.detector.store_time(), patience);
+        self.access.note_passed_trial(self.detector.store_time(), with_room, patience);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ranvier_epoch::{Epoch, Settings};
+use ranvier_epoch::{Epoch, Member, Settings};
 use ranvier_plan::Options;
 use rayon::prelude::*;
 use tokio::time::sleep;
@@ -196,19 +196,15 @@ fn so_it_does_on_a_store_that_is_slow_for_all_or_that_compresses() {
     }
 }
 
-/// A known issue. The trials double from a small size, first on that machine and then on the leader.
 #[test]
-#[should_panic(expected = "the others still wait")]
 fn and_within_a_minute_on_such_a_store() {
-    let aftermath = simulate(1, CLUSTER, None, async |world| {
+    scenario(CLUSTER, async |world| {
         let machines = running_with_ballast(world, settings(3)).await;
         world.medium.disk().weather.latency_ms = 3000;
         handicap(world, &machines[1], Handicap::Quota(100_000));
         sleep(20 * SECOND).await;
-        commits_within(world, 40).await
+        assert!(commits_within(world, 40).await, "the others still wait");
     });
-    assert_eq!(aftermath.breaches, []);
-    assert_eq!(aftermath.value, Some(true), "the others still wait");
 }
 
 #[test]
@@ -226,13 +222,39 @@ fn so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it
             let epochs = world.epochs().await;
             assert!(epochs[1].members.len() == 2 && !epochs[1..].iter().any(has_victim));
             world.medium.disk().weather.handicaps.clear();
-            // A machine joins after a commit, and those are rare while the others' links are narrow.
-            world.medium.disk().weather.narrow_links.retain(|&id, _| id == machines[victim].process.id);
+            // A machine joins once the windows are committed that the ranks have finished.
             sleep(120 * SECOND).await;
+            world.pass(world.auditor.furthest.get().min(CLUSTER.until - 1)).await;
             let is_back = world.epochs().await[epochs.len()..].iter().any(has_victim);
             assert!(is_back, "{victim} stays out, with {narrow:?} narrow");
+            // A machine on a narrow link may be left out, but only in favour of one on a wide link.
+            let is_wide = |it: &Member| machines[narrow.clone()].iter().all(|own| own.process != it.process);
+            for epoch in world.epochs().await[2..].iter().filter(|it| it.members.len() < 3) {
+                assert!(
+                    epoch.members.iter().any(is_wide),
+                    "{}, with {narrow:?} narrow",
+                    epoch.metadata.reason
+                );
+            }
         });
     }
+}
+
+#[test]
+fn on_equally_narrow_links_no_survivor_is_left_out_for_having_more_to_save() {
+    (1..=24).into_par_iter().for_each(|seed| {
+        let aftermath = simulate(seed, Physics { tick: SECOND / 4, ..CLUSTER }, None, async |world| {
+            let machines =
+                running_with_ballast(world, Settings { part_bytes: 256 << 10, ..settings(3) }).await;
+            let links = machines.iter().map(|it| (it.process.id, 15_000));
+            world.medium.disk().weather.narrow_links.extend(links);
+            sleep(60 * SECOND).await;
+            machines[0].end(Fate::Killed);
+            sleep(200 * SECOND).await;
+            sizes(world).await
+        });
+        assert_eq!((aftermath.value, aftermath.breaches), (Some(vec![3, 2]), vec![]), "{seed}");
+    });
 }
 
 #[test]

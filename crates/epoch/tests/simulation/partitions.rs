@@ -2,12 +2,14 @@
 
 use std::rc::Rc;
 
+use fastrand::Rng;
 use ranvier_epoch::{Interrupt, Settings, WindowLength};
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
 use crate::recovery::{CLUSTER, SECOND, running, settings};
-use crate::world::{Physics, World, scenario_with};
+use crate::seeded::assert_no_breaches;
+use crate::world::{Physics, World, scenario_with, simulate};
 
 /// The same story for a run that needs two machines by `min_machines`, and for one that does by memory.
 fn needing_two(machines: usize, story: impl AsyncFn(&Rc<World>, Settings)) {
@@ -106,4 +108,52 @@ fn the_larger_side_goes_on_although_one_of_its_machines_was_cut_off_before() {
             }
         });
     }
+}
+
+/// The cuts change four times, and always spare some machines that are enough.
+#[test]
+fn and_however_the_cuts_change() {
+    let until = 60_000;
+    assert_no_breaches(9_000_000_000, 12, |seed| {
+        let mut rng = Rng::with_seed(!seed);
+        let (count, needed, is_by_memory) = (rng.usize(4..=6), rng.usize(2..=3), rng.bool());
+        let (min_machines, machines_for_memory) = if is_by_memory { (1, needed) } else { (needed, 1) };
+        simulate(seed, Physics { until, machines_for_memory, ..CLUSTER }, None, async |world| {
+            let mut machines = running(world, &Settings { min_machines, until, ..settings(count) }).await;
+            for _ in 0..4 {
+                rng.shuffle(&mut machines);
+                world.cuts.borrow_mut().clear();
+                if rng.bool() {
+                    cut_off(world, &machines[..needed]);
+                } else {
+                    let pairs =
+                        (needed..count).flat_map(|a| (0..a).map(move |b| (a, b))).filter(|_| rng.bool());
+                    let cuts = pairs.map(|(a, b)| (machines[a].index, machines[b].index));
+                    world.cuts.borrow_mut().extend(cuts.flat_map(|(a, b)| [(a, b), (b, a)]));
+                }
+                world.trace(format!("CUTS {:?}", world.cuts.borrow()));
+                assert!(goes_on(world).await);
+                // By now one that was left out has been let in again.
+                sleep(20 * SECOND).await;
+                assert!(goes_on(world).await);
+            }
+        })
+    });
+}
+
+#[test]
+fn and_if_only_one_set_of_machines_is_sound() {
+    let cuts = [(0, 3), (0, 4), (0, 5), (1, 3), (1, 5), (2, 4), (2, 5), (3, 5), (4, 5)];
+    assert_no_breaches(9_100_000_000, 40, |seed| {
+        simulate(seed, Physics { until: 20_000, ..CLUSTER }, None, async |world| {
+            let mut machines =
+                running(world, &Settings { min_machines: 3, until: 20_000, ..settings(6) }).await;
+            world.rng.borrow_mut().shuffle(&mut machines);
+            let cuts = cuts.map(|(a, b): (usize, usize)| (machines[a].index, machines[b].index));
+            world.cuts.borrow_mut().extend(cuts.into_iter().flat_map(|(a, b)| [(a, b), (b, a)]));
+            assert!(goes_on(world).await);
+            sleep(30 * SECOND).await;
+            assert!(goes_on(world).await);
+        })
+    });
 }

@@ -43,7 +43,12 @@ pub(super) struct ListFile<'a> {
 
 impl<'a> ListFile<'a> {
     pub fn open(path: &'a Path) -> Result<Self> {
-        let file = File::open(path).map_err(|error| unreadable(path, error))?;
+        // A client of NFS drops a stale handle with that error, and then looks the name up anew.
+        let file = File::open(path).or_else(|error| match error.kind() {
+            std::io::ErrorKind::StaleNetworkFileHandle => File::open(path),
+            _ => Err(error),
+        });
+        let file = file.map_err(|error| unreadable(path, error))?;
         let reader =
             unwinding(|| SerializedFileReader::new(file)).map_err(|error| unreadable(path, error))?;
         let mut positions = [None; 4];

@@ -181,6 +181,8 @@ impl Directory {
         }
         check_links_to(path)?;
         let is_new = match fs::create_dir(path) {
+            // A look that fails may do better next time.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists && path.metadata()?.is_dir() => false,
             Err(_) if path.is_dir() => false,
             outcome => outcome.map(|()| true).map_err(as_refusal_of_names)?,
         };
