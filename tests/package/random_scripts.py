@@ -84,6 +84,10 @@ class Script:
                 f"s.scale_weights({draw.choice([0.5, [number(0.5, 1.5) for _ in range(count)]])}, {chosen})",
                 f"s.set_weights({draw.choice([0, number(0, 20 * scale)])}, {chosen})",
                 f"s.set_weights(s.weights({chosen}).weight[::-1], {chosen})",
+                # Enough of them make the next stages store their edits as a loop does.
+                "[s.set_weights(s.weights(projection=1).weight[::-1], projection=1) for _ in range(45)]",
+                f"m.set('populations.{draw.choice('B1')}.poisson.0.rate', rv.Uniform(1500, 2500))",
+                f"m.set('populations.B.poisson.0', rv.Poisson(rv.Uniform(1500, 2500), {self._scale('B')}))",
                 f"light.set(amplitude={self._value(SIZE // 2, -9, 9)})",
                 f"m.stimulate({cells}, rv.Current({number(-9, 9)}, start=s.time + 1, stop=s.time + 7))",
                 f"m.stimulate({cells}, rv.Poisson({number(0, 900)}, {number(0, 3 * self._scale(name))}))",
@@ -111,7 +115,7 @@ class Script:
             f"C = m.add_spike_source('C', [[1 + i, 20 + i] for i in range({SIZE})])",
             "own = rv.NeuronModel('own', 'dv/dt = (9 - v)/tau : 1; dx/dt = -x/tau : 1', threshold='v > 5', "
             "reset='v = 0; x += 1', refractory='(1 + tiring*x)*ms', receptors={'input': 'v += weight/9'}, "
-            "params={'tau': 10, 'gain': 1, 'tiring': 0}, requires='tau > 0')",
+            "params={'tau': 10, 'gain': 1, 'tiring': 0}, requires='tau > 0', initial='v = rand(); x = v/9')",
             f"X = m.add_population('X', {SIZE}, own)",
             "reading = rv.SynapseModel('reading', 'w : 1', on_pre='w += gain_post*v_post/9', "
             "weights={'min': 0, 'max': 50})",

@@ -160,6 +160,39 @@ class Ways:
 
         assert self._play("detour", self._body, detour)[: len(self._body)] == self._seen[: len(self._body)]
 
+    def as_the_last_of_several_trials_from_a_warm_up_that_is_named_by_its_path(self) -> None:
+        point = self._draw.choice(self._steps[:-1]) + 1
+        body = [*self._body[:point], "B[::3].set(V_m=-57)", *self._body[point:]]
+
+        def trials(at: int, names: Names) -> None:
+            parent = f"warm@{names['s'].time}"
+            for nth in range(3) if at == point + 1 else ():
+                exec("advance(1); B.set(V_m=-60)" if nth else "", names)
+                names["s"].reset(f"trial-{nth}", start_from=parent)
+
+        assert self._play("warm", body, trials)[: len(body)] == self._play("kicked", body)[: len(body)]
+
+    def with_last_inputs_that_another_launch_goes_on_with(self) -> None:
+        body = self._body[: self._draw.choice(self._steps) + 1]
+        body += ["s.scale_weights(0.5)", "s.fire(C, s.time + 1)"]
+        expected = self._play("longer", [*body, "stage(5)"])[-3:]
+        self._play("ended", [*body, "s.results.save('saved')"])
+        for store in "ended", "saved":
+            assert contents(rv.run(store, store, rv.open("longer").committed, **QUIET)) == expected
+
+    def with_a_runaway_that_is_taken_back(self) -> None:
+        point, go = self._draw.choice(self._steps), self._draw.choice(["advance(20)", "stage(20)"])
+
+        def run_away(at: int, names: Names) -> None:
+            if at == point:
+                names["m"].set({"rate_limit": 100, "populations.X.params.tau": 0.5})
+                with pytest.raises(rv.RunawayError):
+                    eval(go, names)
+                names["m"].set({"rate_limit": None, "populations.X.params.tau": 10})
+
+        for _ in range(2):
+            self._check("calmed", before=run_away, window=10)
+
     def in_a_fork_whose_state_is_computed_again_in_lots(self) -> None:
         run = rv.open("reference")
         parent, until = run.at(self._draw.randrange(1, round(2 * run.committed)) / 2), run.committed + 9
