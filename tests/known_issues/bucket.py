@@ -9,6 +9,11 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.sax.saxutils import escape
 
+from .lab import Lab
+from .models import Tree
+
+URL = "s3://bucket/run"
+
 Answer = tuple[int, bytes, dict[str, str]]
 
 
@@ -100,3 +105,17 @@ class _Handler(BaseHTTPRequestHandler):
 
     def log_message(self, format: str, *arguments: object) -> None:
         pass
+
+
+def on_s3(lab: Lab, model: Tree, duration_ms: float) -> list[object]:
+    """A launch that takes no rank for lost, however busy the host is."""
+    return [
+        "run",
+        lab.file_of(model),
+        "--out",
+        URL,
+        "--duration",
+        duration_ms,
+        "--threads=1",
+        "--timeout=600",
+    ]

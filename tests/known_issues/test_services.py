@@ -1,25 +1,9 @@
 """Stores that keep to what is assumed of them, and on which a command fails all the same."""
 
-from .bucket import Bucket
+from .bucket import URL, Bucket, on_s3
 from .expecting import fails_with, require_success
 from .lab import FOR_EVER_MS, RANVIER, Lab, call, ranvier
-from .models import Tree, learning, pair
-
-URL = "s3://bucket/run"
-
-
-def on_s3(lab: Lab, model: Tree, duration_ms: float) -> list[object]:
-    """A launch that takes no rank for lost, however busy the host is."""
-    return [
-        "run",
-        lab.file_of(model),
-        "--out",
-        URL,
-        "--duration",
-        duration_ms,
-        "--threads=1",
-        "--timeout=600",
-    ]
+from .models import learning, pair
 
 
 @fails_with("is_live", True, control=False)

@@ -5,26 +5,10 @@ import json
 from pathlib import Path
 
 import pytest
-from known_issues.bucket import Answer, Bucket, error
+from known_issues.bucket import URL, Answer, Bucket, error, on_s3
 from known_issues.faults import with_library
 from known_issues.lab import RANVIER, Lab, call, execute, python, ranvier
-from known_issues.models import Tree, learning, listed, pair
-
-URL = "s3://bucket/run"
-
-
-def on_s3(lab: Lab, model: Tree, duration_ms: float) -> list[object]:
-    """A launch that takes no rank for lost, however busy the host is."""
-    return [
-        "run",
-        lab.file_of(model),
-        "--out",
-        URL,
-        "--duration",
-        duration_ms,
-        "--threads=1",
-        "--timeout=600",
-    ]
+from known_issues.models import learning, listed, pair
 
 
 @pytest.mark.parametrize(
