@@ -49,6 +49,7 @@ class Operator:
     def __init__(self, place: Folder | Prefix, seed: int) -> None:
         self.place, self.store, self.draw = place, place.location, random.Random(seed)
         self.runs: dict[str, Run] = {}
+        self.removed: dict[str, Run] = {}
         self.current: str | None = None
         Path("model.json").write_text(json.dumps({"populations": [CELLS]}))
         began = time.monotonic()
@@ -99,7 +100,7 @@ class Operator:
                 commands += [self.launch(self.runs[self.current].seed, "--change-at", 10, "--set", edit)] * 2
         return self.draw.choice(commands)
 
-    def check(self, commands: list[Command], doomed: set[str]) -> None:
+    def check(self, commands: list[Command], doomed: set[str], *, is_backup: bool = False) -> None:
         """Hold the store to what it was before these `commands`, which may have done part of their work."""
         status = json.loads(self.output("status", self.store, "--json") or '{"retired": []}')
         current, listed = (
@@ -111,12 +112,19 @@ class Operator:
         meant = {it.seed for it in commands}
         assert current == self.current or (status["seed"] in meant if current else self.current in doomed)
         runs = {name: run for name, run in self.runs.items() if name in found}
+        # A killed removal may have left runs. They count again in a backup, with the same spikes.
+        known = self.removed | self.runs if is_backup else self.runs
         for name, seed in found.items():
             spikes = self.output("spikes", self.store, "--run-id", name)
+            if name in known.keys() - self.runs.keys():
+                assert spikes in (None, known[name].spikes)
+                assert self.output("verify", self.store, "--repair", "--run-id", name) is not None
+                spikes = self.output("spikes", self.store, "--run-id", name)
             assert spikes is not None
-            before = self.runs.get(name, Run(seed, ""))
+            before = known.get(name, Run(seed, ""))
             assert spikes.startswith(before.spikes) if seed in meant else spikes == before.spikes
             runs[name] = Run(before.seed, spikes)
+        self.removed |= {name: run for name, run in self.runs.items() if name not in runs}
         self.runs, self.current = runs, current
 
     def calmly(self, command: Command | None = None) -> None:
@@ -155,21 +163,25 @@ class Operator:
         self.check([first], first.doomed())
 
     def put_back(self) -> None:
-        """A backup is unpacked over whatever a removal has left."""
-        self.repair()
-        # A removal that was killed may have left whole runs, which would count again.
-        keys = [it for it in self.place.listing() if any(name in it for name in ["run-log/", *self.runs])]
-        backup = {key: self.place.get(key) for key in keys}
+        """First a backup of the store as the faults have left it, and then one that must outlast a loss."""
         empty = {name for name, run in self.runs.items() if run.spikes.count("\n") <= 1}
         if self.current is None or self.current in empty:
             return
+        self.remove_and_unpack(empty)
+        self.repair()
+        self.remove_and_unpack(empty)
+        self.lose_a_file()
+
+    def remove_and_unpack(self, empty: set[str]) -> None:
+        """A backup of all files is unpacked over whatever a removal has left."""
+        backup = {key: self.place.get(key) for key in self.place.listing()}
         assert self.output("remove", self.store) is not None
         for key, data in backup.items():
             self.place.put(key, data)
         if self.output("status", self.store) is None:
             assert self.output("restore", self.store, self.current) is not None
-        self.check([], empty)
-        self.lose_a_file()
+        self.check([], empty, is_backup=True)
+        self.verify()
 
     def damaged(self) -> None:
         # A process that was killed may not have made the copy of its last record.
@@ -211,12 +223,15 @@ class Operator:
         for name in self.runs:
             assert self.output("verify", self.store, "--repair", "--run-id", name) is not None
 
+    def verify(self) -> None:
+        for name in self.runs:
+            assert self.output("verify", self.store, "--run-id", name) is not None
+
     def work(self, count: int) -> None:
         steps = [self.calmly, self.killed, self.paused, self.damaged] * 3 + [self.put_back]
         for _ in range(count):
             self.draw.choice(steps)()
-            for name in self.runs:
-                assert self.output("verify", self.store, "--run-id", name) is not None
+            self.verify()
 
 
 @pytest.fixture(autouse=True)
