@@ -95,3 +95,13 @@ Two weaknesses stay. The controls of the followers only watch for 3 s that nothi
 
 Two later changes have had no second reader. `a_script_that_probes_each_stage_can_be_given_again_from_any_line` now expects a refusal if the script begins again at its bare fork, and goes on with `train@20`.
 The mock in `a_patient_caller_outlasts_an_outage_of_an_hour_and_is_told_once` answers a read with "no such key".
+
+## Three weaker tests, tightened
+
+A model that wrote none of them made these changes.
+
+| test | now | what that showed |
+|---|---|---|
+| the backups of `test_sequences.py` | A backup again has every file, as the faults have left them. The repaired one with a loss follows it, and has every file too | No bug. A run whose removal was killed comes back with the backup, as the manual says, and the old check took it for a new one. It must now have the spikes that it had, or be refused until a repair gives them |
+| repeated scripts (`tests/repeating`) | They start between a warm-up and its bare fork again. Only that fork may fail, and only for its parent's several ends. The last attempt but one, which has to finish, still begins earlier | Without that exception 2 of 20 scripts failed. It is the expected failure `test_a_script_can_begin_again_at_the_fork_of_a_warm_up_that_it_extends`, which dba2d284 passes |
+| the control of the follower (`test_durations.py`) | After its 3 s the launch comes back, and the follower must print exactly the store's spikes | No bug |

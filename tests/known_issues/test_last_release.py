@@ -1,10 +1,10 @@
-"""Stores of numerics 7 that this release reads, and cannot take further."""
+"""Stores of numerics 7 that this release reads, and then misjudges or cannot take further."""
 
 import json
 import shutil
 from pathlib import Path
 
-from .expecting import fails_with, require_success
+from .expecting import fails_with, require, require_success
 from .lab import call, ranvier
 from .last_release import scripts
 
@@ -30,3 +30,13 @@ def test_a_trimmed_run_is_restored_although_its_results_were_wrong(seed: int) ->
     assert not run["whole"]
     require_success(call("restore", "store", run["run"]), "its synapses read")
     ranvier("verify", "store")
+
+
+@fails_with("time", 30, control=40)
+def test_an_old_fork_is_not_taken_for_one_of_a_warm_up_with_other_spikes(time: int) -> None:
+    """The parents' digests are compared only at the end of a window."""
+    unpack(f"fork_at_{time}")
+    scripts.fork("new", time)
+    assert ranvier("spikes", "store") != ranvier("spikes", "new")
+    scripts.fork("store", time)
+    require(ranvier("spikes", "store") == ranvier("spikes", "new"), "`overwrite` has kept the old fork")

@@ -94,13 +94,19 @@ class Script:
 
     def may_begin_at(self, first: int) -> bool:
         """Whether each later line finds its parents, wherever the script had come to before."""
+        needs = (it for line in self.lines[first:] for it in line.needs)
+        return all(made_at >= first or self.runs[store][-1].made_at == made_at for store, made_at in needs)
 
-        def is_there(line: Line, store: str, made_at: int) -> bool:
-            # A bare store with several ends is refused, unless its latest launch has asked for the fork's.
-            run, is_bare = self.runs[store][-1], line.options.get("start_from") == store
-            return run.made_at == made_at and not (is_bare and len(run.ends) > 1)
-
-        return all(it[1] >= first or is_there(line, *it) for line in self.lines[first:] for it in line.needs)
+    def bare_forks_of_extended_runs(self, first: int) -> list[int]:
+        """Return the lines that name no time of a parent from before `first` which gets several ends."""
+        return [
+            number
+            for number, line in enumerate(self.lines[first:], first)
+            for store, made_at in line.needs
+            if made_at < first
+            and line.options.get("start_from") == store
+            and len(self.runs[store][-1].ends) > 1
+        ]
 
     def _store(self, other_than: str = "") -> str:
         """One that is used again, or a new one."""

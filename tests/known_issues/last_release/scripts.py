@@ -4,6 +4,8 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 import ranvier as rv
 
 QUIET: dict[str, Any] = {"threads": 1, "progress": False}
@@ -30,12 +32,31 @@ def trimmed(out: str) -> None:
         rv.run(model, out, 1, seed=seed, overwrite=True, **QUIET)
 
 
+def far_apart() -> rv.Model:
+    """Numerics 7 rounds the first cell's only weight up to its threshold, since the others are so heavy."""
+    model, rows = rv.Model(), np.arange(20_000)
+    inputs = model.add_spike_source("inputs", [list(range(1, 60)), []])
+    cells = model.add_population("cells", 201, "iaf_psc_delta")
+    rule = rv.FromArrays(np.sign(rows), (rows + 99) // 100, np.where(rows, 1e9, 14.9999))
+    model.connect(inputs, cells, rule, delay=1)
+    return model
+
+
+def fork(out: str, time: float) -> rv.Run:
+    """Its warm-up has one window."""
+    rv.run(far_apart(), "warm", 40, window=40, **QUIET)
+    return rv.run(far_apart(), out, 60, start_from=f"warm@{time}", overwrite=True, **QUIET)
+
+
 if __name__ == "__main__":
     for store in Path().glob("*/run-log"):
         shutil.rmtree(store.parent)
     for name, on_post in DEPRESSIONS.items():
         rv.run(network(on_pre="w = clip(w, 0*pA, 9*pA)", on_post=on_post), name, 20, **QUIET)
     trimmed("trimmed")
+    for time in 30, 40:
+        fork(f"fork_at_{time}", time)
+    shutil.rmtree("warm")
     for folder in Path().glob("*/provenance"):
         shutil.rmtree(folder)
     for secret in Path().glob("*/*secret"):
