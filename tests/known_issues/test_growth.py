@@ -5,18 +5,10 @@ from pathlib import Path
 
 import ranvier as rv
 
-from .counting import bytes_read, instructions, system_calls
+from .counting import instructions, system_calls
 from .expecting import fails_with, require
-from .lab import RANVIER, Lab, output, python, ranvier
-from .models import assemblies, fast, firing, network
-
-
-@fails_with("are_parts", True, control=False)
-def test_weights_between_parts_are_read_in_proportion(lab: Lab, are_parts: bool) -> None:
-    """For each projection, `for_each` loads the columns of all projections onto the whole population."""
-    lab.run(assemblies(10, are_parts=are_parts), "--window", 10, duration_ms=10)
-    each = bytes_read(lambda: ranvier("weights", lab.store)) / 40_000
-    require(each < 1000, f"{each} bytes were read for each synapse")
+from .lab import RANVIER, Lab, output, python
+from .models import fast, firing, network
 
 
 @fails_with("is_union", True, control=False)

@@ -7,41 +7,14 @@ import numpy as np
 
 import ranvier as rv
 
-from .expecting import fails_with, require
-from .lab import QUIET, RANVIER, Lab, children_of, execute
-from .models import Tree, assemblies, cells, fast, learning, network, stdp
+from .expecting import fails_with, require, require_success
+from .lab import QUIET, RANVIER, Lab, children_of, execute, python
+from .models import Tree, cells, fast, network, stdp
 
 
 def peak_mib(pid: int) -> float:
     (kib,) = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
     return int(kib) / 1024
-
-
-def require_within(lab: Lab, model: Tree, *, mib: int, duration_ms: float) -> None:
-    """With one window, so that the machine's speed does not decide how much is saved at a time."""
-    summary = lab.run(model, "--memory", f"{mib}MiB", "--window", duration_ms, duration_ms=duration_ms)
-    require(summary["peak_rss_mib"] <= mib, f"one process took {summary['peak_rss_mib']} MiB of {mib}")
-
-
-@fails_with("profile", {"p": "gaussian(distance, 0, 0.2)"}, control={})
-def test_a_fixed_indegree_in_space_stays_within_the_memory(lab: Lab, profile: Tree) -> None:
-    """`thresholds::search` holds all candidates of many targets at once, and `building_bytes` counts none."""
-    space = {"positions": {"extent": [1, 1]}}
-    sources = cells("S", 200_000, model="poisson_source", params={"rate": 10}, **space)
-    model = network([sources, cells("E", 400, **space)], [fast("S", "E", 100_000, **profile)])
-    require_within(lab, model, mib=150, duration_ms=2)
-
-
-@fails_with("record", {"weights": {}}, control={})
-def test_recorded_weights_stay_within_the_memory(lab: Lab, record: Tree) -> None:
-    """The plan counts nothing for a `WeightProbe`, whose samples take about 40 bytes a synapse."""
-    require_within(lab, learning(10_000, 1000, record=record), mib=350, duration_ms=200)
-
-
-@fails_with("are_parts", True, control=False)
-def test_plastic_projections_between_parts_stay_within_the_memory(lab: Lab, are_parts: bool) -> None:
-    """Each projection saves a list for each neuron of the population, also for those outside its part."""
-    require_within(lab, assemblies(50, are_parts=are_parts), mib=400, duration_ms=100)
 
 
 @fails_with("relay", "iaf_psc_delta", control="parrot_neuron")
@@ -65,18 +38,6 @@ def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rar
     require(saved_mib < planned_mib, f"its state alone takes {saved_mib} MiB of {planned_mib}")
 
 
-@fails_with("assignments", [{"time": 5, "factor": 0.5}], control=[])
-def test_a_huge_model_with_assigned_weights_is_refused_without_an_abort(
-    lab: Lab, assignments: list[Tree]
-) -> None:
-    """The check takes 8 bytes for each target of a `factor`, before anything asks whether the model fits."""
-    launch = lab.words(learning(2 * 10**9, 5, assignments=assignments), "--memory", "2GiB", duration_ms=10)
-    done = execute("prlimit", f"--data={4 << 30}", "--core=0", RANVIER, *launch)
-    require("memory allocation" not in done.stderr, done.stderr)
-    assert done.returncode == 1
-    assert "does not fit" in done.stderr
-
-
 @fails_with("sets_weights", True, control=False)
 def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) -> None:
     """A block then keeps 24 bytes more for each synapse."""
@@ -95,8 +56,33 @@ def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) 
     require(taken_mib <= 1.2 * planned_mib, f"its rank took {taken_mib} MiB of {planned_mib}")
 
 
-@fails_with("spikes", 1000, control=10)
-def test_the_launch_of_a_model_with_many_spike_times_stays_within_the_memory(lab: Lab, spikes: int) -> None:
-    """The plan does not count the text of the model, nor what is parsed from it."""
-    sources = cells("S", 1000, model="spike_source", params={"times": [list(range(1, spikes + 1))] * 1000})
-    require_within(lab, network([sources], []), mib=80, duration_ms=2)
+@fails_with("mib", 20, control=2000)
+def test_pynn_reads_two_learnt_weights_without_room_for_the_whole_network(mib: int) -> None:
+    """`Segment.ahead` forks the run on the script's machine, which is made smaller once the ranks run."""
+    script = f"""
+        import os, ranvier.pynn as sim
+        sim.setup(threads=1, progress=False)
+        cells = sim.Population(2000, sim.IF_curr_exp())
+        rule = sim.STDPMechanism(sim.SpikePairRule(), sim.AdditiveWeightDependence(), weight=0.1, delay=5)
+        sim.Projection(cells, cells, sim.AllToAllConnector(), rule)
+        few = sim.Projection(cells[:1], cells[:2], sim.AllToAllConnector(), rule)
+        sim.run(1)
+        os.environ.update(SLURM_CPUS_ON_NODE="1", SLURM_MEM_PER_NODE="{mib}")
+        assert len(few.get("weight", "list")) == 2
+    """
+    require_success(execute(*python(script)), "Reading learnt weights takes a copy")
+
+
+@fails_with("exceptions", [{"neurons": [0], "value": -56}], control=None)
+def test_a_huge_model_with_values_by_neuron_is_refused_without_an_abort(
+    lab: Lab, exceptions: list[Tree] | None
+) -> None:
+    """The check takes 8 bytes for each neuron, before anything asks whether the model fits."""
+    initial = {"V_m": {"all": -70, "except": exceptions} if exceptions else -70}
+    launch = lab.words(
+        network([cells("E", 2 * 10**9, initial=initial)], []), "--memory", "2GiB", duration_ms=10
+    )
+    done = execute("prlimit", f"--data={4 << 30}", "--core=0", RANVIER, *launch)
+    require("memory allocation" not in done.stderr, done.stderr)
+    assert done.returncode == 1
+    assert "does not fit" in done.stderr

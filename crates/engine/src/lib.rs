@@ -34,7 +34,7 @@ pub use layout::{CostModel, Footprint, LinearCost, PRICES, PopulationCost, Price
 pub use limits::check;
 pub use neurons::{state_bytes, values_at_start};
 pub use ordered::{
-    ARCHIVED_SPIKE_BYTES, SavedSynapses, TracedSources, awaited_ms_each, is_column_of, saved_bytes_each,
+    ARCHIVED_SPIKE_BYTES, SavedSynapses, TracedSources, awaited_ms_each, projection_of, saved_bytes_each,
     usual_archive_bytes_each,
 };
 pub use ranvier_simd::Instructions;

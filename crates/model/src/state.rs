@@ -25,10 +25,17 @@ pub struct StateColumn {
     pub element: ElementType,
     /// Little-endian, neuron after neuron.
     pub values: Bytes,
-    /// If it holds lists: the number of values before each list, and then before the list that would follow the last.
-    /// These are little-endian `u64`s, and count from where the column began before it was sliced.
-    list_offsets: Option<Bytes>,
+    lists: Option<ListLengths>,
     is_common: bool,
+}
+
+/// The lengths of a column's lists. Empty ones take no room, since a projection may end on only a few neurons of a population.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ListLengths {
+    /// Those of its neurons, counted from where the column began before it was sliced.
+    places: Range<u32>,
+    /// The place and the length of each list that has any values, in order, as little-endian `u32`s.
+    filled: Bytes,
 }
 
 /// The type of the values in a [`StateColumn`].
@@ -77,10 +84,15 @@ impl NeuronStates {
     }
 
     /// Cuts it into pieces of at most about `most_bytes`. A neuron that alone has more is a piece by itself.
+    /// Pieces with many columns are larger, since each repeats all their names.
     ///
     /// Each piece repeats the common columns if they are small. Else they follow in [supplements](Self::is_supplement).
     pub fn split(&self, most_bytes: usize) -> Vec<Self> {
         const LEAST_TIMES_COMMON: usize = 32;
+        const FEW_COLUMNS: usize = 32;
+        const LEAST_BYTES_A_COLUMN: usize = 2048;
+        let most_bytes =
+            most_bytes.max(self.columns.len().saturating_sub(FEW_COLUMNS) * LEAST_BYTES_A_COLUMN);
         if self.bytes() <= most_bytes {
             return vec![self.clone()];
         }
@@ -111,8 +123,8 @@ impl NeuronStates {
     /// Whether the `next` piece has the same columns for the following neurons, so that the two can be [joined](Self::join).
     pub fn is_followed_by(&self, next: &Self) -> bool {
         let are_alike = |(ours, theirs): (&StateColumn, &StateColumn)| {
-            (&ours.name, ours.element, ours.list_offsets.is_some())
-                == (&theirs.name, theirs.element, theirs.list_offsets.is_some())
+            (&ours.name, ours.element, ours.lists.is_some())
+                == (&theirs.name, theirs.element, theirs.lists.is_some())
                 && !(ours.is_common || theirs.is_common)
         };
         self.neurons.end == next.neurons.start
@@ -126,7 +138,7 @@ impl NeuronStates {
         let columns = first.columns.iter().enumerate().map(|(nth, column)| {
             let parts = || pieces.iter().map(|piece| &piece.columns[nth]);
             let values = Vec::from_iter(parts().map(|part| &part.values[..])).concat();
-            if column.list_offsets.is_none() {
+            if column.lists.is_none() {
                 return StateColumn::of_values(&column.name, column.element, values);
             }
             let lengths = parts().flat_map(|part| part.list_lengths().into_iter().flatten());
@@ -151,17 +163,17 @@ impl NeuronStates {
         self.columns.iter().find(|column| column.name == name)
     }
 
-    /// The memory that its columns take.
+    /// The most that its columns take, in memory or encoded.
     pub fn bytes(&self) -> usize {
-        let offset_bytes = |column: &StateColumn| column.list_offsets.as_ref().map_or(0, Bytes::len);
-        self.columns.iter().map(|column| column.values.len() + offset_bytes(column)).sum()
+        let lists = |column: &StateColumn| column.lists.as_ref().map_or(0, |lists| lists.places.len() + 1);
+        self.columns.iter().map(|column| column.values.len() + lists(column) * ListLengths::BYTES_EACH).sum()
     }
 }
 
 impl StateColumn {
     /// A column with one value for each neuron.
     pub fn of_values(name: &str, element: ElementType, values: impl Into<Bytes>) -> Self {
-        Self { name: name.to_owned(), element, values: values.into(), list_offsets: None, is_common: false }
+        Self { name: name.to_owned(), element, values: values.into(), lists: None, is_common: false }
     }
 
     /// A column that all of the neurons need, and that every slice of them therefore keeps whole.
@@ -181,26 +193,27 @@ impl StateColumn {
         lengths: impl IntoIterator<Item = u32>,
         values: impl Into<Bytes>,
     ) -> Self {
-        let (mut offset, values) = (0u64, values.into());
-        let mut offsets = offset.to_le_bytes().to_vec();
+        let (mut count, mut filled, values) = (0u32, Vec::new(), values.into());
         for length in lengths {
-            offset += u64::from(length);
-            offsets.extend(offset.to_le_bytes());
+            if length > 0 {
+                filled.extend([count, length].map(u32::to_le_bytes).as_flattened());
+            }
+            count += 1;
         }
+        let lists = ListLengths { places: 0..count, filled: filled.into_boxed_slice().into() };
         assert_eq!(
-            offset * element.bytes() as u64,
-            values.len() as u64,
+            lists.before(count)[1] * element.bytes(),
+            values.len(),
             "the lists of {name} fill its values"
         );
-        Self { name: name.to_owned(), element, values, list_offsets: Some(offsets.into()), is_common: false }
+        Self { name: name.to_owned(), element, values, lists: Some(lists), is_common: false }
     }
 
     /// The length of each neuron's list, or `None` if each neuron has one value.
     pub fn list_lengths(&self) -> Option<impl Iterator<Item = u32>> {
-        let offsets = self.list_offsets.as_ref()?.as_chunks().0;
-        Some(
-            offsets.windows(2).map(|pair| (u64::from_le_bytes(pair[1]) - u64::from_le_bytes(pair[0])) as u32),
-        )
+        let lists = self.lists.as_ref()?;
+        let mut filled = lists.filled().peekable();
+        Some(lists.places.clone().map(move |place| filled.next_if(|it| it[0] == place).map_or(0, |it| it[1])))
     }
 
     /// The `nth` of `count` equal parts of a common column. Columns of one length are cut at the same values.
@@ -215,23 +228,31 @@ impl StateColumn {
         if self.is_common {
             return self.clone();
         }
-        let values_before = |place: usize| match &self.list_offsets {
-            None => place,
-            Some(offsets) => {
-                let offsets = offsets.as_chunks().0;
-                (u64::from_le_bytes(offsets[place]) - u64::from_le_bytes(offsets[0])) as usize
-            }
-        };
-        let [start, end] =
-            [places.start, places.end].map(|place| values_before(place) * self.element.bytes());
-        let offset_bytes = places.start * size_of::<u64>()..(places.end + 1) * size_of::<u64>();
-        Self {
-            name: self.name.clone(),
-            element: self.element,
-            values: self.values.slice(start..end),
-            list_offsets: self.list_offsets.as_ref().map(|offsets| offsets.slice(offset_bytes)),
-            is_common: false,
+        let (mut values, mut lists) = (places.clone(), None);
+        if let Some(all) = &self.lists {
+            let places = all.places.start + places.start as u32..all.places.start + places.end as u32;
+            let [[first, first_value], [end, end_value]] =
+                [places.start, places.end].map(|it| all.before(it));
+            let filled = all.filled.slice(first * ListLengths::BYTES_EACH..end * ListLengths::BYTES_EACH);
+            (values, lists) = (first_value..end_value, Some(ListLengths { places, filled }));
         }
+        let values =
+            self.values.slice(values.start * self.element.bytes()..values.end * self.element.bytes());
+        Self { name: self.name.clone(), element: self.element, values, lists, is_common: false }
+    }
+}
+
+impl ListLengths {
+    const BYTES_EACH: usize = 2 * size_of::<u32>();
+
+    fn filled(&self) -> impl Iterator<Item = [u32; 2]> {
+        self.filled.as_chunks().0.as_chunks().0.iter().map(|pair| pair.map(u32::from_le_bytes))
+    }
+
+    /// How many lists before a `place` have values, and how many values they have.
+    fn before(&self, place: u32) -> [usize; 2] {
+        let earlier = self.filled().take_while(|it| it[0] < place);
+        earlier.fold([0; 2], |[lists, values], [_, length]| [lists + 1, values + length as usize])
     }
 }
 

@@ -1,11 +1,13 @@
 //! What a projection's synapses do with a spike, besides passing it on.
 
+use std::ops::Range;
+
 use ranvier_equations::{CompiledSynapse, Dimension, SampledFunction, SynapseDefinition};
 use ranvier_plasticity::{RULES, RuleKind, RuleValues};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ModelError, Result};
-use crate::{Network, Projection, Step, Tsodyks, Value, View};
+use crate::{Network, NeuronId, Projection, Step, Tsodyks, Value, View};
 
 /// NEST's `synapse_model`, with its parameters.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,13 +126,45 @@ pub struct WeightRecord {
 }
 
 impl WeightRecord {
-    /// About how many samples each of its targets gives at a time, or at most so many for a histogram.
-    pub fn samples_a_target(&self, network: &Network, projection: &Projection) -> f64 {
-        let [sources, targets] =
-            [projection.source, projection.target].map(|at| network.populations[at].neurons.len() as f64);
-        let chosen =
-            network.expected_synapses(projection) * f64::from(self.sources.size()) / sources / targets;
-        self.histogram.map_or(chosen, |bins| chosen.min(bins.count.into()))
+    /// About how many of its synapses end on some `neurons`, or more if only parts of its ends are the projection's.
+    pub fn synapses(&self, network: &Network, projection: &Projection, neurons: &Range<NeuronId>) -> f64 {
+        let (ends, indices) = (network.ends(projection), network.target_indices(projection, neurons));
+        network.expected_onto(projection, neurons)
+            * share_chosen(&self.sources, &ends.sources.view, &(0..u32::MAX))
+            * share_chosen(&self.targets, &ends.targets.view, &indices)
+    }
+
+    /// About how many samples those give at a time, or at most so many for a histogram.
+    pub fn samples(&self, network: &Network, projection: &Projection, neurons: &Range<NeuronId>) -> f64 {
+        let targets = self.targets.positions(&network.target_indices(projection, neurons)).len() as f64;
+        let bins = self.histogram.map_or(f64::INFINITY, |bins| targets * f64::from(bins.count));
+        self.synapses(network, projection, neurons).min(bins)
+    }
+}
+
+/// At most what share of a projection's `own` neurons among some `indices` are `chosen`.
+fn share_chosen(chosen: &View, own: &View, indices: &Range<u32>) -> f64 {
+    let own_positions = own.positions(indices);
+    if own_positions.is_empty() {
+        return 0.0;
+    }
+    let span = own.index(own_positions.start)..own.index(own_positions.end - 1) + 1;
+    (chosen.positions(&span).len() as f64 / own_positions.len() as f64).min(1.0)
+}
+
+impl Network {
+    /// How many synapses of a `projection` are expected to end on some `neurons`.
+    pub fn expected_onto(&self, projection: &Projection, neurons: &Range<NeuronId>) -> f64 {
+        let targets = self.ends(projection).targets.view;
+        let among = targets.positions(&self.target_indices(projection, neurons)).len();
+        self.expected_synapses(projection) * among as f64 / f64::from(targets.size())
+    }
+
+    /// The indices of those `neurons` that lie in the population of a `projection`'s targets.
+    fn target_indices(&self, projection: &Projection, neurons: &Range<NeuronId>) -> Range<u32> {
+        let all = &self.populations[projection.target].neurons;
+        let [start, end] = [neurons.start, neurons.end].map(|it| it.clamp(all.start, all.end) - all.start);
+        start..end
     }
 }
 

@@ -77,8 +77,7 @@ fn affordable_end(
     most: f64,
 ) -> Range<Step> {
     // The samples of a rank's targets lie together, so those of one cost as much to read as all.
-    let samples =
-        record.samples_a_target(network, &network.projections[index]) * f64::from(record.targets.size());
+    let samples = record.samples(network, &network.projections[index], &(0..network.neuron_count()));
     let times = ((most / samples) as Step).max(1);
     let Range { start, end } = selection.span();
     end.saturating_sub(times.saturating_mul(record.interval_steps)).max(start)..end

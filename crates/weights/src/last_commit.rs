@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use ranvier_engine::synapse_digest;
+use ranvier_engine::{SavedSynapses, synapse_digest};
 use ranvier_model::{Digest, NeuronId, NeuronStates, Step, Synapse};
 
-use crate::making::stretches;
+use crate::filter::NeuronSet;
+use crate::making::{SynapseMaker, TiledProjection, stretches};
 use crate::snapshot::Snapshot;
 use crate::{WeightReader, WeightsError};
 
@@ -40,9 +41,8 @@ impl WeightReader<'_> {
                 for batches in stretch.chunks(LISTED_BATCHES_AT_ONCE) {
                     let states = self.states(snapshot.as_ref(), batches).await?;
                     let lists = maker.map(batches, |batch| {
-                        let lists = tiled
-                            .iter()
-                            .map(|it| Ok(maker.synapses(it, batch, (step, &states))?.by_target()));
+                        let lists =
+                            tiled.iter().map(|it| Ok(states.synapses(&maker, it, batch, step)?.by_target()));
                         let mut lists = lists.collect::<Result<Vec<_>, WeightsError>>()?.into_iter();
                         let mut synapses = lists.next().unwrap_or_default();
                         synapses.extend(lists.flatten());
@@ -83,7 +83,7 @@ impl WeightReader<'_> {
                             tiled.iter().flat_map(|it| batches.iter().map(move |batch| (it, batch))),
                         );
                         let digests = maker.map(&tasks, |(projection, batch)| {
-                            let synapses = maker.synapses(projection, batch, (step, &states))?;
+                            let synapses = states.synapses(&maker, projection, batch, step)?;
                             Ok(synapses
                                 .by_source()
                                 .filter(|it| ends.has(it))
@@ -100,26 +100,48 @@ impl WeightReader<'_> {
     }
 
     /// The step whose weights are read, and a copy of them if one is needed.
-    async fn snapshot(&self, is_finished: bool) -> Result<(Step, Option<Snapshot>), WeightsError> {
+    async fn snapshot(&self, is_finished: bool) -> Result<(Step, Option<Arc<Snapshot>>), WeightsError> {
         if is_finished && self.log.state().is_some_and(|parts| parts.bytes() >= ALWAYS_COPIED_BYTES) {
             return Ok((self.log.committed(), None));
         }
-        let targets = Vec::from_iter(
-            self.projections.iter().flat_map(|&it| self.batches(&[it], SYNAPSES_A_LISTED_BATCH)),
-        );
+        let targets = self.projections.iter().flat_map(|&it| self.batches(&[it], SYNAPSES_A_LISTED_BATCH));
+        let NeuronSet(targets) = NeuronSet::new(Some(targets.collect()));
         let indices = Vec::from_iter(self.projections.iter().map(|it| it.0));
         let snapshot = Snapshot::take(self.store, self.log.clone(), &targets, &indices).await?;
-        Ok((snapshot.step, Some(snapshot)))
+        Ok((snapshot.step, Some(snapshot.into())))
     }
 
     async fn states(
         &self,
-        snapshot: Option<&Snapshot>,
+        snapshot: Option<&Arc<Snapshot>>,
         neurons: &[Range<NeuronId>],
-    ) -> Result<Vec<NeuronStates>, WeightsError> {
+    ) -> Result<BatchStates, WeightsError> {
         Ok(match snapshot {
-            Some(snapshot) => snapshot.load(neurons)?,
-            None => self.store.load_state(self.log, neurons).await?.states,
+            Some(snapshot) => BatchStates::Copied(Arc::clone(snapshot)),
+            None => BatchStates::Fetched(self.store.load_state(self.log, neurons).await?.states),
         })
+    }
+}
+
+/// The states of some batches of targets.
+enum BatchStates {
+    Copied(Arc<Snapshot>),
+    Fetched(Vec<NeuronStates>),
+}
+
+impl BatchStates {
+    fn synapses(
+        &self,
+        maker: &SynapseMaker,
+        projection: &TiledProjection,
+        batch: &Range<NeuronId>,
+        step: Step,
+    ) -> Result<SavedSynapses, WeightsError> {
+        match self {
+            Self::Copied(snapshot) => {
+                maker.synapses(projection, batch, (step, &snapshot.load(projection.index, batch)?))
+            }
+            Self::Fetched(states) => maker.synapses(projection, batch, (step, states)),
+        }
     }
 }

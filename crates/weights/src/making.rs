@@ -30,7 +30,7 @@ pub struct SynapseMaker {
 
 /// One projection onto a stretch of targets, with what all its batches share.
 pub struct TiledProjection {
-    index: usize,
+    pub index: usize,
     variable: SynapseVariable,
     scale: FixedPointScale,
     tiles: Vec<Arc<Tile>>,
@@ -70,7 +70,7 @@ impl WeightReader<'_> {
         })
     }
 
-    /// Cuts the chosen neurons of the population at which some `projections` end into ranges with at `most` about so many synapses each.
+    /// Cuts the chosen neurons at which some `projections` end into ranges with at `most` about so many synapses each.
     pub(crate) fn batches(
         &self,
         projections: &[(usize, SynapseVariable)],
@@ -82,6 +82,9 @@ impl WeightReader<'_> {
         // A batch draws all of each tile that it lies on, so it ends where tiles do.
         let width = 1 << ((most * rest.len() as f64 / synapses) as u32).clamp(1, MOST_NEURONS).ilog2();
         let origin = rest.start;
+        let spans = projections.iter().map(|it| self.network.ends(&all[it.0]).targets.view.span());
+        let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        rest = origin + span.start..origin + span.end;
         let next = || {
             let first = self.ends.targets.first_in(&rest)?;
             let end = first.saturating_add(width - (first - origin) % width).min(rest.end);

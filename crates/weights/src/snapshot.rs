@@ -3,13 +3,14 @@
 //! Each commit deletes the state of the one before. Making the wiring again and printing it can take many commits'
 //! time, but copying the saved weights is about as quick as writing them was. So that is done first.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use ranvier_engine::is_column_of;
+use ranvier_engine::projection_of;
 use ranvier_model::{NeuronId, NeuronStates, Step};
 use ranvier_store::{LogSummary, StateReader, Store, StoreError};
 
@@ -26,8 +27,15 @@ pub struct Snapshot {
     /// The step at which the commit ends.
     pub step: Step,
     file: File,
-    /// The neurons of each piece of state, and its bytes in the file.
-    pieces: Vec<(Range<NeuronId>, Range<u64>)>,
+    len: u64,
+    /// By the index of their projection, so that each is read without the others.
+    pieces: BTreeMap<usize, Vec<SnapshotPiece>>,
+}
+
+struct SnapshotPiece {
+    neurons: Range<NeuronId>,
+    /// In the file.
+    bytes: Range<u64>,
 }
 
 impl Snapshot {
@@ -60,34 +68,42 @@ impl Snapshot {
         neurons: &[Range<NeuronId>],
         projections: &[usize],
     ) -> Result<Self, WeightsError> {
-        let mut snapshot = Self { step: log.committed(), file: tempfile::tempfile()?, pieces: Vec::new() };
+        let pieces = projections.iter().map(|&index| (index, Vec::new())).collect();
+        let mut snapshot = Self { step: log.committed(), file: tempfile::tempfile()?, len: 0, pieces };
         let Some(mut reader) = StateReader::of_last_commit(log, neurons) else { return Ok(snapshot) };
         while !reader.is_finished() {
             let states = reader.next(store, BYTES_AT_ONCE, &[]).await?.into_iter().flat_map(|it| it.states);
-            for mut states in states.filter(|states| !states.is_supplement()) {
-                states.columns.retain(|column| projections.iter().any(|&index| is_column_of(index, column)));
-                snapshot.append(&states)?;
-            }
+            states.filter(|states| !states.is_supplement()).try_for_each(|states| snapshot.append(states))?;
         }
         Ok(snapshot)
     }
 
-    fn append(&mut self, states: &NeuronStates) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(states).map_err(io::Error::other)?;
-        let start = self.pieces.last().map_or(0, |(_, bytes)| bytes.end);
-        self.pieces.push((states.neurons.clone(), start..start + encoded.len() as u64));
+    fn append(&mut self, NeuronStates { neurons, mut columns }: NeuronStates) -> io::Result<()> {
+        columns.sort_by_cached_key(projection_of);
+        let mut encoded = Vec::new();
+        for own in columns.chunk_by(|a, b| projection_of(a) == projection_of(b)) {
+            let Some(pieces) = projection_of(&own[0]).and_then(|index| self.pieces.get_mut(&index)) else {
+                continue;
+            };
+            let (start, states) =
+                (encoded.len(), NeuronStates { neurons: neurons.clone(), columns: own.to_vec() });
+            encoded = postcard::to_extend(&states, encoded).map_err(io::Error::other)?;
+            let bytes = self.len + start as u64..self.len + encoded.len() as u64;
+            pieces.push(SnapshotPiece { neurons: states.neurons, bytes });
+        }
+        self.len += encoded.len() as u64;
         self.file.write_all(&encoded)
     }
 
-    /// The pieces that have any of these `neurons`.
-    pub fn load(&self, neurons: &[Range<NeuronId>]) -> io::Result<Vec<NeuronStates>> {
-        let is_wanted =
-            |own: &Range<NeuronId>| neurons.iter().any(|it| it.start < own.end && own.start < it.end);
-        let read = |(_, bytes): &(_, Range<u64>)| {
+    /// The pieces of the projection with this `index` that have any of these `neurons`.
+    pub fn load(&self, index: usize, neurons: &Range<NeuronId>) -> io::Result<Vec<NeuronStates>> {
+        let read = |SnapshotPiece { bytes, .. }: &SnapshotPiece| {
             let mut encoded = vec![0; (bytes.end - bytes.start) as usize];
             self.file.read_exact_at(&mut encoded, bytes.start)?;
             postcard::from_bytes(&encoded).map_err(io::Error::other)
         };
-        self.pieces.iter().filter(|(own, _)| is_wanted(own)).map(read).collect()
+        let is_wanted =
+            |it: &&SnapshotPiece| neurons.start < it.neurons.end && it.neurons.start < neurons.end;
+        self.pieces[&index].iter().filter(is_wanted).map(read).collect()
     }
 }

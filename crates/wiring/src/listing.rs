@@ -16,6 +16,11 @@ use crate::scale::{fixed_point_scale, incoming};
 use crate::spatial::{SpatialScratch, SpatialWiring};
 use crate::{MOST_NEURONS, Wiring};
 
+/// A chunk of a spatial rule has about so many synapses...
+const SPATIAL_CHUNK: usize = 1 << 15;
+/// ...but enough sources to fill a vector.
+const FEWEST_SPATIAL_SOURCES: usize = 16;
+
 /// Emits every synapse that ends on `targets`, holding only a few of them at a time.
 pub fn synapses(
     network: &Network,
@@ -272,12 +277,20 @@ impl<'a> Listing<'a> {
                 continue;
             }
             let (only, mut chunk) = (|source: u32| Vec::from_iter(Some(source..source + 1)), Vec::new());
-            for sources in self.source.map_or_else(|| patch.sources(), only) {
-                patch.generate(sources.map(|source| (source, 0)), &mut scratch, &mut |batch| {
-                    chunk.extend((0..batch.len).map(|at| shown(batch.synapse(at))));
-                });
-                emit(&mut chunk);
-                chunk.clear();
+            // Rows may be of any length, so each chunk has as many sources as the last one suggests.
+            let mut count = FEWEST_SPATIAL_SOURCES;
+            for mut sources in self.source.map_or_else(|| patch.sources(), only) {
+                while !sources.is_empty() {
+                    let taken = count.min(sources.len());
+                    let spikes = sources.by_ref().take(taken).map(|source| (source, 0));
+                    patch.generate(spikes, &mut scratch, &mut |batch| {
+                        chunk.extend((0..batch.len).map(|at| shown(batch.synapse(at))));
+                    });
+                    count = (taken * SPATIAL_CHUNK / (chunk.len() + 1))
+                        .clamp(FEWEST_SPATIAL_SOURCES, SPATIAL_CHUNK.min(2 * count));
+                    emit(&mut chunk);
+                    chunk.clear();
+                }
             }
         }
     }

@@ -35,8 +35,8 @@ pub struct SynapseTable {
     pub least_delay: Step,
     /// By the number of a synapse.
     pub records: SynapseRecords,
-    /// The number of synapses onto the places before each, and then of all.
-    onto_earlier: Vec<usize>,
+    /// Each place that has synapses, with the number of those onto it and the earlier ones.
+    onto_through: Box<[(u16, u32)]>,
     /// The first source that has a row. The `rows` count from it.
     first_source: NeuronId,
     rows: RowIndex,
@@ -54,12 +54,8 @@ impl SynapseTable {
         let delays = network.delay_steps(projection);
         let (has_one_delay, least_delay) = (delays.start() == delays.end(), *delays.start());
         // Room that stays unused takes no memory, and room that has to grow gets no huge pages.
-        let share = neurons.len() as f64 / network.populations[projection.target].neurons.len() as f64;
-        let expected = if projection.rule.list().is_some() {
-            0.0
-        } else {
-            network.expected_synapses(projection) * share
-        };
+        let is_listed = projection.rule.list().is_some();
+        let expected = if is_listed { 0.0 } else { network.expected_onto(projection, &neurons) };
         let room = (expected + 6.0 * expected.sqrt()) as usize;
         let mut records = SynapseRecords::new(values, has_one_delay, room);
         let mut rows = SortedRows { indegrees: vec![0; neurons.len()], ..SortedRows::default() };
@@ -83,8 +79,11 @@ impl SynapseTable {
                 "give the run more threads or ranks",
             ));
         }
-        let mut onto_earlier = Vec::from_iter(std::iter::once(0).chain(indegrees));
-        (1..onto_earlier.len()).for_each(|place| onto_earlier[place] += onto_earlier[place - 1]);
+        let onto_through = (0..).zip(indegrees).filter(|it| it.1 > 0).scan(0, |count, (place, indegree)| {
+            *count += indegree as u32;
+            Some((place, *count))
+        });
+        let onto_through = Box::from_iter(onto_through);
         let first_source = lengths.first().map_or(0, |row| row.0);
         let mut rows =
             RowIndex::new(lengths.last().map_or(1, |row| row.0 - first_source + 1), lengths.len() as f64);
@@ -94,16 +93,17 @@ impl SynapseTable {
             neurons,
             least_delay,
             records,
-            onto_earlier,
+            onto_through,
             first_source,
             rows,
             last_saved: HashMap::new(),
         })
     }
 
-    /// The memory that a table takes with so many `synapses` from among so many `sources`, without their state.
-    pub fn bytes(synapses: f64, sources: f64, has_one_delay: bool) -> f64 {
+    /// The memory that a table takes with so many `synapses` among so many `sources` and `targets`, without their state.
+    pub fn bytes(synapses: f64, [sources, targets]: [f64; 2], has_one_delay: bool) -> f64 {
         synapses * if has_one_delay { 2.0 } else { 4.0 }
+            + targets.min(synapses) * size_of::<(u16, u32)>() as f64
             + RowIndex::expected_bytes(sources.max(1.0) as u32, synapses)
     }
 
@@ -153,7 +153,16 @@ impl SynapseTable {
 
     /// The number of synapses onto some `places`.
     pub fn count_onto(&self, places: &Range<usize>) -> usize {
-        self.onto_earlier[places.end] - self.onto_earlier[places.start]
+        let before = |place| self.onto_through[..self.targets_before(place)].last().map_or(0, |it| it.1);
+        (before(places.end) - before(places.start)) as usize
+    }
+
+    /// How many of the places before this one have synapses.
+    fn targets_before(&self, place: usize) -> usize {
+        if self.onto_through.len() == self.neurons.len() {
+            return place;
+        }
+        self.onto_through.partition_point(|it| usize::from(it.0) < place)
     }
 
     /// Each source that has any synapses onto some `places`, with the numbers of those.
@@ -231,12 +240,17 @@ impl SynapseTable {
 
     /// Where the saved list of each of some `places` begins, when they are laid end to end.
     fn list_starts(&self, places: &Range<usize>) -> Vec<u32> {
-        let first = self.onto_earlier[places.start];
-        self.onto_earlier[places.clone()].iter().map(|it| (it - first) as u32).collect()
+        let starts = self.indegrees(places.clone());
+        starts.scan(0, |end, indegree| Some(std::mem::replace(end, *end + indegree))).collect()
     }
 
     fn indegrees(&self, places: Range<usize>) -> impl Iterator<Item = u32> {
-        places.map(|place| self.count_onto(&(place..place + 1)) as u32)
+        let mut later = self.onto_through[self.targets_before(places.start)..].iter().peekable();
+        let mut count = self.count_onto(&(0..places.start)) as u32;
+        places.map(move |place| {
+            let own = later.next_if(|it| usize::from(it.0) == place);
+            own.map_or(0, |&(_, through)| through - std::mem::replace(&mut count, through))
+        })
     }
 }
 

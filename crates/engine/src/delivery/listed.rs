@@ -28,6 +28,8 @@ struct ListedSynapse {
 }
 
 impl ListedWeights {
+    pub const BYTES_EACH: usize = size_of::<ListedSynapse>() + size_of::<f64>();
+
     /// With the initial weights of these `synapses` onto a `block`, which are in order.
     pub fn new(synapses: &[Synapse], block: &Range<NeuronId>, firsts: [NeuronId; 2]) -> Self {
         let own = |it: &Synapse| ListedSynapse {

@@ -40,6 +40,7 @@ pub use self::build::{BlockProjection, SynapseBuilder, TileRun};
 pub use self::delay_buffer::DelayBuffer;
 pub use self::history::SpikeHistory;
 use self::input::{Input, Rows};
+pub use self::listed::ListedWeights;
 pub use self::near::FarSources;
 use self::near::NearSources;
 pub use self::positions::SourcePositions;

@@ -7,7 +7,9 @@ use ranvier_model::{Network, NeuronId, Payload, Spike, Synapse};
 use ranvier_wiring::{Patch, RowIndex, RowLengths, TargetRule, TileSynapse, Tiling};
 
 use super::{BlockLayout, EngineLayout, Target};
-use crate::delivery::{DelayBuffer, Format, InputKind, InputSpec, STEPS_AHEAD, SourcePositions};
+use crate::delivery::{
+    DelayBuffer, Format, InputKind, InputSpec, ListedWeights, STEPS_AHEAD, SourcePositions,
+};
 use crate::neurons::Neurons;
 use crate::short_term::SourceFactors;
 use crate::sums::SumsPool;
@@ -104,6 +106,10 @@ impl EngineLayout {
             block.neurons.len() as f64
                 * ordered::archive_bytes(network, onto_it, awaited_ms, self.spikes_each[block.population])
         });
+        let probes = self.blocks.iter().flat_map(|block| {
+            let onto_it = self.inputs_onto(block).map(|(spec, ..)| &network.projections[spec.projection]);
+            onto_it.map(|projection| ordered::probe_bytes(network, projection, &block.neurons))
+        });
         let mut targets_of = BTreeMap::<usize, (&InputSpec, usize)>::new();
         for (spec, targets, _) in self.all_inputs().filter(|(spec, ..)| spec.is_ordered) {
             targets_of.entry(spec.projection).or_insert((spec, 0)).1 += targets.len();
@@ -136,6 +142,7 @@ impl EngineLayout {
         neurons.sum::<usize>() as f64
             + inputs
                 .chain(archives)
+                .chain(probes)
                 .chain(traces)
                 .chain(projections)
                 .chain(weights)
@@ -247,7 +254,7 @@ pub fn stored_bytes(network: &Network, spec: &InputSpec, targets: usize) -> f64 
         return ordered::bytes(
             &network.projections[spec.projection],
             synapses,
-            spec.sources_near(targets),
+            [spec.sources_near(targets), targets as f64],
             spec.lookahead == spec.reach,
         );
     }
@@ -255,7 +262,10 @@ pub fn stored_bytes(network: &Network, spec: &InputSpec, targets: usize) -> f64 
     let rows = sources * Format::new(spec, mean_row).row_bytes(spec, mean_row);
     let table =
         if spec.is_list() && !spec.has_one_weight && !spec.has_lines_in_rows { 8.0 * synapses } else { 0.0 };
-    rows + RowIndex::expected_bytes(sources.ceil() as u32, synapses) + table
+    let is_assigned = !network.projections[spec.projection].assignments.is_empty();
+    let listed =
+        if spec.is_list() && is_assigned { ListedWeights::BYTES_EACH as f64 * synapses } else { 0.0 };
+    rows + RowIndex::expected_bytes(sources.ceil() as u32, synapses) + table + listed
 }
 
 /// The tiles that hold these `targets`.
@@ -271,7 +281,11 @@ fn tile_bytes(network: &Network, spec: &InputSpec, tiling: &Tiling, targets: &Ra
 pub fn building_bytes(spec: &InputSpec, targets: usize, is_stored: bool) -> f64 {
     // The synapses of a few sources are put in order together, and those of one are never taken apart.
     let at_hand = spec.synapses(targets).min(spec.mean_row(targets).max(32_768.0));
-    match spec.kind {
+    let searching = match &spec.kind {
+        InputKind::Patches(near) => Patch::building_bytes(near.degree, targets),
+        InputKind::Tiles(_) | InputKind::List => 0.0,
+    };
+    let sorting = match spec.kind {
         // As they are read, and as they are sorted.
         InputKind::List => spec.synapses(targets) * (size_of::<Synapse>() + size_of::<TileSynapse>()) as f64,
         // As they are drawn, and as they are sorted.
@@ -279,5 +293,6 @@ pub fn building_bytes(spec: &InputSpec, targets: usize, is_stored: bool) -> f64 
         // A cell, an entry and a delay for each.
         _ if is_stored => at_hand * 10.0,
         _ => 0.0,
-    }
+    };
+    searching.max(sorting)
 }

@@ -19,6 +19,11 @@ impl ColumnNames {
     }
 }
 
+/// The index of the projection to which a `column` belongs.
+pub fn projection_of(column: &StateColumn) -> Option<usize> {
+    column.name.strip_prefix("projections.")?.split_once('.')?.0.parse().ok()
+}
+
 /// A column with the `bytes` of each item of each neuron's list.
 pub fn list_column<'a, T: 'a, const N: usize>(
     name: &str,

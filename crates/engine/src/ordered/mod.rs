@@ -21,15 +21,14 @@ use ranvier_model::{
 
 use ranvier_wiring::Listing;
 
+pub use self::columns::projection_of;
 pub use self::drawn::unit_of_draws;
 pub use self::sizes::{
-    TracedSources, archive_bytes, awaited_ms_each, bytes, saved_bytes_each, source_bytes,
+    TracedSources, archive_bytes, awaited_ms_each, bytes, probe_bytes, saved_bytes_each, source_bytes,
     usual_archive_bytes_each,
 };
 use self::stdp::{ReadVariable, StdpInput, StdpScratch};
-pub use self::stdp::{
-    SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses, is_column_of,
-};
+pub use self::stdp::{SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses};
 use self::tsodyks::TsodyksInput;
 use crate::delivery::SpikeHistory;
 use crate::sums::Sums;

@@ -1,8 +1,9 @@
 //! What ordered inputs will take in memory and in a checkpoint.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use ranvier_model::{Network, Projection, Step, last_spike_ages};
+use ranvier_model::{Network, NeuronId, Projection, Step, last_spike_ages};
 use ranvier_wiring::SynapseTable;
 
 use super::stdp::{
@@ -13,15 +14,26 @@ use super::tsodyks::TsodyksInput;
 
 /// A condition on a target is taken to hold for so long for each of its spikes.
 const EVENT_MS_A_SPIKE: f64 = 1.0;
+/// The programs of a projection that follows equations, on one block.
+const PROGRAM_BYTES: f64 = 32e3;
 
-/// The memory of so many `synapses` of a `projection` from among so many `sources` onto one block.
-pub fn bytes(projection: &Projection, synapses: f64, sources: f64, has_one_delay: bool) -> f64 {
+/// The memory of so many `synapses` of a `projection` onto one block, among so many sources and targets at their `ends`.
+pub fn bytes(projection: &Projection, synapses: f64, ends: [f64; 2], has_one_delay: bool) -> f64 {
     let bytes_each = match projection.synapse_equations() {
         Some(it) => ((saved_values(&it.compiled) + drawn_items(it).count()) * size_of::<f64>()) as f64,
         None if projection.stdp().is_some() => StdpInput::SYNAPSE_BYTES,
         None => TsodyksInput::BYTES as f64,
     };
-    SynapseTable::bytes(synapses, sources, has_one_delay) + synapses * bytes_each
+    let programs = projection.synapse_equations().map_or(0.0, |_| PROGRAM_BYTES);
+    SynapseTable::bytes(synapses, ends, has_one_delay) + synapses * bytes_each + programs
+}
+
+/// What the probes of a `projection` onto a `block` take to find their synapses, if those lie apart.
+pub fn probe_bytes(network: &Network, projection: &Projection, block: &Range<NeuronId>) -> f64 {
+    let records = projection.stdp().into_iter().flat_map(|stdp| &stdp.records);
+    let scattered = records.filter(|record| !record.targets.is_contiguous());
+    scattered.fold(0.0, |sum, it| sum + it.synapses(network, projection, block))
+        * size_of::<Range<usize>>() as f64
 }
 
 /// What an engine takes beyond that for the sources of so many `synapses` of a `projection`.

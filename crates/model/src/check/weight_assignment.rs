@@ -33,7 +33,7 @@ pub(super) fn assign(
                 continue;
             };
             let weights = match &all {
-                AssignedWeights::Same(weight) => AssignedWeights::Same(*weight),
+                AssignedWeights::Same(_) | AssignedWeights::Scaled(NeuronValue::Common(_)) => all.clone(),
                 AssignedWeights::Scaled(factors) => AssignedWeights::Scaled(NeuronValue::of_numbers(
                     onto.own().map(|position| factors.of(position).quantile(0.5)).collect(),
                 )),

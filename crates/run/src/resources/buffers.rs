@@ -39,6 +39,11 @@ pub const PIECES_IN_OUTBOX: usize = 4;
 /// One is being filled, and may grow to twice the size. Encoding copies one twice, and so does the socket.
 const PIECES_IN_RANK: f64 = PIECES_IN_OUTBOX as f64 + 6.0;
 
+/// The samples of one step stay in one piece, however many they are. A rank holds them as they are and encoded...
+const SAMPLE_COPIES_IN_RANK: f64 = 1.5;
+/// ...and its machine up to three such pieces, each of half their size.
+const SAMPLE_COPIES_IN_MACHINE: f64 = 1.5;
+
 /// A spike that is kept for a recovery is encoded, and takes this share of its size.
 const KEPT_SPIKE_SHARE: f64 = 0.3;
 
@@ -206,7 +211,8 @@ impl OutputMemory {
         let in_flight_bytes = spike_bytes_a_step * f64::from(network.memory_steps());
         let bytes_a_step = spike_bytes_a_step + sample_bytes_a_step(network, owned);
         let window_bytes = state_bytes + bytes_a_step * f64::from(window_steps);
-        let piece_bytes = window_bytes.min(piece_bytes(machine) as f64).max(bytes_a_step);
+        let piece_bytes = window_bytes.min(piece_bytes(machine) as f64).max(spike_bytes_a_step);
+        let sampled_at_once = sample_bytes(network, owned, |_| 1.0);
         let part_bytes = window_bytes.min(part_bytes(machine) as f64 / f64::from(machine.ranks));
         let uncommitted_steps = f64::from(uncommitted_steps);
         let kept_bytes =
@@ -215,8 +221,10 @@ impl OutputMemory {
             kept_spike_bytes: kept_bytes.min(kept_spike_bytes(machine) as f64) as u64,
             rank_bytes: (PIECES_IN_RANK * piece_bytes
                 + 2.0 * in_flight_bytes
+                + SAMPLE_COPIES_IN_RANK * sampled_at_once
                 + PAYLOAD_COPIES * payload_bytes) as u64,
-            machine_bytes: (parts_held(parts_in_flight(machine, 1)) as f64 * part_bytes) as u64,
+            machine_bytes: (parts_held(parts_in_flight(machine, 1)) as f64 * part_bytes
+                + SAMPLE_COPIES_IN_MACHINE * sampled_at_once) as u64,
             snapshot_bytes: state_bytes as u64,
             saved_bytes: sizes.packed_bytes(network, owned) as u64,
         }
@@ -242,28 +250,28 @@ impl OutputMemory {
 
 /// The samples that the `owned` neurons give in a step, on average.
 pub fn sample_bytes_a_step(network: &Network, owned: &[Range<NeuronId>]) -> f64 {
+    sample_bytes(network, owned, f64::from)
+}
+
+/// The samples of each record of the `owned` neurons at one time, over the `steps` that its interval counts for.
+fn sample_bytes(network: &Network, owned: &[Range<NeuronId>], steps: fn(Step) -> f64) -> f64 {
     let pieces = owned.iter().flat_map(|range| network.pieces(range.clone()));
     let samples = pieces.flat_map(|(population, neurons)| {
         network.populations[population].traces.iter().map(move |trace| {
             let traced_before = |end| trace.neurons.partition_point(|&neuron| neuron < end);
-            (traced_before(neurons.end) - traced_before(neurons.start)) as f64
-                / f64::from(trace.interval_steps)
+            (traced_before(neurons.end) - traced_before(neurons.start)) as f64 / steps(trace.interval_steps)
         })
     });
     let of_weights = network.weight_records().flat_map(|(index, record, _)| {
         let projection = &network.projections[index];
-        let targets = &network.populations[projection.target].neurons;
-        let each = record.samples_a_target(network, projection);
-        owned.iter().map(move |range| {
-            let index = |neuron: NeuronId| neuron.clamp(targets.start, targets.end) - targets.start;
-            let targets = record.targets.positions(&(index(range.start)..index(range.end)));
-            each * targets.len() as f64 / f64::from(record.interval_steps)
-        })
+        owned
+            .iter()
+            .map(move |range| record.samples(network, projection, range) / steps(record.interval_steps))
     });
     // The sum of a bin mostly has two parts, and a count one.
     let pieces = owned.iter().flat_map(|range| network.pieces(range.clone()));
     let signals = pieces.flat_map(|(population, _)| &network.populations[population].signals);
-    let of_signals = signals.map(|it| if it.sampled.is_some() { 2.0 } else { 1.0 } / f64::from(it.bin_steps));
+    let of_signals = signals.map(|it| if it.sampled.is_some() { 2.0 } else { 1.0 } / steps(it.bin_steps));
     // `sum` gives -0 for no numbers, and whatever is divided by that comes out negative.
     samples.chain(of_weights).chain(of_signals).fold(0.0, |sum, samples| sum + samples)
         * size_of::<Sample>() as f64

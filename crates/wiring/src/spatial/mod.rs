@@ -20,6 +20,7 @@
 //!
 //! Sources and targets are known here by their indices in their populations.
 
+mod arrivals;
 mod cells;
 mod definition;
 mod rows;
@@ -36,12 +37,14 @@ use fixedbitset::FixedBitSet;
 use ranvier_model::{Degree, Network, Step};
 use ranvier_simd::{self as simd, LANES, dispatch};
 
+use self::arrivals::Arrivals;
 use self::cells::Cells;
 use self::sampler::Sampler;
 use self::thinning::{Candidates, Thresholds};
 use self::thresholds::SourceThresholds;
 use self::values::{SynapseValues, ValuesScratch};
 use crate::batch::{BATCH, Detail, SynapseBatch};
+use crate::constants::LARGEST_CELL;
 
 /// A patch knows for each of about this many equal parts of the sources whether any of them can reach it.
 const SOURCE_PARTS: u32 = 512;
@@ -169,6 +172,15 @@ impl Patch {
     pub fn bytes(degree: Degree, targets: usize) -> f64 {
         let thresholds = if let Degree::In(_) = degree { size_of::<u64>() } else { 0 };
         ((2 + thresholds) * targets) as f64
+    }
+
+    /// What finding its thresholds takes for a while.
+    pub fn building_bytes(degree: Degree, targets: usize) -> f64 {
+        (match degree {
+            Degree::In(degree) => Arrivals::bytes(degree) * targets.min(LARGEST_CELL as usize),
+            Degree::Out(degree) => Arrivals::bytes(degree) * thresholds::SOURCES_AT_ONCE as usize,
+            Degree::Free => 0,
+        }) as f64
     }
 
     /// Whether it has no fixed degree, so that [`Self::count`] has to draw all of its synapses.

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 
 use ranvier_space::Bounds;
 
+use super::arrivals::Arrivals;
 use super::cells::Cells;
 use super::sampler::Sampler;
 use super::thinning::{Scratch, Thresholds};
@@ -15,7 +16,7 @@ use super::{LISTED_SOURCES, chunks};
 use crate::constants::LARGEST_CELL;
 
 /// The thresholds of sources are found for this many together.
-const SOURCES_AT_ONCE: u32 = 128;
+pub const SOURCES_AT_ONCE: u32 = 128;
 
 /// For a fixed out-degree. They are found when they are first needed, since an engine hears only from some sources.
 pub struct SourceThresholds(Vec<OnceLock<Vec<u64>>>);
@@ -111,17 +112,17 @@ pub fn of_targets(own: &Sampler, sharing: &[Sampler], degree: u32, targets: &Ran
 }
 
 /// The `degree`th arrival of each neuron that is `wanted`, and 0 for the others. They arrive at about this `rate`.
-/// `draw` is given a trial threshold for each, which is 0 if it is done, and lists the arrivals up to that.
+/// `draw` is given a trial threshold for each, which is 0 if it is done, and adds the arrivals up to that.
 fn search(
     degree: u32,
     rate: f64,
     wanted: impl Iterator<Item = bool>,
-    mut draw: impl FnMut(&[u64], &mut [Vec<u64>]),
+    mut draw: impl FnMut(&[u64], &mut [Arrivals]),
 ) -> Vec<u64> {
     let (degree, enough) = (degree as usize, f64::from(degree) + 4.0 * f64::from(degree).sqrt() + 4.0);
     let first_time = if rate > 1.0 { enough / rate } else { enough };
     let mut times: Vec<f64> = wanted.map(|is_wanted| if is_wanted { first_time } else { 0.0 }).collect();
-    let (mut thresholds, mut arrivals) = (vec![0; times.len()], vec![Vec::new(); times.len()]);
+    let (mut thresholds, mut arrivals) = (vec![0; times.len()], vec![Arrivals::default(); times.len()]);
     let mut least_growth = 1.1;
     while times.iter().any(|&time| time > 0.0) {
         assert!(
@@ -133,12 +134,12 @@ fn search(
             &mut arrivals,
         );
         for ((time, threshold), arrivals) in times.iter_mut().zip(&mut thresholds).zip(&mut arrivals) {
-            if arrivals.len() >= degree {
-                (*time, *threshold) = (0.0, *arrivals.select_nth_unstable(degree - 1).1);
-            } else {
-                *time *= (enough / (arrivals.len() + 1) as f64).max(least_growth);
+            if arrivals.count() < degree {
+                *time *= (enough / (arrivals.count() + 1) as f64).max(least_growth);
+                *arrivals = Arrivals::default();
+            } else if let Some(arrival) = arrivals.select(degree - 1) {
+                (*time, *threshold) = (0.0, arrival);
             }
-            arrivals.clear();
         }
         // Where a neuron needs nearly all its partners, the last of them come far later than their rate suggests.
         least_growth = (1.5 * least_growth).min(16.0);

@@ -52,7 +52,7 @@ use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 pub use self::presynaptic::{SourceTraces, Synapses};
 pub use self::projection::StdpScratch;
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
-pub use self::saving::{SPIKE_BYTES, SavedSynapses, is_column_of};
+pub use self::saving::{SPIKE_BYTES, SavedSynapses};
 pub use self::target_variables::{ReadVariable, TargetVariables};
 use super::columns::ColumnNames;
 use super::pending::{self, PendingEvents};
@@ -301,7 +301,7 @@ impl OrderedInput for StdpInput {
     fn take_samples(&mut self, samples: &mut [Vec<Sample>]) {
         let probes = self.projections.iter_mut().flat_map(|projection| &mut projection.probes);
         let filled = probes.filter(|probe| !probe.samples.is_empty());
-        filled.for_each(|probe| samples[probe.number].append(&mut probe.samples));
+        filled.for_each(|probe| samples[probe.number].append(&mut std::mem::take(&mut probe.samples)));
     }
 
     fn settle(&mut self) {

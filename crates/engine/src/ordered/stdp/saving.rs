@@ -13,7 +13,7 @@ use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use super::projection::PlasticProjection;
 use super::synapses::WEIGHT;
-use crate::ordered::columns::{ColumnNames, list_column, missing, read_lists};
+use crate::ordered::columns::{ColumnNames, list_column, missing, projection_of, read_lists};
 use crate::{BuildError, StateError};
 
 const WEIGHTS: &str = "weights";
@@ -130,7 +130,8 @@ impl SavedSynapses {
         let neurons = projection.synapses.table.neurons.clone();
         let own = states.iter().filter_map(|it| it.slice(&neurons)).filter(|it| !it.is_supplement());
         let mut own = Vec::from_iter(own);
-        own.iter_mut().for_each(|states| states.columns.retain(|column| is_column_of(listing.index, column)));
+        own.iter_mut()
+            .for_each(|states| states.columns.retain(|column| projection_of(column) == Some(listing.index)));
         own.sort_by_key(|states| states.neurons.start);
         // Each piece that is loaded costs a search in all rows.
         own.chunk_by(NeuronStates::is_followed_by)
@@ -166,9 +167,4 @@ impl SavedSynapses {
     fn synapse(&self, source: NeuronId, number: usize) -> Synapse {
         self.0.synapse(source, number, self.0.records.value(number, WEIGHT))
     }
-}
-
-/// Whether [`SavedSynapses`] of the projection with this `index` may need a `column`.
-pub fn is_column_of(index: usize, column: &StateColumn) -> bool {
-    column.name.starts_with(&ColumnNames(index).of(""))
 }
