@@ -111,6 +111,7 @@ pub(crate) const PROJECTION: Keys = &[
     "latency",
     "modulator",
     "modulator_delay",
+    "deliver_interval",
     "record",
     "assignments",
 ];

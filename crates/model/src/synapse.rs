@@ -27,6 +27,8 @@ pub enum SynapseModel {
     Modulator {
         /// Only those have them from here whose [`Network::steps_to_sums`] are so many.
         lookahead: Step,
+        /// They may take them so many steps early, at the end of a `deliver_interval`.
+        foresight: Step,
     },
 }
 
@@ -40,6 +42,8 @@ pub struct Stdp {
     pub axonal_steps: Step,
     /// After so many steps their weights show a spike of the source, if that is sooner than it can reach a target.
     pub latency_steps: Option<Step>,
+    /// At each multiple of this they catch up with their targets' clock, ahead of the sources' spikes within the latency.
+    pub deliver_steps: Option<Step>,
     /// If not, the weights stay as they were loaded or drawn.
     pub is_learning: bool,
     /// What is kept of the weights as time passes.

@@ -36,7 +36,7 @@ impl Node<'_> {
     pub(crate) fn with_unit_of(self, key: &str) -> Self {
         let dimension = match key {
             "delay" | "axonal_delay" | "modulator_delay" | "latency" | "start" | "stop" | "time"
-            | "times" | "interval" | "dead_time" | "t_ref" => Dimension::TIME,
+            | "times" | "interval" | "deliver_interval" | "dead_time" | "t_ref" => Dimension::TIME,
             _ if key.starts_with("tau") => Dimension::TIME,
             "V_m" | "E_L" | "V_reset" | "V_th" | "V_min" => Dimension::VOLTAGE,
             "currents" | "I_e" => Dimension::CURRENT,

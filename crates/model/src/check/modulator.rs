@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use super::{Assembly, time};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Ends, MAX_DELAY_STEPS, Network, Projection, Rule, SynapseModel, Value};
+use crate::{Ends, MAX_DELAY_STEPS, Network, Projection, Rule, Value};
 
 const DEFAULT_DELAY_MS: f64 = 1.0;
 
@@ -57,7 +57,7 @@ pub(super) fn feeds(
             weight: Value::Constant(0.0),
             delay_extremes_ms: delay_ms.extremes(),
             delay_ms,
-            synapse: SynapseModel::Modulator { lookahead: network.steps_to_sums(onto) },
+            synapse: network.modulator_of(onto),
             value_streams: Default::default(),
             assignments: Vec::new(),
             assigned_extremes: None,

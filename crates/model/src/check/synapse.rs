@@ -66,8 +66,9 @@ pub(super) fn synapse_model(
             &drawing.1,
         )?));
     }
-    if let Some(node) =
-        ["learning", "record", "axonal_delay", "latency"].into_iter().find_map(|key| projection.get(key))
+    if let Some(node) = ["learning", "record", "axonal_delay", "latency", "deliver_interval"]
+        .into_iter()
+        .find_map(|key| projection.get(key))
     {
         let fix = "remove this, or give a synapse_model that learns, such as stdp_synapse";
         return node.refuse(format!("the weights of a {name} never change"), fix);
@@ -197,8 +198,18 @@ fn stdp(
     let (((min, max), is_bounded), (least, greatest)) = (bounds(&rule, weight), weight.extremes());
     let ((axonal_steps, latency_steps), is_learning) =
         (timing(node, network, wiring, delay_ms)?, is_learning(node)?);
+    let is_modulated = matches!(&rule, StdpRule::Equations(it) if it.compiled.on_modulator.is_some());
+    let deliver_steps =
+        node.optional("deliver_interval", |given| match is_modulated && latency_steps.is_some() {
+            true => time::interval_steps(given, network),
+            false => given.refuse("this needs a modulator and a latency", "give both, or remove it"),
+        })?;
+    if deliver_steps.is_some_and(|steps| Some(steps) < latency_steps) {
+        return node.require("deliver_interval")?.expected("at least the latency");
+    }
+    let records = Vec::new();
     let mut stdp =
-        Stdp { rule, bounds: (min, max), axonal_steps, latency_steps, is_learning, records: Vec::new() };
+        Stdp { rule, bounds: (min, max), axonal_steps, latency_steps, deliver_steps, is_learning, records };
     if (least < min || greatest > max) && *wiring != Rule::PairwiseBernoulli(0.0) {
         let found = reaches(weight, if least < min { least } else { greatest });
         let StdpRule::Traces(rule) = &stdp.rule else {

@@ -40,8 +40,12 @@ impl FactList {
                 "modulator",
                 end_text(modulators, network, |it| (it.source, network.ends(it).sources)),
             );
-            let steps = network.steps_to_sums(first) + stdp.axonal_steps - network.steps_to_sums(&pairs[0]);
+            let steps = network.steps_to_sums(first) + first.foresight() + stdp.axonal_steps
+                - network.steps_to_sums(&pairs[0]);
             self.circuit("modulator_delay", network.time_ms(steps));
+        }
+        if let Some(steps) = stdp.deliver_steps {
+            self.circuit("deliver_interval", network.time_ms(steps));
         }
         self.experiment("learning", stdp.is_learning);
         // Each pair of populations has records of its own, with the neurons that it has of those that were chosen.

@@ -296,7 +296,14 @@ impl Network {
     pub fn steps_to_sums(&self, projection: &Projection) -> Step {
         let to_targets =
             self.delay_steps(projection).start() + self.populations[projection.target].input_lag_steps();
-        projection.stdp().and_then(|stdp| stdp.latency_steps).unwrap_or(to_targets)
+        projection.stdp().and_then(|stdp| stdp.latency_steps).unwrap_or(to_targets - projection.foresight())
+    }
+
+    /// The synapse model of the projections that bring a modulator's spikes to this plastic one.
+    pub fn modulator_of(&self, projection: &Projection) -> crate::SynapseModel {
+        let lookahead = self.steps_to_sums(projection);
+        let foresight = projection.stdp().and_then(|stdp| stdp.deliver_steps).map_or(0, |_| lookahead);
+        crate::SynapseModel::Modulator { lookahead, foresight }
     }
 
     /// After step `t`, only spikes stamped later than `t - memory` can still be on their way.

@@ -77,6 +77,11 @@ impl Projection {
         matches!(self.synapse, SynapseModel::Modulator { .. })
     }
 
+    /// By how many steps its spikes may be needed before the end of their delay. Only those of a modulator can be.
+    pub fn foresight(&self) -> crate::Step {
+        if let SynapseModel::Modulator { foresight, .. } = self.synapse { foresight } else { 0 }
+    }
+
     /// Its short-term plasticity, if each of its synapses has parameters and a state of its own.
     pub fn tsodyks_by_synapse(&self) -> Option<&Tsodyks<Value>> {
         match &self.synapse {

@@ -20,6 +20,7 @@ mod catching_up;
 mod decay;
 mod equations;
 mod forgetting;
+mod intervals;
 mod pairing;
 mod presynaptic;
 mod program;
@@ -179,9 +180,7 @@ impl OrderedInput for StdpInput {
             if projection.synapses.is_empty() {
                 continue;
             }
-            if let Some(spikes @ 1..) =
-                projection.rule.equations().map(|rule| rule.modulations(sources, step))
-            {
+            if let spikes @ 1.. = projection.due_modulations(sources, step) {
                 projection.visit(Event::Modulator(spikes), step, None, &targets, scratch);
             }
             let last = projection.last_to_learn(step, sources);
@@ -200,6 +199,7 @@ impl OrderedInput for StdpInput {
                     false => pending.push(lines, later),
                 });
             }
+            projection.end_interval(sources, &targets, scratch);
         }
         self.pending.iter_mut().for_each(|pending| pending.deliver(sums));
     }

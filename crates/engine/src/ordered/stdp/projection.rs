@@ -45,6 +45,8 @@ pub struct PlasticProjection {
     pub probes: Vec<WeightProbe>,
     /// For so many of the coming steps, the spikes have been taken through the synapses already.
     pub steps_done: Step,
+    /// The length of its [intervals](super::intervals), if it has any.
+    pub deliver_steps: Option<Step>,
 }
 
 impl Rule {
@@ -85,6 +87,7 @@ impl PlasticProjection {
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: probes.collect(),
             steps_done: 0,
+            deliver_steps: stdp.deliver_steps,
             rule,
             synapses,
         })
@@ -92,6 +95,9 @@ impl PlasticProjection {
 
     /// The last step whose spikes can go through the synapses before the block takes the `coming` one.
     pub fn last_to_learn(&self, coming: Step, sources: &RecentSpikes) -> Step {
+        if self.deliver_steps.is_some() {
+            return coming;
+        }
         // A presynaptic spike needs the targets' spikes until a delay before it.
         let ahead =
             (self.synapses.lookahead + self.synapses.table.least_delay - self.synapses.post_advance - 1)
@@ -125,6 +131,7 @@ impl PlasticProjection {
 
     /// Takes the spikes in the `scratch` through their synapses, in order.
     pub fn transmit(&mut self, targets: &Targets, scratch: &mut StdpScratch, pass_on: &mut PassOn) {
+        self.probe_late_spikes(targets, scratch);
         scratch.common.rows.find(&self.synapses.table, &scratch.common.spikes);
         let StdpScratch { common, traces, equations, .. } = scratch;
         match &self.rule {
@@ -160,9 +167,7 @@ impl PlasticProjection {
         let before =
             Vec::from_iter(values().map(|(synapse, nth)| self.synapses.table.records.value(synapse, nth)));
         let fault = self.synapses.fault.clone();
-        if let Some(spikes @ 1..) =
-            self.rule.equations().map(|rule| rule.modulations(sources, targets.coming))
-        {
+        if let spikes @ 1.. = self.due_modulations(sources, targets.coming) {
             self.visit(Event::Modulator(spikes), targets.coming, Some(&rows), targets, scratch);
         }
         self.transmit(targets, scratch, pass_on);

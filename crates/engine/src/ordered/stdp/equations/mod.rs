@@ -12,7 +12,7 @@ mod events;
 use std::cmp::Ordering;
 
 use ranvier_equations::{CompiledSynapse, Slot};
-use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations, SynapseModel};
+use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
 use ranvier_wiring::Listing;
 
 pub use self::events::{EquationBatch, Event};
@@ -97,14 +97,14 @@ impl EquationRule {
         let bind = |routine| BoundProgram::new(listing.level, routine, number_of);
         let same_number =
             network.projections[listing.index..].iter().take_while(|it| it.number == projection.number);
-        let feed = SynapseModel::Modulator { lookahead: network.steps_to_sums(projection) };
+        let feed = network.modulator_of(projection);
         let modulators =
             same_number.filter(|it| it.synapse == feed && it.target == projection.target).map(|it| {
                 Modulator {
                     population: it.source,
                     first_neuron: network.populations[it.source].neurons.start,
                     neurons: network.ends(it).sources,
-                    lookahead: network.steps_to_sums(it),
+                    lookahead: network.steps_to_sums(it) + it.foresight(),
                 }
             });
         let rule = Self {
