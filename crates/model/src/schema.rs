@@ -109,6 +109,7 @@ pub(crate) const PROJECTION: Keys = &[
     "learning",
     "axonal_delay",
     "latency",
+    "weight_limit",
     "modulator",
     "modulator_delay",
     "deliver_interval",

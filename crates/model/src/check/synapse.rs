@@ -66,7 +66,7 @@ pub(super) fn synapse_model(
             &drawing.1,
         )?));
     }
-    if let Some(node) = ["learning", "record", "axonal_delay", "latency", "deliver_interval"]
+    if let Some(node) = ["learning", "record", "axonal_delay", "latency", "weight_limit", "deliver_interval"]
         .into_iter()
         .find_map(|key| projection.get(key))
     {
@@ -196,6 +196,15 @@ fn stdp(
     heaviest: f64,
 ) -> Result<Stdp> {
     let (((min, max), is_bounded), (least, greatest)) = (bounds(&rule, weight), weight.extremes());
+    let limit = node.optional("weight_limit", |given| match matches!(rule, StdpRule::Traces(_)) {
+        true => number(like_weight(given, node), Allowed::Positive, network),
+        false => given.refuse("these synapses clip their weights at every event", "remove this"),
+    })?;
+    let (min, max) = match limit {
+        Some(limit) if min < 0.0 => (min.min(-limit), max),
+        Some(limit) => (min, max.max(limit)),
+        None => (min, max),
+    };
     let ((axonal_steps, latency_steps), is_learning) =
         (timing(node, network, wiring, delay_ms)?, is_learning(node)?);
     let is_modulated = matches!(&rule, StdpRule::Equations(it) if it.compiled.on_modulator.is_some());

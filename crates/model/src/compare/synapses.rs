@@ -31,6 +31,9 @@ impl FactList {
             StdpRule::Traces(rule) => self.trace_rule(rule, pairs),
             StdpRule::Equations(equations) => self.synapse_equations(equations, pairs),
         }
+        if matches!(&stdp.rule, StdpRule::Traces(rule) if rule.params.get("Wmax") != stdp.w_max()) {
+            self.circuit("weight_limit", stdp.w_max().abs());
+        }
         self.circuit("axonal_delay", network.time_ms(stdp.axonal_steps));
         let latency =
             stdp.latency_steps.map_or("left out".to_owned(), |steps| network.time_ms(steps).to_string());
