@@ -42,14 +42,14 @@ def test_a_weight_that_drifts_past_its_sign_ends_the_run(times: list[float]) -> 
 
 @fails_with("changed", "weight", control="delay")
 def test_another_stream_of_one_value_leaves_the_failures(changed: str) -> None:
-    """`Failures::draw` keys a synapse by the random bits of its weight."""
+    """`Failures::draw` tells the synapses of one pair apart by the random bits of their weights."""
 
     def who_fires(number: int) -> list[int]:
         stream = {"pairs": 7, "weight": 1, "delay": 1, "p_transmit": 1, changed: number}
         drawn = {"weight": {"uniform": {"min": 20, "max": 30}}, "delay": {"uniform": {"min": 1, "max": 2}}}
         failing = {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.5}, "stream": stream}
         source = cells("S", 1, model="spike_source", params={"times": [[1]]})
-        model = network([source, cells("E", 100)], [fast("S", "E", 0, rule="all_to_all") | drawn | failing])
+        model = network([source, cells("E", 100)], [fast("S", "E", 1) | drawn | failing])
         return sorted(simulate(model, 10).spikes().neurons.tolist())
 
     first = who_fires(1)

@@ -24,7 +24,7 @@ static UNDISTORTED: Mutex<Vec<(Projection, f64)>> = Mutex::new(Vec::new());
 pub fn check(network: &Network) -> Result<(), BuildError> {
     network.check_partners()?;
     let undistorted = || UNDISTORTED.lock().unwrap_or_else(PoisonError::into_inner);
-    let mut lists = Vec::new();
+    let (mut lists, of_formulas) = (Vec::new(), coarsest_quanta_of_formulas(network));
     for (target, incoming) in network.populations.iter().zip(wiring::incoming(network)) {
         // The true quantum is never coarser, and takes a pass over the lists.
         let mut quantum = wiring::rough_scale(network, &incoming).quantum();
@@ -44,9 +44,9 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
             let listed = projection.rule.list().map(|_| (projection.clone(), quantum));
             let is_known = listed.as_ref().is_some_and(|listed| undistorted().contains(listed));
             lists.extend(listed);
-            if quantum > wiring::coarsest_quantum(projection)
-                || (!is_known && distorts_list(network, projection, quantum)?)
-            {
+            let coarsest =
+                of_formulas.get(&index).copied().unwrap_or_else(|| wiring::coarsest_quantum(projection));
+            if quantum > coarsest || (!is_known && distorts_list(network, projection, quantum)?) {
                 return Err(BuildError::TinyWeight {
                     projection: index,
                     target: target.name.clone(),
@@ -59,6 +59,17 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
     }
     *undistorted() = lists;
     Ok(())
+}
+
+/// By the number of each projection whose weights follow a formula. Populations that lie far apart have only its light tail,
+/// so it is judged by its heaviest pair.
+fn coarsest_quanta_of_formulas(network: &Network) -> HashMap<usize, f64> {
+    let magnitude = |pair: &&Projection| pair.weight.extremes().1.max(-pair.weight.extremes().0);
+    let has_formula = |it: &&Projection| it.rule.spatial().is_some_and(|rule| rule.weight.is_some());
+    let heaviest = network.projections.chunk_by(|a, b| a.number == b.number).filter_map(|pairs| {
+        pairs.iter().filter(has_formula).max_by(|a, b| magnitude(a).total_cmp(&magnitude(b)))
+    });
+    heaviest.map(|pair| (pair.number, wiring::coarsest_quantum(pair))).collect()
 }
 
 fn check_formula(projection: &Projection) -> Result<(), BuildError> {

@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 
 use ranvier_equations::{Construct, OF_TARGET};
-use ranvier_model::{Dynamics, Edit, Network, Projection, SynapseVariable, Value, View};
+use ranvier_model::{Dynamics, Edit, Network, Projection, RUNAWAY_FACTOR, SynapseVariable, Value, View};
 use ranvier_wiring as wiring;
 
 use crate::ordered::unit_of_draws;
@@ -31,10 +31,29 @@ pub fn in_network(network: &Network) -> Option<&'static str> {
     (of_neurons.chain(of_synapses).flatten().next().map(in_equations))
         .or(has_several_feeds.then_some("the modulator of a union whose delays depend on distance"))
         .or_else(|| network.projections.iter().find_map(|projection| in_projection(network, projection)))
+        .or_else(|| limits_pairs_apart(network).then_some("the default Wmax between unions in space"))
         .or_else(|| {
             outweighs_a_list(network)
                 .then_some("assignments that leave a list's other weights too few digits")
         })
+}
+
+/// Whether a pair of populations has a limit on its weights that follows from the heavier ones of another pair.
+fn limits_pairs_apart(network: &Network) -> bool {
+    let magnitude = |(least, greatest): (f64, f64)| greatest.max(-least);
+    network.projections.chunk_by(|a, b| a.number == b.number).any(|pairs| {
+        let plastic = || {
+            pairs
+                .iter()
+                .filter_map(|it| Some((it, it.stdp()?.weight_bounds(), magnitude(it.weight.extremes()))))
+        };
+        let heaviest = plastic().map(|it| it.2).fold(0.0, f64::max);
+        plastic().any(|(pair, (least, greatest), own)| {
+            own < heaviest
+                && network.carries_spikes(pair)
+                && [-least, greatest].contains(&(RUNAWAY_FACTOR * heaviest))
+        })
+    })
 }
 
 fn outweighs_a_list(network: &Network) -> bool {
@@ -69,6 +88,7 @@ fn in_equations(construct: &Construct) -> &'static str {
         Construct::ChangingRandomPeriod => "a random refractory period that reads a variable",
         Construct::SharedUpdateWithinStep => "a shared variable that is updated under input_within_step",
         Construct::DelayAtHalfStep => "post_delays that end half way through a step",
+        Construct::FrozenRelaxingWeight => "a weight that decays, while its learning is off",
     }
 }
 

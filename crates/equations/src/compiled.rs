@@ -57,6 +57,8 @@ pub enum Construct {
     SharedUpdateWithinStep,
     /// One of a synapse's `post_delays` is a hair short of a half step.
     DelayAtHalfStep,
+    /// A synapse does not learn, and the derivative of its weight reads that weight.
+    FrozenRelaxingWeight,
 }
 
 /// A quantity that can be recorded.

@@ -79,7 +79,8 @@ pub use state::{ElementType, NeuronStates, StateAssignment, StateColumn};
 pub use stimulus::*;
 pub use subscription::{Subscription, Territory};
 pub use synapse::{
-    Stdp, StdpRule, SynapseEquations, SynapseModel, SynapseVariable, TraceRule, WeightBins, WeightRecord,
+    RUNAWAY_FACTOR, Stdp, StdpRule, SynapseEquations, SynapseModel, SynapseVariable, TraceRule, WeightBins,
+    WeightRecord,
 };
 pub use time_grid::TimeGrid;
 pub use units::{in_held_unit, si_unit};

@@ -172,6 +172,9 @@ impl Network {
     }
 }
 
+/// Under a rule without a bound, a weight has run away once it is this many times the heaviest initial one.
+pub const RUNAWAY_FACTOR: f64 = 1000.0;
+
 /// Equal parts of a range of weights.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WeightBins {

@@ -4,6 +4,8 @@
 //! seldom those of one target. So is each group of sources that have been treated alike, or a factor that is taken back
 //! would still count.
 
+use std::sync::Arc;
+
 use crate::{AssignedWeights, Network, Projection, Value, WeightAssignment};
 
 /// The least and the greatest of some weights.
@@ -38,8 +40,11 @@ impl Projection {
 
     /// Whether that bound would be another if all sources were one group.
     pub fn is_bounded_by_source(&self, network: &Network) -> bool {
-        let together = self.extremes_in_groups(network, self.assignments.iter(), 1);
-        together.and_then(|extremes| self.heaviest_among(extremes)) != self.heaviest_assigned()
+        self.assigned_extremes.is_some() && {
+            let mut together = ListBounds { most_groups: 1, ..ListBounds::new(network, self) };
+            self.assignments.iter().for_each(|assignment| together.follow(assignment));
+            self.heaviest_among(together.ever) != self.heaviest_assigned()
+        }
     }
 
     pub(crate) fn heaviest_among(&self, extremes: Extremes) -> Option<f64> {
@@ -47,55 +52,85 @@ impl Projection {
         (assigned > initial).then(|| libm::scalbn(1.0, libm::frexp(assigned).1))
     }
 
-    /// What [`Self::weight_over_time`] spans with these `assignments`.
-    pub(crate) fn extremes_under<'a>(
+    /// The bounds of a list under its assignments, and a `new` one. `None` if it learns.
+    pub(crate) fn bounds_with(
         &self,
         network: &Network,
-        assignments: impl Iterator<Item = &'a WeightAssignment>,
-    ) -> Option<Extremes> {
-        let room = MOST_EXTREMES / network.populations[self.target].neurons.len();
-        self.extremes_in_groups(network, assignments, room.clamp(GROUPS.0, GROUPS.1))
+        new: Option<&WeightAssignment>,
+    ) -> Option<ListBounds> {
+        if self.stdp().is_some() {
+            return None;
+        }
+        let place = self.assignments.partition_point(|it| new.is_none_or(|new| it.step <= new.step));
+        let (earlier, later) = self.assignments.split_at(place);
+        let known = self.known_bounds.0.clone().filter(|known| known.followed == earlier.len());
+        let mut bounds = known.unwrap_or_else(|| ListBounds::new(network, self));
+        earlier[bounds.followed..]
+            .iter()
+            .chain(new)
+            .chain(later)
+            .for_each(|assignment| bounds.follow(assignment));
+        Some(bounds)
+    }
+}
+
+/// The bounds after a list's last edit, from which the next goes on. They are no part of what a projection is.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct KnownBounds(pub Option<ListBounds>);
+
+impl PartialEq for KnownBounds {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// What a list's weights lie between after some assignments.
+#[derive(Clone, Debug)]
+pub(crate) struct ListBounds {
+    /// What [`Projection::weight_over_time`] spans.
+    pub ever: Extremes,
+    followed: usize,
+    groups: Vec<SourceGroup>,
+    most_groups: usize,
+}
+
+impl ListBounds {
+    fn new(network: &Network, list: &Projection) -> Self {
+        let (ever, targets) = (list.initial_extremes(), network.populations[list.target].neurons.len());
+        let sources = network.ends(list).sources.view.indices().collect();
+        let groups =
+            vec![SourceGroup { sources, by_target: vec![ever; targets].into(), total: 0.0 }.weighed()];
+        Self { ever, followed: 0, groups, most_groups: (MOST_EXTREMES / targets).clamp(GROUPS.0, GROUPS.1) }
     }
 
-    fn extremes_in_groups<'a>(
-        &self,
-        network: &Network,
-        assignments: impl Iterator<Item = &'a WeightAssignment>,
-        most_groups: usize,
-    ) -> Option<Extremes> {
-        let mut assignments = assignments.filter(|_| self.stdp().is_none()).peekable();
-        assignments.peek()?;
-        let mut ever = self.initial_extremes();
-        let by_target = vec![ever; network.populations[self.target].neurons.len()];
-        let sources = network.ends(self).sources.view.indices().collect();
-        let mut groups = vec![SourceGroup { sources, by_target, total: 0.0 }.weighed()];
-        for assignment in assignments {
-            for SourceGroup { sources, by_target, total } in std::mem::take(&mut groups) {
-                let (chosen, others): (Vec<_>, Vec<_>) =
-                    sources.into_iter().partition(|&source| assignment.sources.position(source).is_some());
-                if !chosen.is_empty() {
-                    let mut by_target = by_target.clone();
-                    for (position, target) in (0..).zip(assignment.targets.indices()) {
-                        let extremes = &mut by_target[target as usize];
-                        *extremes = assigned(&assignment.weights, position, *extremes);
-                        ever = hull(ever, *extremes);
-                    }
-                    groups.push(SourceGroup { sources: chosen, by_target, total }.weighed());
+    fn follow(&mut self, assignment: &WeightAssignment) {
+        for SourceGroup { sources, by_target, total } in std::mem::take(&mut self.groups) {
+            let (chosen, others): (Vec<_>, Vec<_>) =
+                sources.into_iter().partition(|&source| assignment.sources.position(source).is_some());
+            if !chosen.is_empty() {
+                let mut by_target = by_target.to_vec();
+                for (position, target) in (0..).zip(assignment.targets.indices()) {
+                    let extremes = &mut by_target[target as usize];
+                    *extremes = assigned(&assignment.weights, position, *extremes);
+                    self.ever = hull(self.ever, *extremes);
                 }
-                if !others.is_empty() {
-                    groups.push(SourceGroup { sources: others, by_target, total });
-                }
+                self.groups
+                    .push(SourceGroup { sources: chosen, by_target: by_target.into(), total }.weighed());
             }
-            join_similar(&mut groups, most_groups);
+            if !others.is_empty() {
+                self.groups.push(SourceGroup { sources: others, by_target, total });
+            }
         }
-        Some(ever)
+        join_similar(&mut self.groups, self.most_groups);
+        self.followed += 1;
     }
 }
 
 /// Some sources, with the extremes of their weights onto each target.
+#[derive(Clone, Debug)]
 struct SourceGroup {
     sources: Vec<u32>,
-    by_target: Vec<Extremes>,
+    by_target: Arc<[Extremes]>,
     /// The sum of the magnitudes of those.
     total: f64,
 }
@@ -107,7 +142,10 @@ impl SourceGroup {
 
     fn joined(mut self, other: Self) -> Self {
         self.sources.extend(other.sources);
-        self.by_target.iter_mut().zip(other.by_target).for_each(|(own, other)| *own = hull(*own, other));
+        Arc::make_mut(&mut self.by_target)
+            .iter_mut()
+            .zip(&*other.by_target)
+            .for_each(|(own, &other)| *own = hull(*own, other));
         self.weighed()
     }
 }
@@ -144,7 +182,7 @@ fn assigned(weights: &AssignedWeights, position: u32, old: Extremes) -> Extremes
     }
 }
 
-fn hull(a: Extremes, b: Extremes) -> Extremes {
+pub(crate) fn hull(a: Extremes, b: Extremes) -> Extremes {
     (a.0.min(b.0), a.1.max(b.1))
 }
 

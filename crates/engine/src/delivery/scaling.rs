@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fearless_simd::Level;
-use ranvier_model::{Network, NeuronId, Projection, Seeds, Spike, Step};
+use ranvier_model::{Degree, Network, NeuronId, Projection, Rule, Seeds, Spike, Step};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{self as simd, LANES, dispatch};
 use ranvier_wiring::{BATCH, RowBatch, SynapseBatch, TARGET_MASK};
@@ -39,6 +39,8 @@ struct Failures {
     /// What tells apart the synapses of one pair of neurons is the random bits of their entries. A list has none, and
     /// here is how many such synapses come before each of its lines.
     listed_repeats: Option<Arc<[u32]>>,
+    /// Those bits. There are none if the weights have a stream of their own, and a pair has only one synapse.
+    telling_bits: u32,
     /// Whether a source can fire several times in a step.
     spikes_may_repeat: bool,
 }
@@ -82,6 +84,9 @@ impl Scaling {
         listed_repeats: Option<Arc<[u32]>>,
     ) -> Self {
         let source = &network.populations[projection.source];
+        let goes_by_pair = projection.value_key(seed, "weight").is_some()
+            && !may_repeat_a_pair(projection)
+            && !network.past.has_coarse_sums;
         let failures = projection.p_transmit().map(|p| Failures {
             key: projection
                 .value_key(seed, "p_transmit")
@@ -90,6 +95,7 @@ impl Scaling {
             threshold: (p * 2f64.powi(32)).round() as u64,
             first_target,
             listed_repeats,
+            telling_bits: if goes_by_pair { 0 } else { !TARGET_MASK },
             spikes_may_repeat: source.most_spikes_a_step() > 1,
         });
         Self { weights, slots: projection.slots.clone(), failures, first_source: source.neurons.start }
@@ -166,6 +172,12 @@ impl Scaling {
     }
 }
 
+fn may_repeat_a_pair(projection: &Projection) -> bool {
+    projection.allow_multapses
+        && !matches!(projection.rule, Rule::AllToAll | Rule::OneToOne | Rule::PairwiseBernoulli(_))
+        && projection.rule.spatial().is_none_or(|rule| rule.degree != Degree::Free)
+}
+
 /// For a count and a product below 2⁵¹. Unlike casts, it works in the vectors of any CPU.
 #[inline(always)]
 fn rounded_product(count: i64, factor: f64) -> i64 {
@@ -199,8 +211,10 @@ impl Failures {
         seconds.resize(firsts.len(), 0);
         for (((&line, &entry), &place), (first, second)) in synapses.zip(firsts.iter_mut().zip(&mut *seconds))
         {
-            let which =
-                self.listed_repeats.as_ref().map_or(entry & !TARGET_MASK, |repeats| repeats[entry as usize]);
+            let which = self
+                .listed_repeats
+                .as_ref()
+                .map_or(entry & self.telling_bits, |repeats| repeats[entry as usize]);
             let [a, b] = rows[(place >> DELAY_BITS) as usize].words;
             (*first, *second) = (a ^ which, b ^ (self.first_target + Weights::of_line(line).0));
         }

@@ -14,6 +14,10 @@ use crate::system::StateVariable;
 const LEAST_GAP: f64 = 1e-4;
 /// In a chain that repeats a time constant, terms that cancel may be so many times their sum.
 const MOST_CANCELLATION: f64 = 1e6;
+/// A course is to have its digits after so short a time.
+const SHORT_TIME_MS: f64 = 100.0;
+/// The series of an exponential has all digits of a double with so many terms, up to an argument of 1.
+const SERIES_TERMS: u32 = 19;
 const MOST_TERMS: usize = 64;
 const INSTEAD: &str =
     "let on_pre and on_post make the change, with a post_event if the target's state decides when";
@@ -129,7 +133,8 @@ fn integrate(
             let (mut terms, at_start) = response(graph, rate, term)?;
             terms.extend(at_start.map(|it| Term::exponential(graph.negate(it), rate)));
             let values = Vec::from_iter(terms.iter().map(|it| it.after(graph, elapsed_ms)));
-            let integral = graph.sum(values);
+            let late = graph.sum(values);
+            let integral = at_start.map_or(late, |_| unless_early(graph, rate, term, elapsed_ms, late));
             end = graph.add(end, integral);
         } else {
             let integral = response_after(graph, rate, term, elapsed_ms);
@@ -160,6 +165,9 @@ fn response(graph: &mut Graph, rate: Id, term: Term) -> Option<(Exponentials, Op
     if term.power > 0 && cancellation > MOST_CANCELLATION {
         return None;
     }
+    // Such terms also cancel while far less time has passed than either rate needs.
+    let slowness = if term.power > 0 { (SHORT_TIME_MS * own.max(size)).recip().max(1.0) } else { 1.0 };
+    let cancellation = (0..=term.power).fold(cancellation, |product, _| product * slowness);
     let (mut terms, mut factor) = (Vec::new(), term.factor);
     for power in (0..=term.power).rev() {
         let part = graph.divide_roughly(factor, gap);
@@ -168,6 +176,22 @@ fn response(graph: &mut Graph, rate: Id, term: Term) -> Option<(Exponentials, Op
     }
     let at_start = terms.last().map(|it| it.factor);
     Some((terms, at_start))
+}
+
+/// What a term with a power has added to such an `x` after `elapsed_ms`. That is `late`, once the gap between the rates has
+/// had time to tell. Until then the parts of `late` cancel, and a series takes its place.
+fn unless_early(graph: &mut Graph, rate: Id, term: Term, elapsed_ms: Id, late: Id) -> Id {
+    let gap = graph.subtract(term.rate, rate);
+    let (opening, mut series) = (graph.multiply(gap, elapsed_ms), graph.constant(0.0));
+    for nth in (0..SERIES_TERMS).rev() {
+        let factorial: f64 = (1..=nth).map(f64::from).product();
+        let higher = graph.multiply(series, opening);
+        series = graph.add(higher, (factorial * f64::from(term.power + nth + 1)).recip());
+    }
+    let leading = Term { power: term.power + 1, rate, ..term }.after(graph, elapsed_ms);
+    let (early, size) = (graph.multiply(leading, series), graph.abs(opening));
+    let is_early = graph.less(size, 1.0);
+    graph.select(is_early, early, late)
 }
 
 /// What a term without a power has added to such an `x` after `elapsed_ms`, whatever the rates.

@@ -1,6 +1,7 @@
 //! From a synapse's statements to routines.
 
 use super::{OF_TARGET, addition_to_target, between};
+use crate::Construct;
 use crate::codegen::{self, SlotUpdates};
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::{GraphNode, Id, Substitution};
@@ -39,6 +40,21 @@ impl<'a> Lowering<'a, '_> {
             self.variables[self.weight].value
         };
         Ok([values, free])
+    }
+
+    /// The weight from which one with this `slope` would have drifted to `w`, if from `w` it comes to `drifted`.
+    pub fn before_drift(&mut self, slope: Id, drifted: Id) -> Id {
+        /// If less is left of a weight, the one that it came from would be out of range.
+        const LEAST_LEFT: f64 = 1e-280;
+        let (graph, w) = (&mut *self.scope.graph, self.variables[self.weight].value);
+        if !graph.reachable([slope]).contains(&w) {
+            let gain = graph.subtract(drifted, w);
+            return graph.subtract(w, gain);
+        }
+        graph.constructs.insert(Construct::FrozenRelaxingWeight);
+        let (left, added) = graph.linear(drifted, w).expect("a solution is linear in its start");
+        let (own, left) = (graph.subtract(w, added), graph.max(left, LEAST_LEFT));
+        graph.divide_roughly(own, left)
     }
 
     /// The variables after the statements at an `origin`, if they have these `values` before, and what those pass on.

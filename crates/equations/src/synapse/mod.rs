@@ -223,10 +223,8 @@ impl SynapseDefinition {
 
         let of_initial = TextLocation::field("initial", &self.initial);
         let (initial, _) = model.statements(of_initial, start.clone(), &mut None)?;
-        let drifting = model.variables[weight].derivative.map(|_| {
-            let gain = model.scope.graph.subtract(learnt[weight], start[weight]);
-            let earlier =
-                if is_learning { start[weight] } else { model.scope.graph.subtract(start[weight], gain) };
+        let drifting = model.variables[weight].derivative.map(|slope| {
+            let earlier = if is_learning { start[weight] } else { model.before_drift(slope, learnt[weight]) };
             Ok(DriftingWeight {
                 show: model.routine(origin, vec![(Slot::Result, advanced[weight])])?,
                 as_if_learning: model.routine(origin, vec![(Slot::Result, earlier)])?,
@@ -347,8 +345,11 @@ impl SynapseDefinition {
             Vec::from_iter(names.iter().map(|it| TargetVariable { name: own_name(it), delay_steps: 0 }));
         let origin = TextLocation::field("post_delays", &self.post_delays);
         for Statement { line, target, value } in syntax::statements(origin)? {
-            let Some(nth) = names.iter().position(|&name| name == target.name && !updated.contains(&name))
-            else {
+            if updated.contains(&target.name) {
+                let problem = format!("{} is set by post_update, and has no delay of its own", target.name);
+                return origin.at(line).refuse(problem, "delay the target's variables that it follows");
+            }
+            let Some(nth) = names.iter().position(|&name| name == target.name) else {
                 let fix = "name one that the statements read, as in \"V_m_post = 5*ms\"";
                 return origin.at(line).unknown("variable of the target", target.name, names, fix);
             };

@@ -61,6 +61,7 @@ pub(super) fn feeds(
             value_streams: Default::default(),
             assignments: Vec::new(),
             assigned_extremes: None,
+            known_bounds: Default::default(),
             ..onto.clone()
         }));
     }

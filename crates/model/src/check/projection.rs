@@ -14,6 +14,7 @@ use crate::error::Result;
 use crate::list::ListSummary;
 use crate::node::Node;
 use crate::rule::CandidatePairs;
+use crate::weight_bounds::hull;
 use crate::{ConnectionList, Ends, Network, Overlap, Projection, Rule, Value, schema};
 
 /// Whole numbers are exact in JSON up to here.
@@ -41,7 +42,7 @@ pub(super) fn projections(
     let stream = stream::of_pairs(node).map(stream::number).transpose()?.unwrap_or(number as u32);
     let own_seed =
         node.get("stream").and_then(|it| it.get("seed")).map(|it| it.whole(0..=u64::MAX)).transpose()?;
-    let heaviest = drawings.iter().map(|(_, weight, _)| weight.extremes().1).fold(0.0, f64::max);
+    let extremes = drawings.iter().map(|(_, weight, _)| weight.extremes()).fold((0.0, 0.0), hull);
     let are_whole = sources.is_whole(network) && targets.is_whole(network);
     let pairs =
         targets.members.iter().flat_map(|target| sources.members.iter().map(move |source| (source, target)));
@@ -50,7 +51,7 @@ pub(super) fn projections(
             let ends =
                 || Ends { sources: sources.clone(), targets: targets.clone(), overlap: overlap.clone() };
             let (rule, weight, delay_ms) = drawing.clone();
-            let synapse = synapse_model(node, network, [source, target], drawing, heaviest)?;
+            let synapse = synapse_model(node, network, [source, target], drawing, extremes)?;
             let projection = Projection {
                 number,
                 stream,
@@ -75,6 +76,7 @@ pub(super) fn projections(
                 slots: Vec::new(),
                 assignments: Vec::new(),
                 assigned_extremes: None,
+                known_bounds: Default::default(),
             };
             if let Some(equations) = projection.synapse_equations() {
                 check_receptor(node, equations, &network.populations[target].dynamics, projection.receptor)?;

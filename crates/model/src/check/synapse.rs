@@ -12,12 +12,10 @@ use super::{short_term, time};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, Network, Rule, Stdp, StdpRule, Step, SynapseModel, SynapseVariable, TraceRule, Value, View,
-    WeightBins, WeightRecord, library, schema,
+    Dynamics, Network, RUNAWAY_FACTOR, Rule, Stdp, StdpRule, Step, SynapseModel, SynapseVariable, TraceRule,
+    Value, View, WeightBins, WeightRecord, library, schema,
 };
 
-/// Under a rule without a bound, a weight has run away once it is this many times the heaviest initial one.
-const RUNAWAY_FACTOR: f64 = 1000.0;
 /// The life of a trace is counted in steps, which bounds its time constant.
 const MOST_TAU_STEPS: f64 = 1e6;
 const DEFAULT_RECORD_INTERVAL_MS: f64 = 100.0;
@@ -25,13 +23,13 @@ const DEFAULT_BINS: u64 = 50;
 const MOST_BINS: u64 = 1000;
 
 /// That of a `projection` between two populations, which are given by their indices, with this rule, initial weight and delay.
-/// `heaviest` is the greatest initial weight among all its pairs of populations.
+/// The `extremes` are those of 0 and the initial weights of all its pairs of populations.
 pub(super) fn synapse_model(
     projection: Node,
     network: &Network,
     populations: [usize; 2],
     drawing: &Drawing,
-    heaviest: f64,
+    extremes: (f64, f64),
 ) -> Result<SynapseModel> {
     let name = projection.optional("synapse_model", |name| {
         let own = projection.top().entries_of("synapse_models")?.into_iter().map(|(name, _)| name);
@@ -41,7 +39,7 @@ pub(super) fn synapse_model(
     })?;
     let name = name.unwrap_or(schema::STATIC_SYNAPSE);
     let learning = |rule| {
-        Ok(SynapseModel::Stdp(Box::new(stdp(projection, rule, network, populations, drawing, heaviest)?)))
+        Ok(SynapseModel::Stdp(Box::new(stdp(projection, rule, network, populations, drawing, extremes)?)))
     };
     let of_equations = with_definition(projection, name, |definition| {
         check_parameter_names(projection, name, &definition.defaults.names())?;
@@ -63,7 +61,7 @@ pub(super) fn synapse_model(
             rule,
             network,
             populations[1],
-            &drawing.1,
+            extremes.1,
         )?));
     }
     if let Some(node) = ["learning", "record", "axonal_delay", "latency", "weight_limit", "deliver_interval"]
@@ -115,14 +113,7 @@ fn trace_params_ms(node: Node, network: &Network, target: usize) -> Result<[f64;
     Ok([of_target("tau_minus", 20.0)?, of_target("tau_minus_triplet", 110.0)?])
 }
 
-fn trace_rule(
-    node: Node,
-    rule: usize,
-    network: &Network,
-    target: usize,
-    weight: &Value,
-) -> Result<TraceRule> {
-    let greatest = weight.extremes().1;
+fn trace_rule(node: Node, rule: usize, network: &Network, target: usize, greatest: f64) -> Result<TraceRule> {
     let read = |&RuleParameter { name, default, allowed }: &RuleParameter| {
         let value = match node.get("params").and_then(|params| params.get(name)) {
             Some(given) if name == "Wmax" => number(like_weight(given, node), allowed, network)?,
@@ -138,7 +129,8 @@ fn trace_rule(
 }
 
 /// The least and the greatest weight under a `rule`, for this initial `weight`, and whether the rule itself sees to both.
-fn bounds(rule: &StdpRule, weight: &Value) -> ((f64, f64), bool) {
+/// The projection's initial weights have at most the magnitude of the `heaviest`.
+fn bounds(rule: &StdpRule, weight: &Value, heaviest: f64) -> ((f64, f64), bool) {
     let [min, max] = match rule {
         StdpRule::Traces(rule) => {
             let w_max = rule.params.get("Wmax");
@@ -148,7 +140,7 @@ fn bounds(rule: &StdpRule, weight: &Value) -> ((f64, f64), bool) {
     };
     // Without a bound, weights keep to the side of 0 on which they begin.
     let (least, greatest) = weight.extremes();
-    let limit = RUNAWAY_FACTOR * Some(greatest.max(-least)).filter(|&it| it > 0.0).unwrap_or(1.0);
+    let limit = RUNAWAY_FACTOR * Some(heaviest).filter(|&it| it > 0.0).unwrap_or(1.0);
     let is_negative = least < 0.0 || max.is_some_and(|max| max <= 0.0);
     let lowest = if is_negative { -limit } else { 0.0 };
     let highest = if is_negative && greatest <= 0.0 { 0.0 } else { limit };
@@ -193,9 +185,10 @@ fn stdp(
     network: &Network,
     ends: [usize; 2],
     (wiring, weight, delay_ms): &Drawing,
-    heaviest: f64,
+    extremes: (f64, f64),
 ) -> Result<Stdp> {
-    let (((min, max), is_bounded), (least, greatest)) = (bounds(&rule, weight), weight.extremes());
+    let (((min, max), is_bounded), (least, greatest)) =
+        (bounds(&rule, weight, extremes.1.max(-extremes.0)), weight.extremes());
     let limit = node.optional("weight_limit", |given| match matches!(rule, StdpRule::Traces(_)) {
         true => number(like_weight(given, node), Allowed::Positive, network),
         false => given.refuse("these synapses clip their weights at every event", "remove this"),
@@ -254,7 +247,7 @@ fn stdp(
     }
     node.optional("record", |record| record.table(schema::WEIGHT_RECORDS))?;
     // The bound of a rule that has none lies far above the weights, which would all fall in the first bin.
-    let range = if is_bounded || heaviest == 0.0 { (min, max) } else { (0.0, 2.0 * heaviest) };
+    let range = if is_bounded || extremes.1 == 0.0 { (min, max) } else { (0.0, 2.0 * extremes.1) };
     let key = |record: &WeightRecord| (record.histogram.is_some(), record.variable);
     for (kind, tables) in node.entries_of("record")? {
         for table in if tables.json.is_array() { tables.each(Ok)? } else { vec![tables] } {

@@ -54,7 +54,7 @@ pub(super) fn assign(
     }
     for pair in pairs.iter_mut().filter(|pair| !pair.assignments.is_empty()) {
         pair.assignments.sort_by_key(|assignment| assignment.step);
-        pair.assigned_extremes = pair.extremes_under(network, pair.assignments.iter());
+        pair.assigned_extremes = pair.bounds_with(network, None).map(|bounds| bounds.ever);
         if pair.assigned_extremes.is_some_and(|(least, most)| most.max(-least) > LARGEST) {
             let problem = format!("these factors can make a weight larger than {LARGEST:e}");
             return projection.require("assignments")?.refuse(problem, "give the weights themselves");

@@ -72,11 +72,12 @@ impl Network {
             }
             Change::Weights(assignments) => {
                 for (index, new) in assignments {
-                    let all = &mut self.projections[*index].assignments;
+                    let bounds = self.projections[*index].bounds_with(self, Some(new));
+                    let projection = &mut self.projections[*index];
+                    let all = &mut projection.assignments;
                     all.insert(all.partition_point(|it| it.step <= new.step), new.clone());
-                    let projection = &self.projections[*index];
-                    self.projections[*index].assigned_extremes =
-                        projection.extremes_under(self, projection.assignments.iter());
+                    projection.assigned_extremes = bounds.as_ref().map(|bounds| bounds.ever);
+                    projection.known_bounds.0 = bounds;
                 }
             }
         }

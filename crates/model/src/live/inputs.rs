@@ -142,6 +142,7 @@ impl RunInputs {
                     for pair in projections.iter_mut().filter(|it| it.number == *projection) {
                         if is_named(pair.source, &source) && is_named(pair.target, &target) {
                             remove_last(&mut pair.assignments, |it| it.step == given_at);
+                            pair.known_bounds.0 = None;
                         }
                     }
                     false

@@ -162,9 +162,7 @@ impl Network {
     /// Whether the projection with this `index` is sure to take a `new` assignment, and keep its receptor and its scale.
     pub(super) fn takes_in_place(&self, index: usize, new: &WeightAssignment) -> bool {
         let projection = &self.projections[index];
-        let (earlier, later) =
-            projection.assignments.split_at(projection.assignments.partition_point(|it| it.step <= new.step));
-        let Some(extremes) = projection.extremes_under(self, earlier.iter().chain([new]).chain(later)) else {
+        let Some(extremes) = projection.bounds_with(self, Some(new)).map(|bounds| bounds.ever) else {
             return true;
         };
         let (least, most) =

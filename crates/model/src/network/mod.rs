@@ -42,7 +42,8 @@ pub struct Network {
 pub struct RunPast {
     /// How its `refractory_source`s have fired, the oldest first.
     pub sources: Vec<crate::SourceStage>,
-    /// Whether it goes back to numerics 7 or earlier, whose sums did not heed the light weights of a list.
+    /// Whether it goes back to numerics 7 or earlier, whose sums did not heed the light weights of a list. Its failures go by
+    /// the stream of the weights too.
     pub has_coarse_sums: bool,
 }
 
@@ -182,6 +183,8 @@ pub struct Projection {
     pub assignments: Vec<WeightAssignment>,
     /// The least and the greatest weight that a list has at any time, if it has assignments.
     pub(crate) assigned_extremes: Option<(f64, f64)>,
+    #[serde(skip)]
+    pub(crate) known_bounds: crate::weight_bounds::KnownBounds,
 }
 
 /// The longest delay that a synapse can hold.

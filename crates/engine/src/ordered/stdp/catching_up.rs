@@ -57,7 +57,21 @@ impl StdpInput {
             _ if self.projections[0].rule.equations().is_none()
                 || step == 0
                 || !step.is_multiple_of(interval) => {}
-            true => self.catch_up(),
+            true => {
+                // What is saved of such a weight grows exponentially with the time since its last event.
+                let is_due =
+                    |it: &&mut PlasticProjection| it.rule.equations().is_some_and(|rule| rule.would_relax);
+                for projection in self.projections.iter_mut().filter(is_due) {
+                    projection.visit(
+                        Event::Idle,
+                        step,
+                        None,
+                        &self.targets.before(step + 1),
+                        &mut Box::default(),
+                    );
+                }
+                self.catch_up();
+            }
             // Only a lazy synapse whose source has been silent for so long takes any event early.
             false => self.catch_up_with(step - interval),
         }

@@ -34,6 +34,8 @@ pub struct EquationRule {
     /// While a weight that drifts does not learn, that of one more value, which is saved in the place of `w`. A later run
     /// that learns would else drift from each synapse's last event on, and not from its own start.
     pub as_if_learning: Option<usize>,
+    /// Whether it has that value, and its drift depends on the weight itself.
+    pub would_relax: bool,
     /// The number and the name of each value that is saved, beside the weight.
     pub saved: Vec<(usize, String)>,
     pub is_lazy: bool,
@@ -112,6 +114,7 @@ impl EquationRule {
             w: of_state(compiled.weight),
             clock,
             as_if_learning,
+            would_relax: compiled.constructs.contains(&ranvier_equations::Construct::FrozenRelaxingWeight),
             saved: saved.filter(|&(number, _)| number != WEIGHT).collect(),
             is_lazy: equations.definition.is_lazy,
             weight_bounds: stdp_of(listing).weight_bounds(),
