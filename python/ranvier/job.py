@@ -55,7 +55,8 @@ class Job:
         self._background = background
         self._news: queue.SimpleQueue[dict[str, Any]] = queue.SimpleQueue()
         self._output = Output()
-        self._accepted = False
+        # The command names its run with each epoch, and in its summary.
+        self._run_id: str | None = None
         self._over = threading.Event()
         self._ended_by_us = False
         self._process = _process.start(command, background=background)
@@ -97,9 +98,9 @@ class Job:
     def follow(self, populations: Selection = None, start: float | None = None) -> Iterator[Spikes]:
         """Yield the spikes of each window as it is committed. If the run fails, so does this."""
         # Before an epoch the store may be empty, or hold some other run that is about to be refused.
-        while self.running and not self._accepted:
+        while self.running and not self._run_id:
             time.sleep(POLL_S)
-        if self._accepted or self._output.summary.get("finished"):
+        if self._run_id or self._output.summary.get("finished"):
             yield from self._run().follow(populations, start, until=self._over.is_set)
         self._raise_failure()
 
@@ -150,7 +151,7 @@ class Job:
     def _run(self) -> Run:
         """Return its results. They end with its duration, however far the store has come or goes."""
         if self._results is None:
-            run = Run(self.store, self._output.summary.get("run_id"))
+            run = Run(self.store, self._output.summary.get("run_id", self._run_id))
             self._results = run._ending_at(run._clock.end_of(float(_command.in_ms(self._duration))))
         return self._results
 
@@ -161,7 +162,7 @@ class Job:
 
     def _read(self, lines: Iterable[str] | None) -> None:
         for event in filter(None, map(self._output.take, lines or ())):
-            self._accepted |= event["event"] == "epoch"
+            self._run_id = event.get("run_id", self._run_id)
             self._news.put(event)
 
     def _raise_failure(self) -> None:

@@ -369,7 +369,7 @@ class Run(LearningRun, ReplayableRun):
         if self.status()["state"] in ("running", "waiting"):
             raise UsageError("the run is live, so its copy would not be whole; wait for it, or stop it first")
         save_copy(self._log, Path(_command.location(path)), self._step_limit, self._last_inputs)
-        saved = Run(path)._ending_at(self._end)
+        saved = Run(path, self._log.identity)._ending_at(self._end)
         saved.summary, saved._unsaved = self.summary, self._unsaved
         return saved
 

@@ -143,12 +143,13 @@ def sweep(
             overwrite=overwrite,
             note=note,
         )
-        table = _carry_out(["sweep-request", request, *design, *_command.flags(options), *sbatch], progress)
+        told = _carry_out(["sweep-request", request, *design, *_command.flags(options), *sbatch], progress)
     parameters = {"seed", "trial", *paths, *(name for point in all_points for name in point)} - {"model"}
-    for row in table:
+    for row, run_id in zip(told["runs"], told["run_ids"], strict=True):
         if measure and row["state"] == "finished":
-            row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"])), row, parameters))
-    return table
+            run = Run(row["store"], run_id)._ending_at(row["committed_ms"])
+            row.update(_columns(measure(run), row, parameters))
+    return Table(told["runs"])
 
 
 def _axes(vary: Mapping[str, Iterable[Any]]) -> dict[str, list[Any]]:
@@ -233,7 +234,7 @@ def _label(synapses: FromArrays) -> str:
     return f"list-{summary['digest'][:8]}{summary['layout'][:8]}"
 
 
-def _carry_out(arguments: list[str], progress: bool) -> Table:
+def _carry_out(arguments: list[str], progress: bool) -> Tree:
     command = _command.tethered([*_command.COMMAND, *arguments, "--json", "--progress=json"])
     display, other_lines = _progress.display(progress), []
     with TemporaryFile("w+") as printed:
@@ -264,7 +265,7 @@ def _carry_out(arguments: list[str], progress: bool) -> Table:
         # Failed runs are rows of the table. Any other error, such as a results.csv that stays old, is raised.
         has_other_error = process.returncode == 1 and "the table says why" not in "".join(other_lines)
         if (text := printed.read()) and not has_other_error:
-            return Table(parse(text)["runs"])
+            return dict(parse(text))
     failure = StoppedError if process.returncode == UNFINISHED else UsageError
     raise _command.complaint(process.returncode, "".join(other_lines), failure)
 

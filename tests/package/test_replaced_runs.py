@@ -1,7 +1,10 @@
 """A store that another process changes just as Python hands it to the command."""
 
+import os
 import pickle
 import shutil
+import signal
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -10,7 +13,7 @@ import pytest
 from pyarrow import parquet
 
 import ranvier as rv
-from ranvier import _command, job
+from ranvier import _command, _saving, job, reading
 
 QUIET: dict[str, Any] = {"threads": 1, "progress": False}
 
@@ -110,6 +113,41 @@ def test_a_launch_does_not_return_the_run_that_has_replaced_its_own(monkeypatch:
     expected = rv.run(learning(), 40, **QUIET).digest
     monkeypatch.setattr(job, "Run", opened_too_late)
     assert rv.run(learning(), "run", 40, **QUIET).digest == expected != rv.open("run").digest
+
+
+def test_a_killed_job_does_not_follow_the_run_that_has_replaced_its_own() -> None:
+    own = rv.start(learning(), "run", 1e8, threads=1, window=40)
+    expected = next(rv.open("run", wait=True).follow()).times
+    while not (own._output.progress or {}).get("committed_ms"):
+        assert own.running
+        time.sleep(0.01)
+    # Any other end has a summary.
+    os.kill(own.pid, signal.SIGKILL)
+    own.abort()
+    other = overwrite()
+    assert next(own.follow()).times[0] == expected[0] != other.spikes().times[0]
+
+
+def test_save_does_not_return_the_run_that_has_replaced_its_copy(monkeypatch: pytest.MonkeyPatch) -> None:
+    def saved_and_replaced(*arguments: Any) -> None:
+        _saving.save_copy(*arguments)
+        overwrite()
+
+    run = rv.run(learning(), 40, **QUIET)
+    monkeypatch.setattr(reading, "save_copy", saved_and_replaced)
+    assert run.save("run").digest == run.digest != rv.open("run").digest
+
+
+@pytest.mark.parametrize("currents", [(400, 900), (10, 20)], ids=["firing", "silent"])
+def test_a_sweep_does_not_measure_the_runs_that_have_replaced_its_own(currents: tuple[int, int]) -> None:
+    def sweep(current: int, **options: Any) -> Any:
+        return rv.sweep(learning(current), "scan", 40, seeds=[1, 2], cores=2, **options, **QUIET)
+
+    def measure(run: rv.Run) -> dict[str, object]:
+        sweep(currents[1], overwrite=True)
+        return {"own": run.model.to_dict() == learning(currents[0]).to_dict()}
+
+    assert sweep(currents[0], measure=measure).column("own") == [True, True]
 
 
 def test_a_run_gives_nothing_of_its_backup_that_has_gone_another_way() -> None:

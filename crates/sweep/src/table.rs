@@ -10,7 +10,7 @@ use ranvier_model::Step;
 use ranvier_request::read_plain_file;
 use ranvier_run::{Error, Results};
 use ranvier_statistics::{Binning, NeuronGroup, Statistics};
-use ranvier_store::{LogSummary, Store, StoreError};
+use ranvier_store::{ExpectedRun, LogSummary, Store, StoreError};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
@@ -28,27 +28,34 @@ pub struct ResultTable {
     pub parameters: Vec<String>,
     /// A row lacks the columns that do not apply to it.
     pub runs: Vec<TableRow>,
+    /// The [`ExpectedRun`] that has given each row its results. Its store may soon hold another.
+    pub run_ids: Vec<Option<String>>,
 }
 
 impl Sweep {
     /// Reads the results from the stores. Spikes are read only for statistics, which begin at the given time.
     pub async fn table(&mut self, statistics_from_ms: Option<f64>) -> ResultTable {
-        let mut rows = Vec::new();
+        let (mut rows, mut run_ids) = (Vec::new(), Vec::new());
         for index in 0..self.runs.len() {
-            let mut results = TableRow::new();
+            let (mut results, mut run_id) = (TableRow::new(), None);
             if self.runs[index].state == RunState::Finished {
                 match self.results_of(&self.runs[index], statistics_from_ms).await {
-                    Ok(found) => results = found,
+                    Ok((found, run)) => (results, run_id) = (found, Some(run.to_string())),
                     Err(error) => self.runs[index].state = RunState::Failed(error.to_string()),
                 }
             }
             rows.push(row(&self.runs[index], results));
+            run_ids.push(run_id);
         }
-        ResultTable { parameters: keys_of(self.runs.iter().map(|run| &run.parameters)), runs: rows }
+        ResultTable { parameters: keys_of(self.runs.iter().map(|run| &run.parameters)), runs: rows, run_ids }
     }
 
     /// The store is asked again whose run it holds, since days may have passed since that run finished.
-    async fn results_of(&self, run: &SweepRun, statistics_from_ms: Option<f64>) -> Result<TableRow, Error> {
+    async fn results_of(
+        &self,
+        run: &SweepRun,
+        statistics_from_ms: Option<f64>,
+    ) -> Result<(TableRow, ExpectedRun), Error> {
         let store = Store::open(&run.request.out)?;
         let log = store.existing_summary().await?;
         let Some(last) = self.last_commit_of(run, &store, &log).await? else {
@@ -64,7 +71,7 @@ impl Sweep {
             row.extend(statistics(&store, &log, from_ms, last.end()).await?);
         }
         row.insert("spike_digest".into(), json!(spike_digest));
-        Ok(row)
+        Ok((row, ExpectedRun::of(&log)))
     }
 }
 

@@ -12,6 +12,7 @@ use indicatif::ProgressBar;
 use ranvier_epoch::{Error as RunError, Event};
 use ranvier_model::Network;
 use ranvier_run::Error;
+use ranvier_store::RunId;
 use serde::Serialize;
 
 use self::printer::{Output, Printer};
@@ -46,6 +47,7 @@ enum Display {
 #[serde(tag = "event", rename_all = "snake_case")]
 enum ProgressEvent<'a> {
     Epoch {
+        run_id: RunId,
         number: u64,
         start_ms: f64,
         machines: usize,
@@ -97,6 +99,7 @@ impl RunProgress {
         let Self { tracker, display } = self;
         match event {
             Event::Epoch {
+                run,
                 number,
                 start,
                 reached,
@@ -116,6 +119,7 @@ impl RunProgress {
                 let has_other_count = machines != tracker.report.machines_used;
                 (tracker.report.machines_used, tracker.report.machines_wanted) = (machines, machines_wanted);
                 display.show(ProgressEvent::Epoch {
+                    run_id: run,
                     number,
                     start_ms,
                     machines,
