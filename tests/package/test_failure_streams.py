@@ -18,8 +18,8 @@ def who_fires(rule: Any, **streams: int) -> list[int]:
         delay=rv.Uniform(1, 2),
         synapse_model="bernoulli_synapse",
         params={"p_transmit": 0.5},
-        stream=stream,
     )
+    model.set("projections.0.stream", stream)
     return sorted(rv.run(model, duration=10, progress=False, threads=1).spikes().neurons.tolist())
 
 

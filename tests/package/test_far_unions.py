@@ -45,5 +45,14 @@ def test_a_light_pair_may_learn_as_far_as_the_whole_projection(rule: str | rv.Sy
 
 
 def test_the_light_tail_of_a_formula_is_not_refused() -> None:
-    whole, union = (near_and_far(is_union=it, weight="exp(-distance/0.05)") for it in (False, True))
-    assert union.spikes().times.tolist() == whole.spikes().times.tolist()
+    model, random = rv.Model(), np.random.default_rng(0)
+    upper, lower = (
+        model.add_population(
+            name, 100, positions=random.uniform([-0.3, -0.3, z], [0.3, 0.3, z + 0.2], (100, 3))
+        )
+        for name, z in [("L2", 0), ("L6", 1.5)]
+    )
+    model.connect(
+        upper + lower, upper + lower, rv.AllToAll(), weight="50*gaussian(distance, 0, 0.2)", delay=1
+    )
+    assert len(rv.run(model, duration=1, progress=False, threads=1).model.synapses().weight) == 200 * 200
