@@ -235,7 +235,7 @@ def _label(synapses: FromArrays) -> str:
 
 
 def _carry_out(arguments: list[str], progress: bool) -> Tree:
-    command = _command.tethered([*_command.COMMAND, *arguments, "--json", "--progress=json"])
+    command = _command.tethered([*_command.COMMAND, *arguments, "--json", "--run-ids", "--progress=json"])
     display, other_lines = _progress.display(progress), []
     with TemporaryFile("w+") as printed:
         with (

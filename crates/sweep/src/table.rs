@@ -29,6 +29,7 @@ pub struct ResultTable {
     /// A row lacks the columns that do not apply to it.
     pub runs: Vec<TableRow>,
     /// The [`ExpectedRun`] that has given each row its results. Its store may soon hold another.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub run_ids: Vec<Option<String>>,
 }
 

@@ -38,6 +38,9 @@ pub struct SweepArgs {
 // What varies in a sweep, where it is computed, and how it is reported.
 #[derive(Debug, Args)]
 pub struct DesignArgs {
+    /// With --json, also name the run of each row, as a script needs it to read that very run
+    #[arg(long, hide = true)]
+    pub run_ids: bool,
     /// Run each value: 1,2,5 or FIRST:LAST:STEP or a JSON list. Repeat it for every combination
     #[arg(long, value_name = "PATH=VALUES", value_parser = axis)]
     pub vary: Vec<(String, Vec<Value>)>,

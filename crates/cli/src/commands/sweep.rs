@@ -70,7 +70,9 @@ pub async fn sweep(request: RunRequest, args: DesignArgs, command: Vec<OsString>
     }
 
     let table = tokio::select! {
-        table = sweep.table(args.statistics_from) => table,
+        table = sweep.table(args.statistics_from) => {
+            if args.run_ids { table } else { ResultTable { run_ids: Vec::new(), ..table } }
+        }
         Some(interrupt) = interrupts.next() => return Ok(stop(progress, None, interrupt, interrupts).await),
     };
     let saved = match &csv {
