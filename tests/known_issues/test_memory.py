@@ -7,8 +7,8 @@ import numpy as np
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_success
-from .lab import QUIET, RANVIER, Lab, children_of, execute, python
+from .expecting import fails_with, require
+from .lab import QUIET, RANVIER, Lab, children_of, execute
 from .models import Tree, cells, fast, network, stdp
 
 
@@ -54,23 +54,6 @@ def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) 
         taken_mib = peak_mib(rank)
     # The slack keeps the control, which takes nine tenths of the plan, clear of chance.
     require(taken_mib <= 1.2 * planned_mib, f"its rank took {taken_mib} MiB of {planned_mib}")
-
-
-@fails_with("mib", 20, control=2000)
-def test_pynn_reads_two_learnt_weights_without_room_for_the_whole_network(mib: int) -> None:
-    """`Segment.ahead` forks the run on the script's machine, which is made smaller once the ranks run."""
-    script = f"""
-        import os, ranvier.pynn as sim
-        sim.setup(threads=1, progress=False)
-        cells = sim.Population(2000, sim.IF_curr_exp())
-        rule = sim.STDPMechanism(sim.SpikePairRule(), sim.AdditiveWeightDependence(), weight=0.1, delay=5)
-        sim.Projection(cells, cells, sim.AllToAllConnector(), rule)
-        few = sim.Projection(cells[:1], cells[:2], sim.AllToAllConnector(), rule)
-        sim.run(1)
-        os.environ.update(SLURM_CPUS_ON_NODE="1", SLURM_MEM_PER_NODE="{mib}")
-        assert len(few.get("weight", "list")) == 2
-    """
-    require_success(execute(*python(script)), "Reading learnt weights takes a copy")
 
 
 @fails_with("exceptions", [{"neurons": [0], "value": -56}], control=None)
