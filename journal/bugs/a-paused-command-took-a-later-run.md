@@ -26,3 +26,6 @@ The tests are the one above and `tests/operating/test_later_runs.py`. It costs o
 And a requeued job that had not come to a store before knows nothing of it, so it replaces what is there as a first start would.
 
 The campaign now pauses a launch at its start in each turn of the scenario `restore`, and wakes it in the next.
+
+**Found later,** by the author, with a tester's search of pauses. A run that began within the command's own tick was still taken, so there the wall clock now decides. And a removal that was paused at its start took a run
+that had been extended or given a note meanwhile. It now asks the dates of those too: `a_removal_that_is_paused_before_it_looks_spares_a_run_that_has_been_used_since`.

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use ranvier_store::{LaunchRecord, RunId, Store, StoreError};
 
-use crate::{Epoch, Process};
+use crate::{Epoch, EpochMetadata, Process};
 
 /// What the host knows of when a command was given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Given {
     /// In ticks since the boot. Its process may be older, since a shell hands its own to its last command.
     pub ticks: Option<u64>,
+    /// By its wall clock, which decides only within one tick.
+    pub unix_ms: u64,
     /// Its job, if that has been requeued. The command was then first given at an earlier start of the job.
     pub requeued_job: Option<u32>,
 }
@@ -45,8 +47,8 @@ impl Given {
         }
         let store = store.of_run(run);
         let Some(first) = store.epoch(&store.existing_summary().await?, 1).await? else { return Ok(false) };
-        let maker = Epoch::of(&first)?.metadata.leader;
-        Ok(maker.has_boot_of(this) && maker.start_ticks > self.ticks)
+        let EpochMetadata { leader, unix_ms, .. } = Epoch::of(&first)?.metadata;
+        Ok(leader.has_boot_of(this) && (leader.start_ticks, unix_ms) > (self.ticks, self.unix_ms))
     }
 
     /// Whether its job has launched a run here that is now retired, and somebody else has begun `run` after that.

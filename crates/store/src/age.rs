@@ -6,7 +6,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{LOG, PROBES, STATE, header_key, record_key};
+use crate::layout::{
+    LOG, PROBES, PROVENANCE, STATE, bare, header_key, name_in, parse_record_name, record_key,
+};
+use crate::note::version_of_note;
 use crate::{BackendError, LogSummary, Result, RunId, Store};
 
 /// The start of 2024, which is before any run. A clock that has lost its time begins again at some such date.
@@ -53,15 +56,37 @@ impl Store {
     /// Whether the current `run` has become that within the last `time`, beyond doubt. A command that is so old was given for
     /// another run, and has been paused since.
     pub async fn is_newer_than(&self, run: RunId, time: Duration) -> bool {
+        let keys = async {
+            Ok(Vec::from_iter(self.record_of_last_use(false).await?.into_iter().chain([header_key(run)])))
+        };
+        self.is_any_newer_than(keys, time).await
+    }
+
+    /// The same for its last launch, and for its note.
+    pub async fn is_used_within(&self, run: RunId, time: Duration) -> bool {
+        let keys = async {
+            let keys = self.keys_where(PROVENANCE, |name| run.owns(name)).await?;
+            let launch = keys.iter().filter(|key| parse_record_name(name_in(key)).is_some()).max();
+            let notes = keys.iter().filter(|key| version_of_note(bare(name_in(key))).is_some());
+            Ok(launch.into_iter().chain(notes.max_by_key(|key| (key.len(), *key))).cloned().collect())
+        };
+        self.is_any_newer_than(keys, time).await
+    }
+
+    async fn is_any_newer_than(
+        &self,
+        keys: impl Future<Output = Result<Vec<String>>>,
+        time: Duration,
+    ) -> bool {
         let age_ms = async {
-            let time_ms = time.as_millis() as u64;
-            if time_ms <= FINE_ERROR_MS {
+            if time.as_millis() as u64 <= FINE_ERROR_MS {
                 return None;
             }
-            let mut begun = self.backend.modified_unix_ms(&header_key(run)).await.ok()??;
-            if let Some(key) = self.record_of_last_use(false).await.ok()? {
-                begun = begun.max(self.time_of(&key).await.ok()?);
+            let mut latest = None;
+            for key in keys.await.ok()? {
+                latest = latest.max(self.backend.modified_unix_ms(&key).await.ok()?);
             }
+            let begun = latest?;
             let is_fine = self.is_directory() && begun % 1000 > 0 && self.has_own_clock().await.ok()?;
             let error_ms = if is_fine { FINE_ERROR_MS } else { COARSE_ERROR_MS };
             Some(self.now_unix_ms().await.ok()?.checked_sub(begun)? + error_ms)

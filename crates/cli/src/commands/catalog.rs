@@ -174,7 +174,7 @@ async fn delete_if_still_chosen(
     let (store, removal) = plan(&entry, filter, trust_clocks, given)
         .await
         .map_err(|why| anyhow!("it has changed meanwhile: {why}"))?;
-    remove_runs(&store, &removal, SilentMachines::MayReturn).await?;
+    remove_runs(&store, &removal, SilentMachines::MayReturn, given).await?;
     Ok(())
 }
 

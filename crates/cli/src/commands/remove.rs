@@ -18,7 +18,7 @@ pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs, given: Ins
     let removal = removal.unless_used(&store).await?;
     check_is_meant(&store.past_bad_sectors(), &removal, given).await?;
     let silent = if force { SilentMachines::HaveEnded } else { SilentMachines::MayReturn };
-    let had_any = remove_runs(&store, &removal, silent).await?;
+    let had_any = remove_runs(&store, &removal, silent, given).await?;
     match (retired, removal.runs.iter().filter(|&&run| Some(run) != removal.current()).count()) {
         (true, 0) => note(format_args!("there is no retired run in {store}")),
         (true, 1) => note(format_args!("removed the retired run in {store}")),

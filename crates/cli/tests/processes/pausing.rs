@@ -129,3 +129,17 @@ fn a_store_is_not_removed_while_a_run_in_it_is_computed_again() {
         lab.stdout("verify store");
     }
 }
+
+#[test]
+fn a_removal_that_is_paused_before_it_looks_spares_a_run_that_has_been_used_since() {
+    for line in ["note store figure", "run store --out store --duration 20 --threads 1"] {
+        let lab = Lab::new();
+        lab.run("store", 10.0, "");
+        let use_it = || {
+            std::thread::sleep(std::time::Duration::from_millis(2100));
+            lab.stdout(line);
+        };
+        assert_eq!(pause(&lab, "remove store", ("openat", "store"), use_it), Some(1), "{line}");
+        lab.stdout("verify store");
+    }
+}

@@ -14,7 +14,7 @@ use ranvier_epoch::{Given, ProcessState};
 use ranvier_store::Store;
 
 use super::address;
-use super::system::{name, number_in};
+use super::system::{name, number_in, unix_ms};
 
 /// Linux fixes this for programs. Asking it through `procfs` crashes under Valgrind.
 const TICKS_PER_SECOND: u64 = 100;
@@ -41,6 +41,7 @@ pub fn given_at(moment: Instant) -> Given {
     let since_boot = uptime().and_then(|now| now.checked_sub(age));
     Given {
         ticks: since_boot.map(|time| time.as_millis() as u64 * TICKS_PER_SECOND / 1000),
+        unix_ms: unix_ms().saturating_sub(age.as_millis() as u64),
         requeued_job: number_in("SLURM_JOB_ID").filter(|_| number_in("SLURM_RESTART_COUNT") > Some(0)),
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use ranvier_epoch::{Presence, Process, ProcessState, live_machine, machines_present};
-use ranvier_store::{Removal, RunId, Scope, Store};
+use ranvier_store::{Removal, RunId, Scope, Store, StoreError};
 
 use crate::host::knock;
 use crate::{Error, host};
@@ -18,8 +18,19 @@ pub enum SilentMachines {
 }
 
 /// Carries out a `removal` if it [may be](check_removal), and tells whether there was anything to delete. All else in that place stays.
-pub async fn remove_runs(store: &Store, removal: &Removal, silent: SilentMachines) -> Result<bool, Error> {
+pub async fn remove_runs(
+    store: &Store,
+    removal: &Removal,
+    silent: SilentMachines,
+    given: Instant,
+) -> Result<bool, Error> {
     check_removal(store, removal, silent).await?;
+    // The removal itself knows only of uses since it was planned.
+    if let Some(run) = removal.current().filter(|_| removal.scope == Scope::All)
+        && store.is_used_within(run, given.elapsed()).await
+    {
+        return Err(StoreError::UsedMeanwhile(store.to_string()).into());
+    }
     Ok(store.remove(removal).await?)
 }
 

@@ -152,7 +152,8 @@ impl Store {
         let mut premise = Premise { run, records, notes, ticket, current, retired: seen.retired.clone() };
         if let Some(key) = premise.ticket_key() {
             match self.backend.put(&key, vec![Bytes::new()]).await {
-                Err(BackendError::Full(_)) => premise.ticket = None,
+                // The store may be full, or another removal may have emptied it.
+                Err(BackendError::Full(_) | BackendError::Transient(_)) => premise.ticket = None,
                 outcome => outcome?,
             }
         }
