@@ -16,6 +16,7 @@ A machine gives up once another has begun the run. An independent search of the 
 
 **Cost.** Up to a twentieth of the time, and room for one or two more states until the run begins. A launch whose `--memory` is too small for the network now takes lots, or is refused.
 
-**Tried in vain.** On paper: an ordinary launch into a scratch store. A run with a script's edits would need a controller, and the ranks of an MPI job cannot be launched twice.
+**Tried in vain.** At first it kept to the launch's memory, but still took all cores. Their buffers then got a fork refused in the memory that its parent had run in. Now it also keeps to the launch's threads.
+On paper: an ordinary launch into a scratch store. A run with a script's edits would need a controller, and the ranks of an MPI job cannot be launched twice.
 
 **Left.** Lots need the recorded spikes of every recurrent population, and for an edited stage a commit at its time. One lot, and one window of the old run, must each fit between two kills.

@@ -89,3 +89,13 @@ def test_a_fork_says_that_it_waits_for_a_full_disk(lab: Lab) -> None:
     lab.store = Path("disk/fork")
     fork = lab.launch(pair(20), "--from=store@50", prefix=mounted)
     lab.wait_for(lambda: fork.says("the store is full"))
+
+
+def test_the_memory_of_a_run_is_enough_for_its_fork(lab: Lab) -> None:
+    (model := learning(20_000, 200))["populations"][0]["record"] = {"spikes": False}
+    options = (f"--memory={mib}MiB" for mib in range(60, 300, 5))
+    memory = next(
+        it for it in options if not execute(RANVIER, *lab.words(model, it, duration_ms=2)).returncode
+    )
+    lab.store = Path("fork")
+    assert lab.run(model, memory, "--from=store@1", duration_ms=2)["finished"]

@@ -197,7 +197,7 @@ class Ways:
         run = rv.open("reference")
         parent, until = run.at(self._draw.randrange(1, round(2 * run.committed)) / 2), run.committed + 9
         # No machine of so little memory could hold the network. This one then waits for a second.
-        options: Names = {"memory": "8MiB", "machines": 2, "min_machines": 2, "address": "127.0.0.1"}
+        options: Names = {"memory": "4MiB", "machines": 2, "min_machines": 2, "address": "127.0.0.1"}
         job = rv.start(parent, "lots", until, start_from=parent, threads=1, **options)
         while not any(Path("lots").glob("log/*")) and job.running:
             time.sleep(0.01)

@@ -6,7 +6,7 @@ use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Event, check_rate_limit};
 use ranvier_model::Step;
 use ranvier_request::{Choice, Experiment, Resumption};
-use ranvier_run::{Error, RecomputeLimits, recompute};
+use ranvier_run::{Error, LayoutRequest, RecomputeLimits, recompute};
 use ranvier_store::{Commit, LogSummary, Store};
 
 use crate::prepare::Sources;
@@ -86,7 +86,9 @@ impl Sweep {
                     on_event(run.warning(message));
                 }
             };
-            let limits = RecomputeLimits { memory_bytes: self.request.memory_bytes, window_steps: None };
+            let (memory_bytes, cores) = (Some(self.request.memory_bytes), Some(self.request.cores));
+            let layout = LayoutRequest { memory_bytes, cores, ..LayoutRequest::default() };
+            let limits = RecomputeLimits { layout, window_steps: None };
             _ = recompute(&store, &experiment, *state, log.map(|log| log.run()), limits, tell).await;
             let sibling = run.request.out.clone();
             self.runs.iter_mut().for_each(|run| run.request.sibling = Some(sibling.clone()));

@@ -72,6 +72,14 @@ impl Default for LayoutRequest {
     }
 }
 
+impl LayoutRequest {
+    /// One that has the memory and the threads of all ranks of a `machine`.
+    pub(crate) fn of_one_rank(machine: &Machine) -> Self {
+        let threads = Some((machine.ranks * machine.threads).min(host::cores()));
+        Self { threads, memory_bytes: Some(machine.memory_bytes), ..Self::default() }
+    }
+}
+
 /// A [`LayoutRequest`] applied to this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Resources {

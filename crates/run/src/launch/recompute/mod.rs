@@ -20,16 +20,16 @@ use self::new_run::NewRun;
 use self::way::{Way, random};
 use super::keep::missed_states;
 use crate::results::at_work;
-use crate::{Error, tidy};
+use crate::{Error, LayoutRequest, tidy};
 
 /// How often a launch looks whether another has been quicker.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// What a launch allows for computing a state again.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct RecomputeLimits {
-    /// All of the machine's.
-    pub memory_bytes: u64,
+    /// That of one rank.
+    pub layout: LayoutRequest,
     /// The work is saved after each stretch of so many steps, as well as by the clock.
     pub window_steps: Option<Step>,
 }
@@ -54,7 +54,7 @@ pub(super) async fn take_part(
         other => on_event(other),
     };
     let window_steps = settings.window.steps.filter(|_| settings.window.time.is_none());
-    let limits = RecomputeLimits { memory_bytes: host.capacity.memory_bytes, window_steps };
+    let limits = RecomputeLimits { layout: LayoutRequest::of_one_rank(&host.capacity), window_steps };
     let outcome = loop {
         let events = &mut tidy_on_retirement;
         let (state, replaces) =
@@ -70,7 +70,7 @@ pub(super) async fn take_part(
                 let ending = if interrupt.is_stop() { Ending::Stopped } else { Ending::Aborted };
                 return Err(ranvier_epoch::Error::Interrupted(ending).into());
             }
-            begun = recompute(store, experiment, *state, replaces, limits, &mut tidy_on_retirement) => begun?,
+            begun = recompute(store, experiment, *state, replaces, limits.clone(), &mut tidy_on_retirement) => begun?,
         }
     };
     if outcome.ending == Ending::Finished {

@@ -137,16 +137,20 @@ impl NewRun {
     }
 
     async fn source(&self, experiment: &Experiment, takes_lots: bool) -> Result<Source, Error> {
+        // The advice that comes with a refusal is for launches and replays.
+        let problem = |refusal: String| refusal.split(';').next().unwrap_or_default().to_owned();
         let why = match self.way.replay(self.start).await {
             Err(Error::Refused(too_large)) if takes_lots => match self.way.lots(&experiment.network).await {
-                Err(Error::Refused(why)) => format!("{too_large}. Nor can it in lots: {why}"),
+                Err(Error::Refused(why)) => {
+                    format!("{}. Nor can it in lots: {}", problem(too_large), problem(why))
+                }
                 lots => return lots.map(Source::Lots),
             },
-            Err(Error::Refused(why)) => why,
+            Err(Error::Refused(why)) => problem(why),
             replay => return Ok(Source::Replay(Box::new(replay?))),
         };
         Err(Error::Refused(format!(
-            "the state cannot be computed again on this machine: {why}. Run the model to that time in a store of its own, or with --keep-state-at"
+            "the state cannot be computed again on this machine: {why}. Give it more memory, or run the model to that time in a store of its own, or with --keep-state-at"
         )))
     }
 

@@ -61,9 +61,7 @@ impl Way {
 
     /// A replay that stands at the best waypoint, or else at the old run's state of the step `start`.
     pub async fn replay(&self, start: Step) -> Result<Replay, Error> {
-        let open = |start, state| {
-            Replay::within(Some(self.limits.memory_bytes), &self.old, &self.history, start, state)
-        };
+        let open = |start, state| Replay::within(&self.limits.layout, &self.old, &self.history, start, state);
         while let Some(waypoint) = self.whole_waypoints().await?.pop().filter(|it| it.state.end > start) {
             match open(waypoint.state.end, Some((&self.store, waypoint.state.clone()))).await {
                 // Another launch may have passed it meanwhile.
@@ -129,8 +127,10 @@ impl Way {
 
     /// The fewest lots of which each takes half the memory at most.
     fn split(&self, network: &Network) -> Result<Vec<Range<NeuronId>>, Error> {
-        let (neurons, memory_bytes) = (network.neuron_count(), self.limits.memory_bytes / 2);
-        let config = Config { threads: host::cores() as usize, memory_bytes, ..Config::default() };
+        let (neurons, layout) = (network.neuron_count(), &self.limits.layout);
+        let memory_bytes = layout.memory_bytes.unwrap_or_else(host::memory_bytes) / 2;
+        let threads = layout.threads.unwrap_or_else(host::cores) as usize;
+        let config = Config { threads, memory_bytes, ..Config::default() };
         let fits = |lot: &Range<NeuronId>| {
             let parts = network
                 .populations
@@ -161,7 +161,7 @@ impl Way {
             interval_ms: None,
         };
         let mut replay =
-            PartialReplay::within(Some(self.limits.memory_bytes), &self.old, &self.history, request).await?;
+            PartialReplay::within(&self.limits.layout, &self.old, &self.history, request).await?;
         let digest_through = async |replay: &mut PartialReplay, end| {
             let mut digest = Digest::default();
             replay.end_at(end);

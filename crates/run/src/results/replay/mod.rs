@@ -62,22 +62,22 @@ struct Stage {
 impl Replay {
     /// Builds the network, and loads the state at `start`, which [`Store::nearest_state`] has given.
     pub async fn open(store: &Store, history: &History, start: Step) -> Result<Self, Error> {
-        Self::within(None, store, history, start, None).await
+        Self::within(&LayoutRequest::default(), store, history, start, None).await
     }
 
-    /// The same in so much memory. The state may be one that was `saved` elsewhere.
+    /// The same with the memory and the threads of a `layout` of one rank. The state may be one that was `saved` elsewhere.
     pub async fn within(
-        memory_bytes: Option<u64>,
+        layout: &LayoutRequest,
         store: &Store,
         history: &History,
         start: Step,
         saved: Option<(&Store, Parts)>,
     ) -> Result<Self, Error> {
-        Self::focused(memory_bytes, store, history, start, saved, None).await
+        Self::focused(layout, store, history, start, saved, None).await
     }
 
     async fn focused(
-        memory_bytes: Option<u64>,
+        layout: &LayoutRequest,
         store: &Store,
         history: &History,
         start: Step,
@@ -92,7 +92,7 @@ impl Replay {
         // As in a replay that has come from further back, a change at `start` is made only before the next step.
         let is_made = |change: &&ModelChange| change.step < start || change.step == history.header().start();
         let change = history.changes().iter().rfind(is_made);
-        let stage = Stage::at(store, history, change, start, memory_bytes, focus.as_ref()).await?;
+        let stage = Stage::at(store, history, change, start, layout, focus.as_ref()).await?;
         let Stage { network, seeds, neurons, config, resources, .. } = &stage;
         let (mut engine, mut in_flight) =
             (ranvier_engine::build(network.clone(), *seeds, neurons, config, start)?, Vec::new());
@@ -219,15 +219,10 @@ impl Replay {
         let change = change_at(&self.history, step);
         let is_changed = change.is_some() && self.stage.changed_at != Some(step);
         if is_changed {
-            self.stage = Stage::at(
-                &self.store,
-                &self.history,
-                change,
-                step,
-                Some(self.stage.resources.machine.memory_bytes),
-                self.focus.as_ref(),
-            )
-            .await?;
+            // The engine holds some of the memory that was free at first.
+            let layout = LayoutRequest::of_one_rank(&self.stage.resources.machine);
+            self.stage =
+                Stage::at(&self.store, &self.history, change, step, &layout, self.focus.as_ref()).await?;
         }
         if std::mem::take(&mut self.is_lent) || is_changed {
             self.restart(self.stage.editor.network().clone())?;
@@ -307,14 +302,13 @@ fn config_for_some(
 }
 
 impl Stage {
-    /// The model of a `change`, or else the run's first, with the edits before `start`. Its memory is by default all that
-    /// is free, of which the engine of an earlier stage would hold some.
+    /// The model of a `change`, or else the run's first, with the edits before `start`.
     async fn at(
         store: &Store,
         history: &History,
         change: Option<&ModelChange>,
         start: Step,
-        memory_bytes: Option<u64>,
+        layout: &LayoutRequest,
         focus: Option<&Focus>,
     ) -> Result<Self, Error> {
         let header = history.header();
@@ -322,8 +316,8 @@ impl Stage {
         let source = ModelSource::of_run(store, header, change)?;
         let (network, _downloads) = source.network().await?;
         let network = Network { past: store.run_past(history, since).await?, ..network };
-        let (layout, end) = (LayoutRequest { memory_bytes, ..LayoutRequest::default() }, history.committed());
-        let resources = Resources::new(&network, &layout, Step::MAX, end)?;
+        let end = history.committed();
+        let resources = Resources::new(&network, layout, Step::MAX, end)?;
         let mut editor = Editor::new(source.model, network);
         for input in store.edits(history, since..start).await? {
             input.apply_to(&mut editor)?;
@@ -335,7 +329,7 @@ impl Stage {
                 (focus.computed.clone(), config, focus.applied_to(network))
             }
             None => {
-                let plan = resources.first_plan(&network, &layout, None);
+                let plan = resources.first_plan(&network, layout, None);
                 resources.check_fit(&network, &plan).map_err(Error::Refused)?;
                 (plan.owned(&network, 0), resources.engine_config(&network, &plan, 0, end - start), network)
             }

@@ -10,6 +10,7 @@ use super::focus::{Focus, inputs};
 use super::known::KnownSpikes;
 use super::{Replay, STRIDE, change_at};
 use crate::Error;
+use crate::resources::LayoutRequest;
 
 /// What to look at. It is sampled at the multiples of the interval among the steps `(start, end]`.
 pub struct ReplayRequest {
@@ -86,12 +87,12 @@ pub struct PartialReplay {
 impl PartialReplay {
     /// Builds the neurons. It refuses if spikes that they need were not recorded.
     pub async fn open(store: &Store, history: &History, request: ReplayRequest) -> Result<Self, Error> {
-        Self::within(None, store, history, request).await
+        Self::within(&LayoutRequest::default(), store, history, request).await
     }
 
-    /// The same in so much memory.
+    /// The same with the memory and the threads of a `layout` of one rank.
     pub async fn within(
-        memory_bytes: Option<u64>,
+        layout: &LayoutRequest,
         store: &Store,
         history: &History,
         mut request: ReplayRequest,
@@ -133,7 +134,7 @@ impl PartialReplay {
                 unit = focus.sample(&network, &chosen, name, interval_steps)?;
             }
         }
-        let replay = Replay::focused(memory_bytes, store, history, start, None, Some(focus.clone())).await?;
+        let replay = Replay::focused(layout, store, history, start, None, Some(focus.clone())).await?;
         let known = KnownSpikes::open(store, history, start, &replay.stage.network, &focus).await?;
         Ok(Self { replay, known, recordings, request, query, interval_steps, is_fresh: true, unit })
     }
