@@ -44,5 +44,8 @@ The test is `a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_tha
 
 **Tried in vain.** Judging a pause by its mean delay, and letting the delay pass its bound by a quarter for one round. With either, machines on one slow link outbid each other, to delays of 27 s and of 7 s.
 
-**Still open.** Several machines keep their queue shorter than they would on a store that was always slow, since each may be measuring the others'. With uneven calls or on a link of 20 MiB/s the model takes up to six times as long.
-`so_does_an_uneven_one_for_several_machines` is the expected failure.
+**Narrowed later.** A finer sweep of the model, with three machines and uneven calls, showed bands in which the save took over 1,000 calls: around 2.5 s, 4 s, 7.5 s and 11 s a call. There the quickest calls are within a bound and the slowest are not.
+A pause now also begins if the quickest is only near the first bound, and the bound rises twice as far above what has lasted. Three of the bands now take 37 to 43 calls. No real store was tried.
+
+**Still open.** From 2.75 to 3.5 s a call it takes 50 to 71 calls, and from 3.75 to 4.25 s still over 1,000. `so_does_an_uneven_one_for_several_machines` is the expected failure.
+Pausing further below the bound, or for the full time at a second pause, mended that. With either, machines on one slow link outbid each other.

@@ -142,7 +142,7 @@ impl UploadLimit {
                 self.held_back = Some((since, least_delay));
             } else {
                 self.base_delay = least_delay.min(self.timeout / BASE_DELAY_DIVISOR);
-                if (self.is_alone || self.base_delay < least_delay)
+                if (self.is_alone || self.timeout / BASE_DELAY_DIVISOR < least_delay.mul_f64(UNEVENNESS))
                     && least_delay < MOST_TIMEOUTS_OF_DELAY * self.timeout
                 {
                     let ends_by =
@@ -228,7 +228,8 @@ impl UploadLimit {
     fn most_paused_delay(&self) -> Duration {
         // All machines have the same steps, so one that measures the queue of the others does not outbid them.
         let step = self.timeout / PAUSED_DELAY_DIVISOR;
-        let needed = self.lasting_delay.mul_f64(UNEVENNESS).saturating_sub(TARGET_DELAY);
+        // That delay is the least of many, and the longest need room too.
+        let needed = self.lasting_delay.mul_f64(2.0 * UNEVENNESS).saturating_sub(TARGET_DELAY);
         let steps = needed.div_duration_f64(step) as u32;
         (step * steps.saturating_add(1)).min(MOST_TIMEOUTS_OF_DELAY * self.timeout)
     }
@@ -383,7 +384,12 @@ mod tests {
         }
     }
 
-    /// A known issue.
+    #[test]
+    fn so_does_an_uneven_one_whose_quickest_calls_are_within_a_bound() {
+        [2.5, 7.0, 8.0, 11.0].into_iter().for_each(|delay_s| assert_at_most_twice_as_long(3, delay_s, 0.25));
+    }
+
+    /// A known issue. Around half the timeout, such calls look like the queue of the other machines.
     #[test]
     #[should_panic(expected = "it crawls")]
     fn so_does_an_uneven_one_for_several_machines() {
