@@ -8,6 +8,6 @@
 
 **Fix.** A claim of an earlier release has no keys. The machines of the last epoch take such a claim for a vacancy, and claim the lead back at once. They keep their work, as in any change of leader.
 
-**Test.** `a_machine_of_an_earlier_release_that_claims_the_lead_is_deposed_at_once` in the simulation.
+**Test.** `a_machine_of_an_earlier_release_that_claims_the_lead_is_deposed_at_once` in the simulation. With the released command it won the race in three runs of three, and the survivor kept its work.
 
 **Cost.** One more record. If all sound machines pause until the other has begun to compute alone, they still exit.

@@ -8,7 +8,7 @@ use crate::lopsided::handicap;
 use crate::machines::Fate;
 use crate::medium::Handicap;
 use crate::recovery::{CLUSTER, SECOND, next_epoch, running, settings, sizes};
-use crate::stops_with_losses::{ENDLESS, at_work, in_one_window, leader};
+use crate::stops_with_losses::{ENDLESS, at_work, in_one_window, shorter_leader_and_survivor};
 use crate::world::scenario;
 
 #[test]
@@ -26,16 +26,7 @@ fn a_machine_joins_beside_a_launch_whose_end_has_been_passed() {
 #[test]
 fn so_it_does_if_that_launch_leads() {
     scenario(ENDLESS, async |world| {
-        at_work(world, &in_one_window(2)).await;
-        let spare = world.launch(&Settings { spare: true, until: 100, ..in_one_window(2) });
-        sleep(5 * SECOND).await;
-        let survivor = world.machine(leader(world).await.index ^ 1);
-        survivor.set_paused(true);
-        leader(world).await.end(Fate::Killed);
-        while leader(world).await.index != spare.index {
-            sleep(SECOND / 50).await;
-        }
-        survivor.set_paused(false);
+        let [spare, _] = shorter_leader_and_survivor(world).await;
         next_epoch(world).await;
         world.launch(&in_one_window(2));
         world.settle().await;

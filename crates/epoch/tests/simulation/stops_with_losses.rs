@@ -32,7 +32,7 @@ pub async fn at_work(world: &Rc<World>, settings: &Settings) {
     assert!(world.within(600 * SECOND, || world.auditor.furthest.get() > 300).await);
 }
 
-pub async fn leader(world: &World) -> Rc<Machine> {
+async fn leader(world: &World) -> Rc<Machine> {
     world.machine(Epoch::of(world.history().await.epoch().unwrap()).unwrap().metadata.leader.pid as usize)
 }
 
@@ -259,19 +259,25 @@ fn a_stop_of_all_leaves_out_a_machine_whose_save_hangs() {
     });
 }
 
+/// The leader of two machines dies, and a spare takes over whose end they have passed.
+pub async fn shorter_leader_and_survivor(world: &Rc<World>) -> [Rc<Machine>; 2] {
+    at_work(world, &in_one_window(2)).await;
+    let spare = world.launch(&Settings { spare: true, until: 100, ..in_one_window(2) });
+    sleep(5 * SECOND).await;
+    let survivor = world.machine(leader(world).await.index ^ 1);
+    survivor.set_paused(true);
+    leader(world).await.end(Fate::Killed);
+    while leader(world).await.index != spare.index {
+        sleep(SECOND / 50).await;
+    }
+    survivor.set_paused(false);
+    [spare, survivor]
+}
+
 #[test]
 fn a_shorter_launch_that_takes_the_lead_costs_a_stop_no_step() {
     scenario(ENDLESS, async |world| {
-        at_work(world, &in_one_window(2)).await;
-        let spare = world.launch(&Settings { spare: true, until: 100, ..in_one_window(2) });
-        sleep(5 * SECOND).await;
-        let survivor = world.machine(leader(world).await.index ^ 1);
-        survivor.set_paused(true);
-        leader(world).await.end(Fate::Killed);
-        while leader(world).await.index != spare.index {
-            sleep(SECOND / 50).await;
-        }
-        survivor.set_paused(false);
+        let [_, survivor] = shorter_leader_and_survivor(world).await;
         let taken = stop(&[survivor]);
         world.settle().await;
         assert!(world.committed() >= taken);
