@@ -135,7 +135,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Joins, losses and stops within one window](losses-within-one-window.md)
 - [Checking the upgrade to format 4 and numerics 7](checking-the-upgrade.md)
 - [Checking the tests that were loosened or deleted](checking-changed-tests.md)
-- [The promises under faults, before and after the first fixes of format 4](promises-at-format-4.md)
+- [The promises under faults, before and during the fixes of format 4](promises-at-format-4.md)
 
 **For the scientist**
 

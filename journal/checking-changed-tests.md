@@ -63,7 +63,7 @@ Another model, which wrote none of these tests, took what the first two had left
 |---|---|---|
 | stops with losses (`stops_with_losses.rs`) | an epoch's first steps are not owed if one of its machines left while it built. That was added after fresh seeds had failed | **Sound.** S1 had this exception at dba2d284, and the test's is narrower: a machine that is killed in its build excuses nothing. What was taken before the first fault, and what a recovery began with, are still owed. 7a0b10e0 did not state the exception |
 | the campaign's `trimming.py` | the harness trims, since the command no longer does | **Sound.** For a run and a fork with kept states it left the same files and the same list of retired runs as dba2d284. 30 s of `restore` on f2badacd then restored 7 trimmed runs and 2 whole ones under 56 faults, without a finding. `s3-restore` was not run |
-| narrow links beside a quota (`large_parts.rs`) | relaxed twice, before 7a0b10e0 | **Weaker.** Only the first epoch after the fault must have both healthy machines, so a later eviction of one passes. Widening the links before the victim returns is fair, since G8 lets a join wait for a save. It has not been tightened |
+| narrow links beside a quota (`large_parts.rs`) | relaxed twice, before 7a0b10e0 | **Weaker.** Only the first epoch after the fault must have both healthy machines, so a later eviction of one passes. Widening the links before the victim returns is fair, since G8 lets a join wait for a save. See the fourth reading |
 | the share of stored synapses (`invariance.rs`) | 30% became 20% | **Restored** by 62403efd |
 | SONATA's spikes of another population | three warnings became errors, and two cases name a population that exists | **Stricter.** The warning keeps a case for each kind of file |
 | copies of a script under `srun` (`test_copies.py`) | took the place of one case for NEST | **Stricter.** It has four kinds of script, each with a control. It sets all variables of a real step, where the old one set only one |
@@ -89,12 +89,18 @@ Another model, which wrote none of these tests, took what the first two had left
 - Two tests of lost records took any failure of `status`, even a crash, for a right refusal.
 - The tests of a shortage of threads and of root's link took any error for the known one.
 
-Two weaknesses stay. The controls of the followers only watch for 3 s that nothing ends, so a follower that hangs passes them. And an entry that names several cases mostly has a test of one.
+One weakness stays: an entry that names several cases mostly has a test of one.
 
 **Two promises.** N15 has the words of dba2d284. So has D5, which has since gained the repair of a flipped bit and of a lost record, and then lost the limit "from its copy". Neither is narrower. Both carry a † for what breaks them.
 
-Two later changes have had no second reader. `a_script_that_probes_each_stage_can_be_given_again_from_any_line` now expects a refusal if the script begins again at its bare fork, and goes on with `train@20`.
-The mock in `a_patient_caller_outlasts_an_outage_of_an_hour_and_is_told_once` answers a read with "no such key".
+A second reader took four later changes:
+
+| test | change | verdict |
+|---|---|---|
+| a run that is cut off (`test_live_runs.py`; acff6823) | its locks fail too | **As strict** |
+| an outage of an hour (`s3/tests.rs`; ef2d590f) | the mock answers a read with "no such key" | **As strict** |
+| last resorts (`quarantine.rs`; 358f4a1b) | other values of `suspicion` | **As strict** |
+| a script that is given again from any line (`repeating.rs`; 358f4a1b, fc18ad82) | expects a refusal at its bare fork, and then no longer asked that to name the fork's time | **Was weaker,** and hid [a bug](bugs/overwrite-hid-the-way-to-an-old-fork.md). It asks for `train@20` again. The refusal itself stays, and is an expected failure |
 
 ## Three weaker tests, tightened
 
@@ -105,3 +111,27 @@ A model that wrote none of them made these changes.
 | the backups of `test_sequences.py` | A backup again has every file, as the faults have left them. The repaired one with a loss follows it, and has every file too | No bug. A run whose removal was killed comes back with the backup, as the manual says, and the old check took it for a new one. It must now have the spikes that it had, or be refused until a repair gives them |
 | repeated scripts (`tests/repeating`) | They start between a warm-up and its bare fork again. Only that fork may fail, and only for its parent's several ends. The last attempt but one, which has to finish, still begins earlier | Without that exception 2 of 20 scripts failed. It is the expected failure `test_a_script_can_begin_again_at_the_fork_of_a_warm_up_that_it_extends`, which dba2d284 passes |
 | the control of the follower (`test_durations.py`) | After its 3 s the launch comes back, and the follower must print exactly the store's spikes | No bug |
+
+## A fourth reading
+
+A model that wrote none of them read every change to an existing test since acff6823. It built no Rust, and planted no faults.
+
+| test | change | verdict |
+|---|---|---|
+| windows that are saved side by side (`standalone.rs`) | failed when a new call on the store shifted its seed. Now 4 of 32 seeds must meet the old 1,010 ms, and all 1,080 | **Weaker.** The last commit may lag by 90 ms, where it was 20. Saving in turn still fails it, and only 9 seeds meet the old limit. Nobody measured how many did at acff6823, where the journal says about half, so a slowdown is not ruled out |
+| a machine that is needed, or whose spare is no better (`lopsided.rs`) | failed likewise. Six seeds, which may have one epoch or two, and may end at once if the spare has no neurons | **Weaker.** A seed that never tries the spare counts as one that has waited with it, so no seed need meet that case |
+| a secret that is opened and closed unseen (the simulation's `secret.rs`) | this expected failure was deleted | **Weaker.** A reader is no rank any more, but the run still commits under that secret, against N12, and a reader can pose as a guest. That bug has no test now |
+| narrow links beside a quota (`large_parts.rs`) | links stay narrow, and later evictions are judged. After its 120 s it also waits for the commits of finished windows | **Stricter** in its evictions, and **weaker** in time: that wait may take an hour. Evicting one of two machines on wide links still passes |
+| recorded weights, and many spike times (`test_memory.py`) | had to stay within `--memory`, and now have to be refused | **Weaker in part.** A refusal keeps the promise. But generated models may pass what was accepted by 10% and 25 MiB, and none runs many spike times in the accepted memory |
+| a fork on two machines from a state that was not kept (`test_computing_again.py`) | one machine computes the state within its memory, and a lone launch finishes | **Stricter** in memory and results, and **weaker in part:** no two machines compute it side by side and finish |
+| a proxy that closes each handshake (`strangers.rs`) | passes now, with three kinds of proxy | **Stricter** in kinds, and **weaker in part:** the limit of four timeouts gave way to the harness's patience |
+| a protected file (`evidence.rs`) | also a header, and the store loses its copies first | **Weaker in part.** Only the header needed that, so the old case no longer has an ordinary store |
+| the campaign's `restoring.py` | a fourth launch is paused at its start, and must not retire the next run | **Stricter,** but **weaker in part:** any machine, and not only that one, may now end with "has just begun a different run". It waits 4 s to stay clear of a known issue |
+| a reader of the secret (the command's `secret.rs`) | must be refused, where it had to be answered | **Sound,** since the promise is stronger. It has no control in which the same caller gets through with the right key |
+| a blocked stderr under MPI (`mpi.rs`) | the job must commit five times, and is ended only in its last message | **Stricter** |
+| a rank that has all its peers (`strangers.rs`) | answers fixed words, and not nothing | **Sound.** They are compared exactly, and hold no challenge |
+| old runs (`clocks.rs`, `keeping.rs`), a paused command (`pausing.rs`), a lost restore (`evidence.rs`) | the old cases run under another host name, or with dated launches | **Sound.** The new evidence would decide them otherwise, and has cases of its own |
+| a quota on a slow store, three stops after a loss, and the other expected failures that now pass | moved | **Sound,** by their successors' cases and limits, or for open scripts and repairs by their names |
+| expected failures of cut-off runs, clocks, lost records, paused commands, failures and huge models | narrower triggers | **Sound.** Each old trigger is now a control or a passing test |
+| an operator's backups, repeated scripts, and the follower's control | see the last section | **Stricter.** Repeated scripts still excuse one refusal that dba2d284 did not make |
+| random scripts, old scripts, portable functions, seeds and `lost_log.rs` | more cases and assertions | **Stricter.** Each seed of the random scripts means another script now |

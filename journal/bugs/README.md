@@ -22,6 +22,16 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Lost runs and results
 
+- [A removal wrote records for ever, and then deleted a run that had been extended](a-removal-wrote-records-for-ever.md)
+- [Removals missed some of those who use a run](removals-missed-who-uses-a-run.md)
+- [`remove --force` deleted a live run that was cut off from its store](a-cut-off-run-was-removed.md)
+- [A script's mark was missing beside a live script, and outlived a dead one](a-scripts-mark-came-and-went-at-the-wrong-times.md)
+- [A late record of a removal hid a backup](a-late-record-hid-a-backup.md)
+- [Weights that were set after the last step missed extensions and copies](last-weights-missed-extensions-and-copies.md)
+- [Kept spikes were dropped, and a stop then lost its steps](kept-spikes-were-dropped.md)
+- [No recovery began between two calls of a script](no-recovery-began-between-two-calls.md)
+- [A stop did not wait for a timeout that had doubled](a-stop-ignored-a-doubled-timeout.md)
+- [A stop overlooked a slow handover and a late recovery, and could run to a window's end](a-stop-missed-three-kinds-of-progress.md)
 - [Weights that were set after the last step were lost](inputs-after-the-last-step-were-lost.md)
 - [A heartbeat hid a lost last record](a-heartbeat-hid-a-lost-record.md)
 - [A request to S3 that arrived late deleted or replaced a newer note](a-late-request-took-a-newer-note.md)
@@ -100,6 +110,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## One run's results for another's, and false reports
 
+- [A sweep measured another sweep's runs](a-sweep-measured-another-sweeps-runs.md)
+- [A lost last record without a copy went unnoticed](a-lost-record-without-a-copy-went-unnoticed.md)
 - [A bare `--from STORE` gave the old forks after the warm-up was lengthened](a-bare-parent-gave-old-forks.md)
 - [`get` told the parameters of another seed once a simulation was gone](a-model-forgot-its-simulations-seed.md)
 - [A report did not say that a closed loop had changed the model](a-report-hid-a-script-s-edits.md)
@@ -158,6 +170,13 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers
 
+- [A weight that decays jumped when learning was switched on](a-relaxing-weight-jumped-when-it-thawed.md)
+- [A synapse with a slow leak under a ramp lost its digits](a-slow-leak-lost-its-digits.md)
+- [An assignment to learnt weights in the past was ignored](a-past-assignment-to-learnt-weights-was-ignored.md)
+- [Only the first trial got a variable that was set at the end of the warm-up](only-the-first-trial-got-a-variable.md)
+- [A distribution kept its numbers by most paths, and an old script was refused for drawing anew](a-distribution-kept-its-numbers-by-most-paths.md)
+- [A trial's initial values depended on the trials before it](a-trial-drew-by-the-trials-before-it.md)
+- [Failures followed the stream of the weights](failures-followed-the-weights-stream.md)
 - [A stimulus that was set to a distribution again kept its numbers](a-stimulus-kept-its-numbers.md)
 - [A time between two steps was rounded differently from place to place](times-were-rounded-in-several-places.md)
 - [A mix of releases passed the commit unchecked](a-mix-of-releases-passed-the-commit.md)
@@ -250,6 +269,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Scripts for NEST
 
+- [A large `bernoulli_synapse` rule made the noise depend on its seed](failing-synapses-changed-the-noise.md)
 - [The `rng_seed` before a large rule did not decide its synapses alone](a-rule-followed-the-first-rules-seed.md)
 - [A bad value for a simulated neuron ended a NEST script's simulation](a-bad-neuron-value-ended-a-nest-simulation.md)
 - [A sweep over the seeds of a NEST store repeated a rule that had become a list](a-sweep-repeated-a-listed-nest-rule.md)
@@ -279,6 +299,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers in PyNN and SONATA
 
+- [A sweep over seeds repeated values that a script had worked out from a rule's synapses](a-sweep-repeated-what-a-script-had-worked-out.md)
+- [`math`, copies and matrix products in a script's function depended on the CPU](math-in-a-function-depended-on-the-cpu.md)
+- [A `NumpyRNG` kept a spare normal draw apart from the `RandomState` that it was given](a-given-state-kept-its-own-spare-draw.md)
 - [A `NumpyRNG` hid its spare normal draw from NumPy](pynn-hid-a-spare-normal-draw.md)
 - [A sweep over the seeds of a PyNN store repeated its lists and values](pynn-a-sweep-over-seeds-repeated-its-lists.md)
 - [PyNN's draws depended on the CPU](pynn-draws-depended-on-the-cpu.md)
@@ -330,6 +353,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Security
 
+- [Whoever had read the secret unseen could pose as a rank](a-reader-of-the-secret-could-pose-as-a-rank.md)
 - [Idle connections ended or hung a live script](idle-callers-ended-a-script.md)
 - [A link as `.git/HEAD` published a private file](a-link-as-git-head-published-a-token.md)
 - [A population's name was a formula in the CSV of a signal](a-name-was-a-formula-in-csv.md)
@@ -356,6 +380,16 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [Old cuts hid the sound side of a partition](old-cuts-hid-the-sound-side.md)
+- [A proxy that closed every handshake halted the run](a-proxy-that-closed-every-handshake.md)
+- [Computing a state again could never end](computing-a-state-again-could-never-end.md)
+- [An MPI job misjudged which nodes it had](an-mpi-job-misjudged-its-nodes.md)
+- [A blocked stderr ended an MPI job](a-blocked-stderr-ended-an-mpi-job.md)
+- [A machine of the last release took the lead of a run that had left it out](a-left-out-release-took-the-lead.md)
+- [A shorter launch got in the way of a long window](shorter-launches-got-in-the-way.md)
+- [`restore` waited for ever if its store was removed](a-restore-waited-for-a-deleted-record.md)
+- [One stale handle ended a launch](one-stale-handle-ended-a-launch.md)
+- [One factor was written out for each target](one-factor-was-kept-for-each-target.md)
 - [A follower of an unfinished run waited for ever in a shorter backup](a-follower-waited-in-a-shorter-backup.md)
 - [A busy host ended a machine, or kept a command from ending](a-busy-host-ended-or-held-a-command.md)
 - [A job that was killed at each time limit never got ahead](a-killed-job-never-got-ahead.md)
@@ -432,6 +466,21 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [A script could not get past a runaway](a-script-could-not-get-past-a-runaway.md)
+- [Three more kinds of script lost their stores of numerics 7](still-more-scripts-lost-their-old-stores.md)
+- [The limits of a projection's weights went by each pair of populations](limits-of-weights-went-by-pair.md)
+- [A repair left a damaged secret, and refused a list that had been recompressed](a-repair-left-a-secret-and-refused-a-list.md)
+- [A healthy machine was left out for having more to save](a-machine-was-left-out-for-having-more-to-save.md)
+- [A fixed degree in space held all its candidates](a-spatial-degree-held-all-its-candidates.md)
+- [Plastic projections between parts took room for the whole population](projections-between-parts-took-room-for-all.md)
+- [The plan left out recorded weights, and the numbers in a model](recorded-weights-were-not-planned.md)
+- [Each stage stored all earlier weights of a list again](each-stage-stored-a-lists-weights-again.md)
+- [Each scaling of a list went through all earlier ones](the-bounds-of-a-list-began-again.md)
+- [PyNN read learnt weights only if the network fitted the script's machine](pynn-read-learnt-weights-only-from-a-copy.md)
+- [A recorded `NoisyCurrentSource` kept a run from being lengthened](recorded-noise-kept-a-run-from-being-lengthened.md)
+- [Portable gamma and von Mises draws took 300 times as long as NumPy's](portable-gamma-draws-were-slow.md)
+- [With `--overwrite`, the refusal of a bare fork did not name the old fork's time](overwrite-hid-the-way-to-an-old-fork.md)
+- [Python could not follow the advice to choose a span](python-could-not-follow-the-advice-on-spans.md)
 - [Late hints made a dead machine join](late-hints-made-a-dead-machine-join.md)
 - [The weights of time 0 could not be exported](the-first-weights-were-not-exported.md)
 - [A full store forgot that it had been one](a-full-store-forgot-that-it-was-one.md)

@@ -4,9 +4,10 @@ import os
 import subprocess
 import time
 
+from .bucket import URL, Bucket, error, on_s3
 from .expecting import fails_with, require
 from .faults import calls_fail, on_host, with_clock, with_patience
-from .lab import RANVIER, Lab, Machine, call, execute
+from .lab import FOR_EVER_MS, RANVIER, Lab, Machine, call, execute, ranvier
 from .models import pair
 
 
@@ -65,3 +66,23 @@ def test_prune_does_not_take_a_new_run_for_old_by_a_clock_that_was_behind(
             os.utime(file, (then, then))
     call("prune", "runs", "--older-than", "90d", "--delete")
     require(lab.committed(), "a run of a moment ago was deleted")
+
+
+@fails_with("is_full_at_once", True, control=False)
+def test_a_run_is_not_removed_whose_launch_has_found_the_bucket_full(
+    lab: Lab, bucket: Bucket, is_full_at_once: bool
+) -> None:
+    """That takes not even an empty heartbeat, so nothing shows the launch."""
+
+    def fill() -> None:
+        bucket.intercept = lambda method, _key: error(403, "QuotaExceeded") if method == "PUT" else None
+
+    ranvier(*on_s3(lab, pair(20), 5))
+    if is_full_at_once:
+        fill()
+    machine = lab.start(RANVIER, *on_s3(lab, pair(20), FOR_EVER_MS), "--progress=json", "--address=127.0.0.1")
+    lab.wait_for(lambda: is_full_at_once or machine.reached_ms() > 5)
+    fill()
+    lab.wait_for(lambda: machine.says("is full"))
+    call("remove", URL)
+    require(bucket.count("/state/"), "a live run was removed")

@@ -9,7 +9,7 @@ import ranvier as rv
 
 from .expecting import fails_with, require
 from .lab import QUIET, RANVIER, Lab, children_of, execute
-from .models import Tree, cells, fast, network, stdp
+from .models import Tree, cells, fast, firing, learning, network, stdp
 
 
 def peak_mib(pid: int) -> float:
@@ -69,3 +69,26 @@ def test_a_huge_model_with_values_by_neuron_is_refused_without_an_abort(
     require("memory allocation" not in done.stderr, done.stderr)
     assert done.returncode == 1
     assert "does not fit" in done.stderr
+
+
+@fails_with("is_recorded", False, control=True)
+def test_a_large_run_without_recorded_spikes_is_forked(lab: Lab, is_recorded: bool) -> None:
+    """A lot of neurons is computed from the committed spikes of the others."""
+    (model := learning(5000, 500))["populations"][0]["record"] = {"spikes": is_recorded}
+    lab.run(model, duration_ms=2)
+    lab.store = lab.folder / "fork"
+    fork = lab.launch(model, "--from=store@1", "--memory=30MiB", "--machines=2", "--min-machines=2")
+    lab.wait_for(lambda: lab.records("epoch") or not fork.is_alive())
+    require(lab.records("epoch"), fork.last_words())
+
+
+@fails_with("current", 400, control=0)
+def test_a_network_that_fires_faster_than_estimated_stays_within_the_plan(lab: Lab, current: float) -> None:
+    """The plan has to guess the rate of these neurons."""
+    neurons = firing("E", 30_000) | {"model": "iaf_cond_exp", "params": {"I_e": current}}
+    delay = {"uniform": {"min": 1, "max": 40}}
+    model = network([neurons], [fast("E", "E", 300, synapse_model="tsodyks2_synapse", delay=delay)])
+    planned_mib = lab.plan(model, "--duration=150", "--window=50", "--threads=1")["memory_per_rank_mib"]
+    taken_mib = lab.run(model, "--window=50", duration_ms=150)["peak_rss_mib"]
+    # The slack is for the program's own pages.
+    require(taken_mib <= 1.2 * planned_mib + 25, f"its rank took {taken_mib} MiB of {planned_mib}")

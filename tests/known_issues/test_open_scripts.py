@@ -5,8 +5,9 @@ from pathlib import Path
 
 import ranvier as rv
 
-from .expecting import fails_with, require_success
-from .lab import QUIET, call
+from .expecting import fails_with, require, require_success
+from .faults import on_host
+from .lab import PATIENCE_S, QUIET, RANVIER, Lab, call, output, python
 from .models import pair
 
 
@@ -22,3 +23,18 @@ def test_a_backup_is_repaired_although_an_epoch_has_begun_during_the_copy(stages
     for name in "spikes", "state":
         shutil.copytree(Path("store", name), Path("backup", name))
     require_success(call("verify", "--repair", "backup"), "belongs to no epoch")
+
+
+@fails_with("is_elsewhere", True, control=False)
+def test_a_follower_ends_with_the_last_stage_of_a_dead_script(lab: Lab, is_elsewhere: bool) -> None:
+    """Nothing tells whether a script on another host lives, so there no wait is long enough."""
+    script = """
+        import os, ranvier as rv
+        (model := rv.Model()).add_population("E", 1)
+        (simulation := rv.Simulation(model, "store", threads=1)).run(5)
+        os._exit(0)
+    """
+    output(*on_host("elsewhere") * is_elsewhere, *python(script))
+    code = lab.start(RANVIER, "spikes", "store", "--follow").exit_code(3 if is_elsewhere else PATIENCE_S)
+    require(code is not None, "it still waits")
+    assert code == 0
