@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from .expecting import fails_with, require
-from .lab import output, python
+from .expecting import fails_with, require, require_success
+from .lab import execute, output, python
 
 
 @fails_with("longest_ms", 5.9, control=1)
@@ -43,3 +43,14 @@ def test_a_power_in_a_script_s_function_does_not_depend_on_the_cpu(base: str) ->
         print(sim.Population(20_000, sim.IF_curr_exp(i_offset=current)).get("i_offset").tolist())
     """
     require(is_portable(script), "the values differ in their last bits")
+
+
+@fails_with("name", "a", control="fast")
+def test_a_receptor_may_be_named_like_a_parameter(name: str) -> None:
+    script = f"""
+        import ranvier.pynn as sim
+        sim.setup(threads=1)
+        sim.Population(1, sim.PointNeuron(sim.AdExp(), {name}=sim.CondAlphaPostSynapticResponse()))
+        sim.run(1)
+    """
+    require_success(execute(*python(script)), "invalid base value")
