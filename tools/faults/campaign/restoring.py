@@ -121,9 +121,8 @@ class Turns:
             launch.wake()
         for history, launch in self.living:
             has_ended = launch.wait(60)
-            says_why = any(
-                words in str(launch.lines) for words in ("retired", "has just begun a different run")
-            )
+            is_overtaken = "--spare" in launch.arguments and "has just begun" in str(launch.lines)
+            says_why = is_overtaken or "retired" in str(launch.lines)
             if not has_ended or not (launch.code == -SIGKILL or says_why):
                 self.lab.complain("N2", f"{launch.host} ends with {launch.code}: {launch.lines[-2:]}")
                 launch.signal(SIGKILL)

@@ -137,7 +137,9 @@ fn a_run_stays_whole_if_its_file_server_protects_one_file() {
         let expected = lab.run("store", 10.0, "");
         let folder = lab.path("store").join(folder);
         // The copy of a header has its name.
-        lose_copies(&lab, "store");
+        if folder.ends_with("headers") {
+            lose_copies(&lab, "store");
+        }
         let name = files(&folder).pop().unwrap();
         let protecting =
             format!("strace -fqq -o /dev/null -P {name} -e trace={calls} -e inject={calls}:error=EPERM");
