@@ -15,4 +15,7 @@ Files alone: they would grow with the window, and `TMPDIR` is often memory. Turn
 
 **Cost.** More commits than `--window` asks for, one whenever a rank's spikes fill a 64th of its memory. A damaged file ends its rank, whose machine then loads the last commit.
 
+**Found later,** by a tester of this fix. A stop, or a join without room for a handover, asks for the fixed window's own end, and a recovery inherits that. No early end was then asked for any more.
+Such an end now gives way once spikes are spilled: `the_far_end_of_a_fixed_window_gives_way_once_spikes_are_spilled`.
+
 **What is left.** Spikes are still dropped if the files are full too, or if neurons move before the early commit.

@@ -289,11 +289,15 @@ impl WindowScheduler {
     }
 
     /// Whether the agreed end should have come by now, and is still as far away. It was proposed at a speed that no
-    /// longer holds.
+    /// longer holds. Or it is that of a fixed window, which a hold has asked for in this epoch or an earlier one, and the
+    /// ranks have no room for the spikes until then.
     fn is_overdue(&self, situation: &Situation, position: Position) -> bool {
         let end = self.held_at().or(self.schedule.ends.last().copied());
-        let Some((time, end)) = self.length.time.zip(end) else { return false };
-        let Some((requested, agreed)) = self.requested.zip(self.agreed) else { return false };
+        let time = self.length.time.or(position.has_spilled.then_some(WINDOW_TIME));
+        let Some((time, end)) = time.zip(end) else { return false };
+        let Some((requested, agreed)) = self.requested.zip(self.agreed) else {
+            return position.has_spilled && position.step_after(time + situation.delay) < end;
+        };
         let patience =
             time + situation.delay + PATIENCE_OVER_ANSWER * agreed.saturating_duration_since(requested);
         situation.now - agreed >= patience && position.step_after(patience) < end
@@ -304,9 +308,10 @@ impl WindowScheduler {
             if let Hold::Requested { earliest, .. } = self.hold { proposed.max(earliest) } else { proposed };
         let (is_for_hold, is_for_handover) =
             (matches!(self.hold, Hold::Requested { .. }), self.asks_for_handover());
+        let has_spilled = situation.position.is_some_and(|position| position.has_spilled);
         let end = match self.length {
             WindowLength { steps: Some(steps), time: None, .. }
-                if self.until != OPEN_END && is_for_hold && !is_for_handover =>
+                if self.until != OPEN_END && is_for_hold && !is_for_handover && !has_spilled =>
             {
                 multiple_after(proposed - 1, steps)
             }
@@ -334,6 +339,16 @@ mod tests {
 
     /// The ranks stand at `step`, and answer with `proposed` if they are asked. Gives the ends after that.
     fn ends_after(scheduler: &mut WindowScheduler, now: Instant, step: Step, proposed: Step) -> Vec<Step> {
+        ends_if(false, scheduler, now, step, proposed)
+    }
+
+    fn ends_if(
+        has_spilled: bool,
+        scheduler: &mut WindowScheduler,
+        now: Instant,
+        step: Step,
+        proposed: Step,
+    ) -> Vec<Step> {
         for _ in 0..2 {
             let proposal = scheduler.schedule.request.map(|request| Proposal {
                 request,
@@ -349,7 +364,7 @@ mod tests {
                     steps_per_s: 10.0,
                     proposal,
                     is_short_of_room: false,
-                    has_spilled: false,
+                    has_spilled,
                 }),
                 delay: Duration::ZERO,
                 has_store_trouble: false,
@@ -395,6 +410,22 @@ mod tests {
                 );
                 assert_eq!(ends_after(&mut scheduler, began + 5 * time, 80_000, 80_001), [80_001]);
             }
+        }
+    }
+
+    #[test]
+    fn the_far_end_of_a_fixed_window_gives_way_once_spikes_are_spilled() {
+        for is_inherited in [false, true] {
+            let first =
+                Schedule { ends: Vec::from_iter(is_inherited.then_some(9000)), ..Schedule::default() };
+            let mut scheduler = WindowScheduler::new(WindowLength::fixed(9000), 90_000, first, None);
+            if !is_inherited {
+                scheduler.hold(0, false);
+            }
+            let began = Instant::now();
+            assert_eq!(ends_after(&mut scheduler, began, 0, 1), [9000]);
+            assert_eq!(ends_after(&mut scheduler, began + 5 * WINDOW_TIME, 50, 51), [9000]);
+            assert_eq!(ends_if(true, &mut scheduler, began + 6 * WINDOW_TIME, 60, 61), [61]);
         }
     }
 
