@@ -1,4 +1,4 @@
-"""What `stdp_dopamine_synapse` learns with a `deliver_interval` that is shorter than the run."""
+"""`stdp_dopamine_synapse` with its `volume_transmitter`."""
 
 from typing import Any
 
@@ -8,30 +8,36 @@ import pytest
 from .comparing import Both, assert_same, synapses
 
 
-@pytest.mark.parametrize("interval", [1, 3])
+@pytest.mark.parametrize("interval", [1, 3, 10_000])
 @pytest.mark.parametrize("size", [5, 50], ids=["listed", "a rule"])
-def test_it_learns_nests_weights(both: Both, interval: int, size: int) -> None:
+@pytest.mark.parametrize("room", [100.0, 0.02], ids=["free", "clipped"])
+def test_it_learns_and_passes_on_nests_weights(both: Both, interval: int, size: int, room: float) -> None:
     def script(nest: Any) -> Any:
-        random = np.random.default_rng(1)
+        random, seen = np.random.default_rng(1), []
 
         def trains(count: int) -> Any:
-            times = [np.unique(random.integers(1, 900, 30)) / 10 for _ in range(count)]
-            return nest.Create(
-                "spike_train_injector", count, [{"spike_times": [*it, *it + 100]} for it in times]
-            )
+            times = [np.sort(random.integers(1, 900, 30)) / 10 for _ in range(count)]
+            cues = nest.Create("spike_generator", count, [{"spike_times": it} for it in times])
+            nest.Connect(cues, parrots := nest.Create("parrot_neuron", count), "one_to_one")
+            return parrots
 
         volume = nest.Create("volume_transmitter", params={"deliver_interval": interval})
         nest.Connect(trains(2), volume)
-        # Their spikes do not depend on the weights.
-        cells = nest.Create("ignore_and_fire", size, {"rate": np.linspace(50, 400, size)})
-        nest.CopyModel("stdp_dopamine_synapse", "own", {"volume_transmitter": volume, "b": 0.1})
+        cells = nest.Create("iaf_psc_exp", size, {"I_e": np.linspace(500, 4000, size)})
+        shared = {"volume_transmitter": volume, "b": 0.1, "Wmin": 100 - room, "Wmax": 100 + room}
+        recorder = nest.Create("weight_recorder")
+        nest.CopyModel(
+            "stdp_dopamine_synapse", "own", shared | ({"weight_recorder": recorder} if size < 50 else {})
+        )
         nest.Connect(trains(size), cells, syn_spec={"synapse_model": "own", "weight": 100.0, "delay": 1.5})
-        for rate in 1e-3, 2e-3:
-            nest.SetDefaults("own", {"A_plus": 1e-3, "A_minus": rate})
-            nest.Simulate(99.0)
-        # Ranvier's reading lags by one min_delay.
-        nest.Simulate(float(nest.__name__ != "nest"))
-        return synapses(nest.GetConnections(target=cells))
+        nest.SetDefaults("own", {"A_plus": 1e-2, "A_minus": 1.2e-2})
+        for duration in 30.0, 20.4, 0.3, 9.3, 40.0:
+            nest.Simulate(duration)
+            seen += [synapses(connections := nest.GetConnections(target=cells)), cells.V_m]
+            if room > 1 and size < 50:
+                nest.GetConnections(target=cells[0]).weight = 90 + duration
+                seen.append(synapses(connections))
+        return seen, np.sort(recorder.events["weights"])
 
     assert_same(*both(script))
 

@@ -35,7 +35,8 @@ def test_the_pairs_and_the_trains_that_the_script_draws_are_pinned(nest: Any) ->
     nest.Connect(cells, cells, {"rule": "pairwise_poisson", "pairwise_avg_num_conns": 0.3})
     read = recorded(nest, sum(nest.Create(model, 5, params) for model, params in GENERATORS.items()))
     nest.Simulate(300.0)
-    assert digest(synapses(nest.GetConnections(cells)).ravel(), *read().values()) == "7b5fd595b5a53cc8"
+    events = (np.round(it, 6) for it in read().values())
+    assert digest(synapses(nest.GetConnections(cells)).ravel(), *events) == "7b5fd595b5a53cc8"
 
 
 @pytest.mark.parametrize("size", [30, 150], ids=["listed", "a rule"])

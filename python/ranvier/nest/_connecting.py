@@ -26,14 +26,12 @@ from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
 from ranvier.nest._pairs import ConnSpec, End
 from ranvier.nest._parameters import Parameter, Sites, evaluate
-from ranvier.nest._synapses import Kind, Rule
+from ranvier.nest._synapses import MOST_LISTED, Kind, Rule
 
 # A projection costs the ranks more than so many listed synapses do, and a loop may call `Connect` very often.
 _FEWEST_IN_A_RULE = 2000
 # Between whole populations, with at least so many nodes each, even a thin rule stays one.
 _FEWEST_AT_AN_END = 100
-# The table takes about 150 bytes a synapse on its way to the ranks.
-_MOST_LISTED = 200_000_000
 # To get NEST's very synapses, up to so many pairs are held against a mask one by one.
 _MOST_PAIRS_TRIED = 100_000_000
 # The partners of a few nodes tell about how many synapses a spatial rule has, and their delays.
@@ -109,9 +107,9 @@ def connect(
         try:
             return _add_rules(network, pre, post, spec, synapses, ends, expected, sample)
         except ModelError as obstacle:
-            if expected > _MOST_LISTED:
+            if expected > MOST_LISTED:
                 what = f"a rule of {expected:.2g} synapses where {obstacle.message}"
-                refuse(what, f"change that, since such synapses are listed, and at most {_MOST_LISTED:,}")
+                refuse(what, f"change that, since such synapses are listed, and at most {MOST_LISTED:,}")
     sources, targets = _pairs.draw(spec, *ends)
     sites, shape = _pairs.sites(spec, *ends, sources, targets), _shape_of_arrays(spec, *ends)
     return _add_rows(
@@ -330,7 +328,7 @@ def _twin_of(network: Network, rule: Rule) -> Rule | None:
     for other in (it for it in network.rules if it.is_spatial) if rule.is_spatial else ():
         is_same = (other.keys["stream"], other.seed) == (rule.keys["stream"], rule.seed)
         if is_same and len(set(other.places)) == len(set(rule.places)):
-            if other.places != rule.places and rule.expected > _MOST_LISTED:
+            if other.places != rule.places and rule.expected > MOST_LISTED:
                 refuse("the same rng_seed before two spatial rules of this size", "give each its own")
             return other
     return None

@@ -12,6 +12,7 @@ from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
 
 _LISTS_OF_TIMES = {"spike_times", "rate_times", "amplitude_times"}
+_OF_TIMING = {*_LISTS_OF_TIMES, "origin", "start", "stop", "precise_times", "shift_now_spikes"}
 _RANGES = {
     **dict.fromkeys(["std", "sdev", "activity", "dead_time"], (0, np.inf)),
     **dict.fromkeys(["p_copy", "relative_amplitude"], (0, 1)),
@@ -39,8 +40,27 @@ def settle(network: Network, devices: Block, names: Collection[str]) -> None:
             refuse("the std_mod of a noise_generator", "set its std between calls of Simulate")
         elif name in _LISTS_OF_TIMES:
             _put_on_grid(network, devices, name)
+    if _OF_TIMING.intersection(names):
+        for _, device in devices.alike(np.arange(devices.size), but_for=devices.values.keys() - _OF_TIMING):
+            _check_times(network, device, names, require)
     if "rate" in devices.values and devices.model.base != "sinusoidal_poisson_generator":
         _check_rate(devices.model.base, column, require, network.dt)
+
+
+def _check_times(
+    network: Network, device: dict[str, Any], names: Collection[str], require: Callable[[Any, str], None]
+) -> None:
+    network.active_span(device)
+    for name in _LISTS_OF_TIMES.intersection(names):
+        times = device[name]
+        steps = network.steps(f"one of the {name}", times, rounds_up=device.get("precise_times", False))
+        if name == "spike_times":
+            require(np.diff(times) >= 0, "spike_times must be sorted")
+            require(0 not in times or device["shift_now_spikes"], "none of the spike_times can be 0")
+            continue
+        values = name.replace("times", "values")
+        require(np.diff(steps, prepend=0) > 0, f"{name} must lie after 0 and rise")
+        require(len(times) == len(device[values]), f"each of the {name} needs one of the {values}")
 
 
 def _check_rate(

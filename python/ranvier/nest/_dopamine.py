@@ -10,48 +10,62 @@ from __future__ import annotations
 from ranvier._tree import Tree
 from ranvier.nest import _old_runs
 from ranvier.nest._catalog import library_synapses
-from ranvier.nest._network import NEVER, Network
+from ranvier.nest._network import LAST_STEP, Network
+from ranvier.nest._synapses import Kind
 
 NAME = "stdp_dopamine_synapse_in_intervals"
 
-# `due` is the end of the interval, if the last spike was late. The next three have their values for then:
-# `pre` without the late spikes, what those have added to `c`, and that had it grown as `n` decays.
+CARRIED = "carried"
+"""The variable with the weight that the last spike has carried."""
+
+BEFORE_END = "before_end"
+"""The one with the weight as it was until the last interval ended."""
+
+# `on_pre` is run for the end of an interval, for a spike, and once more before a late spike. Between that
+# call and the spike's own, `on_post` gets the target's spikes up to the `last_end` again. Those of the very
+# step are counted as the `latest`, since they are no pair. The others leave the `post` trace if `probing` is
+# 1. It is 2 if they have done so for an earlier spike.
 _RULE = {
     "equations": """
-        dw/dt = c*(n - b) : 1 (event-driven)
+        w : 1
+        dgain/dt = c*(n - b) : 1 (event-driven)
         dc/dt = -c/tau_c : 1 (event-driven)
         dn/dt = -n/tau_n : 1 (event-driven)
         dpre/dt = -pre/tau_plus : 1 (event-driven)
         dpost/dt = -post/tau_minus_post : 1 (event-driven)
+        last_end : ms
+        last_pre : ms
         last_post : ms
-        due : ms
-        early_pre : 1
-        decayed : 1
-        grown : 1
-        end = interval*ceil((t - dt/2)/interval) : ms
-        late = 1 if end - t < min_delay - dt/2 else 0 : 1
-        again = 1 if t < due + dt/2 else 0 : 1
-        left = late*(end - t) : ms
+        latest : 1
+        probing : 1
+        carried : 1
+        before_end : 1
+        is_late = 1 if t < last_end + dt/2 else 0 : 1
+        is_end = 1 if t > last_end + interval - dt/2 else 0 : 1
+        is_spike = 1 - is_end if probing < 1 else 0 : 1
+        is_kept = 1 if probing < 1 else 0 : 1
+        is_counted = 1 if t < last_pre + dt/2 else is_kept : 1
     """,
     "on_pre": """
-        early_pre = early_pre if again > 0 else pre*exp(-left/tau_plus)
-        decayed = again*decayed - A_minus*(post if t > last_post else post - 1)*exp(-left/tau_c)
-        grown = again*grown - A_minus*(post if t > last_post else post - 1)*exp(left/tau_n)
-        c -= A_minus*(post if t > last_post else post - 1)
-        pre += 1
-        due = late*end
+        before_end = w if is_end > 0 else before_end
+        w += is_kept*gain
+        gain = 0
+        probing = is_late*(1 if last_pre < last_end - min_delay + dt/2 else 2) if t > last_pre + dt/2 else 0
+        latest = is_kept*latest if abs(t - last_post) < dt/2 else 0
+        c -= is_spike*A_minus*(post - latest)
+        pre += is_spike
+        carried = w if is_spike > 0 else carried
+        last_pre = last_pre if is_end > 0 else t
+        last_end = t if is_end > 0 else last_end
     """,
     "on_post": """
-        decayed += A_plus*pre*exp(-left/tau_c)
-        grown += A_plus*pre*exp(left/tau_n)
-        c += A_plus*(pre + again*early_pre*exp(left/tau_plus))
-        post += 1
-        last_post = t
+        gain = clip(w + gain, Wmin, Wmax) - w
+        c += is_kept*A_plus*pre
+        post += is_kept - (1 - is_counted)*(2 - probing)
+        latest = (latest if abs(t - last_post) < dt/2 else 0) + 1 if is_counted > 0 else latest
+        last_post = t if is_counted > 0 else last_post
     """,
-    "on_modulator": """
-        w += again*(grown*exp(-left/tau_n) - decayed*exp(left/tau_c))*tau_c/(tau_c + tau_n)
-        n += 1/tau_n
-    """,
+    "on_modulator": "gain = clip(w + gain, Wmin, Wmax) - w; n += 1/tau_n",
     "initial": "c = c_initial; n = n_initial; pre = Kplus",
     "weights": {"min": "Wmin", "max": "Wmax"},
     "requires": "tau_plus > 0; tau_c > 0; tau_n > 0; Kplus >= 0; interval > 0",
@@ -66,11 +80,24 @@ def synapse_models(projections: list[Tree]) -> Tree | None:
     return {NAME: _RULE | {"params": params}}
 
 
-def with_rule(network: Network, transmitter: int, keys: Tree) -> Tree:
+def with_rule(network: Network, kind: Kind, keys: Tree) -> Tree:
     """Give it to a projection that has the library's. A run of numerics 7 keeps that."""
-    if _old_runs.is_resumed:
+    if not (steps := interval_steps(network, kind)):
         return keys
-    block, steps = network.nodes.block_of(transmitter), network.delay_extremes[0]
-    slices = int(block.value("deliver_interval", transmitter - block.first))
-    times = {"interval": network.ms(min(slices * steps, NEVER)), "min_delay": network.ms(steps)}
-    return keys | {"synapse_model": NAME, "params": keys["params"] | times}
+    times = {"interval": network.ms(steps), "min_delay": keys["latency"]}
+    return keys | {
+        "synapse_model": NAME,
+        "params": keys["params"] | times,
+        "deliver_interval": times["interval"],
+    }
+
+
+def interval_steps(network: Network, kind: Kind) -> int | None:
+    """Return the length of an interval, if these synapses have this rule."""
+    transmitters = network.catalog[kind.model].defaults.get("volume_transmitter", ())
+    if _old_runs.is_resumed or not len(transmitters):
+        return None
+    block = network.nodes.block_of(node := int(transmitters[0]))
+    return min(
+        int(block.value("deliver_interval", node - block.first)) * network.delay_extremes[0], LAST_STEP
+    )

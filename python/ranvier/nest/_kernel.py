@@ -163,7 +163,38 @@ class Kernel:
         return computed[name]()
 
     def set(self, values: Mapping[str, Any]) -> None:
-        """Set attributes."""
+        """Set attributes, or none of them."""
+        network, seed = self.network, values.get("rng_seed")
+        before = (
+            network.dt,
+            network.tics_per_ms,
+            network.delay_limits,
+            dict(self.settings),
+            self.verbosity,
+            self._threads,
+        )
+        models = (
+            [*network.catalog.names(of_synapses=True), "noise_generator"] if "resolution" in values else []
+        )
+        defaults = {it: dict(network.catalog[it].defaults) for it in models}
+        try:
+            self._set({name: it for name, it in values.items() if name != "rng_seed"})
+            if "rng_seed" in values:
+                self._reseed(seed)
+        except BaseException:
+            (
+                network.dt,
+                network.tics_per_ms,
+                network.delay_limits,
+                self.settings,
+                self.verbosity,
+                self._threads,
+            ) = before
+            for name, own in defaults.items():
+                network.catalog[name].defaults = own
+            raise
+
+    def _set(self, values: Mapping[str, Any]) -> None:
         network, values = self.network, dict(values)
         if values.keys() & {"resolution", "tics_per_ms"}:
             self._set_grid(
@@ -183,9 +214,7 @@ class Kernel:
                 raise NESTErrors.BadDelay("min_delay must lie between the resolution and max_delay")
             network.delay_limits = least, most
         for name, value in values.items():
-            if name == "rng_seed":
-                self._reseed(value)
-            elif name == "verbosity":
+            if name == "verbosity":
                 self.verbosity = VerbosityLevel(value)
             elif name in ("local_num_threads", "total_num_virtual_procs"):
                 self._threads = self.settings["local_num_threads"] = int(value)

@@ -55,7 +55,7 @@ def check_params(kind: Kind, dt: float) -> None:
         "source": "neuron",
         "target": "neuron",
         "rule": "one_to_one",
-        "weight": _bounds(kind).clip(-1e9, 1e9)[0],
+        "weight": kind.bounds.clip(-1e9, 1e9)[0],
         "delay": dt,
     }
     synapse |= {"modulator": "neuron", "modulator_delay": dt} if "dopamine" in kind.base else {}
@@ -65,7 +65,7 @@ def check_params(kind: Kind, dt: float) -> None:
         raise NESTErrors.BadProperty(f"{kind.model}: {error.message}") from None
 
 
-def _check_neurons(network: Network, copies: Block) -> None:
+def check_neurons(network: Network, copies: Block) -> None:
     """The same for the properties of these neurons."""
     block = replace(copies, layer=None)
     entries = Placement(network).add_neurons(block, np.arange(block.size), at_rest=False)
@@ -77,14 +77,11 @@ def _check_neurons(network: Network, copies: Block) -> None:
 
 def check_weights(kind: Kind, weights: Floats) -> None:
     """The same for new weights of synapses."""
-    low, high = _bounds(kind)
+    low, high = kind.bounds
+    if kind.clips_later:
+        low, high = (-np.inf, 0) if low < 0 else (0, np.inf)
     if len(wrong := weights[~((low <= weights) & (weights <= high) & np.isfinite(weights))]):
         refuse(f"a weight of {wrong[0]:g} for these {kind.model}", f"give one from {low:g} to {high:g}")
-
-
-def _bounds(kind: Kind) -> Floats:
-    params = {"Wmin": 0 if learns(kind.base) else -np.inf, "Wmax": np.inf, **dict(kind.params)}
-    return np.sort(np.array([params["Wmin"], params["Wmax"]], np.float64))
 
 
 class Limits:
@@ -107,9 +104,13 @@ class Limits:
         for name in names if block in self._placement.blocks and block.model.role == Role.NEURON else ():
             if np.size(block.value(name, indices[0])) != np.size(copies.value(name, 0)):
                 refuse(f"another length of {name} after Simulate", "set it before")
-        # Closed loops set variables and `I_e` at each step, and those take any number.
-        if block.model.role == Role.NEURON and set(names) - block.model.variables - {"I_e"}:
-            _check_neurons(network, copies)
+        for at in (
+            np.flatnonzero(block.differs("rate_times", indices, copies)).tolist()
+            if "rate_times" in names
+            else ()
+        ):
+            if (network.steps("a time", copies.value("rate_times", at)) <= network.step).any():
+                raise NESTErrors.BadProperty(f"new rate_times must lie after {network.ms(network.step):g} ms")
         if block.first > network.simulated_nodes:
             return
         is_set = "deliver_interval" in names and not _old_runs.is_resumed

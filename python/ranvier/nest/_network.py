@@ -24,6 +24,9 @@ from ranvier.nest._synapses import Kind, Rule, Table
 NEVER = 2**40
 """A step that no run reaches."""
 
+LAST_STEP = 2**32 - 2**20
+"""One that a model can still name, with room for any delay."""
+
 _NESTS_SEED = 143202461
 
 
@@ -150,6 +153,12 @@ class Network:
     def ms(self, step: int) -> float:
         """Return the time at which a step ends."""
         return Clock(self.dt).ms(step)
+
+    def nests_ms(self, steps: Ints) -> Any:
+        """Return the times of steps with NEST's last bits, on which a script's histograms depend."""
+        if _old_runs.is_resumed:
+            return Clock(self.dt).all_ms(steps)
+        return steps * self.tics_per_step * (1 / self.tics_per_ms)
 
     def steps(self, what: str, ms: Any, *, rounds_up: bool = False) -> Any:
         """Return the step of a time, or of each. A time within half a tic of the grid is on it."""

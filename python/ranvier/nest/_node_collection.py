@@ -87,12 +87,11 @@ class NodeCollection:
         if kwargs and params:
             raise TypeError("give either a dictionary or keywords")
         if params is None or isinstance(params, Mapping):
-            return _properties.assign(self._parts, len(self), kwargs or params or {})
+            return _properties.assign([(self._parts, len(self), kwargs or params or {})])
         if len(params) not in (1, len(self)):
             raise TypeError(f"there are {len(params)} dictionaries for {len(self)} nodes; give one for each")
-        for nodes, own in zip([self] if len(params) == 1 else self, params, strict=True):
-            nodes.set(own)
-        return None
+        each = zip([self] if len(params) == 1 else self, params, strict=True)
+        return _properties.assign([(nodes._parts, len(nodes), own) for nodes, own in each])
 
     def tolist(self) -> list[int]:
         """Return the ids."""

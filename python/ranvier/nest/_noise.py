@@ -12,7 +12,7 @@ from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
 from ranvier.nest import _signals
 from ranvier.nest._arrays import Floats, Ints, distinct, groups
-from ranvier.nest._network import NEVER, Network
+from ranvier.nest._network import LAST_STEP, NEVER, Network
 from ranvier.nest._stimuli import Channel
 
 
@@ -62,7 +62,7 @@ class NoiseChannel(Channel):
         now, owners, ends = network.step + 1, self._owners, self._ends
         begins = np.maximum(self._firsts, now)
         draws = self._draws_at(begins)
-        dues, is_ahead = draws.stamp + draws.interval, begins < ends
+        dues, is_ahead = draws.stamp + draws.interval, begins < np.minimum(ends, LAST_STEP)
         # An entry begins with a draw, so it cannot wait for a generator that comes back between two.
         is_ready = is_ahead & ((begins == now) | (begins == draws.stamp))
         is_stale = np.any([a != b for a, b in zip(draws[1:], self._next[1:], strict=True)], axis=0)

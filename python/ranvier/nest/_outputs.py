@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
-from ranvier._clock import Clock
 from ranvier.nest._arrays import Ints
 from ranvier.nest._errors import NESTErrors, refuse
 from ranvier.nest._network import Network
@@ -114,7 +113,7 @@ class Output:
         senders, steps, *values = (it.copy() for it in (self._pieces or [nothing])[0])
         times: dict[str, NDArray[Any]] = {"times": steps, "offsets": np.zeros(len(steps))}
         if not self.device["time_in_steps"]:
-            times = {"times": Clock(self._network.dt).all_ms(steps)}
+            times = {"times": self._network.nests_ms(steps)}
         return dict(
             sorted({"senders": senders, **times, **dict(zip(self.columns, values, strict=True))}.items())
         )

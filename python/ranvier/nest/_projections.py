@@ -39,6 +39,7 @@ class Projection:
             once for each of its generator's `spike_weights`, which are the `factors`.
         is_sorted: Whether the rows are in the order in which the ranks list them.
         heaviest: The greatest weight for which the ranks have made room, once it has rows.
+        limit: Its `weight_limit`, if it has one.
     """
 
     number: int
@@ -51,6 +52,18 @@ class Projection:
     factors: Floats | None = None
     is_sorted: bool = False
     heaviest: float = 1.0
+    limit: float = 0.0
+
+    def is_beyond(self, size: float) -> bool:
+        """Tell whether it needs more room for a weight of this size, which its synapses would clip later."""
+        return self.kind.clips_later and size > max(self.limit, *np.abs(self.kind.bounds))
+
+    def room_for(self, size: float) -> Tree:
+        """Return the keys that it needs for such a weight, and note that it gets them."""
+        if not self.is_beyond(size):
+            return {}
+        self.limit = 2 * float(size)
+        return {"weight_limit": self.limit}
 
 
 class Projections:
@@ -83,6 +96,8 @@ class Projections:
         rule.projection = self._add(rule.kind, rule).number
         keys = {"source": ends[0], "target": ends[1], **rule.keys, **self._model_keys(rule.kind)}
         keys["stream"] = self._network.wired_by(keys["stream"], rule.seed, rule.kind)
+        if rule.kind.clips_later and isinstance(keys["weight"], float):
+            keys |= self.all[-1].room_for(abs(keys["weight"]))
         return given(**keys, receptor=receptors.pop())
 
     def add_rows(self, rows: Ints) -> list[Tree]:
@@ -151,10 +166,12 @@ class Projections:
         is_sent = among(source, sources) & among(target, targets)
         return ([projection.number], ranges(sources), ranges(targets), "w"), projection.weights[is_sent]
 
-    def choice(self, number: int, sources: Ints | None = None, targets: Ints | None = None) -> Any:
+    def choice(
+        self, number: int, sources: Ints | None = None, targets: Ints | None = None, variable: str = "w"
+    ) -> Any:
         """Name to the ranks the synapses of a projection between these nodes. `None` is all."""
         ends = (None if it is None else ranges(self._placement.numbers(it)) for it in (sources, targets))
-        return [number], *ends, "w"
+        return [number], *ends, variable
 
     def _ends_of(self, projection: Projection) -> tuple[Ints, Ints]:
         """Return the neurons of the model that each of its rows joins."""
@@ -171,7 +188,7 @@ class Projections:
             keys["latency"] = network.ms(network.delay_extremes[0])
         if (transmitter := network.catalog[kind.model].defaults.get("volume_transmitter")) is None:
             return keys
-        keys = _dopamine.with_rule(network, int(transmitter[0]), keys) if len(transmitter) else keys
+        keys = _dopamine.with_rule(network, kind, keys)
         rows = table.between(None, transmitter.astype(np.int64))
         rows = rows[np.array([it.p_transmit > 0 for it in table.kinds], bool)[table.kind[rows]]]
         if not len(rows):
@@ -224,6 +241,7 @@ class Projections:
                     continue
             entries.append(self._add_list(kind, listed, ends, "mute" if receptor == "input" else receptor))
             self.adopt_rows(self.all[-1], rows[at], weights[at])
+            entries[-1] |= self.all[-1].room_for(np.abs(weights[at]).max())
             if factors is not None:
                 self.all[-1].relays, self.all[-1].factors = sources[at], factors[at]
         return entries

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import warnings
 from collections.abc import Iterable, Mapping
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role, facts_of
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
 from ranvier.nest._kernel import kernel
+from ranvier.nest._limits import check_neurons
 from ranvier.nest._nodes import Block, Part, filled
 from ranvier.nest._outputs import Files, Output
 from ranvier.nest._parameters import Parameter, Sites, evaluate
@@ -48,10 +50,13 @@ def get(parts: list[Part], name: str) -> list[Any]:
     return values
 
 
-def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
-    """Give so many nodes new values: one for all, one each, or a `Parameter`."""
-    changes = [(*it[:2], *_changed_copies(it, size, values)) for it in parts]
-    for block, indices, _ in parts:
+def assign(calls: list[tuple[list[Part], int, Mapping[str, Any]]]) -> None:
+    """Give each set of so many nodes its values, or none any: one for all, one each, or a `Parameter`."""
+    pieces = [(it, size, values) for parts, size, values in calls for it in parts]
+    changes = [(*it[0][:2], *_changed_copies(*it)) for it in pieces]
+    for block, own in groupby(changes, lambda it: it[0]):
+        _check_neurons(block, [it[1:] for it in own])
+    for (block, indices, _), _, values in pieces:
         if "record_to" in block.values:
             kernel.opened = kernel.opened if values.keys() == {"n_events"} else None
             outputs = [_output(block.first + it) for it in indices.tolist()]
@@ -64,6 +69,19 @@ def assign(parts: list[Part], size: int, values: Mapping[str, Any]) -> None:
                 kernel.network.note_values()
             if kernel.network.has_run and block.model.role < Role.SPIKE_RECORDER:
                 kernel.network.changed_nodes[block].setdefault(name, []).append(indices)
+
+
+def _check_neurons(block: Block, changes: list[tuple[Ints, Block, list[str]]]) -> None:
+    """Try all changes of a block at once. Closed loops set variables and `I_e`, which take any number."""
+    names = {name for *_, own in changes for name in own}
+    if block.model.role != Role.NEURON or names <= {*block.model.variables, "I_e"}:
+        return
+    indices = np.concatenate([it[0] for it in changes])
+    tried = block.some(indices)
+    for own, copies, own_names in changes:
+        for name in own_names:
+            tried.take(name, indices.searchsorted(own), copies)
+    check_neurons(kernel.network, tried)
 
 
 def _changed_copies(part: Part, size: int, values: Mapping[str, Any]) -> tuple[Block, list[str]]:
@@ -97,6 +115,8 @@ def converted_defaults(model: Model, values: Mapping[str, Any]) -> dict[str, Any
     prototype = Block(model, 0, 1, None, model.defaults | values, is_open=False, layers_before=0)
     if Role.PARROT < model.role < Role.SYNAPSE:
         _devices.settle(kernel.network, prototype, values)
+    elif model.role == Role.NEURON and values:
+        check_neurons(kernel.network, prototype)
     return {it: prototype.values[it] for it in values}
 
 

@@ -6,6 +6,7 @@ again on a model that has them from the start, where they do nothing.
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -16,15 +17,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
+from ranvier._clock import Clock
 from ranvier._fronts import segments
 from ranvier._fronts.old_bits import OldBits
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
-from ranvier.errors import RanvierError
+from ranvier.errors import ModelError, RanvierError
 from ranvier.model import Model
 from ranvier.nest import _dopamine, _old_runs
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import UnsupportedNow, refuse
+from ranvier.nest._network import LAST_STEP
 from ranvier.nest._placement import ARRIVED, neuron_models
 from ranvier.nest._stimuli import Stimulus
 from ranvier.reading import Run
@@ -33,6 +36,7 @@ from ranvier.stimulation import put_stimuli
 
 # A stretch of more steps times neurons is a launch, which shows its progress and ends with a commit.
 _MOST_WITHOUT_COMMIT = 10**8
+_DISTORTED = re.compile(r"projections\[(\d+)\]\.weight: .* would be distorted, .* in steps of (\S+):")
 
 
 class Mark(NamedTuple):
@@ -106,9 +110,31 @@ class Ranks:
             self._do(action)
         self._tree["drawn_with_seed"] = self._options["seed"]
 
-    def limit_weights(self, number: int, most: float) -> None:
-        """Give a projection another `Wmax`, from time 0 on."""
-        self._tree["projections"][number]["params"]["Wmax"], self._is_current = most, False
+    def limit_weights(self, number: int, keys: Tree) -> None:
+        """Give a projection the keys for heavier weights, from time 0 on."""
+        self._tree["projections"][number] |= keys
+        self._is_current = False
+
+    def list_distorted(self, as_list: Callable[[int], tuple[Tree, float] | None]) -> None:
+        """Before the start, give each projection whose weights would be distorted the keys of a list."""
+        while True:
+            try:
+                model = self._first_model()
+                model.synapses(
+                    next(iter(model.populations.values()))[:1], source=0, seed=self._options["seed"]
+                )
+                return
+            except ModelError as error:
+                found = _DISTORTED.search(error.message)
+                if not found or "assignments" in self._tree["projections"][number := int(found[1])]:
+                    return
+                if not (listed := as_list(number)):
+                    return
+                keys, sign = listed
+                # A list's heaviest weight has to keep its digits, and the others only what a neuron can feel.
+                never = {"time": Clock(self._dt).ms(LAST_STEP), "weight": sign * 10**7 * float(found[2])}
+                entry = self._tree["projections"][number] | keys | {"assignments": [never]}
+                self._tree["projections"][number] = given(**entry)
 
     def start(self) -> None:
         """Bring a simulation of the extended model to the present step."""

@@ -157,6 +157,8 @@ class Runner:
         network = self._network
         is_late, added = network.has_run, self._translation.extend()
         self.ranks.extend(added.populations, added.projections, self.projections.lists)
+        if not is_late and any(it.rule for it in self.projections.all):
+            self.ranks.list_distorted(self._translation.as_list)
         for projection in self.projections.all[len(self.projections.all) - len(added.projections) :]:
             if len(recorder := network.catalog[projection.kind.model].defaults["weight_recorder"]):
                 sources = self.projections.sources(projection)

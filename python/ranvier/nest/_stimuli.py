@@ -16,7 +16,7 @@ from ranvier._tree import Tree, given
 from ranvier.nest import _old_runs, _signals
 from ranvier.nest._arrays import Floats, Ints, distinct, groups, repeats_before
 from ranvier.nest._catalog import Role
-from ranvier.nest._network import NEVER, Network
+from ranvier.nest._network import LAST_STEP, NEVER, Network
 from ranvier.nest._nodes import Block
 from ranvier.nest._placement import Population
 
@@ -67,7 +67,7 @@ class Channel:
             self.generators, but_for=[_signals.STRENGTHS.get(model.base, "")]
         ):
             active = _signals.stamps(network, model, generator)
-            if (first := max(active.start, network.step + 1)) >= active.stop:
+            if (first := max(active.start, network.step + 1)) >= min(active.stop, LAST_STEP):
                 continue
             span = self._span(network, first, active.stop)
             weights, strengths = (
@@ -107,7 +107,7 @@ class Channel:
         return [(*where, slot, it) for slot, it in self.slots.items() if it != earlier[slot]]
 
     def _span(self, network: Network, first: int, end: int) -> Tree:
-        stop = network.ms(end + self.lag) if end < min(NEVER, 2**32) else None
+        stop = network.ms(end + self.lag) if end < LAST_STEP else None
         return given(start=network.ms(first + self.lag), stop=stop)
 
     def _part(self, neurons: Ints) -> Tree:

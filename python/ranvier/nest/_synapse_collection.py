@@ -121,7 +121,9 @@ class SynapseCollection:
             for name in dict.fromkeys(name for it in params for name in it):
                 places = [at for at, it in enumerate(params) if name in it]
                 changes.append((self[places], name, [params[at][name] for at in places]))
-        for some, name, values in [(some, name, some._checked(name, it)) for some, name, it in changes]:
+        with self._network.connecting():
+            checked = [(some, name, some._checked(name, it)) for some, name, it in changes]
+        for some, name, values in checked:
             if values is not None:
                 some._set(name, values)
 
@@ -316,6 +318,8 @@ class SynapseCollection:
                 check_params(kind.with_values({name: it}), network.dt)
         if name == "p_transmit":
             self._check_failures()
+        elif name == "delay":
+            network.delay_steps(values)
         return values
 
     def _set(self, name: str, values: Floats) -> None:

@@ -13,10 +13,12 @@ from ranvier import _native
 from ranvier._fronts.spelling import member
 from ranvier._tree import Tree, to_json
 from ranvier.nest._arrays import Floats, Ints, among, join, ranges
-from ranvier.nest._catalog import native_names
+from ranvier.nest._catalog import learns, native_names
 from ranvier.nest._geometry import Layer
 from ranvier.nest._nodes import Block, Part
 
+# The table takes about 150 bytes a synapse on its way to the ranks.
+MOST_LISTED = 200_000_000
 # The synapses of a rule are listed about so many at a time. If that is all of them, they are kept.
 _LISTED_AT_ONCE = 4_000_000
 # For up to so many sources it is quicker to list the synapses of each than to pick them from all.
@@ -44,6 +46,17 @@ class Kind(NamedTuple):
     def p_transmit(self) -> float:
         """The share of the spikes that it passes on."""
         return float(dict(self.params)["p_transmit"]) if self.base == "bernoulli_synapse" else 1.0
+
+    @property
+    def bounds(self) -> Floats:
+        """The least and the greatest weight that it learns."""
+        params = {"Wmin": 0 if learns(self.base) else -np.inf, "Wmax": np.inf, **dict(self.params)}
+        return np.sort(np.array([params["Wmin"], params["Wmax"]], np.float64))
+
+    @property
+    def clips_later(self) -> bool:
+        """Whether it takes a weight beyond `Wmax`, until that is next potentiated."""
+        return self.base in ("stdp_synapse", "stdp_triplet_synapse", "vogels_sprekeler_synapse")
 
     def with_values(self, values: dict[str, Any]) -> Kind:
         """Return it with other properties, which have their names in a `syn_spec`."""
@@ -220,6 +233,8 @@ class Rule:
             for key, parts in (("source", self.sources), ("target", self.targets))
         }
         projection = ends | self.keys | self.kind.native_keys()
+        if self.kind.clips_later and isinstance(weight := self.keys["weight"], float) and weight:
+            projection["weight_limit"] = abs(weight)
         return {"dt": self.dt, "populations": populations, "projections": [projection]}
 
     def check_weights(self) -> None:

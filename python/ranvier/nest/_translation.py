@@ -21,6 +21,7 @@ from ranvier.nest._placement import Placement
 from ranvier.nest._processes import is_poisson
 from ranvier.nest._projections import Projections
 from ranvier.nest._stimuli import Channel
+from ranvier.nest._synapses import MOST_LISTED
 
 
 @dataclass
@@ -80,6 +81,18 @@ class Translation:
             added.populations.insert(names.index(self.projections.silent["name"]), self.projections.silent)
         self._blocks, self._rules, self._rows = len(network.nodes.blocks), len(network.rules), table.size
         return added
+
+    def as_list(self, number: int) -> tuple[Tree, float] | None:
+        """Make a list of a static projection that has yet to run. Return its new keys, and its sign."""
+        projection = self.projections.all[number]
+        rule, keys = projection.rule, dict[str, object]()
+        if projection.kind.base != "static_synapse" or (rule and rule.expected > MOST_LISTED):
+            return None
+        if rule:
+            rows = rule.move_to(self._table)
+            self.projections.adopt_rows(projection, np.arange(rows.start, rows.stop), rule.first_weights)
+            self._rows, keys = self._table.size, self.projections.as_list(projection)
+        return keys, float(np.sign(projection.weights.sum()) or 1)
 
     def _place(self, block: Block, are_fed: Flags | None, added: Addition) -> None:
         placement, is_late, everyone = self.placement, self._network.has_run, np.arange(block.size)

@@ -9,9 +9,11 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import numpy as np
 
+from ranvier.nest import _dopamine
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import learns
 from ranvier.nest._errors import refuse
@@ -42,15 +44,30 @@ class Weights:
         self._network, self._translation, self._ranks = network, translation, ranks
         self._placement, self._projections = translation.placement, translation.projections
         self._taps, self._later = taps, later
-        # By projection that learns: the `slice_end` of its last reading, and the rows with waiting weights.
-        self._read_at: dict[Projection, int] = {}
+        # By projection that learns: when and what was last read, and the rows with waiting weights.
+        self._read_at: dict[Projection, tuple[int, str]] = {}
         self._unsent: dict[Projection, list[Ints]] = {}
         # The projections that the ranks have been given changes of. Whoever acts on that empties it.
         self.changed: set[Projection] = set()
 
     def between(self, number: int, sources: Ints | None, targets: Ints | None) -> tuple[Ints, Floats]:
-        """Return the ascending `pair_keys` and the weights of a projection between these nodes."""
-        source, target, weight, _ = self._ranks.weights(self._projections.choice(number, sources, targets))
+        """Return a projection's ascending `pair_keys` between these nodes, and its last spikes' weights."""
+        has_intervals = _dopamine.interval_steps(self._network, self._projections.all[number].kind)
+        return self._between(number, sources, targets, _dopamine.CARRIED if has_intervals else "w")
+
+    def present(self, number: int, sources: Ints | None, targets: Ints | None) -> tuple[Ints, Floats]:
+        """The same with the weights that NEST would tell now."""
+        self.look_ahead()
+        return self._between(number, sources, targets, self._shown(self._projections.all[number]))
+
+    def _shown(self, projection: Projection) -> str:
+        """Name the variable that has NEST's present weights at the `slice_end`."""
+        network, steps = self._network, _dopamine.interval_steps(self._network, projection.kind)
+        ends_there = steps and network.step < network.slice_end and network.slice_end % steps == 0
+        return _dopamine.BEFORE_END if ends_there else "w"
+
+    def _between(self, *choice: Any) -> tuple[Ints, Floats]:
+        source, target, weight, _ = self._ranks.weights(self._projections.choice(*choice))
         pairs = pair_keys(self._placement.ids[source], self._placement.ids[target])
         order = np.argsort(pairs, kind="stable")
         return pairs[order], weight[order]
@@ -96,11 +113,14 @@ class Weights:
         self.follow_listings()
         numbers = np.unique(network.table.projection[rows])
         for projection in (self._projections.all[it] for it in numbers.tolist() if it >= 0):
-            if learns(projection.kind.base) and self._read_at.get(projection) != network.slice_end:
+            reading = network.slice_end, self._shown(projection)
+            if learns(projection.kind.base) and self._read_at.get(projection) != reading:
                 self.look_ahead()
                 self._projections.sort(projection)
-                projection.weights = self._ranks.weights(self._projections.choice(projection.number))[2]
-                self._read_at[projection] = network.slice_end
+                projection.weights = self._ranks.weights(
+                    self._projections.choice(projection.number, variable=reading[1])
+                )[2]
+                self._read_at[projection] = reading
                 set_rows = [projection.rows[:0], *network.changed_weights, *self._unsent.get(projection, [])]
                 is_unset = ~np.isin(projection.rows, np.concatenate(set_rows))
                 network.table.weight[projection.rows[is_unset]] = projection.weights[is_unset]
@@ -121,10 +141,13 @@ class Weights:
         """Return the heaviest new weight of each projection whose bound in the ranks is too low for it."""
         table, found = self._network.table, dict[Projection, float]()
         for projection in self._projections.all if self._network.changed_weights else ():
-            if projection.kind.base == "stdp_pl_synapse_hom":
+            if (is_unbounded := projection.kind.base == "stdp_pl_synapse_hom") or projection.kind.clips_later:
                 rows = np.concatenate(self._network.changed_weights)
-                weight = float(table.weight[rows[table.projection[rows] == projection.number]].max(initial=0))
-                if weight > _ROOM_TO_GROW * projection.heaviest:
+                own = table.weight[rows[table.projection[rows] == projection.number]]
+                weight = float(np.abs(own).max(initial=0))
+                if projection.is_beyond(weight) or (
+                    is_unbounded and weight > _ROOM_TO_GROW * projection.heaviest
+                ):
                     found[projection] = weight
         return found
 
@@ -132,7 +155,8 @@ class Weights:
         """Make room for those. The ranks then have to start again."""
         for projection, weight in self.excesses().items():
             projection.heaviest = weight
-            self._ranks.limit_weights(projection.number, _ROOM_TO_GROW * weight)
+            keys = projection.room_for(weight) or {"weight_limit": _ROOM_TO_GROW * weight}
+            self._ranks.limit_weights(projection.number, keys)
 
     def check_in_step(self, projections: Ints | int, source: Ints, target: Ints, delay: Ints) -> None:
         """Refuse a new `p_transmit` unless it is due at one step for all these synapses of a projection."""
@@ -171,7 +195,11 @@ class Weights:
             due = self._due(projection, table.source[own], table.target[own], table.delay[own])
             for at in groups(due):
                 self._unsent.setdefault(projection, []).append(own[at])
-                self._later(int(due[at[0]]), partial(self._send, projection, own[at], table.weight[own[at]]))
+                weights = table.weight[own[at]]
+                self._later(
+                    int(due[at[0]]),
+                    partial(self._send, projection, own[at], weights, self._shown(projection)),
+                )
 
     def _due(self, projection: Projection, source: Ints, target: Ints, delay: Ints) -> Ints:
         """Return for some synapses the step by which the ranks have taken all spikes that NEST's have."""
@@ -183,8 +211,15 @@ class Weights:
         )
         return sent + delay + self._placement.have_model(target, *_TAKE_WEIGHTS_LATE)
 
-    def _send(self, projection: Projection, rows: Ints, weights: Floats) -> None:
+    def _send(self, projection: Projection, rows: Ints, weights: Floats, shown: str) -> None:
         self.read_rows(rows)
+        if shown != "w":
+            # An interval has ended since the script set them, and what that has added stays.
+            before = self._ranks.weights(self._projections.choice(projection.number, variable=shown))[2]
+            order = np.argsort(projection.rows)
+            gains = (projection.weights - before)[order[projection.rows.searchsorted(rows, sorter=order)]]
+            weights = np.clip(weights + gains, *projection.kind.bounds)
+            self._network.table.weight[rows] = weights
         self._ranks.set_weights(*self._projections.with_weights(projection, rows, weights))
         del self._unsent[projection][0]
         self.changed.add(projection)

@@ -1,0 +1,15 @@
+# Dopamine synapses passed on other weights than NEST's
+
+**How it showed.** The weight that a spike carried differed by up to what is learnt in one `min_delay`, and so did weights that were clipped, read or set. A recurrent network's spikes parted from NEST's.
+
+**Found by.** [The first fix](dopamine-weights-were-not-nests.md), which left it open.
+
+**Cause.** In NEST that weight depends on events up to one `min_delay` after the spike. The engine gave a synapse its events in order.
+
+**Fix.** A projection's `deliver_interval` has the engine take them in NEST's order, in `ordered/stdp/intervals.rs`. The front's rule has a `w` that changes only where NEST's does.
+
+**What else was tried.** No rule can do it alone, even behind an axonal delay: it would have to hold any number of later events. Looking ahead only for the synapses of a late spike would give the carried weight, but not NEST's clipping, reading and setting.
+
+**Test.** `tests/pynest/test_dopamine.py`, and `tests/package/test_keys_for_nest.py` for the engine.
+
+**Cost.** COST
