@@ -23,3 +23,6 @@ since its samples fit whatever they were. Judging all times of a source together
 **A refusal instead.** That left all times with a unit a step late in silence, half of them in a train on the grid. Such an array is now refused if it fits single precision, lies wholly on the grid within that,
 and has a time that would get another step and is no tick of a clock at 1 MHz, 128 kHz or 2¹⁶ Hz. Our first version knew only the second, and refused the recordings of the tests. No time moves. From 65,536 ms on every number in single precision is such a tick,
 so a train that has no earlier time still cannot be told from a recording, and stays a known issue.
+
+**The right step for most of those.** Of the arrays that were refused, one is now put on the grid if a time that would move is not even a tick at 1,024 kHz or 2²⁰ Hz. That holds for most trains with a time before 8 s. No time that was taken before moves.
+Whoever types 100.30000305175781 with a unit gets the step of 100.3, since those are the same bits. `test_times_that_a_unit_has_widened_keep_their_steps_or_are_refused` shows it.

@@ -17,6 +17,8 @@ from ranvier.errors import ModelError
 
 # The clocks of recordings tick at multiples of one of these: 1 MHz, 128 kHz and 2¹⁶ Hz.
 _TICKS_MS = (1e-3, FINEST_BINARY_STEP, 1000 / 2**16)
+# Those of 1,024 kHz and 2²⁰ Hz.
+_RARE_TICKS_MS = (2**-10, 1000 / 2**20)
 
 
 def on_grid(value: Any, dt: float) -> Any:
@@ -31,9 +33,11 @@ def on_grid(value: Any, dt: float) -> Any:
     if not (isinstance(dtype, np.dtype) and dtype.kind == "f"):
         return value
     if dtype.itemsize >= 8:
-        if has_unit(value) and (ms := ms_of(value)) is not None:
-            _refuse_widened(np.ravel(np.asarray(value)), np.ravel(ms), dt)
-        return value
+        ms = ms_of(value) if has_unit(value) else None
+        if ms is None or not _were_widened(np.ravel(np.asarray(value)), np.ravel(ms), dt):
+            return value
+        error = float(np.finfo(np.float32).eps)
+        return written(_snapped(ms, error, np.round(2 * ms / dt) * dt / 2, dt), "ms")
     error = float(np.finfo(dtype).eps)
     if has_unit(value):
         ms = ms_of(value)
@@ -52,10 +56,11 @@ def _snapped(ms: NDArray[np.float64], error: float, otherwise: Any, dt: float) -
     return np.where(is_near, nearest.reshape(ms.shape), otherwise)
 
 
-def _refuse_widened(numbers: NDArray[np.float64], ms: NDArray[np.float64], dt: float) -> None:
-    """Refuse times on the grid that a unit has taken from single to double precision, and so to other steps.
+def _were_widened(numbers: NDArray[np.float64], ms: NDArray[np.float64], dt: float) -> bool:
+    """Say whether a unit has taken times on the grid from single to double precision, and so to other steps.
 
-    The ticks of a clock fit single precision whatever they were, and count as they are.
+    The ticks of a clock fit single precision whatever they were, and count as they are. If only a
+    far quicker clock could have made these times, they are refused.
     """
     with np.errstate(invalid="ignore", over="ignore"):
         were_single = any(np.allclose(it.astype(np.float32), it, rtol=1e-15, atol=0) for it in (numbers, ms))
@@ -64,10 +69,16 @@ def _refuse_widened(numbers: NDArray[np.float64], ms: NDArray[np.float64], dt: f
         are_on_grid = (abs(excess) <= np.finfo(np.float32).eps * ms).all()
         # Most times are rounded up, and a delay to the nearest step.
         moves = np.where(halves % 2, -excess, excess) > 1e-6 * dt
-        for tick in _TICKS_MS:
-            moves &= ~np.isclose(ms / tick, np.round(ms / tick), rtol=1e-15, atol=0)
-    if were_single and are_on_grid and moves.any():
+        moves &= ~_are_ticks(ms, _TICKS_MS)
+    if not (were_single and are_on_grid and moves.any()):
+        return False
+    if _are_ticks(ms[moves], _RARE_TICKS_MS).all():
         raise ModelError(
             f"{ms[moves][0]:.15g} ms may be {ms[moves][0]:.7g} ms in single precision, which a unit has "
             "widened into another step; give such times with `.astype(np.float32)`, or as plain numbers of ms"
         )
+    return True
+
+
+def _are_ticks(ms: NDArray[np.float64], ticks: tuple[float, ...]) -> Any:
+    return np.any([np.isclose(ms / it, np.round(ms / it), rtol=1e-15, atol=0) for it in ticks], axis=0)

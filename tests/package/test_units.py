@@ -247,15 +247,17 @@ def test_a_time_counts_in_the_type_in_which_it_is_given() -> None:
     assert fired == [*[[10.1, 70_000.1]] * 2, [10.2, 70_000.2]]
 
 
-def test_times_that_a_unit_has_widened_into_another_step_are_refused() -> None:
+def test_times_that_a_unit_has_widened_keep_their_steps_or_are_refused() -> None:
     model, single = rv.Model(), np.array([10.1, 70_000.1], np.float32)
     trains: list[Any] = [single * pq.ms, TimeOfBrian.in_ms(single), np.array([1.0103], np.float32) * pq.s]
-    for train in trains:
-        with pytest.raises(rv.ModelError, match="in single precision"):
-            model.add_spike_source("source", [train])
+    model.add_spike_source("source", trains)
     cells = model.add_population("cells", 1)
-    with pytest.raises(rv.ModelError, match=r"may be 10\.15 ms in single precision"):
-        model.connect(cells, cells, rv.OneToOne(), weight=1, delay=(np.array([10.15], np.float32) * pq.ms)[0])
+    model.connect(cells, cells, rv.OneToOne(), weight=1, delay=(np.array([10.15], np.float32) * pq.ms)[0])
+    assert model.synapses().delay.tolist() == [10.2]
+    fired = [it.tolist() for it in rv.run(model, 70_001, threads=1, progress=False).spikes().trains()]
+    assert fired == [*[[10.1, 70_000.1]] * 2, [1010.3], []]
+    with pytest.raises(rv.ModelError, match=r"may be 20000\.3 ms in single precision"):
+        model.add_spike_source("at 512 kHz", [np.array([20_000.3], np.float32) * pq.ms])
 
 
 def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None:
