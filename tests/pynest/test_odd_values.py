@@ -16,7 +16,7 @@ def test_a_weight_may_lie_beyond_wmax(both: Both, model: str, size: int, sign: i
         nest.Connect(
             cells, cells, syn_spec={"synapse_model": model, "weight": 3.0 * sign, "Wmax": 2.0 * sign}
         )
-        for weight in 9.0, 1.0:
+        for weight in 9.0 if "vogels" in model else 5.0, 1.0:
             nest.Simulate(20.0)
             seen += [synapses(nest.GetConnections()), cells.V_m]
             nest.GetConnections(cells[-1]).weight = weight * sign

@@ -54,7 +54,7 @@ AFTER_SIMULATE = [
     "cue.spike_weights = [900.0]",
     "nest.GetConnections(synapse_model='bernoulli_synapse').p_transmit = 0.0",
     "gamma.n_proc = 5",
-    "nest.GetConnections(synapse_model='stdp_synapse').weight = [1.0, 2.0, 3.0, -1.0]",
+    "nest.GetConnections(synapse_model='stdp_synapse').weight = [1.0, 2.0, 3.0, 101.0]",
     "nest.GetConnections(synapse_model='stdp_synapse').alpha = -1.0",
     "nest.SetDefaults('stdp_synapse_hom', {'lambda': -0.5})",
     "cells.Ca",

@@ -10,7 +10,7 @@ import numpy as np
 
 from ranvier._tree import checked
 from ranvier.errors import ModelError
-from ranvier.nest import _old_runs
+from ranvier.nest import _beyond_wmax, _old_runs
 from ranvier.nest._arrays import Floats, Ints, among
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, Unsupported, refuse
@@ -75,11 +75,12 @@ def check_neurons(network: Network, copies: Block) -> None:
         raise NESTErrors.BadProperty(error.message) from None
 
 
-def check_weights(kind: Kind, weights: Floats) -> None:
-    """The same for new weights of synapses."""
+def check_weights(kind: Kind, weights: Floats, limit: float) -> None:
+    """The same for new weights of synapses, whose projections all have at least this `limit`."""
     low, high = kind.bounds
     if kind.clips_later:
-        low, high = (-np.inf, 0) if low < 0 else (0, np.inf)
+        limit = limit if _beyond_wmax.is_written_out(kind) else np.inf
+        low, high = (min(low, -limit), 0) if low < 0 else (0, max(high, limit))
     if len(wrong := weights[~((low <= weights) & (weights <= high) & np.isfinite(weights))]):
         refuse(f"a weight of {wrong[0]:g} for these {kind.model}", f"give one from {low:g} to {high:g}")
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
-from ranvier.nest import _dopamine, _old_runs
+from ranvier.nest import _beyond_wmax, _dopamine, _old_runs
 from ranvier.nest._arrays import Floats, Ints, among, groups, ranges
 from ranvier.nest._catalog import learns
 from ranvier.nest._errors import refuse
@@ -39,7 +39,7 @@ class Projection:
             once for each of its generator's `spike_weights`, which are the `factors`.
         is_sorted: Whether the rows are in the order in which the ranks list them.
         heaviest: The greatest weight for which the ranks have made room, once it has rows.
-        limit: Its `weight_limit`, if it has one.
+        limit: The size up to which it takes weights beyond `Wmax`, if it does.
     """
 
     number: int
@@ -63,7 +63,7 @@ class Projection:
         if not self.is_beyond(size):
             return {}
         self.limit = 2 * float(size)
-        return {"weight_limit": self.limit}
+        return _beyond_wmax.keys_for(self.kind, self.limit)
 
 
 class Projections:

@@ -24,7 +24,7 @@ from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.errors import ModelError, RanvierError
 from ranvier.model import Model
-from ranvier.nest import _dopamine, _old_runs
+from ranvier.nest import _beyond_wmax, _dopamine, _old_runs
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import UnsupportedNow, refuse
 from ranvier.nest._network import LAST_STEP
@@ -344,7 +344,10 @@ class Ranks:
         own = {name: it for name, it in neuron_models().items() if name in used}
         model = Model()
         model._lists = self._lists
-        rules = _dopamine.synapse_models(self._tree["projections"])
+        projections = self._tree["projections"]
+        rules = (_dopamine.synapse_models(projections) or {}) | _beyond_wmax.synapse_models(
+            projections
+        ) or None
         return model._adopt(checked(given(**self._tree, neuron_models=own or None, synapse_models=rules)))
 
     def _do(self, action: Callable[[Simulation], Any]) -> Any:

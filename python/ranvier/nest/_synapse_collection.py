@@ -313,7 +313,7 @@ class SynapseCollection:
             check_synapses(kind, name)
             own = values[numbers == number] if values.ndim else values[None]
             if name == "weight":
-                check_weights(kind, own)
+                check_weights(kind, own, self[numbers == number]._limit() if kind.clips_later else 0)
             for it in set(np.sort(own)[[0, -1]].tolist()) if name in dict(kind.params) else ():
                 check_params(kind.with_values({name: it}), network.dt)
         if name == "p_transmit":
@@ -321,6 +321,15 @@ class SynapseCollection:
         elif name == "delay":
             network.delay_steps(values)
         return values
+
+    def _limit(self) -> float:
+        """Return the least `limit` of their projections, which are running."""
+        assert kernel.runner
+        table, projections = self._network.table, kernel.runner.projections.all
+        each = (
+            [it.projection or 0] if isinstance(it, Rule) else table.projection[it] for _, it in self._pieces()
+        )
+        return min(projections[number].limit for it in each for number in set(map(int, np.unique(it))))
 
     def _set(self, name: str, values: Floats) -> None:
         table = self._network.table

@@ -47,6 +47,8 @@ class Weights:
         # By projection that learns: when and what was last read, and the rows with waiting weights.
         self._read_at: dict[Projection, tuple[int, str]] = {}
         self._unsent: dict[Projection, list[Ints]] = {}
+        # What the end of an interval at a step has added to the weights, before any were set there.
+        self._gains: dict[Projection, tuple[int, Floats]] = {}
         # The projections that the ranks have been given changes of. Whoever acts on that empties it.
         self.changed: set[Projection] = set()
 
@@ -215,9 +217,11 @@ class Weights:
         self.read_rows(rows)
         if shown != "w":
             # An interval has ended since the script set them, and what that has added stays.
-            before = self._ranks.weights(self._projections.choice(projection.number, variable=shown))[2]
+            if self._gains.get(projection, [None])[0] != (now := self._network.step):
+                before = self._ranks.weights(self._projections.choice(projection.number, variable=shown))[2]
+                self._gains[projection] = now, projection.weights - before
             order = np.argsort(projection.rows)
-            gains = (projection.weights - before)[order[projection.rows.searchsorted(rows, sorter=order)]]
+            gains = self._gains[projection][1][order[projection.rows.searchsorted(rows, sorter=order)]]
             weights = np.clip(weights + gains, *projection.kind.bounds)
             self._network.table.weight[rows] = weights
         self._ranks.set_weights(*self._projections.with_weights(projection, rows, weights))
