@@ -12,4 +12,4 @@
 
 **Test.** `tests/pynest/test_dopamine.py`, and `tests/package/test_keys_for_nest.py` for the engine.
 
-**Cost.** COST
+**Cost.** All synapses are visited in each interval, as in NEST: 90,000 took 7.7 s for 2 s with the default, in place of 0.6 (one measurement, on a loaded machine). Each takes 16 bytes more.

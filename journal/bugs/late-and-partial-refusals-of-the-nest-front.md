@@ -10,4 +10,4 @@
 
 **Test.** The last five of `tests/pynest/test_odd_values.py`.
 
-**Cost.** COST
+**Cost.** A `set` of one neuron's parameter before `Simulate` takes 0.07 ms in place of 0.01 (one measurement, on a loaded machine).

@@ -12,7 +12,7 @@ from ranvier.nest._synapses import Kind
 
 _SUFFIX = "_beyond_wmax"
 
-# `w` shows what its `size` has `gained` only when the source fires. The `latest` spikes of a step are no pair.
+# `w` shows what its `size` has `gained` only when the source fires. The `latest` of one step are no pair.
 _EQUATIONS = """
     w : 1
     gained : 1
