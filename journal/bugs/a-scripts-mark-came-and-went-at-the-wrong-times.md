@@ -9,7 +9,7 @@ Followers waited for ever, in silence, in a backup that was taken between two st
 
 **Fix.** Each simulation has its own mark, from its first step or read until it ends. Only its script's `remove`, `overwrite` or other simulation takes that down earlier. A follower in the same thread overlooks it.
 A follower also overlooks the marks that are void when it begins: those of a process that has ended, and those of another directory, which the inode tells on any host. It says for which script it waits.
-A launch that ends at the run's end deletes void marks. One that has taken steps, and a script that ends there, delete all but those of scripts that are known to live.
+A launch or a script that ends at the run's end deletes void marks. One that has taken steps deletes all but those of scripts that are known to live.
 
 **Test.** `tests/operating/test_open_scripts.py`.
 
@@ -21,3 +21,4 @@ A heartbeat would have an idle notebook write for days, and would call a suspend
 **What is left.** Nothing tells whether a script on another host has died. Its followers wait, as for any run that was killed, and name it.
 
 **Found later,** by an independent search of the operator's tools. A mark that had met a full disk was never written. Each later call now tries again.
+A tester of this fix found that scripts at first went by whether they had ended well. So one that only read took down the mark of a live script on another host, and one that failed after its last stage left that of a killed one.

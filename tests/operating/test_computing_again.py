@@ -99,3 +99,12 @@ def test_the_memory_of_a_run_is_enough_for_its_fork(lab: Lab) -> None:
     )
     lab.store = Path("fork")
     assert lab.run(model, memory, "--from=store@1", duration_ms=2)["finished"]
+
+
+def test_two_machines_finish_a_fork_that_fits_neither(lab: Lab) -> None:
+    lab.run(model := learning(20_000, 1000), duration_ms=2)
+    lab.store = Path("fork")
+    options = ["--from=store@1", "--memory=250MiB", "--machines=2", "--min-machines=2", "--timeout=60"]
+    machines = [lab.launch(model, *options, duration_ms=2) for _ in range(2)]
+    assert [it.wait() for it in machines] == [0, 0], machines[0].last_words()
+    assert ranvier("spikes", "fork") == ranvier("spikes", "store", "--from=1")

@@ -1,6 +1,7 @@
 """What other processes make of a run whose `Simulation` has not been closed."""
 
 import shutil
+import signal
 import sys
 from pathlib import Path
 
@@ -74,3 +75,19 @@ def test_a_follower_outlasts_the_death_of_the_script_and_a_later_one_ends(lab: L
     assert lab.start(sys.executable, "-c", STAGE + "simulation.run(50)").wait() == 0
     assert follower.wait() == 0
     assert Path("followed").read_text() == ranvier("spikes", "store")
+
+
+def test_a_suspended_script_keeps_its_run_after_another_has_only_read_it(lab: Lab) -> None:
+    """As of one on another host, nothing is certain of it."""
+    script = lab.start(sys.executable, "-c", STAGE + "open('staged', 'w'); time.sleep(9999)")
+    lab.wait_for(Path("staged").exists)
+    script.send(signal.SIGSTOP)
+    assert lab.start(sys.executable, "-c", STAGE).wait() == 0
+    assert "has a simulation of it open" in call("remove", "store").stderr
+
+
+def test_a_script_that_fails_after_its_last_stage_has_taken_over_from_a_killed_one(lab: Lab) -> None:
+    assert lab.start(sys.executable, "-c", STAGE + "import os; os._exit(9)").wait() == 9
+    assert any(Path("store").glob("probes/*-script"))
+    assert lab.start(sys.executable, "-c", STAGE + "simulation.run(50); 1 / 0").wait() == 1
+    assert not any(Path("store").glob("probes/*-script"))

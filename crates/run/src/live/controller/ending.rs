@@ -61,11 +61,11 @@ impl Controller {
         }
         if end != ScriptEnd::Failed {
             self.keep_last_inputs(true).await?;
-            let is_at_the_end =
-                self.course.past.as_ref().is_none_or(|it| it.history.committed() <= self.step());
-            if let Some(run) = self.asked.held.filter(|_| is_at_the_end) {
-                _ = forget_scripts(&Store::open(&self.asked.options.request.out)?, run, true).await;
-            }
+        }
+        let is_at_the_end = self.course.past.as_ref().is_none_or(|it| it.history.committed() <= self.step());
+        if let Some(run) = self.asked.held.filter(|_| is_at_the_end) {
+            let store = Store::open(&self.asked.options.request.out)?;
+            _ = forget_scripts(&store, run, self.course.has_computed).await;
         }
         self.asked.hold(None).await;
         Ok(())

@@ -69,6 +69,8 @@ struct Course {
     is_open: bool,
     /// Whether a call has met the rate limit, and none has computed a step since.
     has_run_away: bool,
+    /// Whether any call has taken the run further.
+    has_computed: bool,
     examined: Option<RunId>,
     /// Whether that run is one that does not [tell its own inputs](ranvier_store::RunHeader::tells_own_inputs).
     is_old: bool,
@@ -221,6 +223,7 @@ impl Controller {
         self.stage.arrive_at(until);
         self.stage.begin_again();
         self.course.has_run_away &= self.course.has_followed;
+        self.course.has_computed |= self.course.past.as_ref().is_none_or(|it| it.history.committed() < until);
         self.course.answers.clear();
         self.course
             .abandoned
@@ -330,7 +333,7 @@ impl Controller {
         self.asked.hold(self.run_id()).await;
         if until > step {
             self.await_verdict(until, script).await?;
-            self.course.has_run_away = false;
+            (self.course.has_run_away, self.course.has_computed) = (false, true);
             self.stage.arrive_at(until);
             (self.course.answers, self.course.abandoned) = (Vec::new(), None);
         }
