@@ -13,3 +13,5 @@ A launch now also gives its computation up once another has begun the run.
 **Test.** `an_mpi_job_takes_in_no_other_launch_and_joins_none` and `an_mpi_job_misses_a_node_that_cannot_write_its_parts` in the simulation, and `a_node_gets_longer_to_open_a_run_that_was_slow_to_open`.
 
 **Cost.** A job that was slow to open, and whose other node never comes, is ended later.
+
+**Found later,** by a tester of this fix. A job that waited for another repeated what that one's leader waited for, and so ended when the other lost a node. It no longer does: `but_not_a_node_of_the_job_that_it_waits_for`.

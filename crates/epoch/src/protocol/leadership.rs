@@ -431,5 +431,6 @@ fn what_a_follower_waits_for(known: &Knowledge, is_member: bool) -> Option<Strin
         }
         _ => Some(format!("for {leader}, which also runs in this store, to finish or fail")),
     };
-    heartbeat.waiting.clone().or(idle)
+    // An MPI job would take the lack of another's machines for its own, and end.
+    heartbeat.waiting.clone().filter(|_| heartbeat.mpi_job == known.heartbeat.mpi_job).or(idle)
 }

@@ -78,3 +78,14 @@ fn an_mpi_job_misses_a_node_that_cannot_write_its_parts() {
         });
     }
 }
+
+#[test]
+fn but_not_a_node_of_the_job_that_it_waits_for() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &mpi_job(1)).await;
+        let others = [(); 2].map(|()| world.launch(&mpi_job(2)));
+        machines[1].set_paused(true);
+        sleep(30 * SECOND).await;
+        assert!(machines[0].has_waited("for machines:") && !others[0].has_waited("for machines"));
+    });
+}
