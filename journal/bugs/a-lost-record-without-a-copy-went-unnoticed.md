@@ -21,5 +21,8 @@ A leader without a heartbeat or a farewell at first stood for a deleted state. T
 
 **What is left.** A commit that has replaced no state. One that is lost on S3, or before the store was copied: such a store is in every file a backup of a live run, which has to be readable. And a restore after which nothing was launched, which leaves no other trace.
 
+**Found later,** by a tester of this fix. `remove --retired` also changes the folder `log`, and a sound backup was then refused. So that sign no longer counts in a store from which a run has been deleted.
+The test is `test_a_backup_of_a_live_run_is_read_after_its_retired_run_is_removed`.
+
 A backup was likewise refused by `verify --repair` if an epoch began after `log-copies` had been copied. The manual now has that folder copied last, and the repair then finds all records.
 Letting the repair drop such parts by itself would make a log that has really lost its epochs pass, so a backup in another order is still refused.

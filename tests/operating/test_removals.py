@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 
 import pytest
@@ -133,3 +134,12 @@ def test_nothing_is_left_of_a_loop_that_ended_with_an_input(lab: Lab) -> None:
         simulation.set_weights(0)
     ranvier("remove", lab.store)
     assert not list(lab.store.iterdir())
+
+
+def test_a_backup_of_a_live_run_is_read_after_its_retired_run_is_removed(lab: Lab) -> None:
+    lab.run(pair(20), "--seed", 2, duration_ms=5)
+    lab.run(pair(20), "--window", 10, "--overwrite", duration_ms=20)
+    shutil.copytree(lab.store, "backup", ignore=shutil.ignore_patterns("*-0000000003.json"))
+    time.sleep(0.05)
+    ranvier("remove", "backup", "--retired")
+    assert ranvier("spikes", "backup") == ranvier("spikes", lab.store, "--to=10")

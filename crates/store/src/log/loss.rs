@@ -105,7 +105,7 @@ impl Store {
     }
 
     /// The other files of a backup can also be ahead of its log, but no record has left that. The log's folder also changes
-    /// with a write that fails, but then nothing is ahead.
+    /// with a write that fails, but then nothing is ahead. After the removal of another run, its date shows nothing.
     async fn has_lost_a_commit(&self, log: &LogSummary) -> Result<bool> {
         let epoch = log.epoch().filter(|_| self.is_directory() && !log.is_finished());
         let (run, Some(EpochRecord { number, .. })) = (log.run(), epoch) else { return Ok(false) };
@@ -114,6 +114,7 @@ impl Store {
             && self.names_of(run, &format!("{STATE}/{}", Author::Epoch(*number))).await?.iter().any(is_later)
             && !self.exists(&record_copy_key(run, log.records())).await?
             && self.backend.file_system().has_changed_since_its_files(LOG).await?
+            && !self.runs().await?.has_deleted_any()
             && !self.has_grown_since(log).await?)
     }
 
