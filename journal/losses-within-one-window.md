@@ -60,8 +60,8 @@ A change in the number of calls on the store shifts every seeded schedule. `SHIF
 | `nobody_is_evicted_for_hints_that_come_late`, shift 4 | [Late hints made a dead machine join](bugs/late-hints-made-a-dead-machine-join.md) | Fixed |
 | The same, shift 9 | The loss is taken for a broken link, since the dead machine's hints still come. A healthy machine is blamed, and misses an epoch | Open |
 | `so_is_one_that_can_read_all_but_the_state` | The plan may give the victim no neurons | The test then expects no eviction |
-| `it_is_waited_for_if_its_memory_is_needed`, shift 6 | The run waits for the victim and says so, but without the one vain epoch that the test expected. Or the spare gets no neurons, and so has no parts to write | It has six seeds, and allows both |
-| `windows_are_saved_side_by_side` | Its limit is 2% above the time of the steps alone, and the store's latencies are drawn. 9 of 32 seeds met it | It has 32 seeds. Four must meet that limit, and all one of 9%, where saving in turn would take 20% |
+| `it_is_waited_for_if_its_memory_is_needed`, shift 6 | The run waits for the victim and says so, but without the one vain epoch that the test expected. Or the spare gets no neurons, and so has no parts to write | It now fails with its own seed, and is an expected failure. A second test has six seeds, and allows both |
+| `windows_are_saved_side_by_side` | Its limit is 2% above the time of the steps alone, and the store's latencies are drawn. 9 of 32 seeds met it | The same. The second test has 32 seeds. Four must meet that limit, and all one of 9%, where saving in turn would take 20% |
 | `stops.rs` with 6000000692, and `stops_with_losses.rs` with 8000000328, after earlier shifts | | Those shifts were not tried again |
 
 Of 1,500 fresh schedules for each of the three families of stops, four failed. In 6500777398 a stop waited out the new search for the first invalid neuron, which a stop now cuts short.

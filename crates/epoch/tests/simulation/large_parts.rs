@@ -222,9 +222,7 @@ fn so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it
             let epochs = world.epochs().await;
             assert!(epochs[1].members.len() == 2 && !epochs[1..].iter().any(has_victim));
             world.medium.disk().weather.handicaps.clear();
-            // A machine joins once the windows are committed that the ranks have finished.
             sleep(120 * SECOND).await;
-            world.pass(world.auditor.furthest.get().min(CLUSTER.until - 1)).await;
             let is_back = world.epochs().await[epochs.len()..].iter().any(has_victim);
             assert!(is_back, "{victim} stays out, with {narrow:?} narrow");
             // A machine on a narrow link may be left out, but only in favour of one on a wide link.

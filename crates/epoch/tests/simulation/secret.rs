@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use crate::machines::Machine;
 use crate::medium::Rights;
 use crate::recovery::{CLUSTER, SECOND, running, settings};
-use crate::world::{Physics, World, scenario};
+use crate::world::{Physics, World, scenario, simulate};
 
 const LONG: Physics = Physics { until: 100_000, ..CLUSTER };
 
@@ -87,4 +87,17 @@ fn a_machine_that_has_another_secret_than_a_store_on_s3_joins_again() {
         }
         assert!(renews_within(world, &machine, 18).await);
     });
+}
+
+/// A known issue. Nothing tells it from the case above.
+#[test]
+#[should_panic(expected = "it commits")]
+fn but_not_if_that_is_a_loop_which_opens_each_and_closes_it_again_unseen() {
+    let aftermath = simulate(1, LONG, None, async |world| {
+        set_rights(world, Changed, Changed, true);
+        world.launch(&lasting());
+        world.within(20 * SECOND, || world.committed() > 0).await
+    });
+    assert_eq!(aftermath.breaches, []);
+    assert_eq!(aftermath.value, Some(false), "it commits");
 }

@@ -238,11 +238,13 @@ fn so_is_one_behind_a_proxy_that_closes_every_handshake_in_good_order() {
         proxies.into_iter().zip([None, Some([0; 16]), Some(overhear_a_handshake().challenge)])
     {
         thread::spawn(move || {
-            for mut stream in proxy.incoming().flatten() {
+            // So many calls take less than four timeouts. Any further one would wait for ever.
+            for mut stream in proxy.incoming().flatten().take(18) {
                 if let Some(challenge) = challenge {
                     _ = stream.write_all(&challenge).and_then(|()| stream.read_exact(&mut [0; 52]));
                 }
             }
+            std::mem::forget(proxy);
         });
     }
     run_until(&mut [&mut caller], |ends| ends[0].lost.len() == 3);
