@@ -30,8 +30,8 @@ def test_it_learns_and_passes_on_nests_weights(both: Both, interval: int, size: 
             "stdp_dopamine_synapse", "own", shared | ({"weight_recorder": recorder} if size < 50 else {})
         )
         nest.Connect(trains(size), cells, syn_spec={"synapse_model": "own", "weight": 100.0, "delay": 1.5})
-        nest.SetDefaults("own", {"A_plus": 1e-2, "A_minus": 1.2e-2})
         for duration in 30.0, 20.4, 0.3, 9.3, 40.0:
+            nest.SetDefaults("own", {"A_plus": 1e-2, "A_minus": duration / 2000})
             nest.Simulate(duration)
             seen += [synapses(connections := nest.GetConnections(target=cells)), cells.V_m]
             if room > 1 and size < 50:
