@@ -123,10 +123,12 @@ A model that wrote none of them read every change to an existing test since acff
 | a secret that is opened and closed unseen (the simulation's `secret.rs`) | this expected failure was deleted | **Weaker.** A reader is no rank any more, but the run still commits under that secret, against N12, and a reader can pose as a guest. That bug has no test now |
 | narrow links beside a quota (`large_parts.rs`) | links stay narrow, and later evictions are judged. After its 120 s it also waits for the commits of finished windows | **Stricter** in its evictions, and **weaker** in time: that wait may take an hour. Evicting one of two machines on wide links still passes |
 | recorded weights, and many spike times (`test_memory.py`) | had to stay within `--memory`, and now have to be refused | **Weaker in part.** A refusal keeps the promise. But generated models may pass what was accepted by 10% and 25 MiB, and none runs many spike times in the accepted memory |
-| a fork on two machines from a state that was not kept (`test_computing_again.py`) | one machine computes the state within its memory, and a lone launch finishes | **Stricter** in memory and results, and **weaker in part:** no two machines compute it side by side and finish |
+| a fork on two machines from a state that was not kept (`test_computing_again.py`) | one machine computes the state within its memory, and a lone launch finishes | **Stricter** in memory and results, but **was weaker in part:** no two machines computed it side by side and finished. That case is back |
 | a proxy that closes each handshake (`strangers.rs`) | passes now, with three kinds of proxy | **Stricter** in kinds, and **weaker in part:** the limit of four timeouts gave way to the harness's patience |
-| a protected file (`evidence.rs`) | also a header, and the store loses its copies first | **Weaker in part.** Only the header needed that, so the old case no longer has an ordinary store |
-| the campaign's `restoring.py` | a fourth launch is paused at its start, and must not retire the next run | **Stricter,** but **weaker in part:** any machine, and not only that one, may now end with "has just begun a different run". It waits 4 s to stay clear of a known issue |
+| a protected file (`evidence.rs`) | also a header, and the store loses its copies first | **Was weaker in part.** Only the header needed that, and the old case has its ordinary store again |
+| the campaign's `restoring.py` | a fourth launch is paused at its start, and must not retire the next run | **Stricter,** but **was weaker in part:** any machine could end with "has just begun a different run". Now only that one may. It waits 4 s to stay clear of a known issue |
+| NEST's dopamine synapse (`test_dopamine.py`) | compared without the lag, with clipping, new weights, voltages and a recorder | **Stricter,** but **weaker in part:** it no longer changes `A_minus` between two calls of `Simulate` |
+| widened times (`test_units.py`), and a pinned digest (`pynest/test_seeds.py`) | the right steps in place of a refusal; times are rounded first | **Sound.** A refusal keeps its case, and the digest is the old one |
 | a reader of the secret (the command's `secret.rs`) | must be refused, where it had to be answered | **Sound,** since the promise is stronger. It has no control in which the same caller gets through with the right key |
 | a blocked stderr under MPI (`mpi.rs`) | the job must commit five times, and is ended only in its last message | **Stricter** |
 | a rank that has all its peers (`strangers.rs`) | answers fixed words, and not nothing | **Sound.** They are compared exactly, and hold no challenge |

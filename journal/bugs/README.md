@@ -269,6 +269,10 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Scripts for NEST
 
+- [Dopamine synapses passed on other weights than NEST's](dopamine-synapses-passed-on-other-weights.md)
+- [`ranvier.nest` refused some calls late or in part, and other small answers](late-and-partial-refusals-of-the-nest-front.md)
+- [`ranvier.nest` refused a very light rule beside heavy ones](a-light-rule-was-refused-beside-heavy-ones.md)
+- [`ranvier.nest` refused a plastic weight beyond `Wmax`](a-weight-beyond-wmax-was-refused.md)
 - [A large `bernoulli_synapse` rule made the noise depend on its seed](failing-synapses-changed-the-noise.md)
 - [The `rng_seed` before a large rule did not decide its synapses alone](a-rule-followed-the-first-rules-seed.md)
 - [A bad value for a simulated neuron ended a NEST script's simulation](a-bad-neuron-value-ended-a-nest-simulation.md)

@@ -52,3 +52,24 @@ def test_a_new_rate_of_a_dopamine_synapse_acts_when_nest_s_does(rate: str) -> No
         return float(output(*python(script)).splitlines()[-1])
 
     require(weight("ranvier.nest") == pytest.approx(weight("nest"), abs=1e-9), "they differ")
+
+
+def simulate_one_synapse(nest: Any, **synapse: object) -> None:
+    cell = nest.Create("iaf_psc_exp")
+    nest.Connect(cell, cell, syn_spec=synapse)
+    nest.Simulate(5.0)
+    assert nest.GetConnections().weight == synapse["weight"]
+
+
+@fails_with("most", 1e9, control=1e3)
+def test_a_weight_may_begin_far_below_wmax(nest: Any, most: float) -> None:
+    """The step of the sums follows from `Wmax`."""
+    with require_no("would be distorted"):
+        simulate_one_synapse(nest, synapse_model="stdp_triplet_synapse", weight=1e-3, Wmax=most)
+
+
+@fails_with("model", "stdp_nn_symm_synapse", control="stdp_synapse")
+def test_a_weight_of_any_rule_may_begin_above_wmax(nest: Any, model: str) -> None:
+    """NEST clips it at its first potentiation, and a rule in equations at any event."""
+    with require_no("keep theirs between"):
+        simulate_one_synapse(nest, synapse_model=model, weight=120.0)
