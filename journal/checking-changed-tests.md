@@ -118,16 +118,16 @@ A model that wrote none of them read every change to an existing test since acff
 
 | test | change | verdict |
 |---|---|---|
-| windows that are saved side by side (`standalone.rs`) | failed when a new call on the store shifted its seed. Now 4 of 32 seeds must meet the old 1,010 ms, and all 1,080 | **Weaker.** The last commit may lag by 90 ms, where it was 20. Saving in turn still fails it, and only 9 seeds meet the old limit. Nobody measured how many did at acff6823, where the journal says about half, so a slowdown is not ruled out |
-| a machine that is needed, or whose spare is no better (`lopsided.rs`) | failed likewise. Six seeds, which may have one epoch or two, and may end at once if the spare has no neurons | **Weaker.** A seed that never tries the spare counts as one that has waited with it, so no seed need meet that case |
-| a secret that is opened and closed unseen (the simulation's `secret.rs`) | this expected failure was deleted | **Weaker.** A reader is no rank any more, but the run still commits under that secret, against N12, and a reader can pose as a guest. That bug has no test now |
-| narrow links beside a quota (`large_parts.rs`) | links stay narrow, and later evictions are judged. After its 120 s it also waits for the commits of finished windows | **Stricter** in its evictions, and **weaker** in time: that wait may take an hour. Evicting one of two machines on wide links still passes |
+| windows that are saved side by side (`standalone.rs`) | failed when a new call on the store shifted its seed. Now 4 of 32 seeds must meet the old 1,010 ms, and all 1,080 | **Was weaker,** since the last commit may lag by 90 ms, and not 20. The old test is back beside it, as an expected failure. Only 9 seeds meet its limit. Nobody measured how many did at acff6823, where the journal says about half, so a slowdown is not ruled out |
+| a machine that is needed, or whose spare is no better (`lopsided.rs`) | failed likewise. Six seeds, which may have one epoch or two, and may end at once if the spare has no neurons | **Was weaker,** since no seed had to try the spare. Now one must, and the old test is back as an expected failure |
+| a secret that is opened and closed unseen (the simulation's `secret.rs`) | this expected failure was deleted | **Was weaker.** A reader is no rank any more, but the run still commits under that secret, against N12, and a reader can pose as a guest. The test is back |
+| narrow links beside a quota (`large_parts.rs`) | links stay narrow, and later evictions are judged. After its 120 s it also waits for the commits of finished windows | **Stricter** in its evictions, but **was weaker** in time, since that wait could take an hour. The wait has gone. Evicting one of two machines on wide links still passes |
 | recorded weights, and many spike times (`test_memory.py`) | had to stay within `--memory`, and now have to be refused | **Weaker in part.** A refusal keeps the promise. But generated models may pass what was accepted by 10% and 25 MiB, and none runs many spike times in the accepted memory |
 | a fork on two machines from a state that was not kept (`test_computing_again.py`) | one machine computes the state within its memory, and a lone launch finishes | **Stricter** in memory and results, but **was weaker in part:** no two machines computed it side by side and finished. That case is back |
-| a proxy that closes each handshake (`strangers.rs`) | passes now, with three kinds of proxy | **Stricter** in kinds, and **weaker in part:** the limit of four timeouts gave way to the harness's patience |
+| a proxy that closes each handshake (`strangers.rs`) | passes now, with three kinds of proxy | **Stricter** in kinds, but **was weaker in part,** without the limit of four timeouts. It now allows 18 calls, which bounds their number and not their pace |
 | a protected file (`evidence.rs`) | also a header, and the store loses its copies first | **Was weaker in part.** Only the header needed that, and the old case has its ordinary store again |
 | the campaign's `restoring.py` | a fourth launch is paused at its start, and must not retire the next run | **Stricter,** but **was weaker in part:** any machine could end with "has just begun a different run". Now only that one may. It waits 4 s to stay clear of a known issue |
-| NEST's dopamine synapse (`test_dopamine.py`) | compared without the lag, with clipping, new weights, voltages and a recorder | **Stricter,** but **weaker in part:** it no longer changes `A_minus` between two calls of `Simulate` |
+| NEST's dopamine synapse (`test_dopamine.py`) | compared without the lag, with clipping, new weights, voltages and a recorder | **Stricter,** but **was weaker in part,** without a new `A_minus` between two calls of `Simulate`. That is back |
 | widened times (`test_units.py`), and a pinned digest (`pynest/test_seeds.py`) | the right steps in place of a refusal; times are rounded first | **Sound.** A refusal keeps its case, and the digest is the old one |
 | a reader of the secret (the command's `secret.rs`) | must be refused, where it had to be answered | **Sound,** since the promise is stronger. It has no control in which the same caller gets through with the right key |
 | a blocked stderr under MPI (`mpi.rs`) | the job must commit five times, and is ended only in its last message | **Stricter** |
@@ -137,3 +137,5 @@ A model that wrote none of them read every change to an existing test since acff
 | expected failures of cut-off runs, clocks, lost records, paused commands, failures and huge models | narrower triggers | **Sound.** Each old trigger is now a control or a passing test |
 | an operator's backups, repeated scripts, and the follower's control | see the last section | **Stricter.** Repeated scripts still excuse one refusal that dba2d284 did not make |
 | random scripts, old scripts, portable functions, seeds and `lost_log.rs` | more cases and assertions | **Stricter.** Each seed of the random scripts means another script now |
+
+The two tests of the simulation that are expected failures now take any panic for the known one, and rest on their seed. Another call on the store at a launch can make them pass.
