@@ -15,3 +15,5 @@
 **Tried in vain.** On paper: marking the state as frozen, and setting the clocks when it is loaded. A preview can pass a weight on before the first step.
 
 **What is left.** A time constant below about a six-hundredth of that interval is still out of range. Such a weight is at rest at once.
+
+**Found later,** by a tester of this fix. Other variables followed a frozen weight as if it drifted. They are now solved with a steady one, though the time from their last event to a thaw is still taken with its drift. A weight that moves away from a point still jumps after 36 time constants without an event, since what is saved of it then has no digits left. So the inversion was the wrong choice: setting the clocks at the thaw would mend all three.

@@ -15,3 +15,5 @@
 **Tried in vain.** On paper: cutting the samples of one step into pieces. The engine would still hold them all.
 
 **What is left.** The plan cannot know that a script will read a list, nor a rate that it has guessed wrongly: with `iaf_cond_exp` at a high current, one random model took 118 MiB for 31. Small ranks with sparse stored rules take up to 9 MiB more each.
+
+**Found later,** by a tester of this fix. The numbers were counted in the checked network, where one `except` gives each neuron a number, so models that fitted were refused. They are now counted in the model. A reader of the tests asked for a run in the least accepted memory, which showed that one takes 300 bytes and not 220.

@@ -99,3 +99,10 @@ def test_a_huge_model_with_assigned_weights_is_refused_without_an_abort(lab: Lab
     done = execute("prlimit", f"--data={4 << 30}", "--core=0", RANVIER, *launch)
     assert done.returncode == 1
     assert "does not fit" in done.stderr
+
+
+def test_many_spike_times_run_in_the_least_memory_that_is_accepted(lab: Lab) -> None:
+    sources = cells("S", 1000, model="spike_source", params={"times": [list(range(1, 1001))] * 1000})
+    model = network([sources], [])
+    allowed = least_mib(lab, model, 2)
+    assert peak_mib(lab, model, allowed, 2) < allowed + PROGRAM_MIB

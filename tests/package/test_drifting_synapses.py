@@ -42,3 +42,10 @@ def test_a_leak_of_any_speed_is_solved_under_a_ramp(tau_ms: float) -> None:
     )
     run = rv.run(one_synapse(rule, [100]), duration=110, **QUIET)
     assert run.weights(variable="z").weight[0] == pytest.approx(expected, rel=1e-12)
+
+
+def test_a_variable_follows_a_frozen_weight_as_it_stands() -> None:
+    equations = "dw/dt = -w/(200*ms) : 1\ndy/dt = (w - y)/(50*ms) : 1\nz : 1"
+    model = one_synapse(rv.SynapseModel("own", equations, on_pre="z = y"), [100], learning=False)
+    (seen,) = rv.run(model, duration=110, **QUIET).weights(variable="z").weight
+    assert seen == pytest.approx(10 * (1 - math.exp(-2)), rel=1e-12)

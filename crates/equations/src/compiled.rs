@@ -57,7 +57,7 @@ pub enum Construct {
     SharedUpdateWithinStep,
     /// One of a synapse's `post_delays` is a hair short of a half step.
     DelayAtHalfStep,
-    /// A synapse does not learn, and the derivative of its weight reads that weight.
+    /// A synapse does not learn, and its weight has a derivative and is read by one.
     FrozenRelaxingWeight,
 }
 

@@ -74,16 +74,6 @@ impl Projection {
     }
 }
 
-/// The bounds after a list's last edit, from which the next goes on. They are no part of what a projection is.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct KnownBounds(pub Option<ListBounds>);
-
-impl PartialEq for KnownBounds {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
 /// What a list's weights lie between after some assignments.
 #[derive(Clone, Debug)]
 pub(crate) struct ListBounds {

@@ -34,6 +34,16 @@ impl<'a> Lowering<'a, '_> {
         let is_of_target = |slot| matches!(slot, Slot::Parameter(item) if item >= first_item);
         let free = between::solve(graph, &self.variables, elapsed_ms, is_of_target)?;
         let mut values = free.clone();
+        if !self.is_learning
+            && let Some(slope) = self.variables[self.weight].derivative.take()
+        {
+            let mut others = self.variables.iter().filter_map(|it| it.derivative);
+            if others.any(|other| graph.reads(other, |slot| slot == Slot::State(self.weight))) {
+                graph.constructs.insert(Construct::FrozenRelaxingWeight);
+                values = between::solve(graph, &self.variables, elapsed_ms, is_of_target)?;
+            }
+            self.variables[self.weight].derivative = Some(slope);
+        }
         values[self.weight] = if self.is_learning && self.variables[self.weight].derivative.is_some() {
             self.bounded(free[self.weight])
         } else {

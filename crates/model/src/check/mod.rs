@@ -74,6 +74,11 @@ pub(crate) fn described(model: Node) -> Result<Network> {
     Ok(network)
 }
 
+fn listed_numbers(tree: &serde_json::Value) -> usize {
+    let items = tree.as_array().into_iter().flatten().map(|it| usize::from(it.is_number()) + listed_numbers(it));
+    items.chain(tree.as_object().into_iter().flatten().map(|(_, it)| listed_numbers(it))).sum()
+}
+
 /// The network without its projections, and the index of each population by its name.
 pub(crate) fn unconnected(model: Node<'_>) -> Result<(Network, HashMap<&str, usize>)> {
     model.table(schema::MODEL)?;
@@ -81,6 +86,7 @@ pub(crate) fn unconnected(model: Node<'_>) -> Result<(Network, HashMap<&str, usi
     let limit = |limit: Node| limit.number_that(|hz| hz > 0.0, "a rate in Hz above 0");
     let mut network = Network {
         past: Default::default(),
+        listed_numbers: crate::network::Uncompared(listed_numbers(model.json)),
         name: model.optional("name", Node::text)?.unwrap_or("model").to_owned(),
         dt_ms: model.optional("dt", dt)?.unwrap_or(DEFAULT_DT_MS),
         populations: Vec::new(),

@@ -35,6 +35,19 @@ pub struct Network {
     pub rate_limit_hz: Option<f64>,
     /// What came before it in a run. No model file says that.
     pub past: RunPast,
+    /// How many numbers its model has in lists.
+    #[serde(skip)]
+    pub listed_numbers: Uncompared<usize>,
+}
+
+/// Something that is known of a network, and is no part of what that is.
+#[derive(Clone, Debug, Default)]
+pub struct Uncompared<T>(pub T);
+
+impl<T> PartialEq for Uncompared<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// What a run's history decides about its further steps, beside its state.
@@ -183,8 +196,9 @@ pub struct Projection {
     pub assignments: Vec<WeightAssignment>,
     /// The least and the greatest weight that a list has at any time, if it has assignments.
     pub(crate) assigned_extremes: Option<(f64, f64)>,
+    /// Those after its last edit, from which the next goes on.
     #[serde(skip)]
-    pub(crate) known_bounds: crate::weight_bounds::KnownBounds,
+    pub(crate) known_bounds: Uncompared<Option<crate::weight_bounds::ListBounds>>,
 }
 
 /// The longest delay that a synapse can hold.

@@ -1,7 +1,7 @@
 //! The memory that the description of a network takes. That is little, unless it has values by neuron, given spikes or
 //! thousands of projections.
 
-use ranvier_model::{Dynamics, Network, Population, Projection, Value};
+use ranvier_model::{Network, Projection, Value};
 use ranvier_plan::Machine;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ const RULE_BYTES: u64 = 6 << 10;
 /// ...this for a weight or a delay that is drawn...
 const DISTRIBUTION_BYTES: u64 = 3 << 10;
 /// ...and this for each number of a list.
-const NUMBER_BYTES: u64 = 220;
+const NUMBER_BYTES: u64 = 300;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DescriptionMemory {
@@ -24,6 +24,7 @@ pub struct DescriptionMemory {
 
 impl DescriptionMemory {
     pub fn of(network: &Network) -> Self {
+        let message_bytes = postcard::experimental::serialized_size(network).unwrap_or(0);
         // A rule between unions has a projection for each pair of their populations.
         let rules = network.projections.iter().filter(|projection| {
             let ends = network.ends(projection);
@@ -35,9 +36,9 @@ impl DescriptionMemory {
             RULE_BYTES + DISTRIBUTION_BYTES * drawn.count() as u64
         };
         Self {
-            network_bytes: (NETWORK_COPIES * message_bytes(network) + size_of_val(&network.projections[..]))
+            network_bytes: (NETWORK_COPIES * message_bytes + size_of_val(&network.projections[..]))
                 as u64,
-            model_bytes: rules.map(rule_bytes).sum::<u64>() + NUMBER_BYTES * listed_numbers(network) as u64,
+            model_bytes: rules.map(rule_bytes).sum::<u64>() + NUMBER_BYTES * network.listed_numbers.0 as u64,
         }
     }
 
@@ -45,22 +46,4 @@ impl DescriptionMemory {
     pub fn bytes_a_rank(&self, machine: &Machine) -> u64 {
         self.network_bytes + self.model_bytes / u64::from(machine.ranks)
     }
-}
-
-fn message_bytes(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).unwrap_or(0)
-}
-
-/// About how many spike times, values by neuron and assigned weights the model lists.
-fn listed_numbers(network: &Network) -> usize {
-    let of_population = |population: &Population| match &population.dynamics {
-        Dynamics::SpikeSource(trains) => trains.steps.iter().map(|train| train.len() + 1).sum(),
-        Dynamics::Equations(model) => {
-            (message_bytes(population) - message_bytes(&model.compiled) - message_bytes(&model.definition))
-                / size_of::<f64>()
-        }
-        _ => message_bytes(population) / size_of::<f64>(),
-    };
-    let assigned = network.projections.iter().map(|it| message_bytes(&it.assignments) / size_of::<f64>());
-    network.populations.iter().map(of_population).chain(assigned).sum()
 }
