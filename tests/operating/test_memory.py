@@ -106,3 +106,8 @@ def test_many_spike_times_run_in_the_least_memory_that_is_accepted(lab: Lab) -> 
     model = network([sources], [])
     allowed = least_mib(lab, model, 2)
     assert peak_mib(lab, model, allowed, 2) < allowed + PROGRAM_MIB
+
+
+def test_one_exception_does_not_count_as_a_list(lab: Lab) -> None:
+    initial = {"V_m": {"all": -70, "except": [{"neurons": [0], "value": -56}]}}
+    assert peak_mib(lab, network([cells("E", 10**6, initial=initial)], []), 200, 2) < 200

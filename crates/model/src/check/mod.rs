@@ -75,7 +75,8 @@ pub(crate) fn described(model: Node) -> Result<Network> {
 }
 
 fn listed_numbers(tree: &serde_json::Value) -> usize {
-    let items = tree.as_array().into_iter().flatten().map(|it| usize::from(it.is_number()) + listed_numbers(it));
+    let items =
+        tree.as_array().into_iter().flatten().map(|it| usize::from(it.is_number()) + listed_numbers(it));
     items.chain(tree.as_object().into_iter().flatten().map(|(_, it)| listed_numbers(it))).sum()
 }
 

@@ -36,8 +36,7 @@ impl DescriptionMemory {
             RULE_BYTES + DISTRIBUTION_BYTES * drawn.count() as u64
         };
         Self {
-            network_bytes: (NETWORK_COPIES * message_bytes + size_of_val(&network.projections[..]))
-                as u64,
+            network_bytes: (NETWORK_COPIES * message_bytes + size_of_val(&network.projections[..])) as u64,
             model_bytes: rules.map(rule_bytes).sum::<u64>() + NUMBER_BYTES * network.listed_numbers.0 as u64,
         }
     }

@@ -58,6 +58,7 @@ impl Script {
             });
         }
         let network = Network {
+            listed_numbers: Default::default(),
             past: Default::default(),
             name: "script".into(),
             dt_ms: 0.1,
