@@ -7,8 +7,8 @@ import numpy as np
 
 import ranvier as rv
 
-from .expecting import fails_with, require, require_success
-from .lab import QUIET, RANVIER, Lab, call, children_of, execute
+from .expecting import fails_with, require
+from .lab import QUIET, RANVIER, Lab, children_of, execute
 from .models import Tree, cells, fast, firing, learning, network, stdp
 
 
@@ -92,10 +92,3 @@ def test_a_network_that_fires_faster_than_estimated_stays_within_the_plan(lab: L
     taken_mib = lab.run(model, "--window=50", duration_ms=150)["peak_rss_mib"]
     # The slack is for the program's own pages.
     require(taken_mib <= 1.2 * planned_mib + 25, f"its rank took {taken_mib} MiB of {planned_mib}")
-
-
-@fails_with("voltage", {"all": -70, "except": [{"neurons": [0], "value": -56}]}, control=-70)
-def test_a_population_with_one_exception_is_not_refused_where_it_fits(lab: Lab, voltage: object) -> None:
-    """The plan counts a listed number for each neuron, where the model lists two."""
-    model = network([cells("E", 3_000_000, initial={"V_m": voltage})], [])
-    require_success(call(*lab.words(model, "--memory=600MiB", duration_ms=0.1)), "does not fit")

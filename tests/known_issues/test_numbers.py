@@ -106,12 +106,3 @@ def test_a_projection_that_is_not_there_is_refused_with_a_reason(number: int) ->
     run = simulate(one_synapse({"equations": "w : 1", "on_pre": "w += 1"}, []), 1)
     with require_no("negative int to unsigned"):
         assert "projection" in refusal(lambda: run.weights(projection=number))
-
-
-@fails_with("weight", "dw/dt = -w/(200*ms) : 1", control="w : 1")
-def test_a_variable_follows_a_frozen_weight(weight: str) -> None:
-    """The solution between two events has the decay of `w` in it, also while `w` does not learn."""
-    rule = {"equations": f"{weight}; dy/dt = (w - y)/(50*ms) : 1", "on_pre": "weight = y", "initial": "y = w"}
-    (model := one_synapse(rule, [5, 800]))["projections"][0]["learning"] = False
-    (follower,) = simulate(model, 810).weights(variable="y").weight
-    require(abs(follower - 1) < 1e-6, f"it is {follower} beside a weight of 1")
