@@ -26,3 +26,5 @@ The test is `test_a_backup_of_a_live_run_is_read_after_its_retired_run_is_remove
 
 A backup was likewise refused by `verify --repair` if an epoch began after `log-copies` had been copied. The manual now has that folder copied last, and the repair then finds all records.
 Letting the repair drop such parts by itself would make a log that has really lost its epochs pass, so a backup in another order is still refused.
+
+**Found later,** by the full CI. The tests of exports made an unfinished run by deleting records from a copy, which is just this loss, and failed whenever the copy had been slow. They now leave those records out of the copy.

@@ -51,9 +51,8 @@ def run(folder: Path, model: Json, duration_ms: float, *options: object) -> Path
 
 def cut_short(store: Path, copy: Path, records: int) -> Path:
     """The store as it was when its log had only so many records."""
-    shutil.copytree(store, copy, ignore=shutil.ignore_patterns("log-copies"))
-    for record in sorted((copy / "log").iterdir())[records - 1 :]:
-        record.unlink()
+    later = [record.name for record in sorted((store / "log").iterdir())[records - 1 :]]
+    shutil.copytree(store, copy, ignore=shutil.ignore_patterns("log-copies", *later))
     for parts in ("spikes", "state") if records == 1 else ():
         shutil.rmtree(copy / parts)
     return copy
