@@ -122,7 +122,7 @@ A model that wrote none of them read every change to an existing test since acff
 | a machine that is needed, or whose spare is no better (`lopsided.rs`) | failed likewise. Six seeds, which may have one epoch or two, and may end at once if the spare has no neurons | **Was weaker,** since no seed had to try the spare. Now one must, and the old test is back as an expected failure |
 | a secret that is opened and closed unseen (the simulation's `secret.rs`) | this expected failure was deleted | **Was weaker.** A reader is no rank any more, but the run still commits under that secret, against N12, and a reader can pose as a guest. The test is back |
 | narrow links beside a quota (`large_parts.rs`) | links stay narrow, and later evictions are judged. After its 120 s it also waits for the commits of finished windows | **Stricter** in its evictions, but **was weaker** in time, since that wait could take an hour. The wait has gone. Evicting one of two machines on wide links still passes |
-| recorded weights, and many spike times (`test_memory.py`) | had to stay within `--memory`, and now have to be refused | **Weaker in part.** A refusal keeps the promise. But generated models may pass what was accepted by 10% and 25 MiB, and none runs many spike times in the accepted memory |
+| recorded weights, and many spike times (`test_memory.py`) | had to stay within `--memory`, and now have to be refused | **Weaker in part.** A refusal keeps the promise. But generated models may pass what was accepted by 10% and 25 MiB, and none ran many spike times in the accepted memory. That case is back, with the 25 MiB, and showed that the plan counted too little |
 | a fork on two machines from a state that was not kept (`test_computing_again.py`) | one machine computes the state within its memory, and a lone launch finishes | **Stricter** in memory and results, but **was weaker in part:** no two machines computed it side by side and finished. That case is back |
 | a proxy that closes each handshake (`strangers.rs`) | passes now, with three kinds of proxy | **Stricter** in kinds, but **was weaker in part,** without the limit of four timeouts. It now allows 18 calls, which bounds their number and not their pace |
 | a protected file (`evidence.rs`) | also a header, and the store loses its copies first | **Was weaker in part.** Only the header needed that, and the old case has its ordinary store again |
