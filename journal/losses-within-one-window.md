@@ -71,3 +71,15 @@ In 6500777400 a stop waits for silent machines for 25 s from its last progress. 
 Later, 5,000 fresh schedules for each of four families of stops gave eight failures. Two were [bugs](bugs/a-stop-missed-three-kinds-of-progress.md). Four were stops of 31 to 33 s that had made progress before their store failed.
 In 6500023370 a machine that had no part in the last epoch left before the others committed its steps. In 8500021807 a stop ended an epoch just as its build ended, and
 the others took one more step, which no later stop committed. The nine steps of 8000000328 may be the same, but that schedule no longer occurs, and was not traced.
+
+## Causes that are known, and not mended
+
+- **`windows_are_saved_side_by_side`.** Commits go one at a time, and each append ends with a round of reads which confirm that the run is still there. The last release has that too.
+  Without those reads all 32 seeds take 980 to 998 ms, and with them 988 to 1,062. They stay, since they keep a leader from adding more than one record to a removed run.
+- **`it_is_waited_for_if_its_memory_is_needed`.** `dealt_among` in `plan/src/lasting/dealing.rs` makes every idle machine an heir, but some choices list the heirs by their places.
+  In a tiny model the busy ones then take all the lost neurons before the spare has its turn.
+- **Late hints, shift 9.** Tried in vain: a hint shows its sender alive only if none of the last eight was overtaken. The test, with that seed added, still failed.
+- **A stop with slow parts.** Tried in vain: waiting six times as long as the slowest recent part took. A test with parts of 15 to 70 s failed, and was not traced.
+
+With `SKIP=910000`, 5,000 general schedules passed, and 8 of 20,000 with stops failed. None was traced. 8500913851 and 8000914394 left one step uncommitted, and 6500912861 its first 17.
+6000910668, 6500910180, 6500910593, 6500911304 and 6500911372 had stops of 30 to 35 s.
