@@ -62,3 +62,25 @@ The third search also judged these, at acff6823:
 **Not checked by it:** Slurm; real machines; the targets at scale, but for one dry run of a rank in 19 MiB; the balancer's choices, although 73 handovers took place; ports; the figures of speed.
 Removals, repairs, models, exports, front ends, sweeps and the rest of security got a few cases each, or none.
 Apart from it, the checks under Slurm in `tools/clusters` passed once each on acff6823 and 8927ab8c.
+
+## The check of 0fbf1a77
+
+A model that wrote none of the code struck 32 runs of this build: four of the command, one of them on Ceph, and 28 closed loops on three machines. The faults were killed machines, ranks and scripts, stops, pauses, resets, cuts,
+and a slow, full or failing store. Of the strikes, 204 came just after a fork or a change. **No answer was wrong, and no commit was lost.** Most checks cover only a part of their promise.
+
+| outcome | promises, with the number of their checks |
+|---|---|
+| kept | B1 941, B2 45, B3 52, B4 1,546, B5 259, B6 691 |
+| kept | G1 691, G2 532, G3 691, G4 691, G5 859, G6 699, G7 37, G18 4, G19 32, G20 4, G21 6,341, G22 153 |
+| kept | R1 4, R11 114, R12 21, R16 200, R18 107, C1 4, C12 1, T3 137, T4 44 |
+| kept | L1 15,515, L4 22, L5 to L7 5,637 each, L12 14 |
+| **broken**, unless the harness is at fault | G9 and L2, by seven stalls. The checker filed them under G9 and L3; its 406 other checks of L2 and 379 of L3 passed |
+| not checked | the other 128, among them all about deletions, backups, MPI and memory. The known issues break some of them |
+
+### A stall under a launcher
+
+Seven of 14 loops with a `launcher` and forks by `reset` stood still for at least 80 s and raised nothing. In six, `status` said `stopped`. Their answers were not compared. None of 14 with guests and no forks did so.
+Each had a fork and then a killed machine, but so had most of those that ended well.
+
+The guess is that `_Machines.make_folder` deletes the earlier folder of inputs at a `reset`, with the invitation in it, so that a machine which is started again with its old arguments cannot come back.
+The harness's launcher tried that for ever, so the script never saw it end. No control without forks was run, and the last release was not tried.
