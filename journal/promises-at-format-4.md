@@ -83,4 +83,4 @@ Seven of 14 loops with a `launcher` and forks by `reset` stood still for at leas
 Each had a fork and then a killed machine, but so had most of those that ended well.
 
 The guess is that `_Machines.make_folder` deletes the earlier folder of inputs at a `reset`, with the invitation in it, so that a machine which is started again with its old arguments cannot come back.
-The harness's launcher tried that for ever, so the script never saw it end. No control without forks was run, and the last release was not tried.
+The harness's launcher tried that for ever, so the script never saw it end. No control without forks was run, and the last release was not tried. The guess [proved to be a bug](bugs/a-reset-deleted-the-invitation.md).

@@ -384,6 +384,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Hangs and crashes
 
+- [After a reset, a launcher could not start a machine again](a-reset-deleted-the-invitation.md)
 - [Old cuts hid the sound side of a partition](old-cuts-hid-the-sound-side.md)
 - [A proxy that closed every handshake halted the run](a-proxy-that-closed-every-handshake.md)
 - [Computing a state again could never end](computing-a-state-again-could-never-end.md)

@@ -285,6 +285,7 @@ class _Machines:
     def __init__(self, launcher: list[str]) -> None:
         self.launcher, self._owner_pid = launcher, os.getpid()
         self._files, self._can_raise = contextlib.ExitStack(), True
+        self._invitations = contextlib.ExitStack()
         self.display, self.output = _progress.Display(), Output()
         self._process: Popen[str] | None = None
         self._readers: list[threading.Thread] = []
@@ -335,7 +336,7 @@ class _Machines:
         """Finish the run, and end the processes."""
         if os.getpid() != self._owner_pid:
             return
-        with self._files:
+        with self._invitations, self._files:
             if not hasattr(self, "controller"):
                 return
             try:
@@ -373,6 +374,8 @@ class _Machines:
         path = self.folder / "invitation.json"
         with launch._writing():
             path.write_text(invitation, encoding="utf-8")
+        # A launcher may start a machine with this path at any time, so the folder outlasts its run.
+        self._invitations.enter_context(self._files.pop_all())
         self._process = _process.start(
             [*self.launcher, *_command.COMMAND, "serve", str(path), str(controller)], background=True
         )

@@ -1,0 +1,38 @@
+"""Machines that a script's launcher starts again, with the arguments that it was given at first."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+import ranvier as rv
+
+RESTARTING = ["sh", "-c", '"$@" & echo $! > machine; wait $! || exec "$@"', "launcher"]
+
+
+def test_a_machine_is_started_again_after_a_reset(model: rv.Model) -> None:
+    with rv.Simulation(model, "first", launcher=RESTARTING, progress=False) as simulation:
+        simulation.run(10)
+        simulation.reset("second")
+        simulation.run(10)
+        os.kill(int(Path("machine").read_text()), signal.SIGKILL)
+        simulation.advance(90)
+        run = simulation.results
+    spikes, undisturbed = run.spikes(), rv.run(run.model, 100, progress=False).spikes()
+    assert spikes.times.max() > 10
+    assert spikes.times.tolist() == undisturbed.times.tolist()
+    assert spikes.neurons.tolist() == undisturbed.neurons.tolist()
+    assert not list(Path().glob("*/.ranvier-inputs-*"))
+
+
+def test_the_store_in_which_machines_began_can_be_removed_after_a_reset(model: rv.Model) -> None:
+    with rv.Simulation(model, "first", launcher=RESTARTING, progress=False) as simulation:
+        simulation.run(10)
+        simulation.reset("second")
+        simulation.run(10)
+        rv.remove("first")
+        with pytest.raises(rv.RanvierError):
+            rv.open("first")
+        simulation.run(10)
+        assert simulation.time == 20
