@@ -8,7 +8,7 @@ import pytest
 
 import ranvier as rv
 
-RESTARTING = ["sh", "-c", '"$@" & echo $! > machine; wait $! || exec "$@"', "launcher"]
+RESTARTING = ["sh", "-c", '"$@" & echo $! >> machine; wait $! || exec "$@"', "launcher"]
 
 
 def test_a_machine_is_started_again_after_a_reset(model: rv.Model) -> None:
@@ -19,6 +19,7 @@ def test_a_machine_is_started_again_after_a_reset(model: rv.Model) -> None:
         os.kill(int(Path("machine").read_text()), signal.SIGKILL)
         simulation.advance(90)
         run = simulation.results
+    assert len(Path("machine").read_text().split()) == 1, "the launcher failed, and had to be started anew"
     spikes, undisturbed = run.spikes(), rv.run(run.model, 100, progress=False).spikes()
     assert spikes.times.max() > 10
     assert spikes.times.tolist() == undisturbed.times.tolist()
