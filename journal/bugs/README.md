@@ -278,6 +278,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A bad value for a simulated neuron ended a NEST script's simulation](a-bad-neuron-value-ended-a-nest-simulation.md)
 - [A sweep over the seeds of a NEST store repeated a rule that had become a list](a-sweep-repeated-a-listed-nest-rule.md)
 - [Dopamine synapses did not learn NEST's weights](dopamine-weights-were-not-nests.md)
+- [`GetConnections` gave the wrong synapses of a large rule](connections-of-a-large-rule.md)
 - [More scripts for NEST and PyNN lost their stores of the last release](more-scripts-lost-their-old-stores.md)
 - [`SetDefaults` refused a `Wmin` that the next call made valid](nest-bounds-could-not-be-set-one-by-one.md)
 - [A changing rate made many parrots slow](a-changing-rate-slowed-many-parrots.md)

@@ -141,7 +141,7 @@ class Table:
 
 
 class Drawn(NamedTuple):
-    """Synapses of a rule, in ascending order of these columns. Delays are in steps."""
+    """Synapses of a rule, in any order. Delays are in steps."""
 
     source: Ints
     target: Ints
@@ -150,10 +150,11 @@ class Drawn(NamedTuple):
 
     def between(self, sources: Ints | None, targets: Ints | None) -> Drawn:
         """Return those that join these nodes. `None` is all."""
-        found = self if sources is None else self._some(join(sources, self.source)[1])
-        return found if targets is None else found._some(among(found.target, targets))
+        found = self if sources is None else self.some(among(self.source, sources))
+        return found if targets is None else found.some(among(found.target, targets))
 
-    def _some(self, chosen: Any) -> Drawn:
+    def some(self, chosen: Any) -> Drawn:
+        """Return those that an index or a mask of NumPy selects."""
         return Drawn._make(it[chosen] for it in self)
 
 
@@ -251,11 +252,13 @@ class Rule:
         )
 
     def drawn(self, sources: Ints | None = None, targets: Ints | None = None) -> Drawn:
-        """Return its synapses between these nodes, as they begin."""
+        """Return its synapses between these nodes as they begin, in their `listing_order`."""
         if self.expected > _LISTED_AT_ONCE:
             return _in_order([it.between(sources, targets) for it in self.pieces(sources, targets)])
         self._all = self._all or _in_order(list(self.pieces(None, None)))
-        return self._all.between(sources, targets)
+        # Scripts ask for one source after the other, so the sorted synapses are searched and not scanned.
+        found = self._all if sources is None else self._all.some(join(sources, self._all.source)[1])
+        return found.between(None, targets)
 
     def delay_extremes(self) -> Ints:
         """Return some of its delays, among which are the shortest and the longest."""
