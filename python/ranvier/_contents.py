@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, cast
 
@@ -65,10 +65,6 @@ class Contents:
         self._draws: dict[tuple[str, str], int] = {}
         # Whether a simulation of it has ever taken a step, and the values of stimuli set since the last.
         self._was_simulated, self._new_patterns = False, set[tuple[str, str]]()
-        # Those values whose `draw` was not the script's own.
-        self._given_draws = set[tuple[str, str]]()
-        # Whether its simulation goes on with a run of numerics 7, whose stimuli kept their numbers.
-        self._is_in_old_run: Callable[[], bool] = bool
         self._lists = Lists()
         # The model of a run reads its lists from that run's store, which must stay even if it is temporary.
         self._lists_store: object = None
@@ -119,7 +115,6 @@ class Contents:
         other = copy.copy(self)
         other._waiting, other._draws = list(self._waiting), dict(self._draws)
         other._new_patterns, other._left = set(self._new_patterns), dict(self._left)
-        other._given_draws = set(self._given_draws)
         return other._adopt(copy.deepcopy(self._tree))
 
     def _add_entry(self, entry: Tree) -> Population:

@@ -33,7 +33,7 @@ def make_initial(model: Contents) -> None:
 def _replace_statement_in_part(model: Contents, own: Assignment) -> None:
     """Give some neurons an initial value that the `initial` statements work out for the others.
 
-    If no other variable follows from it, it is an assignment at time 0, as it was in a run of numerics 7.
+    If no other variable follows from it, it is an assignment at time 0.
     """
     entry, spelt = model._entries[own.population], own.entry(0.0)
     initial, assignments = entry.get("initial", {}), entry.get("assignments", [])

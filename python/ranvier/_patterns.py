@@ -1,7 +1,4 @@
-"""A value that is set to a distribution again draws other numbers than those that were simulated.
-
-Numerics 7 did that only for parameters that were set by name, which `_setting` numbers.
-"""
+"""A value that is set to a distribution again draws other numbers than those that were simulated."""
 
 from __future__ import annotations
 
@@ -34,7 +31,7 @@ def draw_pattern(model: Contents, places: Iterable[tuple[str, str]], value: obje
         present = (it.get("draw", 0) + is_used for it in _distributions_at(model, *key))
         draw = max(draw, model._draws.get(key, 0), of_parameter, *present)
     tables = [it for it in distributions_in(value) if "draw" not in it]
-    if is_given := bool(draw and tables) and not model._is_in_old_run():
+    if is_given := bool(draw and tables):
         for table in tables:
             table["draw"] = draw
     return [Pattern(*key, draw, is_given) for key in keys]
@@ -45,18 +42,8 @@ def note_patterns(model: Contents, patterns: list[Pattern]) -> None:
     for population, path, draw, was_given in patterns:
         model._draws[key := (population, path)] = draw
         model._new_patterns.add(key)
-        (model._given_draws.add if was_given else model._given_draws.discard)(key)
         if was_given and path.startswith("params."):
             model._draws[population, path.removeprefix("params.")] = draw + 1
-
-
-def keep_first_patterns(model: Contents) -> None:
-    """Take those draws out again, for a run of numerics 7."""
-    for key in model._given_draws:
-        for table in _distributions_at(model, *key):
-            if table.get("draw") == model._draws[key]:
-                del table["draw"]
-    model._given_draws = set()
 
 
 def _distributions_at(model: Contents, population: str, path: str) -> list[Tree]:

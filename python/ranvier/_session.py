@@ -23,7 +23,6 @@ from ranvier import _command, _holders, _native, _process, _progress, _request
 from ranvier._assignments import Assignment, Point
 from ranvier._clock import Clock
 from ranvier._initial import with_initial_values_of_run
-from ranvier._old_runs import OldRun
 from ranvier._output import Output
 from ranvier._setting import edit_of, part_of
 from ranvier._stopping import passing_on_stops, stopped
@@ -56,7 +55,6 @@ class Destination:
             self.what["start_from"] = f"{_request.place_of(parent)}@{self.start!r}"
         elif parent:
             self.what["start_from"] = copy.copy(parent)._ending_at(self.start)
-        self.old_run = OldRun(None if out is None else self.store, overwrite=bool(self.what["overwrite"]))
         self.forks_at = _request.point_of(parent, self.start)
         self.unsaved = parent._unsaved if isinstance(parent, Run) else None
         self._parents_temporary = parent and TemporaryStore.holding(_request.place_of(parent))
@@ -101,9 +99,6 @@ class Session:
         """Have the next model begin another run."""
         self.destination, self.is_current, self.changes = destination, False, 0
         self.unsent: list[Assignment] = []
-        # The variables that had been set when the ranks were last read at time 0.
-        self.before_read: list[Assignment] | None = None
-        self._assigns_after_read = False
         # Set once it has a model of this run, and until it is closed.
         self._controller: _native.Controller | None = None
         # The store has nothing of this run before its first step.
@@ -148,8 +143,6 @@ class Session:
         machines = self._machines = self._machines or _Machines(to.launcher)
         if not self._controller:
             machines.make_folder(to.store)
-        if self.before_read is not None and not self.time:
-            self._keep_to_old_run(model, set(map(id, self.before_read)))
         of_run = model if to.start else with_initial_values_of_run(model, to.seeds(model))
         path = str(launch._write_model(of_run, machines.folder / "model.json"))
         self.changes += 1
@@ -232,19 +225,6 @@ class Session:
         ending, machines, self._ending, self._machines = self._ending, self._machines, None, None
         if ending and machines and ending.detach():
             machines.end()
-
-    def _keep_to_old_run(self, model: Model, before_read: set[int]) -> None:
-        late, to = (
-            [it for it in model._waiting if it.is_initial and id(it) not in before_read],
-            self.destination,
-        )
-        # An initial value could not come after an assignment.
-        if late and (to.old_run.has_assigned(model, late, to.seeds(model)) or self._assigns_after_read):
-            assigned = {id(it): it._replace(is_initial=False) for it in late}
-            to_send = assigned | {id(it): it for it in self.unsent}
-            waiting = [assigned.get(id(it), it) for it in model._waiting]
-            unsent = [to_send[id(it)] for it in model._waiting if id(it) in to_send]
-            model._waiting, self.unsent, self._assigns_after_read = waiting, unsent, True
 
     def _begin(self, machines: _Machines, model: Model, path: str) -> None:
         # The processes must not be kept alive by what ends them.

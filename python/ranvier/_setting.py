@@ -246,20 +246,15 @@ class _Change:
         return Assignment(self.part.name, name, value, self.part._spelt, is_initial, point)
 
     def _draw_initial_value(self, name: str, value: Any) -> None:
-        """Each seed and trial counts its own draws, so that it is the same alone and in a loop.
-
-        Numerics 7 counted those of all runs together.
-        """
+        """Each seed and trial counts its own draws, so that it is the same alone and in a loop."""
         model, population = self.model, self.part.name
         draw = next_draw(model, population, name)
         tables = distributions_in(value)
         self.draws[population, name] = draw + bool(tables)
         if model._live_feed():
             of_run = f" of {model._simulated_seeds}"
-            own = max(next_draw(model, population, name, it) for it in (_OF_MODEL, of_run))
-            self.draws[population, name + of_run] = own + bool(tables)
-            if tables and own != draw and not model._is_in_old_run():
-                draw = own
+            draw = max(next_draw(model, population, name, it) for it in (_OF_MODEL, of_run))
+            self.draws[population, name + of_run] = draw + bool(tables)
         for table in tables:
             table.setdefault("draw", draw)
 

@@ -11,8 +11,6 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ranvier import _command, _holders, _native, _request
-from ranvier._old_runs import OldRun
-from ranvier._patterns import keep_first_patterns
 from ranvier._temporary import TemporaryStore, removed_if_killed
 from ranvier._time_grid import on_grid
 from ranvier._tree import parse
@@ -202,10 +200,6 @@ def _launch(
     if isinstance(model, Model):
         if what["seed"] is None and not parent and what["change_at"] is None:
             what["seed"] = model._seed
-        for place in places + [store] * (not what["overwrite"]):
-            model = model._with_old_bits(model, place) if model._with_old_bits else model
-        if model._given_draws and OldRun(store, overwrite=False).exists():
-            keep_first_patterns(model := model.copy())
         if model._waiting or model._left or unsaved:
             model = _with_variables(model, store, what, unsaved)
     with contextlib.ExitStack() as inputs:

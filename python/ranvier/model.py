@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import warnings
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple, Protocol, Self
@@ -72,9 +72,6 @@ class Model(Contents):
 
     # Its one simulation. The script decides how long that lives, and with it its processes.
     _simulation: weakref.ref[_Simulation] | None = None
-
-    # If a front has computed its values, this gives them the last bits of a store of numerics 7.
-    _with_old_bits: Callable[[Model, str], Model] | None = None
 
     def __init__(
         self, name: str = "model", *, dt: float = DEFAULT_DT, rate_limit: float | None = None

@@ -15,7 +15,6 @@ from ranvier._assignments import Assignment, acting_at, joined, left_at, left_be
 from ranvier._feed import complete
 from ranvier._initial import initial_values_of_run, make_initial
 from ranvier._inputs import chosen_synapses, factors_by_target, plain_weights, spikes_to_fire
-from ranvier._patterns import keep_first_patterns
 from ranvier._recording import recorded_neurons
 from ranvier._session import Destination, Session
 from ranvier._temporary import TemporaryStore
@@ -106,9 +105,7 @@ class Simulation:
     def run_until(self, time: float) -> Run:
         """The same up to this time, which is rounded up to the grid, as a `duration` is."""
         clock = self._current().clock
-        return self._run_to(
-            self._later(self._session.destination.old_run.step_until(clock, clock.time(time)))
-        )
+        return self._run_to(self._later(clock.step_until(clock.time(time))))
 
     def advance(self, duration: float) -> Spikes:
         """Simulate so many more ms without waiting for a commit, and return their recorded spikes."""
@@ -227,9 +224,6 @@ class Simulation:
     def _begin(self) -> None:
         self._results = self._why_ended = None
         self._recorded: list[Population] = []
-        place, model = self._session.destination, self._model
-        if model._with_old_bits and not place.what["overwrite"] and place.old_run.exists():
-            model._adopt(model._with_old_bits(model, place.store)._tree)
         unsaved = self._session.destination.unsaved
         self._session.unsent = list(unsaved.model._waiting) if unsaved else []
         self._take(self._model, self._session.unsent, is_under_way=self.start > 0)
@@ -261,9 +255,6 @@ class Simulation:
             make_initial(model)
             model._waiting = kept
         model._is_under_way, model._simulated_seeds = is_under_way, session.destination.seeds(model)
-        model._is_in_old_run = session.destination.old_run.exists
-        if model._given_draws and model._is_in_old_run():
-            keep_first_patterns(model)
         self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(session)
 
     def _end(self, why: str) -> None:
@@ -308,8 +299,6 @@ class Simulation:
         session = self._current()
         _holders.hold(session.destination.place, session)
         before = session.step
-        if not before:
-            session.before_read = self._model._waiting
 
         def note_steps() -> None:
             if session.step != before:
@@ -358,7 +347,7 @@ class Simulation:
 
     def _step_after(self, duration: Any) -> int:
         clock = self._current().clock
-        steps = self._session.destination.old_run.whole_steps(clock, clock.time(duration))
+        steps = clock.whole_steps(clock.time(duration))
         return self._later(self._session.step + steps)
 
     def _later(self, step: int) -> int:

@@ -49,7 +49,7 @@ class Bursts:
 
     def hold(self, batches: list[Spikes]) -> list[tuple[Ints, Ints]]:
         """Take those of the next spikes that are in bursts. Return the neurons and steps of all others."""
-        if not (batches and (tapped := [it.sources for it in self._taps if not it.drifts])):
+        if not (batches and (tapped := [it.sources for it in self._taps])):
             return [(it.neurons, it.steps) for it in batches]
         each = [pair_keys(it.steps, it.neurons) for it in batches]
         new = np.concatenate(each)

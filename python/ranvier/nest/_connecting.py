@@ -301,10 +301,10 @@ def _add_rules(
         streams = {"pairs": stream, "weight": stream_of(), "delay": stream_of()}
         own |= keys | {"stream": streams if len(synapses) > 1 else stream}
         if kind.base == "bernoulli_synapse" and any(
-            (it.keys["stream"], it.seed) == (own["stream"], network.rule_seed) for it in network.rules
+            (it.keys["stream"], it.seed) == (own["stream"], network.rng_seed) for it in network.rules
         ):
             raise ModelError("synapses that fail have the seed of earlier ones")
-        rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.rule_seed)
+        rule = Rule(pre, post, own, kind, expected, count, bool(ends[0].layer), network.dt, network.rng_seed)
         rule.twin = _twin_of(network, rule)
         rule.shortest = min(it for it, _ in _native.delay_steps(to_json(rule.alone(is_for_check=True))))
         rule.check_weights()

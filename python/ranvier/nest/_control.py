@@ -53,7 +53,6 @@ def setup(store: str | os.PathLike[str] | None = None, **options: Any) -> None:
     if kernel.runner:
         raise UsageError("this network is being simulated already; call setup before, or after ResetKernel")
     kernel.folder, kernel.options, kernel.segments = store, options, 0
-    kernel.look_for_old_run()
 
 
 def get_run() -> Results:

@@ -8,7 +8,6 @@ end count twice, and the modulator's count as if they had come before it.
 from __future__ import annotations
 
 from ranvier._tree import Tree
-from ranvier.nest import _old_runs
 from ranvier.nest._catalog import library_synapses
 from ranvier.nest._network import LAST_STEP, Network
 from ranvier.nest._synapses import Kind
@@ -81,7 +80,7 @@ def synapse_models(projections: list[Tree]) -> Tree | None:
 
 
 def with_rule(network: Network, kind: Kind, keys: Tree) -> Tree:
-    """Give it to a projection that has the library's. A run of numerics 7 keeps that."""
+    """Give it to a projection that has the library's."""
     if not (steps := interval_steps(network, kind)):
         return keys
     times = {"interval": network.ms(steps), "min_delay": keys["latency"]}
@@ -95,7 +94,7 @@ def with_rule(network: Network, kind: Kind, keys: Tree) -> Tree:
 def interval_steps(network: Network, kind: Kind) -> int | None:
     """Return the length of an interval, if these synapses have this rule."""
     transmitters = network.catalog[kind.model].defaults.get("volume_transmitter", ())
-    if _old_runs.is_resumed or not len(transmitters):
+    if not len(transmitters):
         return None
     block = network.nodes.block_of(node := int(transmitters[0]))
     return min(

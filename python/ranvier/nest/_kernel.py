@@ -6,21 +6,18 @@ import os
 import resource
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
-from copy import deepcopy
+from contextlib import contextmanager
 from enum import IntEnum
 from typing import Any
 
 import numpy as np
 
 from ranvier._fronts import segments
-from ranvier.errors import ModelError, RunError
-from ranvier.nest import _old_runs, _parameters
+from ranvier.errors import ModelError
 from ranvier.nest._errors import NESTErrors, UnknownKey, Unsupported, UnsupportedNow, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._outputs import NEST_VERSION, Files
 from ranvier.nest._pairs import ARGUMENTS
-from ranvier.nest._placement import TOO_MANY_FOR_A_PARROT
 from ranvier.nest._ranks import Ranks
 from ranvier.nest._recorders import Recorders
 from ranvier.nest._runner import Runner
@@ -110,15 +107,12 @@ class Kernel:
         # The simulation whose processes the next segment takes over, and the process that has started them.
         self._idle: Simulation | None = None
         self._owner = os.getpid()
-        self._may_be_old = False
         self.reset()
 
     def reset(self) -> None:
         """Forget the network."""
         if self.runner:
             self._idle = self.runner.ranks.simulation
-            # A network of devices has no store, and so tells nothing about the next.
-            self._may_be_old &= _old_runs.is_resumed or not self.runner.ranks.has_begun
             if self._owner == os.getpid():
                 self.runner.ranks.dismiss_copies()
                 if self.folder and self.runner.ranks.has_begun and not self._failure:
@@ -139,15 +133,6 @@ class Kernel:
         self.opened: object = None
         self._threads: int | None = None
         self._failure: BaseException | None = None
-        if self._may_be_old or _old_runs.is_resumed:
-            self.look_for_old_run()
-
-    def look_for_old_run(self) -> None:
-        """Find out whether the next segment goes on with one."""
-        _old_runs.is_overwritten = bool(self.options.get("overwrite"))
-        store = None if _old_runs.is_overwritten else segments.place_of(self.folder, self.segments)
-        _old_runs.is_resumed = store is not None and segments.has_numerics_7(store)
-        self._may_be_old = True
 
     def names(self) -> list[str]:
         """Return those of all attributes."""
@@ -246,8 +231,6 @@ class Kernel:
             return
         if self.runner and not self._failure:
             self.runner.limits.check_changes()
-        if not self.runner and self.options.get("overwrite"):
-            self._try_old_run(steps)
         with self.timing("time_simulate"), self.running() as runner:
             try:
                 runner.simulate(network.step + steps)
@@ -277,8 +260,6 @@ class Kernel:
             self._failure = error
             if isinstance(error, ModelError):
                 raise NESTErrors.BadProperty(error.message) from None
-            if isinstance(error, RunError) and TOO_MANY_FOR_A_PARROT in error.message:
-                refuse("two spikes of a parrot in one step of this older run", "give a new store")
             raise
 
     @contextmanager
@@ -309,21 +290,6 @@ class Kernel:
         if "ranks" not in self.options:
             options["threads"] = self._threads and min(self._threads, len(os.sched_getaffinity(0)))
         return options | self.options
-
-    def _try_old_run(self, steps: int) -> None:
-        """With `overwrite`, a script goes on with a run of numerics 7 only if it begins as that did."""
-        segments.restore_if_old(self.folder, self.segments)
-        if not ((store := segments.place_of(self.folder, self.segments)) and segments.has_numerics_7(store)):
-            return
-        network, state = deepcopy(self.network), _parameters.generator.bit_generator.state
-        _old_runs.is_resumed, is_same = True, False
-        try:
-            ranks = Ranks(network.dt, store, self._run_options() | {"overwrite": False}, None)
-            # What is wrong with the script shows again in its real run.
-            with suppress(ModelError):
-                is_same = Runner(network, Recorders(network), ranks).is_in_its_store(steps)
-        finally:
-            _old_runs.is_resumed, _parameters.generator.bit_generator.state = is_same, state
 
     def _computed(self) -> dict[str, Callable[[], Any]]:
         network = self.network

@@ -10,7 +10,7 @@ import numpy as np
 
 from ranvier._tree import checked
 from ranvier.errors import ModelError
-from ranvier.nest import _beyond_wmax, _old_runs
+from ranvier.nest import _beyond_wmax
 from ranvier.nest._arrays import Floats, Ints, among
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, Unsupported, refuse
@@ -114,8 +114,7 @@ class Limits:
                 raise NESTErrors.BadProperty(f"new rate_times must lie after {network.ms(network.step):g} ms")
         if block.first > network.simulated_nodes:
             return
-        is_set = "deliver_interval" in names and not _old_runs.is_resumed
-        if is_set and block.differs("deliver_interval", indices, copies).any():
+        if "deliver_interval" in names and block.differs("deliver_interval", indices, copies).any():
             refuse("a new deliver_interval after Simulate", "set it before")
         if block.model.role != Role.SPIKE_GENERATOR:
             return

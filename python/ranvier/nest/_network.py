@@ -14,7 +14,7 @@ import numpy as np
 
 from ranvier._clock import Clock
 from ranvier._fronts.spelling import mixed
-from ranvier.nest import _old_runs, _parameters
+from ranvier.nest import _parameters
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Catalog
 from ranvier.nest._errors import NESTErrors
@@ -57,7 +57,6 @@ class Network:
         self.are_kinds_changed = self.has_shown_draws = self.may_follow_draws = False
         self.delay_limits: tuple[int, int] | None = None
         self._delays: tuple[int, int] | None = None
-        self._first_seed: int | None = None
         self._streams = Counter[int]()
         self._known_streams: dict[tuple[bytes, int], int] = {}
         self.measured_synapses = 0.0
@@ -81,12 +80,6 @@ class Network:
         return self._has_drawn or not _parameters.is_fresh(self.rng_seed)
 
     @property
-    def rule_seed(self) -> int:
-        """The seed of a rule that is made now. In a run of numerics 7, all have that of the first."""
-        self._first_seed = self._first_seed or self.rng_seed
-        return self._first_seed if _old_runs.is_resumed else self.rng_seed
-
-    @property
     def has_earlier_seeds(self) -> bool:
         """Whether the ranks draw any synapses with another seed than the last."""
         return any(
@@ -96,11 +89,11 @@ class Network:
     @property
     def seeds(self) -> dict[str, int]:
         """The `seed` and the `trial` of the run. As in NEST, the last `rng_seed` alone decides the noise."""
-        return {"seed": self.rule_seed, "trial": 0 if self.rule_seed == self.rng_seed else self.rng_seed}
+        return {"seed": self.rng_seed, "trial": 0}
 
     def wired_by(self, stream: Any, seed: int, kind: Kind) -> Any:
         """Spell a stream so that its synapses follow this seed, and their failures the last one too."""
-        if _old_runs.is_resumed or seed == self.rng_seed:
+        if seed == self.rng_seed:
             return stream
         failures = {"p_transmit": mixed(self.rng_seed, stream)} if kind.base == "bernoulli_synapse" else {}
         return (stream if isinstance(stream, dict) else {"pairs": stream}) | {"seed": seed} | failures
@@ -108,9 +101,7 @@ class Network:
     def new_stream(self, seed: int) -> int:
         """Return a number that keys the draws of one projection with this seed."""
         self._streams[seed] += 1
-        if not _old_runs.is_resumed:
-            return self._streams[seed]
-        return (self._streams.total() + (self.rng_seed != self.rule_seed) * mixed(self.rng_seed)) % 2**32
+        return self._streams[seed]
 
     def stream_of_list(self, kind: Kind) -> Any:
         """Return a new one for listed synapses. It keys their failures, or the parameters that ranks draw."""
@@ -122,7 +113,7 @@ class Network:
         draws = self._drawn_since_seed, _parameters.generator.bit_generator.state, rule
         self._drawn_since_seed = name = sha256(repr(draws).encode()).digest()
         numbers = count()
-        return lambda: self._known_streams.setdefault((name, next(numbers)), self.new_stream(self.rule_seed))
+        return lambda: self._known_streams.setdefault((name, next(numbers)), self.new_stream(self.rng_seed))
 
     def kinds_of(self, model: str) -> list[Kind]:
         """Return those of the connections that have this synapse model."""
@@ -156,8 +147,6 @@ class Network:
 
     def nests_ms(self, steps: Ints) -> Any:
         """Return the times of steps with NEST's last bits, on which a script's histograms depend."""
-        if _old_runs.is_resumed:
-            return Clock(self.dt).all_ms(steps)
         return steps * self.tics_per_step * (1 / self.tics_per_ms)
 
     def steps(self, what: str, ms: Any, *, rounds_up: bool = False) -> Any:

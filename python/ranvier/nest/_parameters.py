@@ -10,7 +10,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ranvier._fronts import portable
-from ranvier.nest import _old_runs
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import NESTErrors
 
@@ -114,18 +113,14 @@ def _evaluate(value: Parameter | float, sites: Sites) -> Any:
     if name == "redraw":
         return _redraw(sites, *value.arguments)
     arguments = [_evaluate(it, sites) for it in value.arguments]
-    if name == "lognormal" and not _old_runs.is_resumed:
+    if name == "lognormal":
         return portable.exp(generator.normal(arguments[0], arguments[1], sites.size))
     if name in ("uniform", "normal", "lognormal", "exponential", "integers"):
         return getattr(generator, name)(*arguments, size=sites.size)
     if name in _PLACES:
         return _coordinate(sites, name, *arguments)
-    module = _math() if name in ("cos", "exp", "power", "sin") else np
+    module = portable if name in ("cos", "exp", "power", "sin") else np
     return np.asarray((_FUNCTIONS.get(name) or getattr(module, name))(*arguments), np.float64)
-
-
-def _math() -> Any:
-    return np if _old_runs.is_resumed else portable
 
 
 def _redraw(sites: Sites, value: Parameter, low: float, high: float) -> Floats:
@@ -151,28 +146,25 @@ def _coordinate(sites: Sites, name: str, axis: float = 0) -> Any:
 
 def _gaussian_2d(x: Any, y: Any, mean_x: float, mean_y: float, std_x: float, std_y: float, rho: float) -> Any:
     x, y = (x - mean_x) / std_x, (y - mean_y) / std_y
-    return _math().exp(-(x * x + y * y - 2 * rho * x * y) / (2 * (1 - rho * rho)))
+    return portable.exp(-(x * x + y * y - 2 * rho * x * y) / (2 * (1 - rho * rho)))
 
 
 def _gabor(x: Any, y: Any, theta: float, gamma: float, std: float, lam: float, psi: float) -> Any:
-    scalar: Any = math if _old_runs.is_resumed else portable
-    cos, sin = scalar.cos(math.radians(theta)), scalar.sin(math.radians(theta))
+    cos, sin = portable.cos(math.radians(theta)), portable.sin(math.radians(theta))
     x, y = x * cos + y * sin, y * cos - x * sin
-    stripes = np.maximum(_math().cos(2 * np.pi * y / lam + math.radians(psi)), 0)
-    return stripes * _math().exp(-(gamma * gamma * x * x + y * y) / (2 * std * std))
+    stripes = np.maximum(portable.cos(2 * np.pi * y / lam + math.radians(psi)), 0)
+    return stripes * portable.exp(-(gamma * gamma * x * x + y * y) / (2 * std * std))
 
 
 def _gamma(x: Any, kappa: float, theta: float) -> Any:
-    if _old_runs.is_resumed:
-        return x ** (kappa - 1) * np.exp(-x / theta) / (theta**kappa * math.gamma(kappa))
     area = portable.power(theta, kappa) * portable.apply("tgamma", kappa)
-    return portable.power(x, kappa - 1) * _math().exp(-x / theta) / area
+    return portable.power(x, kappa - 1) * portable.exp(-x / theta) / area
 
 
-# Any other operation is the function of that name in `_math`, or one of NumPy's that is exactly rounded.
+# Any other operation is the function of that name in `portable`, or one of NumPy's that is exactly rounded.
 _FUNCTIONS: dict[str, Callable[..., Any]] = {
-    "exponential_profile": lambda x, beta: _math().exp(-x / beta),
-    "gaussian_profile": lambda x, mean, std: _math().exp(-np.square(x - mean) / (2 * std * std)),
+    "exponential_profile": lambda x, beta: portable.exp(-x / beta),
+    "gaussian_profile": lambda x, mean, std: portable.exp(-np.square(x - mean) / (2 * std * std)),
     "gamma_profile": _gamma,
     "gaussian2D_profile": _gaussian_2d,
     "gabor_profile": _gabor,

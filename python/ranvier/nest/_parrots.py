@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import numpy as np
 
-from ranvier.nest import _old_runs, _signals
+from ranvier.nest import _signals
 from ranvier.nest._arrays import Flags, Ints
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._network import Network
@@ -22,8 +22,6 @@ def fed_parrots(network: Network, blocks: list[Block]) -> dict[Block, Flags]:
     """Tell for each parrot in these blocks whether the script's process works out all that reaches it."""
     if not (blocks := [it for it in blocks if it.model.role == Role.PARROT]):
         return {}
-    if _old_runs.is_resumed:
-        return {it: np.full(it.size, _was_fed(network, it)) for it in blocks}
     nodes, table = network.nodes, network.table
 
     def flags(ids: Ints) -> Flags:
@@ -58,22 +56,6 @@ def fed_parrots(network: Network, blocks: list[Block]) -> dict[Block, Flags]:
     while (more := candidates & ~is_known & ~flags(target[~is_known[source]])).any():
         is_known = is_known | more
     return {block: is_known[own] for block, own in ids.items()}
-
-
-def _was_fed(network: Network, parrots: Block) -> bool:
-    """In a run of numerics 7, all parrots of a block are alike."""
-    rows = network.table.between(None, parrots.first + np.arange(parrots.size))
-    parts = network.nodes.parts(np.unique(network.table.source[rows]))
-    sources = [(it.block, np.arange(it.block.size)) for it in parts]
-    if any(block.model.role != Role.SPIKE_GENERATOR for block, _ in sources):
-        return False
-    if any(network.table.kinds[it].base != "static_synapse" for it in np.unique(network.table.kind[rows])):
-        return False
-    are_drawn = bool(sources) and all(
-        is_poisson(*it).all() and _signals.peak_rates(*it).max() * network.dt / 1000 <= _MOST_EVENTS_DRAWN
-        for it in sources
-    )
-    return parrots.size <= _MOST_FED or not are_drawn
 
 
 def _with_recorded_weights(network: Network) -> Ints:

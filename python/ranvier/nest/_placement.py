@@ -12,15 +12,11 @@ import numpy as np
 
 from ranvier._fronts.spelling import by_neuron, member
 from ranvier._tree import Tree, given
-from ranvier.nest import _old_runs
 from ranvier.nest._arrays import Flags, Ints, groups
 from ranvier.nest._catalog import Role, facts_of, original
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
-
-TOO_MANY_FOR_A_PARROT = "spikes_in_one_step"
-"""The variable that ends a run of numerics 7, by becoming NaN, if a parrot has to fire twice in a step."""
 
 ARRIVED = "arrived"
 """The variable in which a parrot counts the spikes that it is about to repeat."""
@@ -32,18 +28,6 @@ _PARROT = {
     "update": "spikes = arrived\narrived = 0",
     "threshold": "spikes > 0",
     "spike_count": "spikes",
-}
-_OLD_PARROT = {
-    "equations": f"waiting : 1\n{TOO_MANY_FOR_A_PARROT} : 1",
-    "receptors": {
-        "drive": "waiting += weight",
-        "input": f"{TOO_MANY_FOR_A_PARROT} += weight",
-        "mute": "waiting += 0 * weight",
-    },
-    "update": f"waiting += {TOO_MANY_FOR_A_PARROT}\n"
-    f"{TOO_MANY_FOR_A_PARROT} = 0 if {TOO_MANY_FOR_A_PARROT} < 2 else sqrt(-{TOO_MANY_FOR_A_PARROT})",
-    "threshold": "waiting >= 1",
-    "reset": "waiting -= 1",
 }
 
 # A population has one value of each of these, as it has of each flag and each list.
@@ -188,7 +172,7 @@ class Placement:
 
 def neuron_models() -> Tree:
     """Return those that take the place of the library's."""
-    return {"parrot_neuron": _OLD_PARROT if _old_runs.is_resumed else _PARROT}
+    return {"parrot_neuron": _PARROT}
 
 
 def is_structural(block: Block, name: str) -> bool:

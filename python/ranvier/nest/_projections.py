@@ -9,7 +9,7 @@ import numpy as np
 
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
-from ranvier.nest import _beyond_wmax, _dopamine, _old_runs
+from ranvier.nest import _beyond_wmax, _dopamine
 from ranvier.nest._arrays import Floats, Ints, among, groups, ranges
 from ranvier.nest._catalog import learns
 from ranvier.nest._errors import refuse
@@ -213,8 +213,7 @@ class Projections:
         Late ones begin with the weight 0. Any other would change the unit of their targets' sums in the past.
         """
         table, placement, entries = self._table, self._placement, []
-        are_silent = self._network.has_run and not (_old_runs.is_resumed and factors is not None)
-        weights = np.zeros(len(rows)) if are_silent else table.weight[rows]
+        weights = np.zeros(len(rows)) if self._network.has_run else table.weight[rows]
         weights = weights if factors is None else weights * factors
         targets = placement.numbers(table.target[rows])
         owners = placement.population_numbers(targets)

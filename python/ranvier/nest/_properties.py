@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.nest import _devices, _old_runs
+from ranvier.nest import _devices
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role, facts_of
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
@@ -96,7 +96,7 @@ def _changed_copies(part: Part, size: int, values: Mapping[str, Any]) -> tuple[B
     if names and kernel.runner:
         kernel.runner.limits.check_nodes(part, copies, names)
         # A variable would come back from the ranks with another last bit.
-        read = [it for it in names if kernel.runner.has_read(part.block, it) and not _old_runs.is_resumed]
+        read = [it for it in names if kernel.runner.has_read(part.block, it)]
         names = [it for it in names if it not in read or part.block.differs(it, part.indices, copies).any()]
         if model.base == "ignore_and_fire":
             # NEST counts down to its first spike again, whatever is set.

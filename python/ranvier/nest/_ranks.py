@@ -19,12 +19,11 @@ from numpy.typing import NDArray
 from ranvier import _native
 from ranvier._clock import Clock
 from ranvier._fronts import segments
-from ranvier._fronts.old_bits import OldBits
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.errors import ModelError, RanvierError
 from ranvier.model import Model
-from ranvier.nest import _beyond_wmax, _dopamine, _old_runs
+from ranvier.nest import _beyond_wmax, _dopamine
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import UnsupportedNow, refuse
 from ranvier.nest._network import LAST_STEP
@@ -106,7 +105,7 @@ class Ranks:
             simulation.model._tree["drawn_with_seed"] = self._options["seed"]
             simulation.model._note_change()
 
-        if self.has_begun and "drawn_with_seed" not in self._tree and not _old_runs.is_resumed:
+        if self.has_begun and "drawn_with_seed" not in self._tree:
             self._do(action)
         self._tree["drawn_with_seed"] = self._options["seed"]
 
@@ -152,18 +151,6 @@ class Ranks:
         self._dismiss_trailer()
         if digest and digest != self.results().digest:
             refuse("this addition after Simulate, with which the past came out differently", "make it before")
-
-    def take_old_bits(self) -> None:
-        """Give the first model those of the run of numerics 7 that the script goes on with, if any."""
-        if not (_old_runs.is_resumed and self._store and self.has_begun):
-            return
-        bits = OldBits(self._store)
-
-        def action(simulation: Simulation) -> None:
-            simulation.model = bits.given_to(simulation.model)
-            self._lists.update(simulation.model._lists)
-
-        self._do(action)
 
     def record(self, records: dict[str, Tree]) -> None:
         """Give populations a new `record`."""

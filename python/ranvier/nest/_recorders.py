@@ -12,7 +12,7 @@ import numpy as np
 
 from ranvier._fronts.spelling import part
 from ranvier._tree import Tree
-from ranvier.nest import _old_runs, _signals
+from ranvier.nest import _signals
 from ranvier.nest._arrays import Floats, Ints, groups, ranges, spans
 from ranvier.nest._catalog import Role
 from ranvier.nest._errors import NESTErrors
@@ -96,15 +96,7 @@ class Recorders:
         )
         latency = self._network.delay_extremes[0]
         self.weight_taps.append(
-            WeightTap(
-                self[node],
-                projection.number,
-                projection.kind.receptor,
-                *ends,
-                latency,
-                "dopamine" in projection.kind.base and _old_runs.is_resumed,
-                are_fed,
-            )
+            WeightTap(self[node], projection.number, projection.kind.receptor, *ends, latency, are_fed)
         )
 
     def records(self, placement: Placement) -> dict[str, Tree]:

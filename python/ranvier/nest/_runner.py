@@ -8,10 +8,9 @@ from functools import partial
 
 import numpy as np
 
-from ranvier._fronts.old_bits import is_in_its_store
 from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
-from ranvier.nest import _old_runs, _signals
+from ranvier.nest import _signals
 from ranvier.nest._arrays import Ints
 from ranvier.nest._bursts import Bursts
 from ranvier.nest._catalog import Role, learns
@@ -79,14 +78,6 @@ class Runner:
                 tap.read(stop, self.weights.between)
             self._make_due_changes()
 
-    def is_in_its_store(self, until: int) -> bool:
-        """Say whether the stored run begins as a first `simulate` would. The runner is then used up."""
-        self._catch_up()
-        self._feed(min(until, _STEPS_FED_AT_ONCE))
-        self._make_due_changes()
-        self.ranks.dismiss_copies()
-        return bool(self.ranks.simulation and is_in_its_store(self.ranks.simulation))
-
     def _make_due_changes(self) -> None:
         now = self._network.step
         for change in self._waiting.pop(now, []):
@@ -134,7 +125,7 @@ class Runner:
         """Put the present values of a variable into its block, where the script has not just set them."""
         if block in self.placement.blocks and not self.has_read(block, name):
             # What begins a new store waits for the next run.
-            is_extended = self._translation.is_behind() and not _old_runs.is_resumed
+            is_extended = self._translation.is_behind()
             if not (is_extended or self.weights.excesses()) and self.limits.allow_changes():
                 self._catch_up()
             owners = [it for it in self.placement.populations if it.block is block]
@@ -179,8 +170,6 @@ class Runner:
         if has_listed or network.has_drawn or network.has_earlier_seeds or self._translation.feeds.are_random:
             self.ranks.keep_seed()
         self.ranks.start()
-        if not is_late:
-            self.ranks.take_old_bits()
         network.has_run, network.simulated_nodes = True, network.nodes.count
 
     def _later(self, step: int, change: Callable[[], None]) -> None:
@@ -221,7 +210,7 @@ class Runner:
                     self._change_channel(channel)
             return
         # Parameters that only fit each other have to reach a neuron together.
-        others = block.model.variables.union(() if _old_runs.is_resumed else OF_TRACES)
+        others = block.model.variables.union(OF_TRACES)
         of_parameters = [name for name in changes if name not in others]
         for names in filter(None, [of_parameters, *([it] for it in changes if it in block.model.variables)]):
             indices = np.unique(np.concatenate([it for name in names for it in changes[name]]))

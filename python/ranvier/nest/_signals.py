@@ -13,7 +13,6 @@ import numpy as np
 from ranvier._fronts import portable
 from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
-from ranvier.nest import _old_runs
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._catalog import Model, Role
 from ranvier.nest._errors import NESTErrors
@@ -69,7 +68,7 @@ def update_schedules(network: Network, block: Block, indices: Ints) -> None:
         present, is_ahead = old_steps.searchsorted(network.step, "right") - 1, steps > network.step
         steps, values = steps[is_ahead], np.append(old_values[present], values[is_ahead])
         # Generators stay alike as long as they have the very same schedule.
-        if _old_runs.is_resumed or not (
+        if not (
             np.array_equal(steps, old_steps[present + 1 :]) and np.array_equal(values, old_values[present:])
         ):
             block.put("_schedule", indices[places], (np.append(network.step, steps), values))

@@ -13,7 +13,7 @@ import numpy as np
 
 from ranvier._fronts.spelling import by_neuron, part
 from ranvier._tree import Tree, given
-from ranvier.nest import _old_runs, _signals
+from ranvier.nest import _signals
 from ranvier.nest._arrays import Floats, Ints, distinct, groups, repeats_before
 from ranvier.nest._catalog import Role
 from ranvier.nest._network import LAST_STEP, NEVER, Network
@@ -94,9 +94,7 @@ class Channel:
             self.slots[lengths.setdefault(where, 0)] = {}
             lengths[where] += 1
         # An entry's place keys its random numbers. So it keeps that, and one that is over stays silent.
-        kept = {
-            name: it for name, it in self._slot_of.items() if name in entries and not _old_runs.is_resumed
-        }
+        kept = {name: it for name, it in self._slot_of.items() if name in entries}
         free = iter(sorted(self.slots.keys() - kept.values()))
         self._slot_of = {name: kept[name] if name in kept else next(free) for name in entries}
         earlier = self.slots

@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 
 from ranvier._clock import Clock
-from ranvier.nest import _old_runs
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import SYNAPSE_STATE, Role, learns
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
@@ -363,7 +362,7 @@ class SynapseCollection:
     def _has_weights(self, owner: Rule | Ints, weights: Floats) -> bool:
         """Tell whether they are known to have these already. Setting them again could change last bits."""
         kinds = (self._network.table.kinds[it] for it in np.unique(self._kinds()))
-        if _old_runs.is_resumed or (self._network.has_run and any(learns(it.base) for it in kinds)):
+        if self._network.has_run and any(learns(it.base) for it in kinds):
             return False
         return bool(np.all(self._weights(self._connections, owner) == weights))
 

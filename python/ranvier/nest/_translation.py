@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from ranvier._tree import Tree
-from ranvier.nest import _old_runs, _signals
+from ranvier.nest import _signals
 from ranvier.nest._arrays import Flags, Ints, groups
 from ranvier.nest._catalog import Role
 from ranvier.nest._feeds import Feeds, has_spike_weights, with_factors
@@ -151,8 +150,6 @@ class Translation:
         if len(relayed := rows[from_generator & onto_neuron & ~is_stimulus & ~is_synapse]):
             self._relay(relayed, added)
         added.synapses = rows[table.projection[rows] >= 0]
-        if _old_runs.is_resumed:
-            added.synapses = np.setdiff1d(added.synapses, relayed)
 
     def _relay(self, rows: Ints, added: Addition) -> None:
         """Give each of these connections from generators a neuron of its own, which fires its train."""
@@ -176,13 +173,6 @@ class Translation:
             receptor = (
                 None if block.model.role == Role.CURRENT_GENERATOR else population.receptor(ports[at[0]])
             )
-            if receptor == "input" and _old_runs.is_resumed and not _old_runs.is_overwritten:
-                receptor = "drive"
-                warnings.warn(
-                    "in this store of numerics 7, a parrot repeats a second Poisson spike of one step in the "
-                    "next; for NEST's timing give a new store or overwrite=True",
-                    stacklevel=2,
-                )
             yield (NoiseChannel if "std" in block.values else Channel)(
                 block,
                 population,
@@ -196,5 +186,4 @@ class Translation:
 
 def _need_relays(block: Block) -> Flags:
     """Tell for each node whether its `spike_weights` keep it from being one source."""
-    flags = has_spike_weights(block, np.arange(block.size))
-    return flags | bool(_old_runs.is_resumed and flags.any())
+    return has_spike_weights(block, np.arange(block.size))

@@ -24,7 +24,6 @@ Reader = Callable[[int, Ints, Ints | None], tuple[Ints, Floats]]
 class WeightTap:
     """One projection with its recorder, and the `senders` and `steps` of the spikes that have yet to show.
 
-    A weight that `drifts` between spikes has to be read in the very step in which a spike shows.
     If the sources only fire what the script gives them, that `is_foreseen`, and the run needs no slices.
     Spikes of one sender and step show together. `interim` has the weights after each but the last of them.
     """
@@ -35,7 +34,6 @@ class WeightTap:
     sources: Ints
     targets: Ints | None
     latency: int
-    drifts: bool
     is_foreseen: bool
     senders: Ints = field(default_factory=lambda: np.empty(0, np.int64))
     steps: Ints = field(default_factory=lambda: np.empty(0, np.int64))
@@ -59,7 +57,7 @@ class WeightTap:
         """Return the last step up to which the run may go before `read` is called."""
         order = np.argsort(self.senders, kind="stable")
         is_repeat = (np.diff(self.senders[order]) == 0) & (np.diff(self.steps[order]) > 0)
-        last_shown = self.steps if self.drifts else self.steps[order][1:][is_repeat] - 1
+        last_shown = self.steps[order][1:][is_repeat] - 1
         return int(last_shown.min(initial=NEVER if self.is_foreseen else now)) + self.latency
 
     def read(self, now: int, reader: Reader) -> None:

@@ -87,7 +87,7 @@ class Weights:
 
     def look_back(self, now: int) -> None:
         """Give the taps the weights within those bursts of the ranks' own parrots that show by now."""
-        taps = [it for it in self._taps if not (it.drifts or it.is_foreseen) and len(it.steps) > 1]
+        taps = [it for it in self._taps if not it.is_foreseen and len(it.steps) > 1]
         placement, latency, counts = self._placement, self._network.delay_extremes[0], dict[int, int]()
         for tap in taps:
             keys = pair_keys(tap.steps, tap.senders)[tap.steps <= now - latency]

@@ -11,10 +11,8 @@ import numpy as np
 from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
 
-from ranvier._fronts import segments
-from ranvier._fronts.segments import place_of
 from ranvier.launch import Options
-from ranvier.pynn import grid, old_runs, simulator
+from ranvier.pynn import grid, simulator
 from ranvier.pynn.populations import Population
 from ranvier.pynn.projections import Projection
 from ranvier.pynn.synapses import StaticSynapse
@@ -79,9 +77,6 @@ def setup(
         raise ValueError("setup() takes no start_from, since a PyNN simulation begins at time 0")
     if seeds := [options[name] for name in _NAMES_OF_THE_SEED if options.get(name) is not None]:
         ours["seed"] = np.ravel(seeds[0]).tolist()[0]
-    # With `overwrite`, what that release got wrong is computed anew. A script may begin with `reset`.
-    firsts = [] if ours.get("overwrite") else [place_of(store, it) for it in (0, 1)]
-    old_runs.is_resumed = old_runs.has_old_spelling = any(map(segments.has_numerics_7, filter(None, firsts)))
     # PyNN numbers populations without a label through the whole process. They would get other names each time
     # that a script is run in a notebook, and so the store would take it for another model.
     common.Population._nPop = 0
@@ -93,12 +88,8 @@ def setup(
 
 def end(compatible_output: bool = True) -> None:
     """End the ranks, and write the files that `record` was given. The results last until the next `setup`."""
-    if old_runs.has_old_spelling:
-        # A later `run` went on in the same store.
-        get_runs()
-    else:
-        simulator.state.segment.close()
-        simulator.state.is_edited = True
+    simulator.state.segment.close()
+    simulator.state.is_edited = True
     simulator.state.files.write()
 
 

@@ -10,7 +10,6 @@ from pyNN.standardmodels.synapses import StaticSynapse
 
 from ranvier._fronts.spelling import by_neuron, part
 from ranvier._tree import Tree, given
-from ranvier.pynn import old_runs
 from ranvier.pynn.distributions import Distribution
 from ranvier.pynn.protocols import Population
 from ranvier.pynn.sources import RateHistory, RateSpan, SpikeSourcePoisson, switched_rate
@@ -93,8 +92,6 @@ class Drive:
 
 def interleaved(entries: list[list[Tree]]) -> list[Tree]:
     """Join the entries of a population's drives, each at a place that the other drives cannot move."""
-    if old_runs.has_old_spelling:
-        return [it for of_drive in entries for it in of_drive]
     places = [it for row in zip_longest(*entries) for it in row]
     while places[-1] is None:
         places.pop()

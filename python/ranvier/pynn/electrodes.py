@@ -17,7 +17,7 @@ from ranvier._clock import Clock
 from ranvier._fronts import portable
 from ranvier._fronts.spelling import by_neuron, nearest_steps, part
 from ranvier._tree import Tree
-from ranvier.pynn import old_runs, simulator
+from ranvier.pynn import simulator
 from ranvier.pynn.generators import PortableState
 from ranvier.pynn.protocols import Population
 from ranvier.pynn.units import in_pynn_units, units_of
@@ -81,7 +81,7 @@ class CurrentSource(Untranslated):
 
     def prepare(self, until: int) -> None:
         """Get ready for a run through this step. The current at a time flows in the step after it."""
-        if "start" in self._values and not old_runs.has_old_spelling:
+        if "start" in self._values:
             is_passed = self._began <= simulator.state.step
             self._began = max(self._steps()[0], self._began if is_passed else 0)
         if self._is_recorded:
@@ -262,7 +262,7 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
 
     def _listed_until(self) -> int | None:
         """Recorded draws are listed in stretches that do not depend on the length of a run."""
-        if not self._is_recorded or old_runs.has_old_spelling:
+        if not self._is_recorded:
             return None
         now, (start, stop) = simulator.state.step, self._steps()
         draws = int(np.clip(_MOST_LISTED_VALUES // self._cells, 1, _MOST_LISTED_DRAWS))
@@ -298,7 +298,7 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         return {"amplitude": {"times": (steps * simulator.state.dt).tolist(), "values": values}}
 
     def _current(self, steps: NDArray[np.int64]) -> NDArray[np.float64]:
-        last = int(steps[-1]) if old_runs.has_old_spelling else self._listed_until()
+        last = self._listed_until()
         if (listed := (last, self._law, self._cells, dict(self._values))) != self._listed:
             self._draw(np.arange(steps[0], (last or steps[0]) + 1))
             self._listed = listed
@@ -318,10 +318,9 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
         currents = np.zeros((is_new.sum(), self._cells))
         mean, stdev = self._law or (self.mean, self.stdev)
         # Of a `Generator`, NumPy keeps only the raw bits the same from version to version.
-        generator = np.random.Generator if old_runs.has_old_spelling else PortableState
         for row, draw in zip(currents, draws[is_new].tolist(), strict=True):
             if draw >= 0:
                 key = [state.seed, state.options.get("trial", 0), state.segment_counter, self._number, draw]
-                row[:] = generator(np.random.PCG64(key)).normal(mean, stdev, len(row))
+                row[:] = PortableState(np.random.PCG64(key)).normal(mean, stdev, len(row))
         state.streams.has_served_script = True
         self._drawn, state.is_edited = (steps[is_new], currents), True

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._fronts import portable
-from ranvier.pynn import attempts, old_runs
+from ranvier.pynn import attempts
 
 # It raises NumPy's errors for wrong arguments. What it draws is dropped.
 _CHECKER = np.random.RandomState(0)
@@ -32,8 +32,6 @@ def _as_numpys(method: Callable[..., Any]) -> Any:
 
     @wraps(method)
     def draw(self: PortableState, *arguments: Any, **keywords: Any) -> Any:
-        if old_runs.is_resumed:
-            return replaced(self._given or self, *arguments, **keywords)
         is_one = isinstance(replaced(_CHECKER, *arguments, **keywords), float)
         with self._spare_taken():
             values = method(self, *arguments, **keywords)
@@ -47,7 +45,6 @@ class PortableState(np.random.RandomState):
 
     # Normal draws come in pairs.
     _spare: tuple[float, ...] = ()
-    _given: np.random.RandomState | None = None
 
     @classmethod
     def of(cls, state: Any) -> Any:
@@ -56,7 +53,7 @@ class PortableState(np.random.RandomState):
             return state
         made = cls(state._bit_generator)
         # Its spare normal draw is no part of the bit generator, and the script may use or seed it too.
-        vars(made).update({it: getattr(state, it) for it in _METHODS if it not in vars(cls)}, _given=state)
+        vars(made).update({it: getattr(state, it) for it in _METHODS if it not in vars(cls)})
         return made
 
     @contextmanager

@@ -18,7 +18,7 @@ from ranvier._clock import Clock
 from ranvier._fronts.portable_arrays import wrapped
 from ranvier._fronts.spelling import mixed, nearest_steps
 from ranvier._tree import given
-from ranvier.pynn import native_projections, old_runs, simulator
+from ranvier.pynn import native_projections, simulator
 from ranvier.pynn.distributions import Distribution, Shared
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
@@ -135,14 +135,14 @@ class Projection(common.Projection):
         self, name: str, values: NDArray[np.float64] | float, rows: int | slice = slice(None)
     ) -> None:
         """The same, unless they have these values. A list gives other last bits than a rule."""
-        known = None if old_runs.is_resumed else self.wiring.table.columns.get(name)
+        known = self.wiring.table.columns.get(name)
         has_learnt = name == "weight" and self.synapse_type.learns and self.state.step > 0
         if known is None or has_learnt or np.any(known[rows] != self._checked(name, values)):
             self.set_column(name, values, rows)
 
     def _connect_by_list(self, connector: Any, parameters: dict[str, LazyArray]) -> dict[str, LazyArray]:
         """Make the table, and return those of the `parameters` that are still to be set."""
-        if type(connector) is connectors.FromFileConnector and not old_runs.is_resumed:
+        if type(connector) is connectors.FromFileConnector:
             connector = _read(connector)
         if type(connector) is connectors.FromListConnector and connector.conn_list.size:
             table = Table.from_list(connector, self.shape, list(parameters))
@@ -230,7 +230,7 @@ class Projection(common.Projection):
                 columns[name] = lazy
         if "weight" in parameters:
             self._keep_weights_within_w_max()
-        if is_new and self.wiring.rule and hasattr(self._connector, "rng") and not old_runs.is_resumed:
+        if is_new and self.wiring.rule and hasattr(self._connector, "rng"):
             first = self.state.first_rules.setdefault(self.wiring.streams["pairs"], self.wiring.copy())
             give_same_pairs(first, self.wiring)
         # A column makes a list of what the rule draws, so the rule has to have all its other values first.
@@ -285,7 +285,7 @@ class Projection(common.Projection):
             self.state.change_structure("a change of delays")
         if name == "weight" and self.synapse_type.learns:
             self.state.change_structure("setting the weights of synapses that learn")
-        if self.state.step > 0 and not old_runs.is_resumed:
+        if self.state.step > 0:
             self.state.translation.transit_of(self.wiring).is_edited = True
         self.wiring.native = None
         self.state.note_values()
@@ -340,8 +340,7 @@ def _with_portable_distances(space: Space) -> Space:
 
 
 def _portable_distances(space: Space, *ends: Any, **options: Any) -> Any:
-    distances = space.distances(*ends, **options)
-    return distances if old_runs.is_resumed else wrapped(distances)
+    return wrapped(space.distances(*ends, **options))
 
 
 def _read(connector: Any) -> Any:

@@ -12,13 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier._fronts import segments
-from ranvier._fronts.old_bits import OldBits, is_in_its_store
 from ranvier._tree import Tree
 from ranvier.activity import Events, Samples
 from ranvier.catalog import remove
 from ranvier.errors import ModelError, NoRunError, RanvierError, UsageError
 from ranvier.model import Model
-from ranvier.pynn import old_runs
 from ranvier.pynn.edits import Edits, edits_between
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
@@ -59,7 +57,6 @@ class Segment:
         self._history: dict[float, Model | Edits] = {}
         self._inputs: dict[float, list[Input]] = {}
         self._latest = Model()
-        self._old_bits: OldBits | None = None
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
         self._with_room: Run | None = None
@@ -100,7 +97,7 @@ class Segment:
 
     def run_until(self, time: float, model: Model | None, inputs: list[Input]) -> None:
         """Go on to this time with these `inputs`, and with a new `model` if the network was edited."""
-        edits, model = None, model and self._with_old_bits(model)
+        edits = None
         if model and self.time == 0:
             self._simulations = [segments.begin(model.copy(), self._store, self._options, self._built)]
         elif model and (self._with_room or self._is_closed):
@@ -185,23 +182,6 @@ class Segment:
         scout, self._scout = self._scout, None
         if scout:
             scout.close()
-
-    def has_old_run(self) -> bool:
-        """Say whether its store has one of numerics 7."""
-        return bool(self._store and segments.has_numerics_7(self._store))
-
-    def old_run_begins_with(self, model: Model) -> bool:
-        """Say whether that has this first model but for last bits, and no change that it made too early."""
-        if (bits := OldBits(str(self._store))).has_new_synapses:
-            return False
-        first = bits.given_to(model).copy()
-        return is_in_its_store(Simulation(first, self._store, **{**self._options, "overwrite": False}))
-
-    def _with_old_bits(self, model: Model) -> Model:
-        if self.time == 0:
-            is_old = old_runs.has_old_spelling and self.has_old_run()
-            self._old_bits = OldBits(str(self._store)) if is_old else None
-        return self._old_bits.given_to(model, self.time) if self._old_bits else model
 
     def _go_on_with(self, model: Model) -> Edits | None:
         """Give the simulation only what has changed if it can, since a whole model costs a commit."""

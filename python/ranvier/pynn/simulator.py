@@ -6,7 +6,6 @@ PyNN's classes find the simulation through this module's `state` and `name`, so 
 from __future__ import annotations
 
 import os
-import warnings
 from collections import defaultdict
 from typing import Any
 
@@ -15,13 +14,11 @@ from numpy.typing import NDArray
 from pyNN import common
 
 from ranvier._clock import Clock
-from ranvier._fronts import segments
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._lists import Lists
 from ranvier._tree import Tree
 from ranvier.errors import UsageError
 from ranvier.model import Model
-from ranvier.pynn import old_runs
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
 from ranvier.pynn.protocols import CurrentSource, Population
@@ -118,8 +115,6 @@ class State(common.control.BaseState):
         self.running = True
         while self.step < until:
             if self.step == 0:
-                if self.options.get("overwrite") and self.populations:
-                    self._try_old_run(until)
                 self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
             stops = [it.next_change() for it in self.current_sources]
             for transit in self.translation.transits.values():
@@ -150,38 +145,16 @@ class State(common.control.BaseState):
                 self.segment.allow_for(self.translation.silent_entries())
             weights = [it.weights_at(self.step) for it in self.translation.transits.values()]
             self.segment.run_until(self.time_of(until), model, list(filter(None, weights)))
-            if old_runs.has_old_spelling and self.options.get("overwrite") and not self.segment.has_old_run():
-                warnings.warn(
-                    "this script has replaced a run of numerics 7 only after it began with that run's draws; "
-                    "run it again for the draws of a new store",
-                    stacklevel=2,
-                )
             if not self._has_run:
                 self.segment.retire_others()
             self._has_run = True
         self.step, self.is_edited = until, False
 
-    def _try_old_run(self, until: int) -> None:
-        """With `overwrite`, a segment goes on with a run of numerics 7 only if it begins as that did."""
-        segments.restore_if_old(self.store, self.segment_counter)
-        old_runs.has_old_spelling, is_same = self.segment.has_old_run(), False
-        if not old_runs.has_old_spelling:
-            return
-        try:
-            self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
-            for source in self.current_sources:
-                source.prepare(until)
-            is_same = self.segment.old_run_begins_with(self._model())
-        finally:
-            old_runs.has_old_spelling = is_same
-            for source in self.current_sources:
-                source.rewind()
-
     def _model(self) -> Model:
         has_draws = (
             self.streams.has_served_script or self._may_follow_draws or self.translation.may_list_draws()
         )
-        seed = self.seed if has_draws and not old_runs.has_old_spelling else None
+        seed = self.seed if has_draws else None
         return self.translation.model(self.t, self.current_sources, seed)
 
     def reset(self) -> None:

@@ -10,7 +10,7 @@ from pyNN.standardmodels import cells
 
 from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
-from ranvier.pynn import grid, old_runs
+from ranvier.pynn import grid
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import Parameters, Untranslated, as_matrix
 
@@ -57,7 +57,7 @@ class RateHistory:
         changes = self._changes = [it for it in self._changes if it[0] < now]
         if not changes or any((changes[-1][1][it] != current[it]).any() for it in current):
             changes.append((now, {name: values.copy() for name, values in current.items()}))
-        if changes[-1][0] == now or old_runs.has_old_spelling:
+        if changes[-1][0] == now:
             while len(changes) > 1 and changes[1][0] + memory <= now:
                 del changes[0]
         ends = [time for time, _ in changes[1:]] + [np.inf]
@@ -81,9 +81,7 @@ class TimelyParameters:
             began = np.maximum(self._given.get("start", 0.0), self._since)
             has_new_past = np.any((current["start"] != began) & (current["start"] <= now))
             self._given = {name: values.copy() for name, values in current.items()}
-            self._since = (
-                now if stop.min() <= now or (has_new_past and not old_runs.has_old_spelling) else 0.0
-            )
+            self._since = now if stop.min() <= now or has_new_past else 0.0
         if not self._since:
             return current
         start = np.maximum(current["start"], self._since)

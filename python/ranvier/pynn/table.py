@@ -9,8 +9,6 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from pyNN import errors
 
-from ranvier.pynn import old_runs
-
 
 def check_indices(sources: NDArray[Any], targets: NDArray[Any], shape: tuple[int, int]) -> None:
     """Refuse the ends of synapses that name no cell. NumPy would take -1 for the last, and 0.5 for 0."""
@@ -86,8 +84,7 @@ class Table:
             by_target = np.argsort(self.targets, kind="stable")
             targets, firsts = np.unique(self.targets[by_target], return_index=True)
             for target, rows in zip(targets, np.split(by_target, firsts)[1:], strict=True):
-                index = int(target) if old_runs.is_resumed else target
-                values[rows] = np.ravel(lazy_array[self.sources[rows], index])
+                values[rows] = np.ravel(lazy_array[self.sources[rows], target])
         return values
 
     def matrix(

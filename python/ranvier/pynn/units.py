@@ -15,9 +15,10 @@ from pyNN.errors import InvalidParameterValueError
 from pyNN.parameters import ArrayParameter, LazyArray
 from pyNN.random import RandomDistribution
 
+from ranvier._fronts import portable_names
 from ranvier._time_grid import on_grid
 from ranvier._units import has_unit, plain
-from ranvier.pynn import grid, old_runs
+from ranvier.pynn import grid
 
 
 def in_pynn_units(values: Mapping[str, Any], units: Mapping[str, str]) -> dict[str, Any]:
@@ -76,7 +77,7 @@ class _Converted:
         self.name, self.function, self.unit = name, function, unit
 
     def __call__(self, *arguments: Any) -> Any:
-        return in_unit(self.name, old_runs.call(self.function, *arguments), self.unit)
+        return in_unit(self.name, portable_names.call(self.function, *arguments), self.unit)
 
 
 class _ConvertedByIndex(_Converted, IndexBasedExpression):
@@ -85,7 +86,7 @@ class _ConvertedByIndex(_Converted, IndexBasedExpression):
     def __call__(self, *indices: Any) -> Any:
         function = copy(self.function)
         function.projection = self.projection
-        return in_unit(self.name, old_runs.call(function, *indices), self.unit)
+        return in_unit(self.name, portable_names.call(function, *indices), self.unit)
 
 
 def units_of(model: Any) -> Mapping[str, str]:

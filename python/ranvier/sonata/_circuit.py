@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
 import numpy as np
 
-from ranvier._fronts.old_bits import with_old_bits
 from ranvier._fronts.spelling import refractory_period
 from ranvier.activity import Events, _optional
 from ranvier.errors import ModelError
@@ -122,7 +121,6 @@ def load(
                 with within(entry):
                     model.stimulate(population[chosen[own]], pulse)
     connect(model, sections, nodes, weight_functions or {})
-    model._with_old_bits = with_old_bits if weight_functions else None
     return Circuit(model, duration, nodes.table)
 
 
