@@ -19,7 +19,6 @@ mod fault;
 mod layout;
 mod limits;
 mod lock;
-pub mod mended;
 mod neurons;
 mod ordered;
 mod short_term;
@@ -42,6 +41,6 @@ pub use ranvier_wiring::{KNOWN_WIRINGS, Method, synapse_digest, synapses, synaps
 pub use short_term::SourceFactors;
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
-pub const NUMERICS_VERSION: u32 = 8;
+pub const NUMERICS_VERSION: u32 = 9;
 const _: () =
     assert!(*KNOWN_WIRINGS.end() == NUMERICS_VERSION, "say how `wire_as_in` gives the earlier synapses");

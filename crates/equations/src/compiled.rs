@@ -1,7 +1,5 @@
 //! What the compiler gives back.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::codegen::{self, SlotUpdates};
@@ -42,23 +40,6 @@ pub struct Compiled {
     pub initialize: Routine,
     /// Takes a step.
     pub step: StepRoutine,
-    /// Those that its texts have.
-    pub constructs: BTreeSet<Construct>,
-}
-
-/// Something in a model's texts that an earlier numerics version computed otherwise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Construct {
-    /// A time that has passed through a conditional or a `sum` is compared or rounded.
-    ChosenTime,
-    /// A refractory period is random, and also changes between spikes.
-    ChangingRandomPeriod,
-    /// Under `input_within_step`, the update of a shared variable would depend on a neuron's substeps.
-    SharedUpdateWithinStep,
-    /// One of a synapse's `post_delays` is a hair short of a half step.
-    DelayAtHalfStep,
-    /// A synapse does not learn, and its weight has a derivative and is read by one.
-    FrozenRelaxingWeight,
 }
 
 /// A quantity that can be recorded.
@@ -124,7 +105,6 @@ impl Definition {
         Ok(Compiled {
             variables,
             hidden,
-            constructs: graph.constructs.clone(),
             state_len: initial.len(),
             has_differential_equations: system.variables.iter().any(|variable| variable.derivative.is_some()),
             derived_len: derived.len(),

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use crate::Construct;
 use crate::machine::{Arithmetic, Operation, Slot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,8 +53,8 @@ pub struct Graph {
     pub samples: Vec<f64>,
     /// Matrices that differ by neuron. Each [`Slot::MatrixEntry`] is one of the integrals of their exponentials.
     pub matrices: Vec<Vec<Id>>,
-    /// Those that have been lowered.
-    pub constructs: BTreeSet<Construct>,
+    /// See [`CompiledSynapse::would_relax`](crate::CompiledSynapse::would_relax).
+    pub would_relax: bool,
 }
 
 macro_rules! builders {

@@ -38,15 +38,6 @@ impl Projection {
         self.heaviest_among(self.assigned_extremes?)
     }
 
-    /// Whether that bound would be another if all sources were one group.
-    pub fn is_bounded_by_source(&self, network: &Network) -> bool {
-        self.assigned_extremes.is_some() && {
-            let mut together = ListBounds { most_groups: 1, ..ListBounds::new(network, self) };
-            self.assignments.iter().for_each(|assignment| together.follow(assignment));
-            self.heaviest_among(together.ever) != self.heaviest_assigned()
-        }
-    }
-
     pub(crate) fn heaviest_among(&self, extremes: Extremes) -> Option<f64> {
         let [initial, assigned] = [self.initial_extremes(), extremes].map(magnitude);
         (assigned > initial).then(|| libm::scalbn(1.0, libm::frexp(assigned).1))

@@ -3,7 +3,7 @@
 use ranvier_model::{Continuation, Step};
 use ranvier_store::{LogSummary, RunId, Store};
 
-use crate::{Error, Experiment, KeptState, is_same_place, last_inputs_within};
+use crate::{Error, Experiment, KeptState, is_same_place, last_inputs_within, other_draws};
 
 /// What a launch has to do next. After any but the first, it chooses again.
 pub enum Choice {
@@ -107,7 +107,7 @@ impl Experiment {
         {
             return Err(Error::Different(vec![self.inputs_of_a_script(*step)]));
         }
-        let is_older = self.other_numerics(store, log).await?;
+        let is_older = self.other_numerics(log.header());
         match &is_older {
             Some(older) if self.overwrite => return Err(Error::Different(vec![older.clone()])),
             Some(older) if committed < until => {
@@ -202,7 +202,7 @@ impl Experiment {
     }
 
     async fn refuse_change(&self, store: &Store, log: &LogSummary, step: Step) -> Result<(), Error> {
-        let reason = match self.other_numerics(store, log).await? {
+        let reason = match self.other_numerics(log.header()) {
             Some(older) => Some(format!(
                 "{older}; go on with that release, or begin anew from the first stage with --overwrite"
             )),
@@ -222,7 +222,7 @@ impl Experiment {
             )));
         }
         let (log, step) = parent.start().await?;
-        let obstacle = match self.other_numerics(&parent.store, &log).await? {
+        let obstacle = match other_draws(log.header()) {
             Some(older) => {
                 Some(format!("{older}; fork it with that release, or compute it anew with --overwrite"))
             }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use ranvier_model::{Continuation, Digest, Model, ModelError, Network, Seeds, Step};
 use ranvier_store::{LogSummary, ModelChange, RunHeader, RunId, Store};
 
-use crate::numerics::{draws_alike, fix_that_touches};
 use crate::{Error, Inherited, Parent};
 
 /// What decides the spikes, and what may be done to get them. Every machine of a run must bring the same.
@@ -83,25 +82,17 @@ impl Experiment {
     /// Whether a run could be ours, as far as its header tells.
     pub fn may_be(&self, theirs: &RunHeader) -> bool {
         self.other_seeds(theirs).is_empty()
-            && draws_alike(theirs.numerics, self.numerics)
+            && theirs.numerics == self.numerics
             && (self.change_at.is_some() || self.takes_any_past || self.other_model(theirs, None).is_empty())
     }
 
-    /// Says so if the run of `log` was computed with other arithmetic than this release has.
-    pub(crate) async fn other_numerics(
-        &self,
-        store: &Store,
-        log: &LogSummary,
-    ) -> Result<Option<String>, Error> {
-        let RunHeader { numerics, version, .. } = log.header();
-        let older = format!(
-            "it was made by Ranvier {version} with numerics version {numerics}, and this release has version {}",
-            self.numerics
-        );
-        Ok(match *numerics {
-            same if same == self.numerics => None,
-            other if !draws_alike(other, self.numerics) => Some(older),
-            _ => fix_that_touches(store, log).await?.map(|fix| format!("{older}, which has mended {fix}")),
+    /// Says so if a run was computed with other numerics than ours.
+    pub(crate) fn other_numerics(&self, RunHeader { numerics, version, .. }: &RunHeader) -> Option<String> {
+        (*numerics != self.numerics).then(|| {
+            format!(
+                "it was made by Ranvier {version} with numerics version {numerics}, and this release has version {}",
+                self.numerics
+            )
         })
     }
 
@@ -140,7 +131,7 @@ impl Experiment {
         if differences.is_empty() {
             return Ok(warning);
         }
-        differences.extend(self.other_numerics(store, log).await?);
+        differences.extend(self.other_numerics(log.header()));
         Err(Error::Different(differences))
     }
 
@@ -188,7 +179,7 @@ impl Experiment {
                 .is_ok_and(|theirs| self.model.may_continue(&theirs, Continuation::Fork).is_ok());
         match self.recognise_past(store, log).await {
             Err(Error::Store(error)) if error.is_transient() => Err(error.into()),
-            past => Ok(past.is_ok() && has_circuit && self.other_numerics(store, log).await?.is_none()),
+            past => Ok(past.is_ok() && has_circuit && self.other_numerics(log.header()).is_none()),
         }
     }
 

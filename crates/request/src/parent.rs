@@ -5,7 +5,6 @@ use std::path::Path;
 use ranvier_model::{Digest, Step};
 use ranvier_store::{Commit, LogSummary, ParentRun, RunHeader, RunId, StateCopy, Store, StoreError};
 
-use crate::numerics::fix_before;
 use crate::source::{committed_step, step_at};
 use crate::{Error, RunName};
 
@@ -170,10 +169,9 @@ impl Parent {
             ));
         }
         if fork.numerics < log.header().numerics {
-            let store = self.store.of_run(log.run());
-            if let Some(fix) = fix_before(&store, &store.existing_history().await?, step).await? {
-                return differs(format!("it began from {origin} as it was before this release mended {fix}"));
-            }
+            return differs(format!(
+                "it began from {origin}, and the run now in {location} has later numerics"
+            ));
         }
         if self.at_ms.is_some() {
             return Ok(None);

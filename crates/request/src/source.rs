@@ -8,7 +8,6 @@ use ranvier_store::{Downloads, History, LogSummary, ModelChange, RunHeader, Stor
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::numerics::other_draws;
 use crate::{Error, RunName, is_same_place, other_numerics, other_wiring};
 
 /// A model, and what else its origin tells.
@@ -78,8 +77,7 @@ impl ModelSource {
         let store = &store.of_run(log.run());
         let step = at_ms.map(|ms| committed_step(store, &log, ms)).transpose()?.unwrap_or(Step::MAX);
         let (tree, since) = store.model_for_new_runs(&log, step).await?;
-        let other_numerics = other_numerics(store, &log).await?;
-        Ok(Self { other_numerics, ..Self::of_tree(store, log.header(), &tree, since)? })
+        Self::of_tree(store, log.header(), &tree, since)
     }
 
     /// The model for new runs that has computed `step`.
@@ -100,7 +98,7 @@ impl ModelSource {
         Ok(Self {
             model: Model::deserialize(tree).map_err(unreadable)?,
             seeds: Some(header.seeds()),
-            other_numerics: other_draws(header),
+            other_numerics: other_numerics(header),
             other_wiring: other_wiring(header),
             numerics: header.numerics_of_synapses(),
             changed_at_ms: since.map(|step| header.time_grid().ms(step)),

@@ -74,9 +74,13 @@ pub fn is_old_record(bytes: &[u8]) -> bool {
 }
 
 impl RunHeader {
-    /// The format of all records of its run, whichever release adds them.
+    /// The format of all records of its run, whichever release adds them. It follows from the numerics.
     pub(crate) fn format(&self) -> u32 {
-        if self.tells_own_inputs() { FORMAT_VERSION } else { RUN_LOG_FORMAT }
+        match self.numerics {
+            ..=7 => RUN_LOG_FORMAT,
+            8 => 5,
+            _ => FORMAT_VERSION,
+        }
     }
 
     /// Whether its run tells the spikes that a script has fired from the `times` that it has set, and initial values that

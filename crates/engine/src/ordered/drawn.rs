@@ -9,7 +9,7 @@ const WIDE_SPREAD: f64 = 1.0 / 65536.0;
 
 /// The power of two in which a `value` is drawn. A draw is a short float that counts from a whole number of those, and it
 /// has no digits far below one.
-pub fn unit_of_draws(value: &Value) -> f64 {
+fn unit_of_draws(value: &Value) -> f64 {
     let spread = value.unclipped().quantile(0.75) - value.unclipped().quantile(0.25);
     if spread.is_normal() && spread < WIDE_SPREAD { libm::scalbn(1.0, libm::frexp(spread).1) } else { 1.0 }
 }

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use self::neuron::SymbolicNeuron;
 pub use self::neuron::refractory_step_of;
-use crate::Construct;
 use crate::codegen::SlotUpdates;
 use crate::definition::{Definition, Parameter, SolverMethod, Usage};
 use crate::error::{Result, TextLocation};
@@ -206,7 +205,6 @@ fn update_in_parts(graph: &mut Graph, system: &System, definition: &Definition) 
             || slopes.clone().any(|slope| graph.reads(slope, |slot| slot == Slot::State(variable)))
     };
     if shared.iter().any(matters) {
-        graph.constructs.insert(Construct::SharedUpdateWithinStep);
         return [own, shared];
     }
     [system.update.clone(), Vec::new()]

@@ -1,7 +1,6 @@
 //! From a synapse's statements to routines.
 
 use super::{OF_TARGET, addition_to_target, between};
-use crate::Construct;
 use crate::codegen::{self, SlotUpdates};
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::{GraphNode, Id, Substitution};
@@ -39,7 +38,7 @@ impl<'a> Lowering<'a, '_> {
         {
             let mut others = self.variables.iter().filter_map(|it| it.derivative);
             if others.any(|other| graph.reads(other, |slot| slot == Slot::State(self.weight))) {
-                graph.constructs.insert(Construct::FrozenRelaxingWeight);
+                graph.would_relax = true;
                 values = between::solve(graph, &self.variables, elapsed_ms, is_of_target)?;
             }
             self.variables[self.weight].derivative = Some(slope);
@@ -61,7 +60,7 @@ impl<'a> Lowering<'a, '_> {
             let gain = graph.subtract(drifted, w);
             return graph.subtract(w, gain);
         }
-        graph.constructs.insert(Construct::FrozenRelaxingWeight);
+        graph.would_relax = true;
         let (left, added) = graph.linear(drifted, w).expect("a solution is linear in its start");
         let (own, left) = (graph.subtract(w, added), graph.max(left, LEAST_LEFT));
         graph.divide_roughly(own, left)

@@ -5,12 +5,10 @@
 mod between;
 mod lowering;
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use self::lowering::Lowering;
-use crate::compiled::{Construct, Requirement};
+use crate::compiled::Requirement;
 use crate::definition::{Definition, Parameter, Usage};
 use crate::dimensions::KnownUnits;
 use crate::error::{DefinitionPart, Result, TextLocation};
@@ -94,8 +92,8 @@ pub struct CompiledSynapse {
     pub idle: Routine,
     /// `None` unless `w` has a derivative.
     pub drifting: Option<DriftingWeight>,
-    /// Those that its texts have.
-    pub constructs: BTreeSet<Construct>,
+    /// Whether it does not learn, and its weight has a derivative and is read by one.
+    pub would_relax: bool,
 }
 
 impl CompiledSynapse {
@@ -254,7 +252,7 @@ impl SynapseDefinition {
             on_pre,
             on_post,
             on_modulator,
-            constructs: model.scope.graph.constructs.clone(),
+            would_relax: model.scope.graph.would_relax,
         })
     }
 
@@ -355,9 +353,6 @@ impl SynapseDefinition {
             };
             let ms = constant(&mut model.scope, origin, &value)?;
             let steps = nearest_steps(ms, model.dt_ms);
-            if steps != (ms / model.dt_ms).round() {
-                model.scope.graph.constructs.insert(Construct::DelayAtHalfStep);
-            }
             if !(0.0..=1e4).contains(&steps) {
                 return origin
                     .at(line)

@@ -1,7 +1,6 @@
 //! The operators and the functions of the language, in terms of the machine's few operations.
 
 use super::rounding;
-use crate::Construct;
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id};
 use crate::machine::HIGHEST_WHOLE_POWER;
@@ -14,8 +13,6 @@ pub struct TypedNode {
     pub is_condition: bool,
     /// If it is worked out from the time, how far [rounding] may have moved it.
     pub margin: Option<Id>,
-    /// Whether that margin is one of a [`Construct::ChosenTime`].
-    pub is_chosen: bool,
 }
 
 impl TypedNode {
@@ -26,7 +23,7 @@ impl TypedNode {
 
 impl From<Id> for TypedNode {
     fn from(id: Id) -> Self {
-        Self { id, is_condition: false, margin: None, is_chosen: false }
+        Self { id, is_condition: false, margin: None }
     }
 }
 
@@ -70,7 +67,6 @@ pub fn call(
     arguments: &[TypedNode],
 ) -> Result<TypedNode> {
     if let Some(id) = condition(graph, function, arguments) {
-        note_rounding(graph, arguments);
         return Ok(TypedNode::condition(id));
     }
     if let ("if", &[test, a, b]) = (function, arguments) {
@@ -79,14 +75,12 @@ pub fn call(
             id: graph.if_else(test.id, a.id, b.id),
             is_condition: a.is_condition && b.is_condition,
             margin,
-            is_chosen: margin.is_some(),
         });
     }
     if let ("int", [TypedNode { id, is_condition: true, .. }]) = (function, arguments) {
         return Ok((*id).into());
     }
     if let Some(id) = stepwise(graph, function, arguments) {
-        note_rounding(graph, arguments);
         return Ok(with_margin(graph, function, arguments, id));
     }
     if let Some(id) = number(graph, function, &Vec::from_iter(arguments.iter().map(|argument| argument.id))) {
@@ -109,32 +103,18 @@ pub fn call(
 /// The sum of the items of a list.
 pub fn sum(graph: &mut Graph, terms: &[TypedNode]) -> TypedNode {
     let id = graph.sum(terms.iter().map(|term| term.id));
-    let sum = with_margin(graph, "+", terms, id);
-    TypedNode { is_chosen: sum.margin.is_some(), ..sum }
+    with_margin(graph, "+", terms, id)
 }
 
 fn with_margin(graph: &mut Graph, function: &str, arguments: &[TypedNode], result: Id) -> TypedNode {
-    let margin = rounding::margin_of(graph, function, arguments, result);
-    TypedNode {
-        margin,
-        is_chosen: margin.is_some() && arguments.iter().any(|it| it.is_chosen),
-        ..result.into()
-    }
-}
-
-/// Call for `values` that are compared or rounded.
-fn note_rounding(graph: &mut Graph, values: &[TypedNode]) {
-    graph.constructs.extend(values.iter().any(|it| it.is_chosen).then_some(Construct::ChosenTime));
+    TypedNode { margin: rounding::margin_of(graph, function, arguments, result), ..result.into() }
 }
 
 /// A `value` as a variable of this `kind` holds it.
 pub fn converted(graph: &mut Graph, value: TypedNode, kind: NumberKind) -> TypedNode {
     match kind {
         NumberKind::Real => value,
-        NumberKind::Integer => {
-            note_rounding(graph, &[value]);
-            rounding::truncate(graph, value).into()
-        }
+        NumberKind::Integer => rounding::truncate(graph, value).into(),
         NumberKind::Boolean => TypedNode::condition(truth(graph, value)),
     }
 }

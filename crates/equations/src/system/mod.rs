@@ -12,7 +12,6 @@ pub use self::receptors::ReceptorCode;
 pub use self::rounding::nearest_steps;
 use self::scope::item_name;
 pub use self::scope::{Scope, Statements};
-use crate::Construct;
 use crate::definition::{Definition, Parameter, Usage};
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, GraphNode, Id, Substitution};
@@ -154,7 +153,6 @@ impl<'a> System<'a> {
             self.initial.push((nth, graph.constant(0.5)));
             self.reset.push((nth, draw));
             kept.insert(draw, value);
-            graph.constructs.insert(Construct::ChangingRandomPeriod);
         }
         graph.substitute(period, &kept)
     }

@@ -10,7 +10,7 @@ mod status;
 mod summary;
 mod wiring;
 
-pub use ranvier_request::{ModelSource, other_numerics, other_wiring};
+pub use ranvier_request::{ModelSource, other_wiring};
 pub(crate) use removal::at_work;
 pub use removal::{SilentMachines, check_is_meant, check_may_retire, check_removal, remove_runs};
 pub use repair::repair;

@@ -12,7 +12,7 @@ use super::removal::check_may_retire;
 use super::repair::{repair, rewrite};
 use crate::Error;
 use crate::resources::DOES_NOT_FIT;
-use ranvier_request::other_numerics;
+use ranvier_request::other_draws;
 
 const RUNS_AT_ONCE: usize = 16;
 
@@ -132,7 +132,7 @@ async fn make_whole(store: &Store, run: RunId, mut on_window: impl FnMut(Step, S
     let store = &store.tied_to(&verification.history).await?;
     let (is_sound, last) = (verification.damage.is_empty(), verification.history.committed());
     let on_window = |end| on_window(end, last);
-    let outcome = match (other_numerics(store, &verification.history).await?, was_trimmed) {
+    let outcome = match (other_draws(verification.history.header()), was_trimmed) {
         (Some(_), false) => Ok(()),
         (Some(difference), true) => {
             let launches = store.provenance(run).await?.launches;

@@ -11,7 +11,7 @@ use std::{iter, slice};
 
 use ranvier_engine::{BuildError, Config, Engine, footprint};
 use ranvier_model::{Answer, Editor, Network, NeuronId, Query, Seeds, Step};
-use ranvier_request::{ModelSource, other_numerics};
+use ranvier_request::{ModelSource, other_draws};
 use ranvier_store::{
     Activity, Downloads, History, Input, ModelChange, Parts, Piece, RankOutput, SavedState, StateReader,
     Store, StoreError,
@@ -84,7 +84,7 @@ impl Replay {
         saved: Option<(&Store, Parts)>,
         focus: Option<Focus>,
     ) -> Result<Self, Error> {
-        if let Some(difference) = other_numerics(store, history).await? {
+        if let Some(difference) = other_draws(history.header()) {
             return Err(Error::Refused(format!(
                 "{difference}; only the release that made it can compute it again"
             )));

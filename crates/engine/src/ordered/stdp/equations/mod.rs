@@ -114,7 +114,7 @@ impl EquationRule {
             w: of_state(compiled.weight),
             clock,
             as_if_learning,
-            would_relax: compiled.constructs.contains(&ranvier_equations::Construct::FrozenRelaxingWeight),
+            would_relax: compiled.would_relax,
             saved: saved.filter(|&(number, _)| number != WEIGHT).collect(),
             is_lazy: equations.definition.is_lazy,
             weight_bounds: stdp_of(listing).weight_bounds(),
