@@ -80,6 +80,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A removal wiped a backup that had been put back](a-removal-wiped-a-backup.md)
 - [A request that was on its way damaged a backup on S3](a-late-request-damaged-a-backup.md)
 - [One damaged answer from S3 deleted a committed record](a-damaged-answer-deleted-a-record.md)
+- [Two lawful answers of an S3 service made a launch wait without end](two-answers-of-s3-never-ended-a-call.md)
 - [A damaged record of a launch let a requeued job delete a run](a-damaged-launch-record-let-a-requeue-delete.md)
 - [A repair ruined a backup that had been put back](a-repair-ruined-a-backup.md)
 - [A run that overwrote the store of its own model could lose that model](a-run-lost-its-own-model.md)

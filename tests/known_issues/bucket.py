@@ -30,6 +30,9 @@ class Bucket(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.intercept: Callable[[str, str], Answer | None] = lambda _method, _key: None
         self.put_headers: dict[str, str] = {}
+        self.end_of_listing = ""
+        # HTTP lets a service answer the request for a range with the whole object.
+        self.honours_ranges = True
         self.objects: dict[str, bytes] = {}
         self.lock = threading.Lock()
 
@@ -47,7 +50,7 @@ class Bucket(ThreadingHTTPServer):
     def get(self, key: str, byte_range: str) -> Answer:
         if (found := self.objects.get(key)) is None:
             return error(404, "NoSuchKey")
-        if not (wanted := re.fullmatch(r"bytes=(\d+)-(\d+)", byte_range)):
+        if not (wanted := re.fullmatch(r"bytes=(\d+)-(\d+)", byte_range)) or not self.honours_ranges:
             return 200, found, {}
         first, last = int(wanted[1]), min(int(wanted[2]), len(found) - 1)
         if first > last:
@@ -64,7 +67,8 @@ class Bucket(ThreadingHTTPServer):
                 else f"<Contents><Key>{escape(key)}</Key><Size>{len(self.objects[key])}</Size>"
                 "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
             )
-        return 200, f"<ListBucketResult>{''.join(entries.values())}</ListBucketResult>".encode(), {}
+        body = f"<ListBucketResult>{''.join(entries.values())}{self.end_of_listing}</ListBucketResult>"
+        return 200, body.encode(), {}
 
 
 class _Handler(BaseHTTPRequestHandler):

@@ -33,6 +33,26 @@ def test_a_run_ends_although_the_service_asks_every_fourth_request_to_slow_down(
     assert json.loads(ranvier(*on_s3(lab, pair(20), 5), "--json"))["committed_ms"] == 5
 
 
+def assert_holds_a_run_that_is_extended(lab: Lab) -> None:
+    # Parts of this size are also read by ranges that begin within them.
+    model = pair(2000)
+    for duration_ms in 20, 40:
+        ranvier(*on_s3(lab, model, duration_ms))
+    lab.run(model, duration_ms=40)
+    assert ranvier("spikes", URL) == ranvier("spikes", lab.store)
+    ranvier("verify", URL)
+
+
+def test_a_listing_may_end_with_an_empty_token(lab: Lab, bucket: Bucket) -> None:
+    bucket.end_of_listing = "<IsTruncated>false</IsTruncated><NextContinuationToken/>"
+    assert_holds_a_run_that_is_extended(lab)
+
+
+def test_a_range_may_be_answered_with_the_whole_object(lab: Lab, bucket: Bucket) -> None:
+    bucket.honours_ranges = False
+    assert_holds_a_run_that_is_extended(lab)
+
+
 def test_a_bucket_that_names_versions_and_keeps_none_is_used(lab: Lab, bucket: Bucket) -> None:
     bucket.put_headers = {"x-amz-version-id": "7e5f3a2b"}
     assert json.loads(ranvier(*on_s3(lab, pair(20), 5), "--json"))["committed_ms"] == 5

@@ -284,7 +284,8 @@ impl S3 {
             // Some tools make an empty object to stand for the folder itself.
             let paths = objects.chain(&page.result.common_prefixes).filter(|&path| *path != folder);
             names.extend(paths.filter_map(Path::filename).map(String::from));
-            options.page_token = page.page_token;
+            // Some services end a listing with an empty token, which would ask for the first page again.
+            options.page_token = page.page_token.filter(|token| !token.is_empty());
             let is_beyond = |name: &String| last.is_some_and(|last| name.as_str() > last);
             if options.page_token.is_none() || names.last().is_some_and(is_beyond) {
                 names.retain(|name| !is_beyond(name));
@@ -378,6 +379,15 @@ impl Backend for S3 {
         self.call(range.end - range.start, |s3| async move {
             match s3.get_range(path, range.clone()).await {
                 Err(error) if error.to_string().contains("<Code>InvalidRange<") => Ok(Some(Bytes::new())),
+                // HTTP lets a service answer with the whole object, which the client drops.
+                Err(error) if error.to_string().contains("non-partial response") => {
+                    let whole = if_found(async { s3.get(path).await?.bytes().await }.await)?;
+                    Ok(whole.map(|bytes| {
+                        let [start, end] =
+                            [range.start, range.end].map(|it| it.min(bytes.len() as u64) as usize);
+                        bytes.slice(start..end)
+                    }))
+                }
                 outcome => if_found(outcome),
             }
         })
