@@ -94,6 +94,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [The store as the only durable thing](only-the-store.md)
 - [The commit log: what makes a record true](commit-log.md)
 - [Checkpoints of the log](log-checkpoints.md)
+- [A reader says what it does not know](readers-say-what-they-lack.md)
 - [A launch names all its inputs](a-launch-names-its-inputs.md)
 - [Recognising a fork's parent](recognising-a-parent.md)
 - [A store owns its connection lists](owning-the-lists.md)
@@ -175,3 +176,4 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A record names those 1, 2, 4… before it](one-history.md)
 - [Trials share a list by a hard link](sharing-lists.md)
 - [Provenance lies beside the log, and a store's directory says who may write](provenance-and-sharing.md)
+- [A stranger's text is escaped where it leaves, and a link of unknown owner is not followed](text-and-links-of-strangers.md)

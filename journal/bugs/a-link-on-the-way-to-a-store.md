@@ -1,5 +1,7 @@
 # A colleague's link on the way to a store was followed
 
+What this says of containers has been replaced by [a simpler rule](../text-and-links-of-strangers.md#links).
+
 **How it showed.** With `theirs` a colleague's link to a private folder, `--out theirs/run --overwrite` replaced the private run. So did a link of one's own that led to theirs. And in a container without root, root's link in the place of a store was refused.
 
 **Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.

@@ -1,5 +1,7 @@
 # A lost last record without a copy went unnoticed
 
+The guess from the date of the folder `log` has been deleted. [Readers now say how much of a run they have](../readers-say-what-they-lack.md).
+
 **Found by** the author of [the copies](a-lost-record-needed-a-backup.md), which dba2d284 did not make.
 
 **How it showed.** A run that had lost its last commit read as a shorter one. A store that had lost the record of a `restore` showed the run before it.

@@ -4,7 +4,6 @@ import os
 import re
 import subprocess
 import sys
-import warnings
 from collections.abc import Mapping
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
@@ -12,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from ranvier import _text
 from ranvier._units import plain
 from ranvier.errors import RanvierError, UsageError
 
@@ -22,6 +22,7 @@ BAD_USAGE = 2
 UNFINISHED = 75
 INTERRUPTED = 130
 _IN_MS = ("duration", "window", "keep_state_every", "keep_state_at", "from", "to", "statistics_from")
+_WARNING = re.compile(r"^warning: .*\n", re.MULTILINE)
 _TIME = re.compile(r"[-+.\deE]+ *[* ] *[a-z]+")
 
 
@@ -63,8 +64,14 @@ def tethered(command: list[str]) -> list[str]:
     return [sys.executable, "-S", str(Path(__file__).with_name("_tether.py")), str(os.getpid()), *command]
 
 
-def call(arguments: list[str], failure: type[RanvierError], *, warn: bool = False) -> str:
-    """Return what a short command prints. With `warn`, its warnings become those of our caller's caller."""
+def call(
+    arguments: list[str], failure: type[RanvierError], *, warn: bool = False, about: str | None = None
+) -> str:
+    """Return what a short command prints.
+
+    With `warn`, its warnings become those of our caller's caller. With the identity of the run that it is
+    `about`, they go to stderr, once for that run.
+    """
     with subprocess.Popen(
         [*COMMAND, *arguments], stdin=DEVNULL, stdout=PIPE, stderr=PIPE, text=True
     ) as process:
@@ -73,10 +80,14 @@ def call(arguments: list[str], failure: type[RanvierError], *, warn: bool = Fals
         except BaseException:
             _interrupt(process)
             raise
+    if about is not None:
+        for line in _WARNING.findall(said):
+            _text.say_once(line.rstrip(), about)
+        said = _WARNING.sub("", said)
     if process.returncode != 0:
         raise complaint(process.returncode, said, failure)
     for line in said.splitlines() if warn else ():
-        warnings.warn(line.removeprefix("warning: "), stacklevel=3)
+        _text.warn(line.removeprefix("warning: "), stacklevel=3)
     return printed
 
 

@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import warnings
-
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._opened import OpenedRun
 from ranvier._table import Table
+from ranvier._text import warn
 from ranvier._units import plain
 from ranvier.activity import Rates
 from ranvier.errors import UsageError
@@ -42,7 +41,7 @@ def rates_of(
             areas = {run.populations[name].area for name in recorded if by == "area"}
             meant = [it for it in meant if it.name in recorded or it.area in areas]
             if left_out := [it.name for it in counted if it.name not in recorded and it.area not in areas]:
-                warnings.warn(
+                warn(
                     f"no binned rates of {', '.join(left_out)}, whose spikes were not recorded; "
                     "leave out `bin` to get them by window, or name the populations that you want",
                     stacklevel=2,

@@ -1,8 +1,7 @@
 """When a follower of a run has seen its end."""
 
-import sys
-
 from ranvier import _holders, _native
+from ranvier._text import say
 
 
 class Follower:
@@ -21,7 +20,9 @@ class Follower:
             # A script must not wait for itself.
             _holders.release(self._store)
             return False
-        if reason not in (None, self._said):
-            print(reason, file=sys.stderr)
+        if reason and reason != self._said:
+            say(reason)
             self._said = reason
+        if not reason and (earlier := self._log.earlier_end()):
+            say(f"warning: {earlier}")
         return not reason

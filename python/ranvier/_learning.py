@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import os
-import sys
 from functools import cached_property
 from tempfile import NamedTemporaryFile
 from typing import Self
@@ -14,6 +13,7 @@ import numpy as np
 from ranvier import _command
 from ranvier._opened import OpenedRun
 from ranvier._temporary import TemporaryStore
+from ranvier._text import say
 from ranvier.errors import StoreError
 from ranvier.model import Synapses, Unsaved
 from ranvier.population import Selection, bounds, select
@@ -49,6 +49,7 @@ class LearningRun(OpenedRun):
             return Synapses(*self._weights(source, target, projection, variable).at_start().synapses())
         if not self._is_passed():
             chosen = self._weights(source, target, projection, variable)
+            self._tell_shortfall()
             if self._end is None or self._last_inputs:
                 chosen = chosen.after(self._last_inputs)
             synapses = Synapses(*chosen.synapses())
@@ -127,8 +128,7 @@ class LearningRun(OpenedRun):
     def _last_state(self) -> Self:
         """A run that has the state at the end of these results, which the store has passed."""
         if self._end not in self.status()["kept_states_ms"]:
-            message = f"warning: the state at {self._end:g} ms was not kept, so it is computed again"
-            print(message, file=sys.stderr)
+            say(f"warning: the state at {self._end:g} ms was not kept, so it is computed again")
         store, name = TemporaryStore(), self._name()
         request = {"model": name, "parent": name, "out": store.path, "duration_ms": self._end}
         _command.call(

@@ -9,6 +9,7 @@ from ranvier import _command, _native
 from ranvier._clock import Clock
 from ranvier._recorded import Recording
 from ranvier._temporary import TemporaryStore
+from ranvier._text import say_once
 from ranvier.activity import Spikes
 from ranvier.errors import StoreError, UsageError
 from ranvier.population import Population, Selection, bounds, select
@@ -56,7 +57,8 @@ class OpenedRun:
     def _call(self, verb: str, arguments: list[str], failure: type[StoreError] = StoreError) -> None:
         """Have the command work on this run, and on no other that may be in its store by then."""
         try:
-            _command.call([verb, f"--run-id={self._identity()}", *arguments], failure)
+            words = [verb, f"--run-id={self._identity()}", *arguments]
+            _command.call(words, failure, about=self._log.identity)
         except failure:
             # This raises the error of a run that is gone.
             self._log.refresh()
@@ -75,6 +77,12 @@ class OpenedRun:
     def _last_step(self) -> int:
         """Return the last step that these results have now."""
         return min(self._log.refresh(), self._step_limit)
+
+    def _tell_shortfall(self, stop: float | None = None) -> None:
+        """Say so if the run, as last read, is not complete and lacks some of these results up to `stop`."""
+        _, wanted = self._clock.span(None, stop, 0, self._step_limit)
+        if shortfall := self._log.shortfall(wanted):
+            say_once(f"warning: {shortfall}", self._log.identity)
 
     def _end_time(self) -> float:
         """Return the time at which that step ends."""
@@ -101,7 +109,10 @@ class OpenedRun:
         return any(it.size < self.populations[it.name].size for it in chosen)
 
     def _span(self, start: float | None, stop: float | None) -> tuple[int, int]:
-        return self._clock.span(start, stop, self._first, self._last_step())
+        """Return the steps that bound a read, and say so if the run has less than the read asks for."""
+        span = self._clock.span(start, stop, self._first, self._last_step())
+        self._tell_shortfall(stop)
+        return span
 
     @property
     def _recording(self) -> Recording:

@@ -10,6 +10,8 @@ from typing import Any, NoReturn
 
 from tqdm import tqdm
 
+from ranvier import _text
+
 
 class Display:
     """Shows only what went wrong, and what the run has to wait for."""
@@ -39,7 +41,7 @@ class Display:
 
     def say(self, text: str) -> None:
         """Leave a line."""
-        print(text, file=sys.stderr, flush=True)
+        _text.say(text)
 
     def draw(self, share: float, text: str) -> None:
         """Show where the run stands."""
@@ -50,7 +52,8 @@ class Display:
 
     def _draw_latest(self) -> None:
         if self._latest:
-            self.draw(self._latest["simulated_ms"] / self._latest["until_ms"], self._latest["text"])
+            share = self._latest["simulated_ms"] / self._latest["until_ms"]
+            self.draw(share, _text.printable(self._latest["text"]))
             self._drawn_at = time.monotonic()
 
 
@@ -79,7 +82,7 @@ class Bar(Display):
         return event["event"] in ("notice", "warning")
 
     def say(self, text: str) -> None:
-        tqdm.write(text, sys.stderr)
+        tqdm.write(_text.printable(text), sys.stderr)
 
     def draw(self, share: float, text: str) -> None:
         self._bar.n = min(share, 1.0)

@@ -16,6 +16,7 @@ from typing import Any, TypeAlias, TypeVar
 
 from ranvier import _command, _holders, _native
 from ranvier._assignments import Point
+from ranvier._text import say
 from ranvier.errors import StoreError, StoreUnavailableError, UsageError
 from ranvier.reading import Run
 
@@ -77,7 +78,7 @@ def patiently(read: Callable[[], _Result]) -> _Result:
             return read()
         except StoreUnavailableError as error:
             if not has_said:
-                print(f"waiting for the store: {error.message}", file=sys.stderr)
+                say(f"waiting for the store: {error.message}")
             has_said = True
         time.sleep(_RETRY_S)
 

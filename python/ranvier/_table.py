@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import html
-import re
 from typing import TYPE_CHECKING, Any
 
+from ranvier._text import printable
 from ranvier.activity import _optional
 
 if TYPE_CHECKING:
@@ -51,10 +51,9 @@ class Table(list[dict[str, Any]]):
         columns = [name for name in self.columns if any(row.get(name) is not None for row in self)]
         rows = [[_text(row.get(name)) for name in columns] for row in self[:_MOST_ROWS_SHOWN]]
         more = [f"and {len(self) - len(rows)} more", *[""] * (len(columns) - 1)]
-        return [columns, *rows, *([more] if len(self) > len(rows) else [])]
+        return [list(map(_text, columns)), *rows, *([more] if len(self) > len(rows) else [])]
 
 
 def _text(value: object) -> str:
     text = "" if value is None else f"{value:.6g}" if isinstance(value, float) else str(value)
-    # A note may be a colleague's, and a terminal would obey its control characters.
-    return re.sub(r"[\x00-\x1f\x7f-\x9f]", lambda it: f"\\u{ord(it[0]):04x}", text)
+    return printable(text).replace("\n", "\\u000a")

@@ -14,6 +14,7 @@ from ranvier import _native
 from ranvier._clock import Clock
 from ranvier._indices import as_array, taken
 from ranvier._recorded import RecordedSpikes
+from ranvier._text import printable
 from ranvier.errors import UsageError
 from ranvier.population import Neurons, Population, bounds, locate, select, terms
 
@@ -88,9 +89,8 @@ class Events:
         return len(self.steps)
 
     def __repr__(self) -> str:
-        whose = (
-            self.populations[0].name if len(self.populations) == 1 else f"{len(self.populations)} populations"
-        )
+        count = len(self.populations)
+        whose = printable(self.populations[0].name) if count == 1 else f"{count} populations"
         return f"<{type(self).__name__}: {len(self):,} of {whose}, from {self.start:g} to {self.stop:g} ms>"
 
 

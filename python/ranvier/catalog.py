@@ -59,7 +59,8 @@ def diff(first: Run | str | os.PathLike[str], second: Run | str | os.PathLike[st
     runs = [it if isinstance(it, Run) else Run(it) for it in (first, second)]
     _check_whole(runs)
     names = _command.flags({"run_id": runs[0]._identity(), "other_run_id": runs[1]._identity()})
-    differences = parse(_command.call(["diff", *(it.store for it in runs), *names, "--json"], StoreError))
+    arguments = ["diff", *(it.store for it in runs), *names, "--json"]
+    differences = parse(_command.call(arguments, StoreError, about=runs[0]._log.identity))
     # The command has compared what the runs had committed by then.
     _check_whole(runs)
     return differences

@@ -5,6 +5,8 @@ from __future__ import annotations
 import inspect
 from pathlib import Path
 
+from ranvier._text import printable
+
 
 class RanvierError(Exception):
     """The base of all of Ranvier's errors.
@@ -16,8 +18,8 @@ class RanvierError(Exception):
     """
 
     def __init__(self, message: str) -> None:
-        super().__init__(message)
-        self.message = message
+        self.message = printable(message)
+        super().__init__(self.message)
         frame = inspect.currentframe()
         while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in (__package__, "contextlib"):
             frame = frame.f_back
@@ -25,7 +27,8 @@ class RanvierError(Exception):
         self.lineno = frame.f_lineno if frame else None
 
     def __str__(self) -> str:
-        return f"{Path(self.filename).name}:{self.lineno}: {self.message}" if self.filename else self.message
+        line = f"{Path(self.filename).name}:{self.lineno}: " if self.filename else ""
+        return printable(line + self.message)
 
 
 class ModelError(RanvierError, ValueError):

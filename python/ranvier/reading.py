@@ -131,7 +131,7 @@ class Run(LearningRun, ReplayableRun):
     @property
     def digest(self) -> str:
         """A fingerprint of all spikes. Equal runs have equal digests, however they were computed."""
-        return self._log.digest(self._last_step())
+        return self._log.digest(self._span(None, None)[1])
 
     @property
     def note(self) -> str | None:
@@ -304,7 +304,9 @@ class Run(LearningRun, ReplayableRun):
 
     def windows(self) -> list[Window]:
         """Return all that were committed. If these results end within one, so does the last."""
-        return windows_of(self)
+        windows = windows_of(self)
+        self._tell_shortfall()
+        return windows
 
     def timing(self, epoch: int | None = None) -> Timing:
         """Return where each rank's time went in this epoch, or in the one that came farthest."""
@@ -405,7 +407,7 @@ class Run(LearningRun, ReplayableRun):
 # `wait` spares a script its own polling, which has no gain to measure. It is off because a misspelt store
 # would be waited for without end. Turn it on for a job that is still queued. The journal has no entry on it.
 def open(store: str | os.PathLike[str], *, run: str | None = None, wait: bool = False) -> Run:
-    """Open a finished or live run.
+    """Open a finished or live run. If it has less than was asked for, this and each read say so on stderr.
 
     Args:
         store: A directory, or an `s3://` URL with the usual `AWS_` variables set.
@@ -416,7 +418,9 @@ def open(store: str | os.PathLike[str], *, run: str | None = None, wait: bool = 
         with contextlib.suppress(NoRunError, StoreUnavailableError):
             return Run(store)
         time.sleep(POLL_S)
-    return Run(store, run)
+    opened = Run(store, run)
+    opened._tell_shortfall()
+    return opened
 
 
 def _reopened(store: str, name: str, _temporary: object, _bookmark: object = None) -> Run:

@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 
 from .expecting import fails_with, require
 from .lab import RANVIER, Lab, call, execute, ranvier
@@ -27,19 +26,6 @@ def status(lab: Lab, field: str) -> object:
         return None
     assert done.returncode == 0, done.stderr
     return json.loads(done.stdout)[field]
-
-
-@fails_with("folders", "log*", control="log")
-def test_a_run_that_has_lost_its_last_record_does_not_pass_for_a_shorter_one(lab: Lab, folders: str) -> None:
-    """A kill between a record and its copy leaves none, and neither did the last release.
-
-    In a copy of the store, or on S3, no folder's date tells that from a backup of a live run.
-    """
-    lab.run(pair(20), "--window", 10, duration_ms=20)
-    for file in lab.store.glob(f"{folders}/*-0000000003.json"):
-        file.unlink()
-    lab.store = shutil.copytree(lab.store, lab.folder / "copy")
-    require(status(lab, "committed_ms") in (None, 20), "it reads as a shorter run")
 
 
 @fails_with("lost", "*", control="json")

@@ -42,15 +42,6 @@ def test_a_run_on_another_host_that_cannot_reach_its_store_is_not_removed(
     assert "elsewhere" in removal.stderr
 
 
-@fails_with("has_network", False, control=True)
-def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(
-    lab: Lab, has_network: bool
-) -> None:
-    status = call_beside_a_failing_store(lab, has_network, "status", lab.store)
-    require("stopped" not in status.stdout, "a live run was called stopped")
-    assert "waiting" in status.stdout, status
-
-
 @fails_with("dates_files", True, control=False)
 def test_prune_does_not_take_a_new_run_for_old_by_a_clock_that_was_behind(
     lab: Lab, dates_files: bool

@@ -1,10 +1,11 @@
 """What comes with a colleague's store or model."""
 
+import os
 from pathlib import Path
 
 import pytest
-from known_issues.lab import Lab, ranvier
-from known_issues.models import cells, network
+from known_issues.lab import RANVIER, Lab, execute, ranvier
+from known_issues.models import cells, network, pair
 
 
 def test_a_link_in_an_unpacked_store_does_not_publish_a_private_file(
@@ -25,3 +26,29 @@ def test_a_population_s_name_is_no_formula_in_csv(lab: Lab) -> None:
     named = [cells(name, 1, record={"rate": {"mean": "spikes"}}) for name in ("=1+2", "E")]
     lab.run(network(named, []), duration_ms=2)
     assert ranvier("signal", lab.store, "rate").splitlines()[0] == "step,time_ms,'=1+2,E"
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o777])
+def test_in_a_container_nothing_is_written_through_a_link_of_unknown_owner(lab: Lab, mode: int) -> None:
+    """There, root and all colleagues are one user, so any but ours stands for them."""
+    container = ["unshare", "--map-root-user", RANVIER]
+    if os.geteuid() != 0 or execute(*container, "--version").returncode:
+        pytest.skip("this takes root and user namespaces")
+    lab.run(pair(20), duration_ms=1)
+    (private := lab.folder / "private").mkdir()
+    private.chmod(mode)
+    Path("link").symlink_to("private")
+    os.lchown("link", 61_001, 61_001)
+    launch = [lab.file_of(pair(20)), "--duration=1", "--out"]
+    for words, name in [
+        (["run", *launch], "run"),
+        (["sweep", *launch], "sweep"),
+        (["report", lab.store], "page.html"),
+    ]:
+        refused = execute(*container, *words, f"link/{name}")
+        assert refused.returncode != 0
+        assert f"if you mean {private}" in refused.stderr
+        assert not (private / name).exists()
+        assert execute(*container, *words, private / name).returncode == 0
+    piped = execute("bash", "-c", '"$@" >(cat > piped.html); wait $!', "-", *container, "report", lab.store)
+    assert "this container" not in piped.stderr

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import time
 import zlib
 
 import pytest
@@ -46,18 +45,42 @@ def test_a_damaged_secret_is_found_and_repaired(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize("windows", [2, 3])
-def test_a_run_whose_last_commit_is_lost_without_a_copy_is_not_read_as_a_shorter_one(
+def test_a_run_whose_last_commit_is_lost_without_a_copy_says_what_it_lacks_and_is_completed(
     lab: Lab, windows: int
 ) -> None:
+    """The state before that commit has been deleted, so this loss also shows as damage."""
     expected = lab.run(pair(20), "--window", 10, duration_ms=10 * windows)["spike_digest"]
-    time.sleep(0.05)
+    left_ms = 10 * (windows - 1)
+    spikes = ranvier("spikes", lab.store, "--to", left_ms)
     for file in lab.store.glob(f"log*/*-{windows + 1:010}.json"):
         file.unlink()
-    for command in "spikes", "status", "verify":
-        assert "has lost its last records" in call(command, lab.store).stderr
+    read = call("spikes", lab.store)
+    assert read.stdout == spikes
+    assert f"has {left_ms} of the {10 * windows} ms" in read.stderr
+    assert "damaged: state/" in call("verify", lab.store).stderr
+    assert "lost its last records" in call(*lab.words(pair(20), duration_ms=10 * windows)).stderr
     ranvier("verify", "--repair", lab.store)
-    assert json.loads(ranvier("status", lab.store, "--json"))["committed_ms"] == 10 * (windows - 1)
+    assert json.loads(ranvier("status", lab.store, "--json"))["committed_ms"] == left_ms
     assert lab.run(pair(20), duration_ms=10 * windows)["spike_digest"] == expected
+
+
+@pytest.mark.parametrize("pattern", ["spikes/*/{}-*", "state/*/{}-*", "log/{}-0000000002.json"])
+def test_a_damaged_retired_run_is_found_and_repaired(lab: Lab, pattern: str) -> None:
+    retired = lab.run(pair(20), "--seed=1", duration_ms=20)
+    lab.run(pair(20), "--seed=2", "--overwrite", duration_ms=20)
+    name = retired["run_id"]
+    assert f"{name} is sound" in ranvier("verify", lab.store)
+    next(lab.store.glob(pattern.format(name))).write_text("torn")
+    found = call("verify", lab.store, "--json")
+    assert found.returncode == 1
+    assert f"in the retired run {name}" in found.stderr
+    report = json.loads(found.stdout)
+    assert (report["damaged"], [it["run"] for it in report["damaged_retired_runs"]]) == ([], [name])
+    rv.open(lab.store).verify()
+    assert "repaired" in ranvier("verify", "--repair", lab.store)
+    assert json.loads(ranvier("verify", lab.store, "--json"))["seed"] == 2
+    ranvier("restore", lab.store)
+    assert json.loads(ranvier("verify", lab.store, "--json"))["spike_digest"] == retired["spike_digest"]
 
 
 def test_a_sound_copy_comes_before_a_header_that_seems_to_have_one_flipped_bit(lab: Lab) -> None:

@@ -9,6 +9,8 @@ use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use ranvier_export::csv_line;
+pub use ranvier_export::printable;
 use ranvier_run::{LinePrinter, Results};
 use serde::Serialize;
 
@@ -52,18 +54,6 @@ pub fn note(line: impl Display) {
         Some(script) => script.print(printable(line)),
         None => _ = io::stderr().write_all(format!("{}\n", printable(line)).as_bytes()),
     }
-}
-
-/// Spells out the characters that a terminal would obey, but for line breaks. JSON stays JSON, and keeps its meaning.
-pub fn printable(text: impl Display) -> String {
-    let mut shown = String::new();
-    for character in text.to_string().chars() {
-        match character.is_control() && character != '\n' {
-            true => shown += &format!("\\u{:04x}", u32::from(character)),
-            false => shown.push(character),
-        }
-    }
-    shown
 }
 
 pub fn print_json(object: &impl Serialize) -> io::Result<()> {
@@ -146,9 +136,9 @@ pub fn size(mib: f64) -> impl Display {
 pub struct Csv(BufWriter<StdoutLock<'static>>);
 
 impl Csv {
-    pub fn new(header: &str) -> io::Result<Self> {
+    pub fn new(columns: &[&str]) -> io::Result<Self> {
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        writeln!(out, "{header}")?;
+        out.write_all(&csv_line(columns))?;
         Ok(Self(out))
     }
 

@@ -72,6 +72,10 @@ pub struct EpochMetadata {
     /// The last step of the longest launch in this epoch, or in those that it goes on from, if that is beyond its own end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_until: Option<Step>,
+    /// The furthest end that a launch of this or any earlier epoch has asked for, so that no reader needs the whole log to
+    /// know it. Open ends do not count. `None` before format 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub furthest_until: Option<Step>,
     /// The [controller](crate::Settings::controller) that steers it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controller: Option<u64>,

@@ -13,6 +13,7 @@ mod signals;
 mod sonata;
 mod synapses;
 mod table;
+mod text;
 
 use std::path::Path;
 
@@ -23,6 +24,7 @@ pub use self::error::ExportError;
 use self::error::Result;
 pub use self::selection::Selection;
 pub use self::synapses::SynapseWriter;
+pub use self::text::{csv_cell, csv_line, printable};
 
 /// A kind of file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,9 @@
 //! Rust's errors as the exceptions of `ranvier.errors`.
 
+use std::io;
+
 use pyo3::PyErr;
+use ranvier_export::printable;
 use ranvier_model::{ErrorKind, ModelError, PathKey};
 use ranvier_run::ControlError;
 use ranvier_store::StoreError;
@@ -111,7 +114,7 @@ impl From<ranvier_run::Error> for PythonError {
             ranvier_run::Error::Store(error) => error.into(),
             ranvier_run::Error::Refused(message) => Self(raise::UsageError::new_err(message)),
             ranvier_run::Error::OtherSpikes(_) => Self(raise::DamagedStoreError::new_err(error.to_string())),
-            ranvier_run::Error::Io(error) => Self(error.into()),
+            ranvier_run::Error::Io(error) => Self(os_error(error)),
             other => Self(raise::ModelError::new_err(other.to_string())),
         }
     }
@@ -132,6 +135,13 @@ impl From<ControlError> for PythonError {
             ControlError::Other(error) => error.into(),
         }
     }
+}
+
+/// Python's `OSError` for an `error`, whose text may quote a stranger's file. Ranvier's own exceptions escape their text
+/// themselves.
+pub fn os_error(error: io::Error) -> PyErr {
+    let text = printable(&error);
+    if text == error.to_string() { error } else { io::Error::new(error.kind(), text) }.into()
 }
 
 /// The message of an error in a model that a script made. Its author never saw the JSON, so lines and indices are left

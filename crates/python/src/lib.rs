@@ -85,7 +85,7 @@ mod native {
     /// they may not write.
     #[pyfunction]
     fn follow_links_to(folder: PathBuf, name: OsString) -> PyResult<PathBuf> {
-        Ok(ranvier_store::backend::follow_links_to(&folder, &name)?)
+        ranvier_store::backend::follow_links_to(&folder, &name).map_err(crate::error::os_error)
     }
 
     /// Carries out the command line `args`, where `command` starts this same command again.

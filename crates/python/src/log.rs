@@ -105,6 +105,19 @@ impl Log {
         })
     }
 
+    /// What a reader says if the log, as far as it has been read, ends short of what was asked for and of the `wanted` step.
+    fn shortfall(&self, py: Python, wanted: Step) -> Option<String> {
+        let log = self.summary(py);
+        (wanted > log.committed()).then(|| ranvier_epoch::shortfall(&log))?
+    }
+
+    /// What a follower says at its end, if an earlier launch asked for a later one.
+    fn earlier_end(&self, py: Python) -> Result<Option<String>> {
+        let log = self.summary(py);
+        let end = wait(py, async || Ok(ranvier_epoch::earlier_end(&self.store()?, &log).await?))?;
+        Ok(end.map(|end| ranvier_epoch::earlier_end_text(log.header().time_grid().ms(end))))
+    }
+
     /// Copies the run into an empty folder. Says whether the copy is whole, which it is not if the run went on meanwhile.
     fn copy_to(&self, py: Python, folder: PathBuf) -> Result<bool> {
         let is_whole = wait(py, async || Ok(self.store()?.copy_run(self.identity, &folder).await?))?;

@@ -197,5 +197,5 @@ fn checked(model: Model) -> Result<String> {
 }
 
 pub fn value_error(error: impl ToString) -> PyErr {
-    PyValueError::new_err(error.to_string())
+    PyValueError::new_err(ranvier_export::printable(error.to_string()))
 }

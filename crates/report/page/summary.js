@@ -5,6 +5,8 @@ function showSummary(header, run, epochs, { launch, note }) {
   const perSecond = (total, format) => (simulatedMs ? format((total * 1e3) / simulatedMs) : "–");
   const state = !simulatedMs
     ? "Nothing is committed yet."
+    : run.until_ms === null
+    ? `Unfinished: committed through ${exact(run.committed_ms)} ms, and its script has not closed it.`
     : run.committed_ms >= run.until_ms
     ? `Finished at ${exact(run.committed_ms)} ms.`
     : `Unfinished: committed through ${exact(run.committed_ms)} of ${exact(run.until_ms)} ms.`;

@@ -57,10 +57,7 @@ impl Overview {
             dt_ms: header.dt_ms,
             start_ms: selection.ms(header.start()),
             committed_ms: selection.ms(history.committed()),
-            until_ms: history
-                .epoch()
-                .filter(|epoch| epoch.until != ranvier_epoch::OPEN_END)
-                .map(|epoch| selection.ms(epoch.until)),
+            until_ms: ranvier_epoch::asked_end(history).map(|end| selection.ms(end)),
             populations: header.populations.len(),
             neurons: header.neuron_count(),
             synapses: expected as u64,

@@ -88,7 +88,6 @@ impl Store {
     async fn find_damage(&self) -> Result<Verification> {
         let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
         self.check_no_epoch_is_lost(&history).await?;
-        self.check_no_commit_is_lost(&history).await?;
         let header = history.header();
         // The last state goes first, since a live run soon collects it.
         let mut damage = match history.commits().last() {

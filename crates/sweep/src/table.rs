@@ -5,7 +5,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use ranvier_export::{AtomicFile, ExportError};
+use ranvier_export::{AtomicFile, ExportError, csv_cell, csv_line};
 use ranvier_model::Step;
 use ranvier_request::read_plain_file;
 use ranvier_run::{Error, Results};
@@ -99,13 +99,20 @@ impl ResultTable {
     /// Whether this has all that the table `older` says of its finished runs. The folder may have been moved since.
     fn supersedes(&self, older: &str) -> bool {
         let name = |store: &str| store.rsplit('/').next().map(str::to_owned);
-        let rows: HashMap<_, _> =
-            self.runs.iter().map(|row| (name(&Self::cell(row, "store")), row)).collect();
+        let as_written = |row: &TableRow| -> HashMap<_, _> {
+            row.keys().map(|column| (csv_cell(column), csv_cell(&Self::cell(row, column)))).collect()
+        };
+        let rows: HashMap<_, _> = self
+            .runs
+            .iter()
+            .map(|row| (name(&csv_cell(&Self::cell(row, "store"))), as_written(row)))
+            .collect();
         let is_repeated = |mut old: HashMap<String, String>| {
             let (Some(store), Some(state)) = (old.remove("store"), old.get("state")) else { return false };
-            let is_in =
-                |row| old.iter().all(|(column, cell)| cell.is_empty() || *cell == Self::cell(row, column));
-            state != FINISHED || rows.get(&name(&store)).is_some_and(|&row| is_in(row))
+            let is_in = |row: &HashMap<String, String>| {
+                old.iter().all(|(column, cell)| cell.is_empty() || row.get(column) == Some(cell))
+            };
+            state != FINISHED || rows.get(&name(&store)).is_some_and(is_in)
         };
         let mut reader = csv::Reader::from_reader(older.as_bytes());
         let mut old_rows = reader.deserialize().peekable();
@@ -116,13 +123,12 @@ impl ResultTable {
         let mut columns = keys_of(&self.runs);
         // A stable sort, which brings forward the parameters that only later points have.
         columns.sort_by_key(|column| !self.parameters.contains(column));
-        let mut writer = csv::Writer::from_writer(Vec::new());
-        let cells = |row: &TableRow| columns.iter().map(|column| Self::cell(row, column)).collect();
-        for line in [columns.clone()].into_iter().chain(self.runs.iter().map(cells)) {
-            writer.write_record(line).map_err(io::Error::from)?;
+        let mut text = csv_line(&columns);
+        for row in &self.runs {
+            text.extend(csv_line(columns.iter().map(|column| Self::cell(row, column))));
         }
         let output = AtomicFile::of(path)?;
-        output.file().write_all(&writer.into_inner().map_err(|error| error.into_error())?)?;
+        output.file().write_all(&text)?;
         Ok(output)
     }
 

@@ -2,10 +2,10 @@
 
 import contextlib
 import inspect
-import warnings
 from collections.abc import Iterator
 from pathlib import Path
 
+from ranvier import _text
 from ranvier.errors import ModelError
 
 # What files of other kinds begin with.
@@ -22,7 +22,7 @@ def within(place: object) -> Iterator[None]:
     try:
         yield
     except ModelError as error:
-        error.message = f"{place}: {error.message}"
+        error.message = _text.printable(f"{place}: {error.message}")
         error.args = (error.message,)
         raise
 
@@ -32,7 +32,7 @@ def warn(message: str) -> None:
     frame, level = inspect.currentframe(), 1
     while frame and frame.f_globals.get("__package__") == __package__:
         frame, level = frame.f_back, level + 1
-    warnings.warn(message, stacklevel=level)
+    _text.warn(message, stacklevel=level)
 
 
 def read_text(path: Path) -> str:

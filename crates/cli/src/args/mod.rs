@@ -71,7 +71,7 @@ pub enum CliCommand {
     Weights(WeightsArgs),
     /// Say what a run would need, before anything is allocated
     Plan(PlanArgs),
-    /// Check a store for damage, and with --repair mend it
+    /// Check every run of a store for damage, and with --repair mend it
     Verify(VerifyArgs),
     /// Bring back a run that --overwrite has retired
     Restore(RestoreArgs),

@@ -9,13 +9,18 @@ use serde_json::Value;
 
 use crate::args::DiffArgs;
 use crate::exit::Exit;
-use crate::output::{print_columns, print_json, print_table, printable};
+use crate::output::{note, print_columns, print_json, print_table, printable};
 
 /// Wider values, such as command lines, are printed one below the other and not side by side.
 const WIDEST_CELL: usize = 48;
 
 pub async fn diff(DiffArgs { first, second, json, run_id, other_run_id }: DiffArgs) -> Result<Exit> {
     let stores = [Store::open(&first)?.expecting(run_id), Store::open(&second)?.expecting(other_run_id)];
+    for store in &stores {
+        if let Some(shortfall) = ranvier_epoch::shortfall(&store.existing_summary().await?) {
+            note(format_args!("warning: {store}: {shortfall}"));
+        }
+    }
     let comparison = Comparison::of(stores).await?;
     if json {
         print_json(&comparison)?;

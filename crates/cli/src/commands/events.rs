@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use ranvier_epoch::{earlier_end, earlier_end_text};
 use ranvier_model::{Sample, Spike, Trace};
 use ranvier_run::{AwaitedScripts, is_over};
 use ranvier_store::{Alike, LogSummary, Query, Reader, RecordedEvent, RunHeader, Store, StoreError};
@@ -21,7 +22,7 @@ pub async fn spikes(args: ReadArgs) -> Result<Exit> {
     let row = |csv: &mut Csv, spike: Spike| csv.row([spike.step, spike.neuron], &[]);
     let (store, log) = open(&args).await?;
     let query = Query { follow: args.follow, ..args.selection.query(log.header(), true)? };
-    print(&store, &query, store.read(log, &query), "step,neuron", row).await
+    print(&store, &query, store.read(log, &query), &["step", "neuron"], row).await
 }
 
 pub async fn voltages(args: ReadArgs) -> Result<Exit> {
@@ -43,7 +44,7 @@ async fn print_samples(args: ReadArgs, variable: Option<&str>) -> Result<Exit> {
     };
     let number = args.selection.recorded_variable(log.header(), &variable)?;
     let reader = store.read(log, &query).of_variable(&variable, number);
-    print(&store, &query, reader, &format!("step,neuron,{column}"), row).await
+    print(&store, &query, reader, &["step", "neuron", column], row).await
 }
 
 /// The name under which the membrane potential of the neurons of a `query` was recorded.
@@ -82,6 +83,9 @@ async fn open(args: &ReadArgs) -> Result<(Store, LogSummary)> {
         log => log?,
     };
     let log = args.selection.as_recorded(&store, &log, Alike::Nothing).await?;
+    if !args.follow {
+        args.selection.tell_shortfall(&log);
+    }
     Ok((store, log))
 }
 
@@ -89,14 +93,14 @@ async fn print<E: RecordedEvent>(
     store: &Store,
     query: &Query,
     mut reader: Reader<E>,
-    header: &str,
+    columns: &[&str],
     row: impl Fn(&mut Csv, E) -> io::Result<()>,
 ) -> Result<Exit> {
     let (run, mut scripts, mut last_reason) = (reader.log().run(), None, None);
     if query.follow {
         scripts = Some(with_retries(true, async || AwaitedScripts::new(store, run).await).await?);
     }
-    let mut csv = Csv::new(header)?;
+    let mut csv = Csv::new(columns)?;
     csv.flush()?;
     loop {
         while let Some(batch) = with_retries(query.follow, async || reader.next_batch().await).await? {
@@ -108,7 +112,12 @@ async fn print<E: RecordedEvent>(
         let Some(scripts) = scripts.as_ref().filter(|_| wants_more) else { return Ok(Exit::Done) };
         let reason = with_retries(true, async || scripts.reason_to_wait(store, true).await).await?;
         if with_retries(true, async || is_over(store, log).await).await? {
-            let Some(reason) = reason else { return Ok(Exit::Done) };
+            let Some(reason) = reason else {
+                if let Some(end) = with_retries(true, async || earlier_end(store, log).await).await? {
+                    note(format_args!("warning: {}", earlier_end_text(log.header().time_grid().ms(end))));
+                }
+                return Ok(Exit::Done);
+            };
             if last_reason.as_ref() != Some(&reason) {
                 note(format_args!("{}", last_reason.insert(reason)));
             }

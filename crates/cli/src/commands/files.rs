@@ -74,6 +74,7 @@ pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Ex
     let store = Store::open(&args.store)?.expecting(args.run_id);
     let history = store.existing_history().await?;
     let log = args.as_recorded(&store, &history, Alike::Everything).await?;
+    args.tell_shortfall(&log);
     let selection = Selection::of_history(store, log, &history, &args.whole_query(history.header(), false)?)
         .await?
         .ending_with(args.last_step);
@@ -91,6 +92,7 @@ async fn selection(args: &SelectionArgs, needs_recording: bool, alike: Alike) ->
     let store = Store::open(&args.store)?.expecting(args.run_id);
     let log = args.as_recorded(&store, &store.existing_summary().await?, alike).await?;
     let query = args.whole_query(log.header(), needs_recording)?;
+    args.tell_shortfall(&log);
     Ok(Selection::new(store, log, &query).await?.ending_with(args.last_step))
 }
 

@@ -13,7 +13,7 @@ pub async fn positions(args: ModelArgs) -> Result<Exit> {
     let network = args.load().await?.model.check_populations()?;
     let placed = || network.populations.iter().filter_map(|it| Some((&it.neurons, it.positions.as_ref()?)));
     ensure!(placed().next().is_some(), "no population has positions; give one some in the model");
-    let mut csv = Csv::new("neuron,index_in_population,x,y,z")?;
+    let mut csv = Csv::new(&["neuron", "index_in_population", "x", "y", "z"])?;
     for (neurons, positions) in placed() {
         for first in (0..neurons.len() as u32).step_by(PIECE as usize) {
             for (index, point) in (first..).zip(positions.of(first..first.saturating_add(PIECE))) {

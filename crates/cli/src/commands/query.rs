@@ -27,6 +27,11 @@ impl SelectionArgs {
         }
     }
 
+    /// Says so if the run lacks some of the time that this selection asks for.
+    pub(super) fn tell_shortfall(&self, log: &LogSummary) {
+        tell_shortfall(log, self.to);
+    }
+
     pub(super) fn query(&self, header: &RunHeader, needs_recording: bool) -> Result<Query> {
         let (from_ms, to_ms) = (self.from.unwrap_or(0.0), self.to.unwrap_or(f64::INFINITY));
         ensure!(from_ms <= to_ms, "--from {from_ms} is later than --to {to_ms}; swap them");
@@ -94,6 +99,14 @@ impl SelectionArgs {
             );
         }
         Ok(())
+    }
+}
+
+/// Says so if the run is not complete, unless it has all that a reader wants, who stops at the time `to_ms`.
+pub(super) fn tell_shortfall(log: &LogSummary, to_ms: Option<f64>) {
+    let wants_more = to_ms.is_none_or(|ms| log.header().time_grid().last_step_by(ms) > log.committed());
+    if let Some(shortfall) = ranvier_epoch::shortfall(log).filter(|_| wants_more) {
+        note(format_args!("warning: {shortfall}"));
     }
 }
 

@@ -14,18 +14,23 @@ pub async fn replay(args: ReplayArgs) -> Result<Exit> {
     let store = Store::open(&args.selection.store)?.expecting(args.selection.run_id);
     let history = store.existing_history().await?;
     let query = args.selection.query(history.header(), false)?;
+    args.selection.tell_shortfall(&history);
     let variable = args.variable.strip_prefix("weights.").map(str::to_owned);
-    let (subject, columns) = if args.variable == "weights" || variable.is_some() {
-        let columns = format!("step,source,target,{}", super::weights::column_of(variable.as_deref()));
+    let (subject, neuron_columns, column) = if args.variable == "weights" || variable.is_some() {
+        let column = super::weights::column_of(variable.as_deref());
         let sources = args.source.iter().map(|name| neurons(name, history.header(), false));
         let sources = Some(sources.collect::<Result<Vec<_>>>()?.concat()).filter(|all| !all.is_empty());
-        (ReplaySubject::Weights { sources, projection: args.projection, variable }, columns)
+        (
+            ReplaySubject::Weights { sources, projection: args.projection, variable },
+            &["source", "target"][..],
+            column,
+        )
     } else {
         ensure!(
             args.source.is_empty() && args.projection.is_none(),
             "--source and --projection choose synapses; leave them out, or replay `weights`"
         );
-        (ReplaySubject::Variable(args.variable.clone()), format!("step,neuron,{}", args.variable))
+        (ReplaySubject::Variable(args.variable.clone()), &["neuron"][..], args.variable.clone())
     };
     let steps = query.steps.start() - 1..history.committed().min(*query.steps.end());
     // Rows that are printed show the progress by themselves.
@@ -37,7 +42,7 @@ pub async fn replay(args: ReplayArgs) -> Result<Exit> {
         interval_ms: args.interval,
     };
     let mut replay = PartialReplay::open(&store.of_run(history.run()), &history, request).await?;
-    let mut csv = Csv::new(&columns)?;
+    let mut csv = Csv::new(&[&["step"], neuron_columns, &[&column]].concat())?;
     while let Some(replayed) = replay.next().await? {
         if bar.length() > Some(replayed.step.into()) {
             bar.set_position(replayed.step.into());

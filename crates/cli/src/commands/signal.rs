@@ -33,16 +33,9 @@ pub async fn signal(args::SignalArgs { selection, name }: args::SignalArgs) -> R
     let store = Store::open(&selection.store)?.expecting(selection.run_id);
     let log = store.existing_summary().await?;
     let (header, all) = (log.header(), read(&store, &log, &selection, &name).await?);
-    let column = |series: &SignalSeries| {
-        let name = &header.populations[series.population].name;
-        // A spreadsheet would take such a name for a formula.
-        let mark = if name.starts_with(['=', '+', '-', '@']) { "'" } else { "" };
-        match name.contains([',', '"']) {
-            true => format!(",\"{mark}{}\"", name.replace('"', "\"\"")),
-            false => format!(",{mark}{name}"),
-        }
-    };
-    let mut csv = Csv::new(&format!("step,time_ms{}", String::from_iter(all.iter().map(column))))?;
+    selection.tell_shortfall(&log);
+    let names = all.iter().map(|series| header.populations[series.population].name.as_str());
+    let mut csv = Csv::new(&Vec::from_iter(["step", "time_ms"].into_iter().chain(names)))?;
     for (bin, end) in all[0].edges().skip(1).enumerate() {
         let values = all.iter().map(|series| series.values[bin]);
         csv.row([end], &Vec::from_iter([header.time_grid().ms(end)].into_iter().chain(values)))?;

@@ -16,6 +16,7 @@ pub async fn statistics(args: args::StatisticsArgs) -> Result<Exit> {
     let store = Store::open(&selection.store)?.expecting(selection.run_id);
     let log = selection.as_recorded(&store, &store.existing_summary().await?, Alike::Spikes).await?;
     let query = selection.whole_query(log.header(), true)?;
+    selection.tell_shortfall(&log);
     let selection = Selection::without_commits(store, log, &query);
     let (span, committed_ms) = (selection.span(), selection.ms(selection.log().committed()));
     ensure!(

@@ -22,8 +22,7 @@ pub async fn status(args: args::StatusArgs) -> Result<Exit> {
 
 fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
     let is_certain = status.unheard_machines.is_empty();
-    let state =
-        if is_certain { status.state } else { "stopped, or else paused or unable to write to its store" };
+    let state = if is_certain { status.state } else { "stopped, or cut off" };
     let loading = status.loaded_share.map(loading_text);
     let state = loading.as_deref().unwrap_or(state);
     let state = match (&status.waiting, status.until_ms) {
@@ -32,6 +31,7 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
         _ => state.to_owned(),
     };
     let mut rows = vec![("state", state)];
+    rows.extend(status.earlier_until_ms.map(|ms| ("WARNING", ranvier_epoch::earlier_end_text(ms))));
     rows.extend(status.unheard_machines.iter().map(|machine| ("not signed off", machine.clone())));
     if let Some((few, why)) =
         too_few(status.machines_used, status.machines_wanted).zip(status.epoch_reason.as_ref())

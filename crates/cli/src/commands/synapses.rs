@@ -29,7 +29,7 @@ pub async fn synapses(args: SynapsesArgs) -> Result<Exit> {
     }
     let longest = network.memory_steps().min(MAX_DELAY_STEPS);
     let delays_ms: Vec<_> = (0..=longest).map(|steps| network.time_ms(steps)).collect();
-    let mut csv = Csv::new("source,target,weight,delay")?;
+    let mut csv = Csv::new(&["source", "target", "weight", "delay"])?;
     wiring.try_for_each(|Synapse { source, target, weight, delay_steps }| -> Result<()> {
         Ok(csv.row([source, target], &[weight, delays_ms[delay_steps as usize]])?)
     })?;

@@ -1,27 +1,45 @@
-//! `ranvier verify`
+//! `ranvier verify`, which checks the current run of a store and then each retired one.
 
 use std::io::{self, IsTerminal};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ranvier_model::Step;
 use ranvier_run::{PartialReplay, ReplayRequest, ReplaySubject, Results, repair};
-use ranvier_store::{Damage, History, Store, Verification};
+use ranvier_store::{Damage, History, Kept, PartContent, RetiredRun, Store, StoreError, Verification};
 use serde::Serialize;
 
+use super::query::tell_shortfall;
 use crate::args::VerifyArgs;
 use crate::exit::Exit;
 use crate::output::{note, print_json, print_table, results_table};
 
+/// What `--json` prints.
 #[derive(Serialize)]
-struct Findings<'a> {
+struct Report<'a> {
+    /// Of the current run, unless the store has only retired ones.
+    #[serde(flatten)]
+    findings: Option<&'a Findings>,
+    damaged_retired_runs: Vec<DamagedRun>,
+}
+
+#[derive(Serialize)]
+struct DamagedRun {
+    run: String,
+    why: String,
+}
+
+/// What the check of one run has found.
+#[derive(Serialize)]
+struct Findings {
     #[serde(flatten)]
     results: Results,
     windows: usize,
     window_ends_ms: Vec<f64>,
-    damaged: &'a [Damage],
-    repaired: &'a [Damage],
-    windows_with_repeats_ms: &'a [[f64; 2]],
+    damaged: Vec<Damage>,
+    repaired: Vec<Damage>,
+    windows_with_repeats_ms: Vec<[f64; 2]>,
+    unchecked_changes_ms: Vec<f64>,
     replayed: Option<ReplayedSample>,
 }
 
@@ -34,19 +52,78 @@ struct ReplayedSample {
 
 pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let store = Store::open(&args.store)?.expecting(args.run_id).past_bad_sectors();
+    let retired_runs = async || -> Result<_> {
+        Ok(if args.run_id.is_some() { Vec::new() } else { store.runs().await?.retired })
+    };
+    // The current run comes first, since its repair also mends the run log.
+    let current = match check_run(&store, args.repair, Kept::Whole).await {
+        Err(error)
+            if matches!(error.downcast_ref(), Some(StoreError::NoRun(_)))
+                && !retired_runs().await?.is_empty() =>
+        {
+            None
+        }
+        outcome => {
+            let (mut findings, history) = outcome?;
+            tell_shortfall(&history, None);
+            findings.warn_of_unchecked_changes("the model");
+            if let Some(count) = args.sample.filter(|_| findings.fault(&args.store).is_none()) {
+                findings.replayed = Some(replay_sample(&store.of_run(history.run()), &history, count).await?);
+            }
+            Some(findings)
+        }
+    };
+
+    let mut rows = current.as_ref().map(Findings::table).unwrap_or_default();
+    let mut faults = Vec::from_iter(current.as_ref().and_then(|it| it.fault(&args.store)));
+    let mut damaged_retired_runs = Vec::new();
+    for RetiredRun { id, kept } in retired_runs().await? {
+        let fault = match check_run(&store.of_run(id), args.repair, kept).await {
+            Ok((findings, _)) => {
+                findings.warn_of_unchecked_changes(&format!("the model of the retired run {id}"));
+                rows.extend(findings.repaired.iter().map(|part| ("repaired", part.key.clone())));
+                findings.fault(&args.store)
+            }
+            Err(error) => match error.downcast_ref::<StoreError>() {
+                Some(cause) if cause.is_transient() => return Err(error),
+                // Somebody has deleted it meanwhile.
+                Some(cause) if cause.has_lost_its_run() => continue,
+                _ => Some(format!("{error:#}")),
+            },
+        };
+        let sound = if kept == Kept::Trimmed { "is sound, as far as it was kept" } else { "is sound" };
+        rows.push(("retired", format!("{id} {}", if fault.is_some() { "is damaged" } else { sound })));
+        if let Some(why) = fault {
+            faults.push(format!("in the retired run {id}: {why}"));
+            damaged_retired_runs.push(DamagedRun { run: id.to_string(), why });
+        }
+    }
+
+    let printed = match args.json {
+        true => print_json(&Report { findings: current.as_ref(), damaged_retired_runs }),
+        false => print_table(rows),
+    };
+    ensure!(faults.is_empty(), "{}", faults.join("\n"));
+    // Only now, since a closed pipe counts as success.
+    printed?;
+    Ok(Exit::Done)
+}
+
+/// Checks the run that `store` means, of which so much is `kept`, and repairs it first if `repairs` is set.
+async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings, History)> {
     let patient = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
     let mut repaired = Vec::new();
-    if args.repair {
+    if repairs {
         repaired = match store.mend_records().await {
             Err(error) if error.is_full() => patient.mend_records().await?,
             outcome => outcome?,
         };
-        if let Some(lost) = store.accept_lost_commit().await? {
-            note(format_args!("warning: {lost}; a launch computes the rest again"));
-        }
     }
     let mut verification = store.verify().await?;
-    if args.repair {
+    if kept == Kept::Trimmed {
+        // Such a run lacks all that can be computed, and only `restore` computes it.
+        verification.damage.retain(|it| !it.content.is_computed() || it.content == PartContent::FirstState);
+    } else if repairs {
         // A repair may simulate for hours, and cannot go on from where another has ended.
         let store = patient.of_run(verification.history.run()).tied_to(&verification.history).await?;
         recompute(&store, &verification).await?;
@@ -55,71 +132,67 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
             repaired.extend(std::mem::replace(&mut verification, store.verify().await?).damage);
         }
         store.collect(&verification.history).await?;
-    }
-    if args.repair {
         patient.of_run(verification.history.run()).renew_copies().await?;
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));
     }
+    let Verification { history, damage, .. } = verification;
+    let ms = |step| history.header().time_grid().ms(step);
+    let findings = Findings {
+        results: Results::of(&history),
+        windows: history.commits().len(),
+        window_ends_ms: history.commits().iter().map(|commit| ms(commit.end())).collect(),
+        damaged: damage,
+        repaired,
+        windows_with_repeats_ms: history
+            .windows_with_repeats()
+            .map(|it| [ms(it.start), ms(it.end())])
+            .collect(),
+        unchecked_changes_ms: history.unchecked_changes().into_iter().map(ms).collect(),
+        replayed: None,
+    };
+    Ok((findings, history))
+}
 
-    if args.run_id.is_none() && !store.runs().await?.retired.is_empty() {
-        note(format_args!(
-            "note: this checks only the current run; `rv.open(STORE, run=NAME).verify()` checks a retired one"
-        ));
+impl Findings {
+    /// What is wrong with the run, which lies in this `store`, and what to do about it.
+    fn fault(&self, store: &str) -> Option<String> {
+        if let Some([start, end]) = self.windows_with_repeats_ms.first() {
+            return Some(format!(
+                "an earlier release has committed some spikes or samples twice in the window from {start} to {end} ms, so its \
+                 counts, signals and digest are wrong too. The weights and the state are right. No repair can mend that: run the \
+                 model again with the same seed, into a new store"
+            ));
+        }
+        let keys = Vec::from_iter(self.damaged.iter().map(|part| part.key.as_str())).join(", ");
+        (!keys.is_empty())
+            .then(|| format!("damaged: {keys}; `ranvier verify --repair {store}` recomputes them"))
     }
 
-    let Verification { history, damage, .. } = &verification;
-    let (results, windows) = (Results::of(history), history.commits().len());
-    let grid = history.header().time_grid();
-    let repeats =
-        Vec::from_iter(history.windows_with_repeats().map(|it| [grid.ms(it.start), grid.ms(it.end())]));
-    let is_sound = damage.is_empty() && repeats.is_empty();
-    let replayed = match args.sample.filter(|_| is_sound) {
-        Some(count) => Some(replay_sample(&store.of_run(history.run()), history, count).await?),
-        None => None,
-    };
-    let printed = if args.json {
-        let window_ends_ms = history.commits().iter().map(|commit| grid.ms(commit.end())).collect();
-        print_json(&Findings {
-            results,
-            windows,
-            window_ends_ms,
-            damaged: damage,
-            repaired: &repaired,
-            windows_with_repeats_ms: &repeats,
-            replayed,
-        })
-    } else {
-        let mut rows = results_table(&results);
-        rows.extend(repaired.iter().map(|part| ("repaired", part.key.clone())));
-        rows.extend(damage.iter().map(|part| ("damaged", part.to_string())));
+    fn warn_of_unchecked_changes(&self, model: &str) {
+        for ms in &self.unchecked_changes_ms {
+            note(format_args!(
+                "warning: the change of {model} at {ms} ms cannot be checked, since its release wrote no fingerprint; in a \
+                 mirror that deletes nothing, it may be one that was abandoned"
+            ));
+        }
+    }
+
+    fn table(&self) -> Vec<(&'static str, String)> {
+        let (mut rows, repeats) = (results_table(&self.results), &self.windows_with_repeats_ms);
+        rows.extend(self.repaired.iter().map(|part| ("repaired", part.key.clone())));
+        rows.extend(self.damaged.iter().map(|part| ("damaged", part.to_string())));
         rows.extend(
             repeats.iter().map(|[start, end]| ("repeats", format!("in the window from {start} to {end} ms"))),
         );
-        rows.extend(is_sound.then(|| ("verified", format!("all {windows} windows are sound"))));
-        rows.extend(replayed.map(|ReplayedSample { neurons, spikes }| {
+        let is_sound = self.damaged.is_empty() && repeats.is_empty();
+        rows.extend(is_sound.then(|| ("verified", format!("all {} windows are sound", self.windows))));
+        rows.extend(self.replayed.as_ref().map(|ReplayedSample { neurons, spikes }| {
             ("replayed", format!("{neurons} neurons fired their {spikes} spikes again"))
         }));
-        print_table(rows)
-    };
-    if let Some([start, end]) = repeats.first() {
-        bail!(
-            "an earlier release has committed some spikes or samples twice in the window from {start} to {end} ms, so its \
-             counts, signals and digest are wrong too. The weights and the state are right. No repair can mend that: run the \
-             model again with the same seed, into a new store"
-        );
+        rows
     }
-    let keys: Vec<_> = damage.iter().map(|part| part.key.as_str()).collect();
-    ensure!(
-        keys.is_empty(),
-        "damaged: {}; `ranvier verify --repair {}` recomputes them",
-        keys.join(", "),
-        args.store
-    );
-    // Only now, since a closed pipe counts as success.
-    printed?;
-    Ok(Exit::Done)
 }
 
 async fn recompute(store: &Store, verification: &Verification) -> Result<()> {

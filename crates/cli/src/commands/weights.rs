@@ -12,7 +12,7 @@ use ranvier_store::Store;
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
 
 use super::files::unless_interrupted;
-use super::query::neurons;
+use super::query::{neurons, tell_shortfall};
 use crate::output::{Csv, count, note};
 use crate::{Exit, args};
 
@@ -45,6 +45,7 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     let steps =
         grid.last_step_by(args.from.unwrap_or(0.0))..args.to.map_or(Step::MAX, |ms| grid.last_step_by(ms));
 
+    tell_shortfall(&log, args.no_later_than.or(args.to));
     let is_finished = !args.traces && !args.histogram && is_finished(&store, &log).await?;
     let tell_commit = |step| {
         if !is_at_start && (!is_finished || step != log.committed()) {
@@ -60,7 +61,7 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
         .await;
     } else if args.traces {
         let (synapses, traces) = weights.traces(steps).await?;
-        let mut csv = Csv::new(&format!("step,source,target,{column}"))?;
+        let mut csv = Csv::new(&["step", "source", "target", column])?;
         for (step, weights) in traces {
             synapses
                 .iter()
@@ -83,7 +84,7 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
         tell_commit(step);
         writeln!(io::stdout(), "{digest}")?;
     } else {
-        let mut csv = Csv::new(&format!("source,target,{column},delay"))?;
+        let mut csv = Csv::new(&["source", "target", column, "delay"])?;
         let mut row = |it: Synapse| csv.row([it.source, it.target], &[it.weight, grid.ms(it.delay_steps)]);
         let step = weights
             .for_each(is_finished, |_, synapses| anyhow::Ok(synapses.into_iter().try_for_each(&mut row)?))

@@ -176,16 +176,23 @@ fn a_colleague_does_not_disturb_a_live_run_that_is_opened_to_the_group() {
 
 /// There, root and all colleagues are one and the same user.
 #[test]
-fn in_a_container_root_s_link_leads_to_a_store_but_no_run_is_removed_through_it() {
+fn in_a_container_nothing_is_changed_through_root_s_link_and_the_refusal_gives_the_real_path() {
     let Some(lab) = lab_with_store(0o755) else { return };
     symlink("store", lab.path("link")).unwrap();
     let in_container = |line: &str| {
         as_user(&lab, OWNER, "022", &format!("unshare --map-current-user ./ranvier {line}")).output().unwrap()
     };
-    let launched = in_container("run model --out link --duration 10 --threads 1");
+    let real = fs::canonicalize(lab.path("store")).unwrap().display().to_string();
+    let assert_is_refused = |line: &str| {
+        let said = String::from_utf8(in_container(line).stderr).unwrap();
+        assert!(said.contains("this container") && said.contains(&format!("mean {real}")), "{said}");
+    };
+    assert_is_refused("run model --out link --duration 10 --threads 1");
+    assert_eq!(fs::read_dir(&real).unwrap().count(), 0);
+    let launched = in_container(&format!("run model --out {real} --duration 10 --threads 1"));
     assert!(launched.status.success(), "{launched:?}");
-    let refused = in_container("remove link");
-    assert!(String::from_utf8_lossy(&refused.stderr).contains("this container"), "{refused:?}");
+    assert_is_refused("remove link");
+    assert!(in_container("spikes link").status.success());
     assert_eq!(lab.committed_ms("store"), 10.0);
 }
 

@@ -150,7 +150,7 @@ fn a_run_on_another_host_whose_heartbeat_is_lost_is_removed_only_once_it_has_sig
     job.pause();
     fs::remove_dir_all(lab.path("store/notices")).unwrap();
     assert!(lab.refusal("remove store").contains("has not signed off"));
-    assert!(lab.stdout("status store").contains("or else paused"));
+    assert!(lab.stdout("status store").contains("stopped, or cut off"));
     job.signal_group(Signal::SIGCONT);
     kill(job.workers()[0], Signal::SIGTERM).unwrap();
     job.exit_code();

@@ -287,7 +287,7 @@ impl<'a, S> Opening<'a, S> {
     async fn join_run(&self, log: LogSummary, resumption: Resumption) -> Result<Opened, Error> {
         let Self { store, experiment, settings, host, .. } = self;
         let network = &experiment.network;
-        let warnings = [self.warnings.borrow().clone(), resumption.warnings].concat();
+        let mut warnings = [self.warnings.borrow().clone(), resumption.warnings].concat();
         if log.committed() <= settings.until {
             check_rate_limit(store, &log, network, settings.until).await?;
         }
@@ -311,6 +311,16 @@ impl<'a, S> Opening<'a, S> {
             try_join(checks, RateLimit::read(store, &log, network, settings)).await?;
         if log.run() != self.new_run() || log.change().is_some() {
             self.patient_store.keep_lists(log.run(), network).await?;
+        }
+        // A script gives its inputs again.
+        if settings.controller.is_none()
+            && let Some(key) = store.inputs_beyond(&log).await?
+        {
+            warnings.push(format!(
+                "`{key}` holds inputs of a script whose commit was never made, or is lost; this launch goes on from {} ms \
+                 without them. For a run that has them, run the script again into a new store",
+                network.time_ms(log.committed())
+            ));
         }
         let past = store.run_past(&log, log.model_since()).await?;
         Ok(Opened { log, rate_limit, secret, is_tested: self.is_tested.get(), warnings, past })

@@ -283,6 +283,8 @@ impl<'a> Leadership<'a> {
             members.iter().map(|heartbeat| heartbeat.until).chain((!is_passed).then_some(settings.until));
         let until = ends.min().unwrap_or(settings.until);
         let longest = longest_until(known, members);
+        let earlier = log.metadata.as_ref().and_then(|it| it.furthest_until);
+        let furthest = earlier.into_iter().chain([longest]).filter(|&end| end != OPEN_END).max();
         let mut members: Vec<_> = members.iter().filter_map(|heartbeat| Member::of(heartbeat)).collect();
         let givers: Vec<_> = log.workers().map(|member| member.process.id).collect();
         // A user who chooses the placement wants every machine to take part, even one that gets no neurons.
@@ -325,6 +327,7 @@ impl<'a> Leadership<'a> {
                 dead_end: None,
                 keys,
                 longest_until: (longest > until).then_some(longest),
+                furthest_until: Some(furthest.unwrap_or(0)),
                 controller: settings.controller,
             },
         };

@@ -1,6 +1,6 @@
 //! How a run stands, seen from outside. Scripts rely on these fields' names.
 
-use ranvier_epoch::{Epoch, MachineState, OPEN_END, Silence, State, Status, Timeouts};
+use ranvier_epoch::{MachineState, Silence, State, Status, Timeouts, asked_end, earlier_end};
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Provenance, Store, StoreError};
 use serde::Serialize;
@@ -33,6 +33,8 @@ pub struct StatusReport {
     pub waiting_for_machine: Option<String>,
     /// The end that the last launch asked for, or the longest of those that have shared the run.
     pub until_ms: Option<f64>,
+    /// A later end that an earlier launch asked for. That launch may have been given up, or may only be down.
+    pub earlier_until_ms: Option<f64>,
     /// How many machines the run was launched for.
     pub machines_wanted: usize,
     /// How many the last epoch has. If that is fewer, the run has lost some, or never had them.
@@ -79,10 +81,12 @@ impl StatusReport {
     /// Reads the status of the run in `store`.
     pub async fn of(store: &Store) -> Result<Self, Error> {
         let seen = ranvier_epoch::watched_status(store, host::unix_ms, host::state_in(store)).await?;
-        Ok(Self { retired: retired_runs(store).await?, ..Self::new(store, seen).await? })
+        let earlier_until_ms =
+            earlier_end(store, &seen.log).await?.map(|end| seen.log.header().time_grid().ms(end));
+        Ok(Self { earlier_until_ms, retired: retired_runs(store).await?, ..Self::new(store, seen).await? })
     }
 
-    /// The same without waiting, and without the retired runs. If it also gives a silence, the report holds only if that [lasts](Self::is_confirmed_by).
+    /// The same without waiting, and without the retired runs and earlier launches. If it also gives a silence, the report holds only if that [lasts](Self::is_confirmed_by).
     pub async fn at_a_glance(store: &Store) -> Result<(Self, Option<Silence>), Error> {
         let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_in(store)).await?;
         let silence = Silence::of(store, &seen, host::state_in(store)).await?;
@@ -119,10 +123,6 @@ impl StatusReport {
         let (waiting_for_rank, waiting_for_machine) =
             seen.waited_for.map(|(rank, on)| (rank, on.to_string())).unzip();
         let epoch = seen.epoch.as_ref();
-        // A run that a script steers has an end only once that has closed it.
-        let end_of_run = |until| {
-            if until == OPEN_END { seen.log.is_finished().then(|| seen.log.committed()) } else { Some(until) }
-        };
         Ok(Self {
             results: Results::of(&seen.log),
             state,
@@ -131,7 +131,8 @@ impl StatusReport {
             unheard_machines: seen.unheard.iter().map(ToString::to_string).collect(),
             waiting_for_rank,
             waiting_for_machine,
-            until_ms: epoch.map(Epoch::run_until).and_then(end_of_run).map(ms),
+            until_ms: asked_end(&seen.log).map(ms),
+            earlier_until_ms: None,
             machines_wanted: epoch.map_or(0, |epoch| epoch.metadata.machines_wanted),
             machines_used: epoch.map_or(0, |epoch| epoch.members.len()),
             working_machines: epoch.map_or(0, |epoch| epoch.workers().count()),

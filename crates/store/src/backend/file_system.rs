@@ -51,11 +51,6 @@ pub trait FileSystem: Send + Sync {
         Ok(None)
     }
 
-    /// Whether a folder has changed in its present place after all of its files have, as when one has left it. A copy has not.
-    async fn has_changed_since_its_files(&self, _folder: &str) -> Result<bool, BackendError> {
-        Ok(false)
-    }
-
     /// Whether the dates of a folder and of its files show that none has left it since its last record came.
     async fn has_lost_no_file(&self, _folder: &str) -> Result<bool, BackendError> {
         Ok(false)

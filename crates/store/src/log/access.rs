@@ -199,7 +199,7 @@ impl Store {
         if log.summary().records() == 1 {
             self.check_no_epoch_is_lost(log.summary()).await?;
         }
-        self.check_no_commit_is_lost(log.summary()).await
+        Ok(())
     }
 
     /// For a reader, the copy of a record that lies beyond the end of the log.

@@ -43,6 +43,14 @@ impl History {
         &self.changes
     }
 
+    /// The steps of the changes that an epoch names only by the number of their record, as all did before format 3. Nothing
+    /// shows whether such a record is the one that the epoch has simulated, or one that a mirror has kept from another branch.
+    pub fn unchecked_changes(&self) -> Vec<Step> {
+        let mut first_epochs = Vec::from_iter(self.epochs.iter().filter(|it| it.change.is_some()));
+        first_epochs.dedup_by_key(|epoch| epoch.change);
+        first_epochs.iter().filter(|it| it.change_fingerprint.is_none()).map(|it| it.start).collect()
+    }
+
     /// The window whose last step is `end`.
     pub fn commit_ending(&self, end: Step) -> Option<&Commit> {
         self.position(end).map(|position| &self.commits[position])

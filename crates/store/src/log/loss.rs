@@ -11,13 +11,13 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 
 use super::access::{Entry, decode};
-use super::{Bookmark, EpochRecord, LogSummary, Record};
+use super::{Bookmark, LogSummary, Record};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
     INPUTS, LOG, SPIKES, STATE, TEMP_MARK, author_of, list_key, owner_of, parse_part_name, parse_record_name,
     record_copy_key, record_key, record_name,
 };
-use crate::{Author, BackendError, Damage, PartContent, Parts, Result, RunId, Runs, Store, StoreError};
+use crate::{Author, BackendError, Parts, Result, RunId, Runs, Store, StoreError};
 
 /// With more epochs than this, the folders in `spikes` are not listed, but only those of the next few are tried.
 const MOST_EPOCHS_LISTED: u64 = 64;
@@ -93,47 +93,17 @@ impl Store {
         }
     }
 
-    /// Keeps a reader from taking a run for a shorter one, if it has lost a last commit that has no copy.
-    pub(crate) async fn check_no_commit_is_lost(&self, log: &LogSummary) -> Result<()> {
-        if self.is_of_a_launch || !self.has_lost_a_commit(log).await? {
-            return Ok(());
-        }
-        Err(self.unfit(format!(
-            "its log has lost its last records; restore `{LOG}` from a backup, or have `ranvier verify --repair` take the \
-             run as far as it is left, and launch it again"
-        )))
-    }
-
-    /// The other files of a backup can also be ahead of its log, but no record has left that. The log's folder also changes
-    /// with a write that fails, but then nothing is ahead. After the removal of another run, its date shows nothing.
-    async fn has_lost_a_commit(&self, log: &LogSummary) -> Result<bool> {
-        let epoch = log.epoch().filter(|_| self.is_directory() && !log.is_finished());
-        let (run, Some(EpochRecord { number, .. })) = (log.run(), epoch) else { return Ok(false) };
-        let is_later = |name: &String| parse_part_name(name).is_some_and(|end| end > log.committed());
-        Ok(self.missing_state(log).await?.is_some()
-            && self.names_of(run, &format!("{STATE}/{}", Author::Epoch(*number))).await?.iter().any(is_later)
-            && !self.exists(&record_copy_key(run, log.records())).await?
-            && self.backend.file_system().has_changed_since_its_files(LOG).await?
-            && !self.runs().await?.has_deleted_any()
-            && !self.has_grown_since(log).await?)
-    }
-
-    /// Lets a run that has lost such a commit count as it is, and gives that record as damage. Any other is left to be reported.
-    pub async fn accept_lost_commit(&self) -> Result<Option<Damage>> {
-        let Ok(Some(header)) = self.header().await else { return Ok(None) };
-        let mut log = LogSummary::new(header);
-        if !self.is_directory()
-            || self.read_new_records(&mut log).await.is_err()
-            || !self.has_lost_a_commit(&log).await?
-        {
-            return Ok(None);
-        }
-        // Written anew, the last record is as new as its folder.
-        let last = record_key(log.run(), log.records() - 1);
-        let record = self.read_back(&last).await?;
-        self.tied_to(&log).await?.backend.put(&last, vec![record]).await?;
-        let (key, why) = (record_key(log.run(), log.records()), "is lost, so the run ends before it".into());
-        Ok(Some(Damage { key, why, end: log.committed(), content: PartContent::Record }))
+    /// The earliest part with a script's inputs that the latest epoch has written for a window which `log` lacks.
+    ///
+    /// The script may have died before that window's commit, or the commit may be lost together with its copy. The store
+    /// is the same in both cases.
+    pub async fn inputs_beyond(&self, log: &LogSummary) -> Result<Option<String>> {
+        let Some(epoch) = log.epoch_with_members() else { return Ok(None) };
+        let is_later = |name: &str| {
+            log.run().owns(name) && parse_part_name(name).is_some_and(|end| end > log.committed())
+        };
+        let keys = self.keys_where(&format!("{INPUTS}/{}", Author::Epoch(epoch.number)), is_later).await?;
+        Ok(keys.into_iter().min())
     }
 
     /// The key of the record after the last of `log`, if only its copy is there.

@@ -117,11 +117,6 @@ impl Runs {
         self.deleted.contains(&run) && !self.deleting.contains(&run) && !self.drafts.contains(&run)
     }
 
-    /// Whether the files of some run may have left the store's folders.
-    pub(crate) fn has_deleted_any(&self) -> bool {
-        !self.deleted.is_empty()
-    }
-
     /// Whether it is a draft that may still become current.
     pub(crate) fn awaits(&self, run: RunId) -> bool {
         self.drafts.contains(&run) && !self.deleted.contains(&run)

@@ -52,10 +52,9 @@ async fn the_model_of_any_step_is_found_from_any_checkpoint() {
     }
 }
 
-/// A known issue. Such an epoch names its change only by number, which a mirror can have kept from another branch.
+/// An epoch of format 2 names its change only by number, and a mirror can have kept that record from another branch.
 #[tokio::test]
-#[should_panic(expected = "it was taken")]
-async fn an_epoch_of_an_earlier_release_does_not_follow_another_change() {
+async fn an_epoch_after_another_change_is_refused_or_else_the_change_counts_as_unchecked() {
     let (script, (_folder, store)) = (Script::small(), temporary());
     let mut history = script.run(&store, 1).await;
     let mut mirror = history.clone();
@@ -64,6 +63,8 @@ async fn an_epoch_of_an_earlier_release_does_not_follow_another_change() {
     change(&script, &store, &mut history, 1).await;
     let next = epoch(&history, 1);
     assert!(mirror.check(&Record::Epoch(next.clone())).is_err());
-    let earlier = EpochRecord { change_fingerprint: None, ..next };
-    assert!(mirror.check(&Record::Epoch(earlier)).is_err(), "it was taken");
+    history.apply(Record::Epoch(next.clone())).unwrap();
+    assert!(history.unchecked_changes().is_empty());
+    mirror.apply(Record::Epoch(EpochRecord { change_fingerprint: None, ..next })).unwrap();
+    assert_eq!(mirror.unchecked_changes(), [WINDOW]);
 }

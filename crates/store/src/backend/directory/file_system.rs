@@ -14,7 +14,6 @@ use nix::sys::time::TimeSpec;
 use ranvier_model::ConnectionList;
 
 use super::sharing::is_open_to_readers;
-use super::way::Intent;
 use super::{Directory, beacon, if_found, stamp, unix_ms};
 use crate::backend::{Access, Backend, BackendError, FileSystem};
 use crate::layout::{TEMP_MARK, target_of};
@@ -104,23 +103,6 @@ impl FileSystem for Directory {
         Ok(Some(unix_ms(self.at("touch", folder, date).await?)))
     }
 
-    async fn has_changed_since_its_files(&self, folder: &str) -> Result<bool, BackendError> {
-        self.at("read", folder, move |this, names| {
-            let Some(folder) = if_found(this.open_folder(names))? else { return Ok(false) };
-            let status = folder.as_file().metadata()?;
-            let changed = ms(status.mtime(), status.mtime_nsec());
-            for name in folder.try_clone()?.names(false)? {
-                let Ok(file) = folder.open_file(&name).and_then(|it| it.metadata()) else { return Ok(false) };
-                if changed.saturating_sub(ms(file.ctime(), file.ctime_nsec())) <= LINKING_MS {
-                    return Ok(false);
-                }
-            }
-            // Otherwise a tool may have given it the date of its original.
-            Ok(changed == ms(status.ctime(), status.ctime_nsec()))
-        })
-        .await
-    }
-
     async fn has_lost_no_file(&self, folder: &str) -> Result<bool, BackendError> {
         self.at("read", folder, move |this, names| {
             let Some(folder) = if_found(this.open_folder(names))? else { return Ok(false) };
@@ -160,7 +142,7 @@ impl FileSystem for Directory {
 
     async fn check_removal(&self, keys: &[String]) -> Result<(), BackendError> {
         let check = |this: &Self, _: &[&str]| match if_found(this.open_root())? {
-            Some(root) => this.way.check(&root, &this.root, Intent::Replacing),
+            Some(root) => this.way.check(&root, &this.root),
             None => Ok(()),
         };
         self.at("remove", "", check).await?;

@@ -35,7 +35,7 @@ use self::folder::Folder;
 use self::root::{PATIENCE, Root, VANISHED};
 use self::sharing::{Readers, share};
 use self::temp_file::TempFile;
-use self::way::{Intent, Way};
+use self::way::Way;
 pub use self::way::{check_links_to, follow_links_to};
 use super::{Backend, BackendError, Creation, FileCheck, FileSystem, Landmark};
 use crate::PART_BYTES;
@@ -124,7 +124,7 @@ impl Directory {
     /// The root, in which an object is about to be written or deleted.
     fn open_root_to_change(&self) -> io::Result<Folder> {
         let root = self.open_root()?;
-        self.way.check(&root, &self.root, Intent::Adding)?;
+        self.way.check(&root, &self.root)?;
         Ok(root)
     }
 

@@ -3,6 +3,9 @@
 //! Whoever may write a folder on that way can put a link there, which leads to any run of ours. So nothing is changed
 //! through another user's link, unless it leads to a folder that they may change themselves. The path is walked one name
 //! at a time, so that no link can be swapped between its check and its use.
+//!
+//! A container without root shows one and the same owner for root and for all colleagues. A link of that owner is followed
+//! only if it lies in `/` or `/dev`, where no colleague can have made it.
 
 use std::ffi::{CString, OsStr};
 use std::fs::{self, File, Metadata};
@@ -25,18 +28,9 @@ use super::sharing::STICKY;
 /// As many as Linux follows.
 const MOST_LINKS: u32 = 40;
 
-/// What is to be done at the end of the way.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Intent {
-    /// A link that may be root's is followed, or no container could use a cluster's scratch folders.
-    Adding,
-    /// No link is followed that may be a colleague's.
-    Replacing,
-}
-
 /// Fails if nothing should be made in the `folder` or below it, because another user's link leads there. It need not exist.
 pub fn check_links_to(folder: &Path) -> io::Result<()> {
-    match walk_to(&path::absolute(folder)?, Intent::Adding) {
+    match walk_to(&path::absolute(folder)?) {
         Err(refusal) if refusal.kind() == ErrorKind::InvalidData => Err(refusal),
         // The caller will meet any other error itself.
         _ => Ok(()),
@@ -46,14 +40,7 @@ pub fn check_links_to(folder: &Path) -> io::Result<()> {
 /// The same for a `folder` that exists, in which something of this `name` is to be made or replaced. Gives that place
 /// without the links to it, so that none can be swapped afterwards.
 pub fn follow_links_to(folder: &Path, name: &OsStr) -> io::Result<PathBuf> {
-    let folder = path::absolute(folder)?;
-    let place = |intent| io::Result::Ok(fs::read_link(path_of(&walk_to(&folder, intent)?))?.join(name));
-    place(Intent::Replacing).or_else(|refusal| {
-        let place = place(Intent::Adding)?;
-        // What /dev/fd leads to is this process's own.
-        let replaces = fs::symlink_metadata(&place).is_ok() && !place.starts_with("/proc");
-        if replaces { Err(refusal) } else { Ok(place) }
-    })
+    Ok(fs::read_link(path_of(&walk_to(&path::absolute(folder)?)?))?.join(name))
 }
 
 /// The way to one store.
@@ -66,24 +53,24 @@ pub struct Way {
 
 impl Way {
     /// Fails if nothing should be changed below a `root` that was opened at this absolute `path`.
-    pub fn check(&self, root: &Folder, path: &Path, intent: Intent) -> io::Result<()> {
+    pub fn check(&self, root: &Folder, path: &Path) -> io::Result<()> {
         let leads_to = || self.leads_to.lock().unwrap_or_else(PoisonError::into_inner);
         let opened = root.as_file().metadata().map(|it| (it.dev(), it.ino()))?;
-        if intent == Intent::Replacing || *leads_to() != Some(opened) {
-            check_way_to(root, path, intent)?;
+        if *leads_to() != Some(opened) {
+            check_way_to(root, path)?;
             *leads_to() = Some(opened);
         }
         Ok(())
     }
 }
 
-fn check_way_to(root: &Folder, path: &Path, intent: Intent) -> io::Result<()> {
+fn check_way_to(root: &Folder, path: &Path) -> io::Result<()> {
     // Most paths have no link at all.
     if fs::read_link(path_of(root.as_file())).is_ok_and(|real| real == path) {
         return Ok(());
     }
     let replaced = || io::Error::other("the store was replaced while it was opened");
-    let reached = match walk_to(path, intent) {
+    let reached = match walk_to(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Err(replaced()),
         outcome => outcome?.metadata()?,
     };
@@ -91,13 +78,27 @@ fn check_way_to(root: &Folder, path: &Path, intent: Intent) -> io::Result<()> {
     if (reached.dev(), reached.ino()) == (opened.dev(), opened.ino()) { Ok(()) } else { Err(replaced()) }
 }
 
-fn walk_to(path: &Path, intent: Intent) -> io::Result<File> {
+fn walk_to(path: &Path) -> io::Result<File> {
     let top = nix::fcntl::open("/", OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?;
-    Walk { intent, links: 0 }.along(top.into(), path)
+    Walk { links: 0 }.along(top.into(), path).map_err(|error| match error.kind() {
+        ErrorKind::InvalidData => io::Error::new(error.kind(), format!("{error}; {}", remedy(path))),
+        _ => error,
+    })
+}
+
+/// Says how to give a refused `path` without its links. Its end need not exist yet.
+fn remedy(path: &Path) -> String {
+    let resolve = |start: &Path| {
+        let rest = path.strip_prefix(start).ok()?;
+        Some(fs::canonicalize(start).ok()?.iter().chain(rest).collect::<PathBuf>())
+    };
+    match path.ancestors().find(|start| fs::symlink_metadata(start).is_ok()).and_then(resolve) {
+        Some(real) => format!("if you mean {}, give that real path", real.display()),
+        None => "name that folder itself".into(),
+    }
 }
 
 struct Walk {
-    intent: Intent,
     /// How many it has followed.
     links: u32,
 }
@@ -127,19 +128,24 @@ impl Walk {
             return Err(Errno::ELOOP.into());
         }
         let text = PathBuf::from(readlinkat(&entry, "")?);
-        let is_trusted = [0, geteuid().as_raw()].contains(&link.uid())
-            || *ANYBODY == Some(link.uid()) && (self.intent == Intent::Adding || is_closed_top(&folder));
+        let has_unknown_owner = *ANYBODY == Some(link.uid());
+        let is_trusted = match has_unknown_owner {
+            true => is_only_for_root(&folder),
+            false => [0, geteuid().as_raw()].contains(&link.uid()),
+        };
+        let is_harmless = |target: &File| !has_unknown_owner && may_change(&link, target).unwrap_or(false);
         match self.along(folder, &text) {
-            Ok(target) if is_trusted || may_change(&link, &target).unwrap_or(false) => Ok(target),
+            Ok(target) if is_trusted || is_harmless(&target) => Ok(target),
             Err(error) if is_trusted || error.kind() != ErrorKind::NotFound => Err(error),
             _ => Err(refusal(name, &link, &text)),
         }
     }
 }
 
-/// Whether this is `/`, where no colleague can have made a link. Clusters keep one to their scratch folders there.
-fn is_closed_top(folder: &File) -> bool {
-    fs::read_link(path_of(folder)).is_ok_and(|it| it == Path::new("/"))
+/// Whether this is a folder of the system in which no colleague can have made a link. Clusters keep links to their
+/// scratch folders in `/`, and a shell names a pipe by the link `/dev/fd`.
+fn is_only_for_root(folder: &File) -> bool {
+    fs::read_link(path_of(folder)).is_ok_and(|it| it == Path::new("/") || it == Path::new("/dev"))
         && folder.metadata().is_ok_and(|it| it.mode() & 0o022 == 0)
 }
 
@@ -151,15 +157,13 @@ fn refusal(name: &OsStr, link: &Metadata, target: &Path) -> io::Error {
         ),
         false => format!("`{name}` is another user's link to {target}, which they may not write"),
     };
-    io::Error::new(ErrorKind::InvalidData, format!("{problem}; name that folder itself"))
+    io::Error::new(ErrorKind::InvalidData, problem)
 }
 
 /// Whether the owner of `link` may change what is in the folder `target`.
 fn may_change(link: &Metadata, target: &File) -> io::Result<bool> {
     let folder = target.metadata()?;
-    // Two owners that a container does not know look the same there.
-    let is_same = |id: u32, other: u32| id == other && *ANYBODY != Some(id);
-    if is_same(folder.uid(), link.uid()) {
+    if folder.uid() == link.uid() {
         return Ok(true);
     }
     if folder.mode() & STICKY != 0 {
@@ -168,10 +172,9 @@ fn may_change(link: &Metadata, target: &File) -> io::Result<bool> {
     // A file that was opened only as a path does not give its list.
     let (rights, _) = acl::read(&File::open(path_of(target))?)?;
     let is_writer = |who| match who {
-        Who::User(id) => is_same(id, link.uid()),
-        Who::Group(id) => {
-            is_same(id, link.gid()) || *ANYBODY != Some(link.uid()) && is_member(link.uid(), id)
-        }
+        Who::User(id) => id == link.uid(),
+        // Two groups that a container does not know look the same there.
+        Who::Group(id) => *ANYBODY != Some(id) && (id == link.gid() || is_member(link.uid(), id)),
         Who::Others => true,
     };
     Ok(rights.into_iter().any(|(who, rights)| rights & WRITE != 0 && is_writer(who)))
