@@ -74,10 +74,10 @@ def plain_weights(values: Any) -> NDArray[np.float64]:
     return numbers.astype(np.float64)
 
 
-def factors_by_target(model: Contents, target: Selection, factor: Any) -> NDArray[np.float64]:
+def factors_by_target(model: Contents, target: Selection, factor: Any) -> NDArray[np.float64] | float:
     """Return one factor, or one for each target in the order of the model."""
     if (factors := plain_weights(factor)).ndim == 0:
-        return factors.reshape(1)
+        return float(factors)
     named = [None] if target is None else terms(target)
     parts = [part for it in named for part in select(model._populations, it)]
     numbers = np.concatenate(

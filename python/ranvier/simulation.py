@@ -168,6 +168,9 @@ class Simulation:
     ) -> None:
         """Give the synapses that `weights` would list one weight, or one each in that order.
 
+        One weight is refused if the choice also has synapses that cannot be set, such as those of a static
+        rule. Then name a `projection`.
+
         As learnt weights do, these belong to this run and its forks, and not to the model.
         """
         chosen, numbers = (
@@ -187,7 +190,10 @@ class Simulation:
         projection: int | None = None,
         variable: str = "w",
     ) -> None:
-        """Multiply those weights by one factor, or by one for each neuron of `target`, in its order."""
+        """Multiply those weights by one factor, or by one for each neuron of `target`, in its order.
+
+        One factor is refused where one weight is. An array is for the synapses that `weights` would list.
+        """
         chosen = chosen_synapses(self._model, source, target, projection, variable)
         self._give([_native.Edit.scale_weights(chosen, factors_by_target(self._model, target, factor))])
 

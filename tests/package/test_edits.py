@@ -120,6 +120,26 @@ def test_weights_are_set_where_they_are_listed_beside_static_synapses() -> None:
             simulation.set_weights(0, projection=1)
 
 
+@pytest.mark.parametrize("call", ["set_weights", "scale_weights"])
+@pytest.mark.parametrize("keys", [{"rule": rv.FromArrays([0], [0])}, {"synapse_model": "stdp_synapse"}])
+def test_a_lesion_that_would_pass_over_a_static_rule_is_refused(call: str, keys: dict[str, Any]) -> None:
+    model = rv.Model()
+    source = model.add_spike_source("S", [[5]])
+    settable, fixed = (model.add_population(it, 1, "iaf_psc_delta") for it in "AB")
+    model.connect(source, settable, weight=2, delay=1, **{"rule": rv.AllToAll(), **keys})
+    model.connect(source, fixed, rv.AllToAll(), weight=2, delay=1)
+    with living(model) as simulation:
+        simulation.run(1)
+        lesion = getattr(simulation, call)
+        with pytest.raises(rv.ModelError, match=r"projections.1 \(S->B\), which have no weights of their"):
+            lesion(0, source=source)
+        assert simulation.weights().weight.tolist() == [2]
+        lesion(1.5, source=source, target=settable)
+        lesion(0, source=source, projection=0)
+        simulation.run(5)
+        assert simulation.get(settable + fixed, "V_m").tolist() == [-70, -68]
+
+
 def test_a_new_initial_value_of_synapses_is_refused_in_a_stage() -> None:
     model = one_listed_synapse()
     model.connect(

@@ -22,6 +22,13 @@ enum Value<'py> {
     Numbers(PyReadonlyArray1<'py, f64>),
 }
 
+/// What weights are multiplied by.
+#[derive(FromPyObject)]
+enum Factors<'py> {
+    ByTarget(PyReadonlyArray1<'py, f64>),
+    Common(f64),
+}
+
 #[pyclass(frozen, module = "ranvier._native")]
 pub struct Edit(pub model::Edit);
 
@@ -53,8 +60,12 @@ impl Edit {
     }
 
     #[staticmethod]
-    fn scale_weights(synapses: Synapses, factors: PyReadonlyArray1<f64>) -> Self {
-        Self(model::Edit::ScaleWeights { synapses: choice(synapses), factors: copied(factors) })
+    fn scale_weights(synapses: Synapses, factors: Factors) -> Self {
+        let synapses = choice(synapses);
+        Self(match factors {
+            Factors::ByTarget(factors) => model::Edit::ScaleWeights { synapses, factors: copied(factors) },
+            Factors::Common(factor) => model::Edit::ScaleAllWeights { synapses, factor },
+        })
     }
 
     /// Gives the `present` synapses, which a query has listed, these `weights` in that order.

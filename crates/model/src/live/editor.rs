@@ -78,11 +78,12 @@ impl Editor {
 
     /// Whether an edit is valid, and can be made in place.
     pub fn takes_in_place(&self, edit: &Edit, now: Step) -> bool {
-        self.read(edit, now).is_ok_and(|reading| reading.fits)
+        self.network.check_reaches_all(edit).is_ok() && self.read(edit, now).is_ok_and(|reading| reading.fits)
     }
 
     /// Makes an edit for the steps after `now`. After an error nothing has changed.
     pub fn apply(&mut self, edit: &Edit, now: Step) -> Result<Edited> {
+        self.network.check_reaches_all(edit)?;
         let Reading { change, fits, write } = self.read(edit, now)?;
         if let Some(change) = change.filter(|_| fits) {
             write(&mut self.model.tree, &mut self.inputs, &self.network)
@@ -167,7 +168,10 @@ impl Editor {
                 let change = Some(Change::Spikes { population: *population, removed: Vec::new(), added });
                 Reading { change, fits, write: Box::new(write) }
             }
-            Edit::SetWeights { .. } | Edit::ScaleWeights { .. } | Edit::ListWeights { .. } => {
+            Edit::SetWeights { .. }
+            | Edit::ScaleWeights { .. }
+            | Edit::ScaleAllWeights { .. }
+            | Edit::ListWeights { .. } => {
                 let assignments = network.weight_assignments(edit, now)?;
                 let fits = assignments.iter().all(|(index, new)| network.takes_in_place(*index, new));
                 let change = Some(Change::Weights(assignments.clone()));

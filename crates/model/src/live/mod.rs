@@ -47,10 +47,13 @@ pub enum Edit {
     Spikes { population: usize, neurons: Vec<u32>, steps: Vec<Step> },
     /// One weight for all of these `synapses`.
     SetWeights { synapses: SynapseChoice, weight: f64 },
-    /// `factors` for their weights: one for all, or one for each of the chosen targets in ascending order.
+    /// `factors` for those of these `synapses` that have weights of their own: one for all, or one for each of the chosen
+    /// targets in ascending order.
     ScaleWeights { synapses: SynapseChoice, factors: Vec<f64> },
     /// The weights that these `synapses` have in the `list`, which is otherwise as [`Answer::Weights`] gave it.
     ListWeights { synapses: SynapseChoice, list: Vec<(u32, Synapse)> },
+    /// One `factor` for all of these `synapses`.
+    ScaleAllWeights { synapses: SynapseChoice, factor: f64 },
 }
 
 /// The value of an [`Edit::Set`].

@@ -78,6 +78,28 @@ impl Network {
         indices.into_iter().map(|(population, indices)| (population, View::of_any(indices))).collect()
     }
 
+    /// Refuses one weight or one factor for a choice that includes synapses which cannot be set. Such an edit is mostly a
+    /// lesion, and must not pass over any synapse in silence.
+    pub(super) fn check_reaches_all(&self, edit: &Edit) -> Result<()> {
+        let (Edit::SetWeights { synapses, .. } | Edit::ScaleAllWeights { synapses, .. }) = edit else {
+            return Ok(());
+        };
+        let chosen = self.chosen_synapses(synapses)?;
+        let mut pairs = chosen.iter().map(|it| &self.projections[it.projection]);
+        let Some(fixed) = pairs.find(|it| !it.has_own_weights() && self.carries_spikes(it)) else {
+            return Ok(());
+        };
+        let [source, target] = [fixed.source, fixed.target].map(|at| &self.populations[at].name);
+        Err(ModelError::invalid(
+            format!(
+                "this choice includes synapses of projections.{} ({source}->{target}), which have no weights of their own",
+                fixed.number
+            ),
+            "only those that learn and those of a list have, unless their short-term parameters are drawn; choose such \
+             a projection with projection=, make this one a list, or change its weight as a whole",
+        ))
+    }
+
     /// What an `edit` of weights after this `step` means for each projection, by its index.
     pub(super) fn weight_assignments(
         &self,
@@ -90,6 +112,9 @@ impl Network {
             }
             Edit::ScaleWeights { synapses, factors } => {
                 (synapses, Box::new(self.scaling(synapses, factors)?))
+            }
+            Edit::ScaleAllWeights { synapses, factor } => {
+                (synapses, Box::new(self.scaling(synapses, std::slice::from_ref(factor))?))
             }
             Edit::ListWeights { synapses, list } => (synapses, Box::new(self.listing(list))),
             _ => unreachable!("only an edit of weights comes here"),

@@ -135,8 +135,9 @@ fn subject(edit: &Edit, network: &Network) -> Option<Subject> {
         Edit::Stimulus { population, kind, index, .. } => {
             Some(Subject::Stimulus { population, list: kind as u8, index })
         }
-        Edit::SetWeights { .. } | Edit::ScaleWeights { .. } | Edit::ListWeights { .. } => {
-            Some(Subject::Weights)
-        }
+        Edit::SetWeights { .. }
+        | Edit::ScaleWeights { .. }
+        | Edit::ScaleAllWeights { .. }
+        | Edit::ListWeights { .. } => Some(Subject::Weights),
     }
 }
