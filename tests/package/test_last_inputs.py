@@ -29,7 +29,7 @@ def edited(store: str, step: str) -> rv.Simulation:
     simulation = rv.Simulation(learning(), store, **QUIET)
     getattr(simulation, step)(30)
     simulation.set_weights(np.linspace(0, 90, 50), target=simulation.model.populations["E"][:10])
-    simulation.scale_weights(2)
+    simulation.scale_weights(2, projection=0)
     simulation.fire("cue", 35)
     return simulation
 

@@ -141,7 +141,7 @@ class Ways:
         def pilot(at: int, names: Names) -> None:
             if at == 0:
                 exec(
-                    "A.set(V_m=-57); s.fire(C, 9); s.set_weights(0); advance(2); B.set(V_m=-57); stage(1)",
+                    "A.set(V_m=-57); s.fire(C, 9); s.set_weights(0, source=P + C); advance(2); B.set(V_m=-57); stage(1)",
                     names,
                 )
                 names["s"].reset("later", trial=0)
@@ -155,7 +155,10 @@ class Ways:
             if at == point:
                 warm = [(s := names["s"]).results, f"detour@{s.time}"]
                 for nth, steps in enumerate([*self._draw.sample(["advance(2)", "stage(1)"], 2), "pass"]):
-                    exec(f"{steps}; A[::2].set(V_m=-57); X.set(v=rv.Uniform(0, 4)); s.set_weights(0)", names)
+                    exec(
+                        f"{steps}; A[::2].set(V_m=-57); X.set(v=rv.Uniform(0, 4)); s.set_weights(0, source=P + C)",
+                        names,
+                    )
                     s.reset(f"detour-{nth}", start_from=self._draw.choice(warm))
 
         assert self._play("detour", self._body, detour)[: len(self._body)] == self._seen[: len(self._body)]
@@ -174,7 +177,7 @@ class Ways:
 
     def with_last_inputs_that_another_launch_goes_on_with(self) -> None:
         body = self._body[: self._draw.choice(self._steps) + 1]
-        body += ["s.scale_weights(0.5)", "s.fire(C, s.time + 1)"]
+        body += ["s.scale_weights(0.5, source=P + C)", "s.fire(C, s.time + 1)"]
         expected = self._play("longer", [*body, "stage(5)"])[-3:]
         self._play("ended", [*body, "s.results.save('saved')"])
         for store in "ended", "saved":
