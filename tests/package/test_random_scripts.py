@@ -141,7 +141,8 @@ class Ways:
         def pilot(at: int, names: Names) -> None:
             if at == 0:
                 exec(
-                    "A.set(V_m=-57); s.fire(C, 9); s.set_weights(0, source=P + C); advance(2); B.set(V_m=-57); stage(1)",
+                    "A.set(V_m=-57); s.fire(C, 9); s.set_weights(0, P + C); "
+                    "advance(2); B.set(V_m=-57); stage(1)",
                     names,
                 )
                 names["s"].reset("later", trial=0)
@@ -156,7 +157,7 @@ class Ways:
                 warm = [(s := names["s"]).results, f"detour@{s.time}"]
                 for nth, steps in enumerate([*self._draw.sample(["advance(2)", "stage(1)"], 2), "pass"]):
                     exec(
-                        f"{steps}; A[::2].set(V_m=-57); X.set(v=rv.Uniform(0, 4)); s.set_weights(0, source=P + C)",
+                        f"{steps}; A[::2].set(V_m=-57); X.set(v=rv.Uniform(0, 4)); s.set_weights(0, P + C)",
                         names,
                     )
                     s.reset(f"detour-{nth}", start_from=self._draw.choice(warm))
