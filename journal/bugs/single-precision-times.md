@@ -20,6 +20,8 @@ had once been single: by whether it fits single precision in its own unit, in ms
 since its samples fit whatever they were. Judging all times of a source together, and taking binary ticks for a clock unless they lie too near the grid for chance, still left lone times late:
 `np.float32([70_000.1]) * pq.ms` is bit for bit a sample at 128 kHz. A time's step also came to depend on the other times beside it. No rule gets both right, so the guess went, with 110 lines.
 
+*The two parts below are replaced by [a plain refusal](../times-that-a-unit-has-widened.md).*
+
 **A refusal instead.** That left all times with a unit a step late in silence, half of them in a train on the grid. Such an array is now refused if it fits single precision, lies wholly on the grid within that,
 and has a time that would get another step and is no tick of a clock at 1 MHz, 128 kHz or 2¹⁶ Hz. Our first version knew only the second, and refused the recordings of the tests. No time moves. From 65,536 ms on every number in single precision is such a tick,
 so a train that has no earlier time still cannot be told from a recording, and stays a known issue.

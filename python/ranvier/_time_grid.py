@@ -12,13 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
-from ranvier._units import FINEST_BINARY_STEP, as_written, has_unit, held, ms_of, written
+from ranvier._units import as_written, has_unit, held, ms_of, written
 from ranvier.errors import ModelError
 
-# The clocks of recordings tick at multiples of one of these: 1 MHz, 128 kHz and 2¹⁶ Hz.
-_TICKS_MS = (1e-3, FINEST_BINARY_STEP, 1000 / 2**16)
-# Those of 1,024 kHz and 2²⁰ Hz.
-_RARE_TICKS_MS = (2**-10, 1000 / 2**20)
+_SINGLE_ERROR = float(np.finfo(np.float32).eps)
 
 
 def on_grid(value: Any, dt: float) -> Any:
@@ -33,11 +30,8 @@ def on_grid(value: Any, dt: float) -> Any:
     if not (isinstance(dtype, np.dtype) and dtype.kind == "f"):
         return value
     if dtype.itemsize >= 8:
-        ms = ms_of(value) if has_unit(value) else None
-        if ms is None or not _were_widened(np.ravel(np.asarray(value)), np.ravel(ms), dt):
-            return value
-        error = float(np.finfo(np.float32).eps)
-        return written(_snapped(ms, error, np.round(2 * ms / dt) * dt / 2, dt), "ms")
+        check_is_not_widened(value, dt)
+        return value
     error = float(np.finfo(dtype).eps)
     if has_unit(value):
         ms = ms_of(value)
@@ -47,6 +41,40 @@ def on_grid(value: Any, dt: float) -> Any:
     return _snapped(np.asarray(value, np.float64), error, as_written(value), dt)[()]
 
 
+def check_is_not_widened(value: Any, dt: float) -> None:
+    """Refuse a time with a unit that would lie in another step if it was meant in single precision.
+
+    Multiplying by a unit widens single precision to double. The result has the same bits as a time that was
+    meant exactly, such as a sample of a recording, so neither meaning can be assumed.
+    """
+    if not has_unit(value) or (ms := ms_of(value)) is None or np.asarray(value).dtype != np.float64:
+        return
+    ms = np.ravel(ms)
+    # Brian 2 holds all times in seconds, whatever unit they were given in.
+    in_each_unit = [np.ravel(np.asarray(value)), ms, *([1000 * ms] if hasattr(value, "dim") else [])]
+    with np.errstate(all="ignore"):
+        for numbers in (it for it in in_each_unit if _fit_single(it, it).all()):
+            # Most times are rounded up, so the end of a step decides. For a delay its middle does.
+            ends, middles = np.floor(ms / dt) * dt, (np.ceil(ms / dt - 0.5) + 0.5) * dt
+            for border in ends, middles:
+                is_doubtful = (abs(ms - border) > 1e-6 * dt) & (abs(ms - border) <= _SINGLE_ERROR * ms)
+                # A whole number is exact, unless single precision is too coarse for the border itself.
+                is_doubtful &= (numbers.astype(np.float32) % 1 != 0) | _fit_single(
+                    border * numbers / ms, numbers
+                )
+                if is_doubtful.any():
+                    raise ModelError(
+                        f"{ms[is_doubtful][0]:.15g} ms may be {border[is_doubtful][0]:.12g} ms in single "
+                        "precision, which a unit has widened into another step; give such times as plain "
+                        "numbers of ms, or with `.astype(np.float32)` after the unit if they were single"
+                    )
+
+
+def _fit_single(meant: NDArray[np.float64], given: NDArray[np.float64]) -> Any:
+    """Tell for each number whether single precision makes the `given` one of it, but for a unit's factor."""
+    return np.isclose(meant.astype(np.float32), given, rtol=1e-15, atol=0)
+
+
 def _snapped(ms: NDArray[np.float64], error: float, otherwise: Any, dt: float) -> NDArray[np.float64]:
     """`error` is a share of each time. Whole ms are exact in any type, and so stay."""
     with np.errstate(invalid="ignore", over="ignore"):
@@ -54,31 +82,3 @@ def _snapped(ms: NDArray[np.float64], error: float, otherwise: Any, dt: float) -
         is_near = (abs(steps * dt - ms) <= error * ms) & (steps < 2**32) & (ms % 1 != 0)
     nearest = _native.times_ms(dt, np.where(is_near, steps, 0).astype(np.uint32).ravel())
     return np.where(is_near, nearest.reshape(ms.shape), otherwise)
-
-
-def _were_widened(numbers: NDArray[np.float64], ms: NDArray[np.float64], dt: float) -> bool:
-    """Say whether a unit has taken times on the grid from single to double precision, and so to other steps.
-
-    The ticks of a clock fit single precision whatever they were, and count as they are. If only a
-    far quicker clock could have made these times, they are refused.
-    """
-    with np.errstate(invalid="ignore", over="ignore"):
-        were_single = any(np.allclose(it.astype(np.float32), it, rtol=1e-15, atol=0) for it in (numbers, ms))
-        halves = np.round(2 * ms / dt)
-        excess = ms - halves * dt / 2
-        are_on_grid = (abs(excess) <= np.finfo(np.float32).eps * ms).all()
-        # Most times are rounded up, and a delay to the nearest step.
-        moves = np.where(halves % 2, -excess, excess) > 1e-6 * dt
-        moves &= ~_are_ticks(ms, _TICKS_MS)
-    if not (were_single and are_on_grid and moves.any()):
-        return False
-    if _are_ticks(ms[moves], _RARE_TICKS_MS).all():
-        raise ModelError(
-            f"{ms[moves][0]:.15g} ms may be {ms[moves][0]:.7g} ms in single precision, which a unit has "
-            "widened into another step; give such times with `.astype(np.float32)`, or as plain numbers of ms"
-        )
-    return True
-
-
-def _are_ticks(ms: NDArray[np.float64], ticks: tuple[float, ...]) -> Any:
-    return np.any([np.isclose(ms / it, np.round(ms / it), rtol=1e-15, atol=0) for it in ticks], axis=0)

@@ -16,7 +16,7 @@ from ranvier import _native
 from ranvier.errors import ModelError
 
 # Time steps that are powers of two are multiples of this, in ms. Times on their grids are exact in binary.
-FINEST_BINARY_STEP = 2**-7
+_FINEST_BINARY_STEP = 2**-7
 # In ms. A coarser last bit may be all that tells a time from that of the step before.
 _COARSEST_LAST_BIT = 2**-9
 
@@ -121,7 +121,7 @@ def as_written(value: Any) -> Any:
         return value
     # A decimal fraction fills all bits. So 10000.09375, with bits to spare, is meant as it is.
     with np.errstate(invalid="ignore", over="ignore"):
-        is_exact = short % np.maximum(16 * np.spacing(abs(short)), FINEST_BINARY_STEP) == 0
+        is_exact = short % np.maximum(16 * np.spacing(abs(short)), _FINEST_BINARY_STEP) == 0
     return np.where(is_exact, short, _digits_of(short))[()]
 
 

@@ -2,9 +2,6 @@
 
 from typing import Any
 
-import numpy as np
-import quantities as pq
-
 import ranvier as rv
 
 from .expecting import fails_with, refusal, require, require_no
@@ -14,15 +11,6 @@ from .models import Tree, cells, fast, network
 
 def simulate(model: Tree, duration_ms: float) -> rv.Run:
     return rv.run(rv.Model.from_dict(model), duration_ms, **QUIET)
-
-
-@fails_with("unit", pq.ms, control=1)
-def test_a_time_in_single_precision_falls_on_its_step(unit: Any) -> None:
-    """The unit widens it to double precision, where it is a tick at 128 kHz just after its step."""
-    model = rv.Model()
-    model.add_spike_source("S", [np.array([70_000.1], np.float32) * unit])
-    times = rv.run(model, 70_001, **QUIET).spikes().times
-    require(times.tolist() == [70_000.1], f"it came at {times}")
 
 
 def one_synapse(rule: Tree, times: list[float]) -> Tree:

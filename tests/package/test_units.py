@@ -1,6 +1,7 @@
 """Values with units: strings, those of `quantities`, and those of Brian 2 if it is installed."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import timedelta
 from types import SimpleNamespace
 from typing import Any
@@ -247,17 +248,73 @@ def test_a_time_counts_in_the_type_in_which_it_is_given() -> None:
     assert fired == [*[[10.1, 70_000.1]] * 2, [10.2, 70_000.2]]
 
 
-def test_times_that_a_unit_has_widened_keep_their_steps_or_are_refused() -> None:
-    model, single = rv.Model(), np.array([10.1, 70_000.1], np.float32)
-    trains: list[Any] = [single * pq.ms, TimeOfBrian.in_ms(single), np.array([1.0103], np.float32) * pq.s]
+def widened(times: Any, unit: str = "ms") -> Any:
+    """Return what NumPy 2 makes of times in single precision times a unit. NumPy 1 does not widen them."""
+    return pq.Quantity(np.asarray(times, np.float32).astype(np.float64), unit)
+
+
+@pytest.mark.parametrize(
+    ("train", "meant"),
+    [
+        (widened([10.1]), "10.1"),
+        (widened([70_000.1]), "70000.1"),
+        (widened([5.03, 20_000.3, 20_001.77]), "20000.3"),
+        (widened([1.0103], "s"), "1010.3"),
+        (widened([70_000_300], "us"), "70000.3"),
+        (widened([10.1]).rescale("s"), "10.1"),
+        (list(widened([3.0, 10.1])), "10.1"),
+        (TimeOfBrian.in_ms(np.array([70_000.1], np.float32)), "70000.1"),
+        # These are the bits of 70,000.1 in single precision too.
+        (np.array([8_960_013]) / 128 * pq.ms, "70000.1"),
+    ],
+)
+def test_a_time_that_a_unit_may_have_widened_into_another_step_is_refused(train: Any, meant: str) -> None:
+    with pytest.raises(rv.ModelError, match=f"may be {meant} ms in single precision"):
+        rv.Model().add_spike_source("source", [train])
+
+
+def test_no_widened_time_comes_a_step_late() -> None:
+    steps = np.unique(np.geomspace(1, 2_000_000, 200).astype(int))
+    computed, in_seconds = steps.astype(np.float32) * np.float32(0.1), steps / 10_000
+    taken = list[tuple[int, Any]]()
+    for times in widened(steps / 10), widened(computed), widened(in_seconds, "s"):
+        for step, time in zip(steps, times, strict=True):
+            with suppress(rv.ModelError):
+                rv.Model().add_spike_source("source", [[time]])
+                taken.append((step, [time]))
+    assert 200 < len(taken) < 2.5 * len(steps)
+    (model := rv.Model()).add_spike_source("source", [it for _, it in taken])
+    fired = rv.run(model, 200_001, threads=1, progress=False).spikes().steps
+    assert fired.tolist() == sorted(it for it, _ in taken)
+
+
+def test_either_meaning_of_such_a_time_can_be_given() -> None:
+    model, doubtful = rv.Model(), widened([10.1, 70_000.1])
+    trains: list[Any] = [doubtful.astype(np.float32), doubtful.magnitude, widened([10.2, 10.53])]
     model.add_spike_source("source", trains)
-    cells = model.add_population("cells", 1)
-    model.connect(cells, cells, rv.OneToOne(), weight=1, delay=(np.array([10.15], np.float32) * pq.ms)[0])
-    assert model.synapses().delay.tolist() == [10.2]
     fired = [it.tolist() for it in rv.run(model, 70_001, threads=1, progress=False).spikes().trains()]
-    assert fired == [*[[10.1, 70_000.1]] * 2, [1010.3], []]
-    with pytest.raises(rv.ModelError, match=r"may be 20000\.3 ms in single precision"):
-        model.add_spike_source("at 512 kHz", [np.array([20_000.3], np.float32) * pq.ms])
+    assert fired == [[10.1, 70_000.1], [10.2, 70_000.2], [10.2, 10.6]]
+
+
+def test_such_a_time_is_refused_wherever_it_is_given() -> None:
+    model, time, delay = rv.Model(), widened(10.1), widened(10.15)
+    cells, source = model.add_population("cells", 1), model.add_spike_source("source", [[1.0]])
+    run = rv.run(model, 20, threads=1, progress=False)
+    with rv.Simulation(model, threads=1, progress=False) as simulation:
+        calls: list[Any] = [
+            lambda: cells.set(t_ref=time),
+            lambda: model.set("populations.cells.params.t_ref", time),
+            lambda: model.stimulate(cells, rv.Current(rv.Schedule([time], [1]))),
+            lambda: model.connect(cells, cells, rv.OneToOne(), weight=1, delay=delay),
+            lambda: rv.run(model, time),
+            lambda: run.spikes(start=time),
+            lambda: rv.plot.rates(run, start=time),
+            lambda: simulation.advance(time),
+            lambda: simulation.fire(source, time),
+        ]
+        for call in calls:
+            with pytest.raises(rv.ModelError, match="in single precision"):
+                call()
 
 
 def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None:
@@ -275,7 +332,9 @@ def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None
 
 @pytest.mark.parametrize("hz", [1024, 4000, 8000, 30_000, 32_000, 32_768, 64_000])
 @pytest.mark.parametrize(("start", "end"), [(0, 4), (100, 110), (0, 250), (290, 300)])
-def test_the_samples_of_a_recording_are_not_taken_for_single_precision(hz: int, start: int, end: int) -> None:
+def test_the_samples_of_a_recording_keep_their_bits_unless_they_are_doubtful(
+    hz: int, start: int, end: int
+) -> None:
     drawn = np.unique(np.random.default_rng(1).integers(start * hz + 1, end * hz, 200))
     regular = np.arange(start * hz + 1, end * hz, hz)
     samples = [drawn, regular, *drawn[-30:].reshape(10, 3), *drawn[-30:].reshape(30, 1)]
@@ -284,6 +343,12 @@ def test_the_samples_of_a_recording_are_not_taken_for_single_precision(hz: int, 
         lambda it: 1000 * it / hz * pq.ms,
         lambda it: 1e6 * it / hz * pq.us,
         lambda it: TimeOfBrian.in_ms(1000 * it / hz),
+    ]
+    # A late sample can have the bits of a half step in single precision, and is then refused.
+    distances = [abs(ms - np.round(ms * 20) / 20) / ms for ms in (1000 * it / hz for it in samples)]
+    samples = [
+        it[(off < 1e-12) | (off > 2**-23) | (hz == 30_000)]
+        for it, off in zip(samples, distances, strict=True)
     ]
     for form in forms:
         model = rv.Model()

@@ -15,6 +15,7 @@ from pyNN.core import IndexBasedExpression
 from pyNN.parameters import LazyArray, Sequence
 
 import ranvier.pynn
+from ranvier import ModelError
 
 sim: Any = ranvier.pynn
 
@@ -334,6 +335,14 @@ def test_late_spike_times_of_single_precision_with_a_unit_each_stay_on_their_ste
     sim.run(70_010)
     fired = [train.magnitude for train in sources.get_data().segments[0].spiketrains]
     assert np.concatenate(fired).tolist() == times.tolist()
+
+
+def test_times_that_a_unit_may_have_widened_into_another_step_are_refused() -> None:
+    time, delay = (float(np.float32(it)) * pq.ms for it in (70_000.1, 10.15))
+    with pytest.raises(ModelError, match=r"may be 70000\.1 ms in single precision"):
+        sim.Population(1, sim.SpikeSourceArray(spike_times=[time]))
+    with pytest.raises(ModelError, match=r"may be 10\.15 ms in single precision"):
+        sim.StaticSynapse(delay=delay)
 
 
 def test_other_times_of_single_precision_stay_on_their_steps() -> None:

@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING, Literal
 
 import numpy as np
 
-from ranvier._units import plain
 from ranvier.activity import Samples
 from ranvier.plot._style import (
     BLUE,
@@ -60,7 +59,7 @@ def raster(
     chosen = run._with_spikes(populations, 0, run._last_step())
     ax = axes(ax, height=5 if len(chosen) < 40 else 7)
     if start is None:
-        start = min(run._end_time(), np.inf if stop is None else plain(stop, "ms")) - RASTER_MS
+        start = min(run._end_time(), np.inf if stop is None else run._clock.time(stop)) - RASTER_MS
     share = min(neurons / max(sum(it.size for it in chosen), 1), 1)
     sample = [it._ascending()[: max(round(share * it.size), 1)] for it in chosen]
     spikes = run.spikes(sample, start, stop)
@@ -109,7 +108,7 @@ def rates(
     """
     chosen = select(run.populations, populations)
     by = by or ("area" if len(chosen) > len(SERIES) and len({it.area for it in chosen}) > 1 else "population")
-    start, stop, bin = (plain(it, "ms") for it in (start, stop, bin))
+    start, stop, bin = (None if it is None else run._clock.time(it) for it in (start, stop, bin))
     bin = bin or _bin_ms(run, chosen, start, stop)
     if bin is None:
         start, stop = _whole_windows(run, start, stop)

@@ -16,7 +16,7 @@ from pyNN.parameters import ArrayParameter, LazyArray
 from pyNN.random import RandomDistribution
 
 from ranvier._fronts import portable_names
-from ranvier._time_grid import on_grid
+from ranvier._time_grid import check_is_not_widened, on_grid
 from ranvier._units import has_unit, plain
 from ranvier.pynn import grid
 
@@ -36,6 +36,7 @@ def in_unit(name: str, value: Any, unit: str | None) -> Any:
             raise InvalidParameterValueError(
                 f"{name} has a unit, which PyNN would drop; give a plain number in ms, mV, nA, nF, uS or Hz"
             )
+        check_is_not_widened(value, grid.dt)
         value = on_grid(value, grid.dt) if _is_rounded_up(name, unit) else value
         numbers = plain(value, f"1{unit}" if unit.startswith("/") else f"1*{unit}")
         return np.array(numbers) if isinstance(numbers, list) else numbers
