@@ -145,6 +145,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Receptors that take their spikes one by one](spikes-one-by-one.md)
 - [What a solver may get wrong, and what arithmetic may not](tolerances-and-last-bits.md)
 - [Units: factors in one coherent set, and a check that infers](units.md)
+- [A time that a unit may have widened is refused](times-that-a-unit-has-widened.md)
 - [The exact method leaves its matrix to one instruction](matrix-exponential.md)
 - [Recording any variable](recording-variables.md)
 - [What is recorded can change within a store](changing-what-is-recorded.md)
@@ -155,6 +156,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [The PyNN backend](pynn-backend.md)
 - [NEST's scripts run through a front that keeps NEST's picture of the network](nest-scripts.md)
 - [NEST's synapses and neurons, key by key](nests-synapses-and-neurons.md)
+- [No known difference from NEST is silent](differences-from-nest.md)
 - [Running a cell again](running-again.md)
 - [Matrices, and neurons in any order, end in Python](arrays-and-order.md)
 - [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)

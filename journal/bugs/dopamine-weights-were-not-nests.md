@@ -19,6 +19,6 @@ A store of numerics 7 keeps the library's rule, which is the paper's. I first to
 **What failed.** The last two rows. In NEST, the weight that a spike carries depends on events up to one `min_delay` after it, and so does the moment at which a weight is clipped. A rule's statements cannot see those events.
 The engine would have to give them to a synapse before the spike, which was not tried. The spikes of a recurrent network of 50 neurons now part from NEST's after 125 ms, and did after 48.
 
-**Test.** `tests/pynest/test_dopamine.py`. The rest is an expected failure in `tests/known_issues/test_nest.py`.
+**Test.** `tests/pynest/test_dopamine.py`. What still differs [is refused](../differences-from-nest.md).
 
 **Cost.** Up to 32 bytes more for each synapse. 90,000 of them took 1.9 s for 5 s, in place of 1.0 to 1.4, on a loaded machine. `deliver_interval` cannot change after `Simulate`.

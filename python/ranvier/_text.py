@@ -22,6 +22,6 @@ def say_once(text: str, subject: str) -> None:
     say(text)
 
 
-def warn(message: str, stacklevel: int) -> None:
+def warn(message: str, stacklevel: int, category: type[Warning] = UserWarning) -> None:
     """Give a warning. The `stacklevel` counts from the caller, as that of `warnings.warn` does."""
-    warnings.warn(printable(message), stacklevel=stacklevel + 1)
+    warnings.warn(printable(message), category, stacklevel=stacklevel + 1)

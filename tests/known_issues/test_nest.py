@@ -7,8 +7,7 @@ from typing import Any
 
 import pytest
 
-from .expecting import fails_with, require, require_no
-from .lab import output, python
+from .expecting import fails_with, require_no
 
 
 @pytest.fixture
@@ -30,28 +29,6 @@ def test_a_power_law_synapse_learns_any_weight(nest: Any, weight: float) -> None
     nest.Connect(cells, cells, syn_spec={"synapse_model": "stdp_pl_synapse_hom", "weight": weight})
     with require_no("the weight of its synapse"):
         nest.Simulate(500.0)
-
-
-@fails_with("rate", "A_plus", control="A_minus")
-def test_a_new_rate_of_a_dopamine_synapse_acts_when_nest_s_does(rate: str) -> None:
-    """NEST gives it to the target's earlier spikes that a synapse has yet to see."""
-
-    def weight(module: str) -> float:
-        script = f"""
-            import {module} as nest
-            nest.local_num_threads = 1
-            cells = nest.Create("iaf_psc_exp", 2, dict(I_e=[1500.0, 2500.0]))
-            nest.Connect(cells[0], volume := nest.Create("volume_transmitter"), syn_spec=dict(delay=5.0))
-            nest.SetDefaults("stdp_dopamine_synapse", dict(volume_transmitter=volume, delay=5.0))
-            nest.Connect(*cells, syn_spec=dict(synapse_model="stdp_dopamine_synapse", weight=50.0))
-            nest.Simulate(24.0)
-            nest.SetDefaults("stdp_dopamine_synapse", dict({rate}=2.0))
-            nest.Simulate(16.0)
-            print(nest.GetConnections(target=cells[1]).weight)
-        """
-        return float(output(*python(script)).splitlines()[-1])
-
-    require(weight("ranvier.nest") == pytest.approx(weight("nest"), abs=1e-9), "they differ")
 
 
 def simulate_one_synapse(nest: Any, **synapse: object) -> None:

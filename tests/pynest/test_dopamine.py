@@ -11,7 +11,12 @@ from .comparing import Both, assert_same, synapses
 @pytest.mark.parametrize("interval", [1, 3, 10_000])
 @pytest.mark.parametrize("size", [5, 50], ids=["listed", "a rule"])
 @pytest.mark.parametrize("room", [100.0, 0.02], ids=["free", "clipped"])
-def test_it_learns_and_passes_on_nests_weights(both: Both, interval: int, size: int, room: float) -> None:
+@pytest.mark.filterwarnings("ignore:NEST (forgets some|would apply the new weight)")
+def test_it_learns_and_passes_on_nests_weights(
+    nest: Any, both: Both, interval: int, size: int, room: float
+) -> None:
+    nest.setup(strict=False, ranks=2, threads=1)
+
     def script(nest: Any) -> Any:
         random, seen = np.random.default_rng(1), []
 

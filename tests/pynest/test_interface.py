@@ -187,7 +187,7 @@ def test_a_script_with_a_store_resumes_also_on_several_machines(tmp_path: Path) 
     (tmp_path / "script.py").write_text(SCRIPT)
 
     def start(*words: str) -> subprocess.CompletedProcess[str]:
-        command = [sys.executable, "-m", "ranvier.nest", "--threads", "1", *words]
+        command = [sys.executable, "-m", "ranvier.nest", "--no-strict", "--threads", "1", *words]
         return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
 
     undisturbed = start("script.py", "9000").stdout

@@ -84,6 +84,7 @@ def test_a_refusal_comes_at_once_and_changes_nothing(nest: Any, line: str, time:
 def test_each_parameter_of_a_synapse_can_change_or_is_refused_when_it_is_set(nest: Any) -> None:
     for model in [it for it in nest.synapse_models if not it.endswith(("_hpc", "_lbl"))]:
         nest.ResetKernel()
+        nest.set(min_delay=1.0, max_delay=2.0)
         if "dopamine" in model:
             nest.SetDefaults(model, {"volume_transmitter": nest.Create("volume_transmitter")})
         nest.Connect(cell := nest.Create("aeif_psc_delta_clopath"), cell, syn_spec=model)
@@ -100,11 +101,12 @@ def test_each_parameter_of_a_synapse_can_change_or_is_refused_when_it_is_set(nes
                 nest.Simulate(1.0)
 
 
+@pytest.mark.filterwarnings("ignore:NEST can send the spikes")
 def test_a_read_between_two_additions_works_with_a_store(nest: Any) -> None:
     results = []
     for store, reads in ("plain", False), ("read", True), ("read", True):
         nest.ResetKernel()
-        nest.setup(store, threads=1)
+        nest.setup(store, strict=False, threads=1)
         cells = nest.Create("iaf_psc_delta", 2, {"I_e": [500.0, 900.0]})
         nest.Connect(cells[0], cells[0])
         nest.Simulate(10.0)

@@ -99,7 +99,10 @@ def test_a_volume_transmitter_that_gets_no_spike(both: Both, is_connected: bool)
     assert_same(*both(script))
 
 
-def test_a_clopath_synapse_keeps_the_depression_that_nest_keeps_only_with_room(both: Both) -> None:
+@pytest.mark.filterwarnings("ignore:NEST loses some depression")
+def test_a_clopath_synapse_keeps_the_depression_that_nest_keeps_only_with_room(nest: Any, both: Both) -> None:
+    nest.setup(strict=False, ranks=2, threads=1)
+
     def weight(nest: Any, max_delay: float) -> Any:
         nest.set(min_delay=1.0, max_delay=max_delay)
         spikes = nest.Create("spike_generator", params={"spike_times": np.arange(20, 400, 10) + 0.5})

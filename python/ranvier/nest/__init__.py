@@ -14,6 +14,7 @@ from ranvier.nest._building import *
 from ranvier.nest._connecting import CollocatedSynapses
 from ranvier.nest._control import *
 from ranvier.nest._control import GetKernelStatus
+from ranvier.nest._differences import DifferenceWarning
 from ranvier.nest._errors import NESTError, NESTErrors, Unsupported, UnsupportedAttribute, unknown
 from ranvier.nest._geometry import Mask
 from ranvier.nest._kernel import VerbosityLevel

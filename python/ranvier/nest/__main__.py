@@ -12,6 +12,12 @@ def main() -> None:
     parser = scripts.parser("nest", "Run a PyNEST script.")
     parser.add_argument("--store", help="keep the results below this place, and resume from there")
     parser.add_argument("--overwrite", action="store_true", help="retire what another script has left there")
+    parser.add_argument(
+        "--no-strict",
+        dest="strict",
+        action="store_false",
+        help="warn where results may differ from NEST's, and do not refuse",
+    )
     parser.add_argument("--ranks", type=int, help="processes on each machine")
     parser.add_argument("--threads", type=int, help="in each process")
     parser.add_argument("--machines", type=int, help="how many the launcher starts")

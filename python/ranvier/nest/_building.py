@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.nest import _connecting, _pairings, _properties, _synapse_collection
+from ranvier.nest import _connecting, _difference_checks, _pairings, _properties, _synapse_collection
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import Layer
@@ -45,6 +45,7 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
             raise NESTErrors.BadProperty(f"Create cannot make {n} nodes; give a whole number above 0")
         if (found := kernel.network.catalog[model]).role == Role.SYNAPSE:
             raise NESTErrors.UnknownModelName(f"{model} is a model of synapses; give it to Connect")
+        _difference_checks.check_create()
         layer = None if positions is None else Layer.of(positions, int(n))
         size = len(layer.positions) if layer else int(n)
         nodes = NodeCollection._of(kernel.network.nodes.add(found, size, layer))
@@ -149,6 +150,7 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
             if name in ("weight_recorder", "volume_transmitter"):
                 refuse(f"a new {name} after Simulate", "set it before")
             check_synapses(kind, name)
+            _difference_checks.check_synapses(kind, name)
         if learns(kind.base):
             # Bounds may be set one by one, and only have to fit each other at the first `Simulate`.
             check_params(kind.with_values(shared | {"Wmin": 0.0, "Wmax": 1.0}), network.dt)

@@ -3,8 +3,7 @@
 from __future__ import annotations
 
 import math
-import warnings
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from itertools import product
 from statistics import NormalDist
 from typing import Any, NamedTuple
@@ -15,9 +14,10 @@ from ranvier import _native
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._tree import Tree, given, to_json
 from ranvier.errors import ModelError
-from ranvier.nest import _pairings, _pairs
-from ranvier.nest._arrays import Ints, groups
+from ranvier.nest import _difference_checks, _pairings, _pairs
+from ranvier.nest._arrays import Floats, Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
+from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import is_oversized, mask_of
 from ranvier.nest._laws import native_value
@@ -38,6 +38,10 @@ _MOST_PAIRS_TRIED = 100_000_000
 _SAMPLED_NODES, _SAMPLED_PAIRS = 8, 20_000
 # Up to so many synapses of a network's rules are drawn to find `min_delay` and `max_delay`.
 _MOST_MEASURED = 4_000_000
+# Nothing is drawn for these rules, so their `min_delay` and `max_delay` must be NEST's at any size.
+_ALL_PAIRS = "all_to_all", {"pairwise_bernoulli": 1.0}
+# The offsets of about so many pairs are searched for one on the edge of a mask.
+_PAIRS_SEARCHED = 1_000_000
 
 _OF_EVERY_SYNAPSE = "weight", "delay", "receptor_type", "synapse_label"
 _DEVICES_OF_A_MODEL = "weight_recorder", "volume_transmitter"
@@ -98,6 +102,8 @@ def connect(
     is_spatial = any(isinstance(it, Parameter) and it.is_spatial() for it in values)
     is_spatial |= spec.mask is not None or spec.p is not None or spec.use_on_source
     ends = _spatial_ends(spec, pre, post) if is_spatial else (End(_ids(pre)), End(_ids(post)))
+    if spec.mask is not None:
+        _warn_of_edges(spec, *ends)
     expected, sample = _estimate(spec, *ends)
     sizes = [len(it.ids) for it in ends]
     are_large = math.prod(sizes) >= _FEWEST_AT_AN_END**2 and min(sizes) >= (
@@ -145,6 +151,7 @@ def _check_models(network: Network, ends: list[tuple[Model, Model]], synapses: l
         varying = {name for name, it in synapse.values.items() if isinstance(it, Parameter | np.ndarray)}
         if varying <= set(_OF_EVERY_SYNAPSE):
             check_params(synapse.kind(dict.fromkeys(varying, 0)), network.dt)
+    _difference_checks.check_connect(ends)
     return any(source.role > Role.PARROT or target.role > Role.NEURON for source, target in ends)
 
 
@@ -162,10 +169,12 @@ def _add_rows(
     each = [_columns(network, it, sites, shape, kept) for it in synapses]
     for _, delays, kinds in each if has_devices else ():
         _pairings.check_rows(network, *np.broadcast_arrays(sources[kept], targets[kept], delays, kinds))
+    # NEST goes through a layer by its quadtree, and makes all synapses of one pair together.
+    is_shuffled = bool(sites.places) or len(synapses) > 1 or spec.make_symmetric
     for columns in each:
-        network.table.append(sources[kept], targets[kept], *columns)
+        network.table.append(sources[kept], targets[kept], *columns, is_shuffled=is_shuffled)
         if spec.make_symmetric:
-            network.table.append(targets[kept], sources[kept], *columns)
+            network.table.append(targets[kept], sources[kept], *columns, is_shuffled=True)
 
 
 def _ids(parts: list[Part]) -> Ints:
@@ -310,6 +319,10 @@ def _add_rules(
         rule.check_weights()
         if isinstance(own["delay"], str) and network.measured_synapses + expected <= _MOST_MEASURED:
             _check_half_steps(network, rule, synapse.values["delay"], spec, *ends)
+        elif isinstance(own["delay"], str):
+            sampled = evaluate(synapse.values["delay"], sample)
+            if (network.nearest_steps(sampled) != network.nearest_steps(sampled * (1 + 1e-12))).any():
+                Difference.HALF_STEPS.report()
         rules.append(rule)
     for rule, synapse in zip(rules, synapses, strict=True):
         delay = synapse.values["delay"]
@@ -319,7 +332,7 @@ def _add_rules(
             if is_by_distance
             else _likely_extremes(rule.keys["delay"], max(expected, 2))
         )
-        _note_delays(network, rule, np.maximum(network.nearest_steps(np.asarray(typical)), 1))
+        _note_delays(network, rule, np.maximum(network.nearest_steps(np.asarray(typical)), 1), is_by_distance)
     network.rules += rules
 
 
@@ -344,16 +357,25 @@ def _check_half_steps(
             raise ModelError("delays lie halfway between two steps")
 
 
-def _note_delays(network: Network, rule: Rule, typical: Any) -> None:
-    """Note the delays of a rule. If its synapses are too many to draw, `typical` ones count."""
+def _note_delays(network: Network, rule: Rule, typical: Any, is_by_distance: bool) -> None:
+    """Note the delays of a rule. If its synapses are random and too many to draw, `typical` ones count."""
     if isinstance(rule.keys["delay"], float):
+        rule.longest = rule.shortest
         return
     if network.measured_synapses + rule.expected <= _MOST_MEASURED:
         network.measured_synapses += rule.expected
         typical = rule.delay_extremes()
-    elif learns(rule.kind.base) and not network.delay_limits:
-        typical = np.append(typical, rule.shortest)
+    elif not network.delay_limits:
+        is_fixed = isinstance(rule.keys["delay"], str) and rule.keys["rule"] in _ALL_PAIRS
+        typical = rule.delay_extremes() if is_fixed else typical
+        if learns(rule.kind.base):
+            # The ranks need a `min_delay` no longer than any that the formula could give.
+            if is_fixed and rule.shortest < typical.min():
+                Difference.ESTIMATED_DELAYS.report()
+            typical = np.append(typical, rule.shortest)
+        network.are_delays_estimated |= is_by_distance and not is_fixed
     if len(typical):
+        rule.longest = int(typical.max())
         network.note_delays(typical.min(), typical.max())
 
 
@@ -387,14 +409,28 @@ def _rule_keys(spec: ConnSpec, pre: End, post: End) -> Tree:
 
 def _check_edges(spec: ConnSpec, pre: End, post: End) -> None:
     """The ranks take all nodes on a mask's edge, and NEST only those that rounding leaves inside."""
-    choosers, pairs = len((post if spec.is_around_target else pre).ids), len(pre.ids) * len(post.ids)
+    are_few = len(pre.ids) * len(post.ids) <= _MOST_PAIRS_TRIED
+    if are_few and any(map(spec.mask.loses_by_rounding, _sampled_offsets(spec, pre, post))):
+        raise ModelError("nodes lie on the edge of the mask")
+
+
+def _warn_of_edges(spec: ConnSpec, pre: End, post: End) -> None:
+    """NEST's arithmetic does not give all its synapses, since its quadtree loses more nodes on an edge."""
+    assert pre.layer
+    assert post.layer
+    if not spec.mask.is_exact_between(pre.layer, post.layer):
+        offsets = _sampled_offsets(spec, pre, post, least_pairs=_PAIRS_SEARCHED)
+        if any(map(spec.mask.has_on_its_edge, offsets)):
+            Difference.MASK_EDGE.report()
+
+
+def _sampled_offsets(spec: ConnSpec, pre: End, post: End, least_pairs: int = 0) -> Iterator[Floats]:
+    """Yield for some of the nodes that have the mask around them their offsets to all at the other end."""
+    choosers, pool = (len(it.ids) for it in ((post, pre) if spec.is_around_target else (pre, post)))
     are_grids = all(it.layer and it.layer.shape is not None for it in (pre, post))
-    sampled = np.linspace(0, choosers - 1, 37 if are_grids else 3, dtype=int)
-    if any(spec.mask.loses_by_rounding(_pairs.masked_offsets(spec, pre, post, it)) for it in sampled):
-        if pairs <= _MOST_PAIRS_TRIED:
-            raise ModelError("nodes lie on the edge of the mask")
-        problem = "nodes on the edge of this mask are connected, where NEST would lose some by rounding"
-        warnings.warn(f"{problem}; move the edge a little to get the same in both", stacklevel=6)
+    count = max(37 if are_grids else 3, least_pairs // pool)
+    for chooser in np.linspace(0, choosers - 1, min(count, choosers), dtype=int):
+        yield _pairs.masked_offsets(spec, pre, post, chooser)
 
 
 def _mirrored(shape: Tree) -> Tree:

@@ -5,12 +5,13 @@ from __future__ import annotations
 import os
 import sys
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from ranvier.errors import UsageError
 from ranvier.launch import Options
-from ranvier.nest._errors import NESTErrors, unknown
+from ranvier.nest import _difference_checks, _differences
+from ranvier.nest._errors import NESTErrors, Unsupported, unknown
 from ranvier.nest._kernel import VerbosityLevel, kernel
 from ranvier.reading import Run as Results
 
@@ -40,12 +41,13 @@ __all__ = [
 _OPTIONS = Options.__annotations__.keys() - {"seed", "trial", "start_from", "change_at"}
 
 
-def setup(store: str | os.PathLike[str] | None = None, **options: Any) -> None:
+def setup(store: str | os.PathLike[str] | None = None, *, strict: bool = True, **options: Any) -> None:
     """Say where Ranvier keeps its results, and on what it computes them. That outlasts `ResetKernel`.
 
     Args:
         store: A directory or an `s3://` URL, below which each network that is simulated gets a store. The
             same script then resumes where it was cut short. The default is a temporary place.
+        strict: Whether a call that may give other numbers than in NEST is refused. If not, it only warns.
         **options: `ranks`, `threads`, `machines`, `launcher`, `overwrite` and the others of `ranvier.run`.
     """
     for name in options.keys() - _OPTIONS:
@@ -53,6 +55,7 @@ def setup(store: str | os.PathLike[str] | None = None, **options: Any) -> None:
     if kernel.runner:
         raise UsageError("this network is being simulated already; call setup before, or after ResetKernel")
     kernel.folder, kernel.options, kernel.segments = store, options, 0
+    _differences.is_strict = strict
 
 
 def get_run() -> Results:
@@ -70,8 +73,9 @@ def ResetKernel() -> None:
 
 def Simulate(t: float) -> None:
     """Simulate so many more ms."""
+    _difference_checks.check_run(t, prepares=True)
     with RunManager():
-        Run(t)
+        kernel.run(t)
 
 
 def Prepare() -> None:
@@ -81,6 +85,7 @@ def Prepare() -> None:
 
 def Run(t: float) -> None:
     """Simulate so many more ms, between `Prepare` and `Cleanup`."""
+    _difference_checks.check_run(t, prepares=False)
     kernel.run(t)
 
 
@@ -109,7 +114,12 @@ def SetKernelStatus(params: Mapping[str, Any]) -> None:
 def GetKernelStatus(keys: str | Sequence[str] | None = None) -> Any:
     """Return all attributes of the kernel, one, or a tuple of some."""
     if keys is None:
-        return {it: kernel.get(it) for it in kernel.names()}
+        status = {}
+        for name in kernel.names():
+            # A value that would not be NEST's is refused only if the script asks for it by name.
+            with suppress(Unsupported):
+                status[name] = kernel.get(name)
+        return status
     return kernel.get(keys) if isinstance(keys, str) else tuple(map(kernel.get, keys))
 
 

@@ -168,6 +168,22 @@ class Mask:
             anchors = anchors + layer.extent * np.rint((nodes - anchors - (low + high) / 2) / layer.extent)
         return anchors - nodes if is_mirrored else nodes - anchors
 
+    def has_on_its_edge(self, offsets: Floats) -> bool:
+        """Tell whether rounding could move any of these offsets in or out."""
+        # The shift is slanted, so that it runs along no edge that a script would give.
+        shift = 1e-10 * np.abs(self.corners).max() * np.sqrt([0.2, 0.3, 0.7])[: offsets.shape[-1]]
+        return bool((self.inside(offsets + shift) != self.inside(offsets - shift)).any())
+
+    def is_exact_between(self, *layers: Layer) -> bool:
+        """Tell whether NEST takes each node on its edge once: nothing is rounded, and no two edges meet."""
+        if any(it.wraps and (np.ptp(self.corners, axis=0) == it.extent).any() for it in layers):
+            return False
+        keys = [key for shape in (self.tree or {}).values() for key, it in shape.items() if np.any(it)]
+        numbers = [self.corners, *(each for it in layers for each in (it.positions, it.center, it.extent))]
+        is_plain = bool(keys) and not any(it.endswith(("_angle", "_axis")) for it in keys)
+        # Sums and squares of such short binary fractions fit double precision.
+        return is_plain and all(((it % 2**-10 == 0) & (np.abs(it) < 2**14)).all() for it in numbers)
+
     def loses_by_rounding(self, offsets: Floats) -> bool:
         """Tell whether any of these offsets lies on its edge, and has been rounded to the outside."""
         nearer = offsets + 1e-10 * (self.corners.mean(axis=0) - offsets)

@@ -14,6 +14,7 @@ import numpy as np
 
 from ranvier._fronts import segments
 from ranvier.errors import ModelError
+from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, UnknownKey, Unsupported, UnsupportedNow, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._outputs import NEST_VERSION, Files
@@ -215,7 +216,9 @@ class Kernel:
         if self.is_prepared:
             raise NESTErrors.KernelException("Prepare was called already; call Run, and in the end Cleanup")
         files = Files(*(self.get(it) for it in Files._fields))
-        if self.opened != (files, self.network.nodes.count):
+        if self.opened != (files, self.network.nodes.count) or (
+            files.overwrite_files and self.recorders.writers
+        ):
             self.recorders.open(files)
         self.opened, self.is_prepared = (files, self.network.nodes.count), True
         self.network.prepared_at = self.network.step
@@ -296,9 +299,9 @@ class Kernel:
         return {
             "biological_time": lambda: network.ms(network.step),
             "local_spike_counter": self._count_spikes,
-            "max_delay": lambda: network.ms(network.delay_extremes[1]),
+            "max_delay": lambda: self._delay_extreme(1),
             "memory_size": lambda: resource.getrusage(resource.RUSAGE_SELF).ru_maxrss,
-            "min_delay": lambda: network.ms(network.delay_extremes[0]),
+            "min_delay": lambda: self._delay_extreme(0),
             "ms_per_tic": lambda: 1 / network.tics_per_ms,
             "network_size": lambda: network.nodes.count,
             "node_models": lambda: network.catalog.names(of_synapses=False),
@@ -312,6 +315,11 @@ class Kernel:
             "total_num_virtual_procs": lambda: self.settings["local_num_threads"],
             "verbosity": lambda: self.verbosity,
         }
+
+    def _delay_extreme(self, which: int) -> float:
+        if self.network.are_delays_estimated and not self.network.delay_limits:
+            Difference.ESTIMATED_DELAYS.report()
+        return self.network.ms(self.network.delay_extremes[which])
 
     def _count_spikes(self) -> int:
         """Return those of all neurons in the last `Run`."""

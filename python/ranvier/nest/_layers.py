@@ -11,6 +11,7 @@ import numpy as np
 from ranvier.nest import random, spatial, spatial_distributions
 from ranvier.nest._arrays import Floats
 from ranvier.nest._building import GetConnections
+from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, unknown
 from ranvier.nest._geometry import Layer, Mask, mask_of
 from ranvier.nest._node_collection import NodeCollection
@@ -94,7 +95,10 @@ def FindCenterElement(layer: NodeCollection) -> Any:
 def SelectNodesByMask(layer: NodeCollection, anchor: Any, mask_obj: Mask) -> NodeCollection:
     """Return the nodes within a mask that lies around `anchor`."""
     (geometry, positions), mask_obj = layer._geometry(), mask_of(mask_obj)
-    return layer[mask_obj.inside(mask_obj.offsets(np.asarray(anchor), positions, geometry))]
+    offsets = mask_obj.offsets(np.asarray(anchor), positions, geometry)
+    if mask_obj.has_on_its_edge(offsets) and not mask_obj.is_exact_between(geometry):
+        Difference.MASK_EDGE.report()
+    return layer[mask_obj.inside(offsets)]
 
 
 def GetTargetNodes(sources: NodeCollection, tgt_layer: NodeCollection, syn_model: str | None = None) -> Any:

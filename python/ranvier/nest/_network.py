@@ -44,6 +44,7 @@ class Network:
         has_shown_draws: Whether the script has read synapses of a rule that another seed would change.
         may_follow_draws: Whether it has set any value since, which it may have worked out from those.
         measured_synapses: How many have been drawn only to find their shortest and their longest delay.
+        are_delays_estimated: Whether a rule's delays by distance were only sampled, since it is too large.
         seeds_of_laws: For each distribution that ranks draw for a list, the `rng_seed` of its `Connect`.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
     """
@@ -59,7 +60,7 @@ class Network:
         self._delays: tuple[int, int] | None = None
         self._streams = Counter[int]()
         self._known_streams: dict[tuple[bytes, int], int] = {}
-        self.measured_synapses = 0.0
+        self.measured_synapses, self.are_delays_estimated = 0.0, False
         self.seeds_of_laws: dict[str, int] = {}
         self.rng_seed, self._drawn_since_seed, self._has_drawn = _NESTS_SEED, b"", False
         _parameters.reseed(_NESTS_SEED)

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier.nest._arrays import Ints
+from ranvier.nest._differences import warn
 from ranvier.nest._errors import NESTErrors, refuse
 from ranvier.nest._network import Network
 
@@ -41,6 +42,7 @@ class Output:
         self._network, self._node, self._block = network, node, network.nodes.block_of(node)
         self.count, self.paths = 0, list[str]()
         self._places: list[Path] = []
+        self._has_lines = False
         self._pieces: list[tuple[NDArray[Any], ...]] = []
 
     @property
@@ -59,12 +61,19 @@ class Output:
         )
 
     def open(self, files: Files) -> None:
-        """Make its text files, if it writes any."""
+        """Make its text files, if it writes any. With `overwrite_files` they begin anew, as NEST's do."""
         device = self.device
         if device["record_to"] not in ("memory", "ascii", "screen", ""):
             refuse(f'record_to="{device["record_to"]}"', 'give "memory" or "ascii", or a store to nest.setup')
-        if device["record_to"] != "ascii" or self.paths == (paths := self.filenames(files)):
+        if device["record_to"] != "ascii":
             return
+        if self.paths == (paths := self.filenames(files)):
+            if not (files.overwrite_files and self._has_lines):
+                return
+            warn(
+                "as in NEST, each Simulate begins a recorder's files anew, and their events so far are lost; "
+                "to keep those, call Run between Prepare and Cleanup"
+            )
         times = ["time_step", "time_offset"] if device["time_in_steps"] else ["time_ms"]
         version = f"{NEST_VERSION} (Ranvier {_native.VERSION})"
         comments = f"# NEST version: {version}\n# RecordingBackendASCII version: 2\n"
@@ -75,7 +84,7 @@ class Output:
         except OSError as error:
             advice = "; set overwrite_files, or another label" if isinstance(error, FileExistsError) else ""
             raise NESTErrors.IOError(f"{error}{advice}") from None
-        self.paths, self._places = paths, [Path(it).absolute() for it in paths]
+        self.paths, self._places, self._has_lines = paths, [Path(it).absolute() for it in paths], False
 
     def filenames(self, files: Files) -> list[str]:
         """Return the names that NEST gives to its files."""
@@ -131,4 +140,5 @@ class Output:
         ):
             with path.open("ab") as file:
                 file.write(text)
+        self._has_lines = True
         return None

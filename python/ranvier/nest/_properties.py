@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.nest import _devices
+from ranvier.nest import _devices, _difference_checks
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role, facts_of
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
@@ -93,6 +93,8 @@ def _changed_copies(part: Part, size: int, values: Mapping[str, Any]) -> tuple[B
             names.append(name)
     if names and model.role > Role.PARROT:
         _devices.settle(kernel.network, copies, names)
+    if names and (kernel.runner or kernel.is_prepared):
+        _difference_checks.check_nodes(part, copies, names)
     if names and kernel.runner:
         kernel.runner.limits.check_nodes(part, copies, names)
         # A variable would come back from the ranks with another last bit.
@@ -139,7 +141,7 @@ def _get(block: Block, indices: Ints, name: str) -> list[Any]:
         case "thread" | "vp":
             return [it % kernel.settings["local_num_threads"] for it in ids]
         case "events":
-            return [_output(it).events() for it in ids]
+            return list(map(_events, ids))
         case "n_events":
             return [_output(it).count for it in ids]
         case "filenames":
@@ -164,6 +166,13 @@ def _output(node: int) -> Output:
         with kernel.running() as runner:
             runner.update_recorder(node)
     return kernel.recorders[node]
+
+
+def _events(node: int) -> dict[str, Any]:
+    events = _output(node).events()
+    if "offsets" in events and _difference_checks.has_nmda_offsets(node):
+        del events["offsets"]
+    return events
 
 
 def _for_part(part: Part, size: int, name: str, value: Any) -> tuple[bool, Any] | None:

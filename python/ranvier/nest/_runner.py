@@ -52,6 +52,8 @@ class Runner:
         )
         # Where the last run has begun, and how many more spikes the ranks have fired in it than NEST counts.
         self._begun_at = self._uncounted = 0
+        # The step of the last call of `may_have_undelivered_spikes`, and its answer.
+        self._undelivered = 0, False
 
     def simulate(self, until: int) -> None:
         """Go on through this step."""
@@ -116,6 +118,19 @@ class Runner:
         """Return the number of all neurons' spikes in the last call of `simulate`."""
         totals = [self.ranks.count_spikes(it) for it in (self._begun_at, self._network.step)]
         return totals[1] - totals[0] - self._uncounted
+
+    def may_have_undelivered_spikes(self) -> bool:
+        """Tell whether NEST may still hold spikes that have yet to pass a synapse between two neurons.
+
+        The ranks count unrecorded spikes only by calls of `simulate`, so any spike of the last call counts.
+        """
+        network = self._network
+        if self._undelivered[0] != network.step:
+            are_devices, table = network.nodes.are_devices, network.table
+            has_synapses = network.rules or not (are_devices(table.source) | are_devices(table.target)).all()
+            may_have = bool(has_synapses and (self._begun_at > network.delivered or self.count_spikes()))
+            self._undelivered = network.step, may_have
+        return self._undelivered[1]
 
     def has_read(self, block: Block, name: str) -> bool:
         """Tell whether this is a variable whose present values are in its block."""

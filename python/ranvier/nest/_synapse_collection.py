@@ -9,8 +9,10 @@ from typing import Any
 import numpy as np
 
 from ranvier._clock import Clock
+from ranvier.nest import _difference_checks, _order
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import SYNAPSE_STATE, Role, learns
+from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
 from ranvier.nest._kernel import kernel
 from ranvier.nest._limits import check_params, check_synapses, check_weights
@@ -20,15 +22,18 @@ from ranvier.nest._parameters import Parameter, Sites, evaluate
 from ranvier.nest._synapses import Kind, Rule, pair_keys
 
 # Without a `rule`, `row` is that of the table. With one, it counts the earlier synapses of the same pair.
+# The `place` is that in the answer to `GetConnections`.
 _CONNECTION = np.dtype(
     [
         *((it, np.int64) for it in ("source", "target", "row")),
         ("rule", np.int32),
         ("delay", np.int32),
         ("weight", np.float64),
+        ("place", np.int64),
     ]
 )
 _OF_ALL = "delay", "receptor", "source", "synapse_model", "target", "target_thread", "weight"
+_IDENTITY = ["source", "target", "row", "rule"]
 _MOST_PRINTED = 30
 
 
@@ -38,12 +43,16 @@ class _Found:
 
     Attributes:
         learnt: By rule, the step of the last reading between these nodes, with its pairs and weights.
+        connections: All of the answer.
+        ties: Once they are needed, the `tied_runs` of those, and the length of each run.
     """
 
     network: Network
     sources: Ints | None
     targets: Ints | None
     learnt: dict[Rule, tuple[int, Ints, Floats]] = field(default_factory=dict)
+    connections: Any = None
+    ties: tuple[Ints, Ints] | None = None
 
 
 def find(
@@ -71,12 +80,14 @@ def find(
                 _connections(source, target, repeats_before(pair_keys(source, target)), number, delay, weight)
             )
     found = SynapseCollection(np.concatenate(pieces), _Found(network, sources, targets))
-    return found._sorted() if len(found) > 1 else found
+    found = found._sorted() if len(found) > 1 else found
+    found._connections["place"], found._found.connections = np.arange(len(found)), found._connections
+    return found
 
 
 def _connections(*columns: Any) -> Any:
     connections = np.empty(len(columns[0]), _CONNECTION)
-    for name, column in zip(_CONNECTION.names or (), columns, strict=True):
+    for name, column in zip(_CONNECTION.names or (), (*columns, 0), strict=True):
         connections[name] = column
     return connections
 
@@ -97,6 +108,8 @@ class SynapseCollection:
             return {} if keys is None else ()
         names = self._names() if keys is None else [keys] if isinstance(keys, str) else keys
         columns = {it: self._column(it) for it in names}
+        if columns.keys() - {"source", "synapse_model"}:
+            self._note_shown()
         if output == "pandas":
             import pandas
 
@@ -132,6 +145,7 @@ class SynapseCollection:
 
     def targets(self) -> Iterator[int]:
         """Return the id of each target."""
+        self._note_shown()
         return map(int, self._connections["target"])
 
     def disconnect(self) -> None:
@@ -151,6 +165,7 @@ class SynapseCollection:
                     - pre.layer.positions[source[at] - pre.first]
                 )
                 distances[at] = np.linalg.norm(post.layer.shortest(offsets), axis=1)
+        self._note_shown()
         return tuple(distances.tolist())
 
     def __getattr__(self, name: str) -> Any:
@@ -176,12 +191,15 @@ class SynapseCollection:
         return (self[at : at + 1] for at in range(len(self)))
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, SynapseCollection) and np.array_equal(self._connections, other._connections)
+        return isinstance(other, SynapseCollection) and np.array_equal(
+            self._connections[_IDENTITY], other._connections[_IDENTITY]
+        )
 
     def __str__(self) -> str:
         if not self:
             return "There are no connections in this collection."
         shown = self if self.print_full else self[:_MOST_PRINTED]
+        shown._note_shown()
         rows = zip(*map(shown._column, ("source", "target", "synapse_model", "weight", "delay")), strict=True)
         lines = [f"{'source':>8} {'target':>8} {'synapse model':>20} {'weight':>8} {'delay':>7}"]
         lines += [
@@ -319,7 +337,52 @@ class SynapseCollection:
             self._check_failures()
         elif name == "delay":
             network.delay_steps(values)
+        # The draws of a parameter are alike for all connections, in whatever order those come.
+        self._check_order(np.zeros(()) if isinstance(value, Parameter) else values)
+        for number, kind in zip(np.unique(numbers), kinds, strict=True) if network.has_run else ():
+            _difference_checks.check_synapses(kind, name)
+            if _difference_checks.may_have_learnt_early(kind, name):
+                self[numbers == number]._check_nearest_neighbours(name)
         return values
+
+    def _note_shown(self) -> None:
+        """Note that the script has seen which synapse is at which position."""
+        for _, owner in self._pieces() if self and self._found.network is kernel.network else ():
+            if isinstance(owner, Rule):
+                owner.is_shown = True
+            else:
+                self._network.table.is_shown[owner] = True
+
+    def _check_order(self, values: Floats) -> None:
+        """Check that the same synapses would get these values in NEST, unless the script has read them."""
+        network, found = self._network, self._found
+        is_unseen = np.empty(len(self), bool)
+        for at, owner in self._pieces():
+            is_unseen[at] = not owner.is_shown if isinstance(owner, Rule) else ~network.table.is_shown[owner]
+        if not is_unseen.any() or (len(self) == len(found.connections) and not np.ptp(values)):
+            return
+        if not found.ties:
+            whole = SynapseCollection(found.connections, found)
+            columns = {it: found.connections[it] for it in _IDENTITY} | {"kind": whole._kinds()}
+            runs = _order.tied_runs(network, columns, kernel.settings["local_num_threads"])
+            found.ties = runs, np.bincount(runs)
+        runs, values = found.ties[0][self._connections["place"]], np.broadcast_to(values, len(self))
+        numbers, firsts, places, counts = np.unique(runs, True, True, True)
+        # A run of tied connections must be set as a whole, and to one value.
+        is_doubtful = (counts < found.ties[1][numbers])[places] | (values != values[firsts][places])
+        if (is_doubtful & is_unseen).any():
+            Difference.ORDER.report()
+
+    def _check_nearest_neighbours(self, name: str) -> None:
+        pairs = pair_keys(self._connections["source"], self._connections["target"])
+        with kernel.running() as runner:
+            runner.weights.follow_listings()
+        for at, owner in self._pieces():
+            numbers = (
+                [owner.projection or 0] if isinstance(owner, Rule) else self._network.table.projection[owner]
+            )
+            for number in np.unique(numbers).tolist():
+                _difference_checks.check_nearest_neighbours(number, pairs[at], name)
 
     def _limit(self) -> float:
         """Return the least `limit` of their projections, which are running."""

@@ -12,7 +12,7 @@ import numpy as np
 from ranvier import _native
 from ranvier._fronts.spelling import member
 from ranvier._tree import Tree, to_json
-from ranvier.nest._arrays import Floats, Ints, among, join, ranges
+from ranvier.nest._arrays import Flags, Floats, Ints, among, join, ranges
 from ranvier.nest._catalog import learns, native_names
 from ranvier.nest._geometry import Layer
 from ranvier.nest._nodes import Block, Part
@@ -81,6 +81,8 @@ class Table:
         delay: In steps.
         kind: A place in `kinds`.
         projection: The number of the model's projection that lists it, or -1.
+        is_shuffled: Whether NEST would have made the connections of its `Connect` in another order.
+        is_shown: Whether the script has read anything that tells it from the others of its source.
     """
 
     source: Ints
@@ -89,12 +91,15 @@ class Table:
     delay: Ints
     kind: Ints
     projection: Ints
+    is_shuffled: Flags
+    is_shown: Flags
 
     def __init__(self) -> None:
         self.size, self.kinds = 0, list[Kind]()
         self._kind_numbers: dict[Kind, int] = {}
         types: dict[str, type] = {"source": np.int64, "target": np.int64, "weight": np.float64}
         types |= dict.fromkeys(["delay", "kind", "projection"], np.int32)
+        types |= dict.fromkeys(["is_shuffled", "is_shown"], np.bool_)
         self._room: dict[str, Any] = {name: np.empty(0, it) for name, it in types.items()}
         vars(self).update(self._room)
         # For each end, the rows in the order of its ids, and those ids.
@@ -128,10 +133,14 @@ class Table:
             rows = rows[among(getattr(self, end)[rows], wanted)]
         return rows
 
-    def append(self, source: Ints, target: Ints, weight: Any, delay: Any, kind: Any) -> range:
+    def append(
+        self, source: Ints, target: Ints, weight: Any, delay: Any, kind: Any, *, is_shuffled: bool
+    ) -> range:
         """Add rows, and return their numbers."""
         rows, self.size = range(self.size, self.size + len(source)), self.size + len(source)
-        for name, values in zip(self._room, (source, target, weight, delay, kind, -1), strict=True):
+        for name, values in zip(
+            self._room, (source, target, weight, delay, kind, -1, is_shuffled, False), strict=True
+        ):
             if len(old := self._room[name]) < self.size:
                 self._room[name] = np.empty(max(self.size, 2 * rows.start), old.dtype)
                 self._room[name][: rows.start] = old[: rows.start]
@@ -172,6 +181,8 @@ class Rule:
         dt: The length of a step, in ms.
         seed: That of the run.
         shortest: The least delay that the ranks allow for, in steps.
+        longest: The greatest that its synapses have, which is an estimate if they are very many.
+        is_shown: Whether the script has read any of its synapses, as for a row of the table.
         twin: An earlier spatial rule that had the same seed, and whose draws it repeats.
         rows: Its synapses in the table, once the script has changed single ones.
         projection: Its number in the model, once it is simulated.
@@ -189,6 +200,8 @@ class Rule:
     dt: float
     seed: int
     shortest: int = 1
+    longest: int = 1
+    is_shown: bool = False
     twin: Rule | None = None
     rows: range | None = None
     projection: int | None = None
@@ -270,9 +283,10 @@ class Rule:
         if self.rows is None:
             source, target, delay, weight = self.drawn()
             self.rows, self._all = (
-                table.append(source, target, weight, delay, table.number_of(self.kind)),
+                table.append(source, target, weight, delay, table.number_of(self.kind), is_shuffled=True),
                 None,
             )
+            table.is_shown[self.rows.start :] = self.is_shown
             self.pairs, self.first_weights = pair_keys(source, target), weight
         return self.rows
 

@@ -49,6 +49,8 @@ class Weights:
         self._unsent: dict[Projection, list[Ints]] = {}
         # What the end of an interval at a step has added to the weights, before any were set there.
         self._gains: dict[Projection, tuple[int, Floats]] = {}
+        # By the number of a projection, the last `pairs_that_learnt_early` with their step.
+        self._learnt_early: dict[int, tuple[int, Ints]] = {}
         # The projections that the ranks have been given changes of. Whoever acts on that empties it.
         self.changed: set[Projection] = set()
 
@@ -61,6 +63,20 @@ class Weights:
         """The same with the weights that NEST would tell now."""
         self.look_ahead()
         return self._between(number, sources, targets, self._shown(self._projections.all[number]))
+
+    def pairs_that_learnt_early(self, number: int) -> Ints:
+        """Return the `pair_keys` of the nearest-neighbour synapses that are further than NEST's would be.
+
+        NEST's take their targets' spikes only when their source fires, which leaves its trace at 1 or more.
+        The ranks do not wait for a source that is silent for seconds.
+        """
+        if self._learnt_early.get(number, [None])[0] != (end := self._network.slice_end):
+            self.look_ahead()
+            (pairs, trace), (_, last_post) = (
+                self._between(number, None, None, it) for it in ("pre", "last_post")
+            )
+            self._learnt_early[number] = end, pairs[(trace < 1) & (last_post > 0)]
+        return self._learnt_early[number][1]
 
     def _shown(self, projection: Projection) -> str:
         """Name the variable that has NEST's present weights at the `slice_end`."""

@@ -1,0 +1,47 @@
+# No known difference from NEST is silent
+
+`ranvier.nest` gives NEST's answer, or refuses the call. `nest/_differences.py` has one table of the twelve known differences, and a test holds it to the manual. `strict=False` turns the refusals into warnings.
+Where NEST's own answer is an error of rounding, there is only a warning.
+
+## The problem
+
+The manual listed the differences, but a script met them in silence. A nearest-neighbour weight came to 48.0 for NEST's 54.2, a grid got 10,389 synapses for 10,368, and a list of weights landed on other synapses.
+
+## The options
+
+| option | why not |
+|---|---|
+| imitate more of NEST | Its order of connections comes from Boost's unstable sort and from its threads. Of 1 source with 23 targets it keeps the order, with 30 or 500 it does not, and with 3,000 it does again. Other differences are faults of NEST, such as spikes along the wrong synapses |
+| warn | A batch job's warning is read after its results were used |
+| refuse each feature that has a difference | NEST's own examples record `iaf_bw_2001`, use `clopath_synapse`, and set lists of weights |
+
+So each check refuses only the part of a feature that can differ. Its test has a script that differs from NEST, and the nearest script that does not.
+
+## How each border was found
+
+**Dopamine synapses.** The largest difference from NEST in weights and voltages, over four networks of 150 ms with six changes each:
+
+| change | interval 1, at its end | interval 1, within it | interval 3 | an interval longer than the run |
+|---|--:|--:|--:|--:|
+| none, or `A_minus` | 2 × 10⁻¹³ | 3 × 10⁻¹¹ | 4 | 2 × 10⁻¹³ |
+| `A_plus` | 2 × 10⁻¹³ | 4 | 5 | 5 |
+| the weight | 1 × 10⁻¹³ | 3 × 10⁻⁹, at its bounds | 4 | 1 × 10⁻¹³ |
+
+So `A_plus` may change at the end of an interval, and a long interval is refused only by the `Simulate` that reaches its end.
+
+**Nearest-neighbour synapses.** The first design refused any change after 2 s, which would stop each script that normalises its weights. But such a synapse shows whether it has learnt early: its trace `pre` is 1 or more after its source's spike, and less after its target's. So the front reads that.
+
+**A `set` between two calls of `Run`.** Each number of each neuron and generator was set in NEST, once between two `Run` and once between two `Simulate`. `t_ref`, many time constants, a Poisson rate and any `start` or `stop` differed. The table lists what agreed, so a new property is refused until someone has tried it.
+
+**The order of connections.** 3,000 random small networks got a list of weights without a look at their connections. The first 700 showed one silent difference, between two devices on two threads. After its fix, 442 of the other 2,300 were refused, and the rest agreed with NEST.
+A script that has read the targets or weights is trusted to have used them. That cannot be checked, since the values come back as plain numbers.
+
+**The edges of masks.** We took grids with exact binary numbers to be safe. Random masks showed that NEST takes a node twice where the two edges of a mask meet on a torus, so that warns too. Of about 450 more, none differed without a warning.
+
+**Text files** now begin anew with each `Simulate`, as NEST's do. A refusal would have stopped NEST's `hpc_benchmark`.
+
+## What is left
+
+- Which synapse `connections[3]` is, and the order of a recorder's spikes, differ in silence. Each value still comes with its own source and target.
+- A late `Connect` is refused if any neuron fired in the last `Simulate`, though only its last `min_delay` matters. Unrecorded spikes are not counted more finely.
+- In large layers, edges and half steps are searched for around only some nodes.

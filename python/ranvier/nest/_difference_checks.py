@@ -1,0 +1,189 @@
+"""Finding out whether a call of the script meets a `Difference`, before the call changes anything."""
+
+from __future__ import annotations
+
+from collections.abc import Collection
+from fnmatch import fnmatchcase
+from functools import cache
+from typing import Any
+
+import numpy as np
+
+from ranvier.nest import _dopamine, _signals
+from ranvier.nest._arrays import Ints
+from ranvier.nest._catalog import Model, Role
+from ranvier.nest._differences import Difference
+from ranvier.nest._kernel import kernel
+from ranvier.nest._nodes import Block, Part
+from ranvier.nest._synapses import Kind, ends_of
+
+# By patterns of models, the properties that NEST reads in each step. It works the others into constants at
+# `Prepare`. A neuron's variables always act at once.
+_READ_IN_EACH_STEP = {
+    "*": "label I_e E_* V_reset V_th V_min tau_minus*",
+    "aeif_* gif_cond_* hh_* iaf_bw_2001 iaf_cond_*": "C_m g_* a b tau_w",
+    "aeif_cond_exp aeif_psc_exp *_traub iaf_cond_exp* gif_cond_*": "tau_syn*",
+    "*_clopath": "A_LT? Delta_T I_sp V_clamp V_th_* tau_V_th tau_u_bar_* tau_z theta_*",
+    "gif_*": "Delta_V V_T_star lambda_0",
+    "*_traub": "V_T",
+    "*_sfa_rr": "q_* tau_rr tau_sfa",
+    "iaf_bw_2001": "conc_Mg2 tau_AMPA tau_GABA",
+    "izhikevich ignore_and_fire": "*",
+    "spike_generator spike_train_injector": "spike_* *_times shift_now_spikes",
+    "step_current_generator inhomogeneous_poisson_generator": "*_times *_values",
+    "dc_generator": "amplitude",
+    "ac_generator": "offset",
+    "noise_generator": "mean std",
+    "sinusoidal_poisson_generator": "rate",
+    "sinusoidal_gamma_generator": "rate amplitude frequency order",
+    "ppd_sup_generator": "relative_amplitude",
+    "mip_generator": "p_copy",
+}
+# A `lazy` synapse takes its target's spikes early only once its source has been silent for so many ms.
+_LAZY_SILENCE_MS = 2000
+
+
+def check_create() -> None:
+    """Check a call of `Create`."""
+    if kernel.is_prepared:
+        Difference.PREPARED.report(what="new nodes")
+
+
+def check_connect(ends: list[tuple[Model, Model]]) -> None:
+    """Check a call of `Connect` that joins these pairs of models."""
+    if kernel.is_prepared and any(target.role != Role.SPIKE_RECORDER for _, target in ends):
+        Difference.PREPARED.report(what="new connections")
+    if kernel.runner and any(not (source.is_device or target.is_device) for source, target in ends):
+        with kernel.running() as runner:
+            has_spikes_on_their_way = runner.may_have_undelivered_spikes()
+        if has_spikes_on_their_way:
+            Difference.LATE_CONNECT.report()
+
+
+def check_nodes(part: Part, copies: Block, names: Collection[str]) -> None:
+    """Check a `set` that gives these nodes the values which their copies have under these names."""
+    block, indices, _ = part
+    model = block.model
+    if kernel.is_prepared and model.role < Role.SPIKE_RECORDER:
+        # Without its exponential term, an `aeif` neuron of NEST fires at the `V_th` of the last `Prepare`.
+        has_hard_threshold = "Delta_T" in block.values and not block.column("Delta_T", indices).all()
+        for name in (it for it in names if it not in model.variables):
+            is_used = _is_read_in_each_step(model.base, name) and not (name == "V_th" and has_hard_threshold)
+            if not is_used and block.differs(name, indices, copies).any():
+                Difference.PREPARED.report(what=f"the new {name} of a {model.name}")
+    # NEST forgets the spikes that it has drawn ahead whenever the pulses are set.
+    if model.base == "pulsepacket_generator" and not {"pulse_times", "activity", "sdev"}.intersection(names):
+        network = kernel.network
+        for at, index in enumerate(indices.tolist()):
+            generator = block.status(index)
+            old, new = (_signals.stamps(network, model, it) for it in (generator, copies.status(at)))
+            last = min(network.step, old.stop - 1)
+            coming = range(max(new.start, network.step + 1), new.stop)
+            if old != new and last in old and coming and coming.start > last + 1:
+                _check_pulses(generator, last, last, "set the pulse_times again in the same call")
+
+
+def check_synapses(kind: Kind, name: str) -> None:
+    """Check a new value of this property for synapses that have been simulated."""
+    network = kernel.network
+    if name not in ("weight", "A_plus") or not (interval := _dopamine.interval_steps(network, kind)):
+        return
+    # A new weight only differs in the last `min_delay` of an interval.
+    if network.step % interval and (name == "A_plus" or network.slice_end % interval == 0):
+        Difference.DOPAMINE_CHANGE.report(name=name, period=network.ms(interval))
+
+
+def may_have_learnt_early(kind: Kind, name: str) -> bool:
+    """Tell whether `check_nearest_neighbours` applies to a new value of this property."""
+    is_late = kernel.network.slice_end * kernel.network.dt >= _LAZY_SILENCE_MS
+    return is_late and kind.base.startswith("stdp_nn_") and name in ("weight", "lambda", "mu_plus")
+
+
+def check_nearest_neighbours(projection: int, pairs: Ints, name: str) -> None:
+    """Check a new value for those synapses of a projection that have these `pair_keys`."""
+    with kernel.running() as runner:
+        early = runner.weights.pairs_that_learnt_early(projection)
+    if len(found := pairs[np.isin(pairs, early)]):
+        Difference.NEAREST_NEIGHBOUR.report(source=ends_of(found)[0][0], name=name)
+
+
+def check_run(ms: float, *, prepares: bool) -> None:
+    """Check a call of `Run`, or if it `prepares` one of `Simulate`."""
+    network = kernel.network
+    if (steps := network.steps("a simulation time", ms)) <= 0:
+        return
+    if not network.has_run:
+        _check_clopath()
+    for block in network.nodes.blocks:
+        if block.model.role == Role.TRANSMITTER:
+            _check_intervals(block, network.step + steps)
+        elif block.model.base == "iaf_bw_2001":
+            for node in _spike_recorders_of(block).tolist():
+                device = kernel.recorders[node].device
+                if not (device["time_in_steps"] and device["record_to"] == "memory"):
+                    Difference.NMDA_OFFSETS.report()
+        elif block.model.base == "pulsepacket_generator" and (
+            prepares or network.prepared_at == network.step
+        ):
+            _check_packets_drawn_now(block)
+
+
+def has_nmda_offsets(recorder: int) -> bool:
+    """Tell whether NEST would give jumps of an NMDA variable as the `offsets` of this recorder's events."""
+    blocks = (it for it in kernel.network.nodes.blocks if it.model.base == "iaf_bw_2001")
+    return any(recorder in _spike_recorders_of(it) for it in blocks)
+
+
+@cache
+def _is_read_in_each_step(model: str, name: str) -> bool:
+    def fits(word: str, patterns: str) -> bool:
+        return any(fnmatchcase(word, it) for it in patterns.split())
+
+    return any(fits(model, models) and fits(name, names) for models, names in _READ_IN_EACH_STEP.items())
+
+
+def _spike_recorders_of(block: Block) -> Ints:
+    network, table = kernel.network, kernel.network.table
+    recorders = [it for it in network.nodes.blocks if it.model.role == Role.SPIKE_RECORDER]
+    ids = np.concatenate([np.empty(0, np.int64), *(it.first + np.arange(it.size) for it in recorders)])
+    return np.unique(table.target[table.between(block.first + np.arange(block.size), ids)])
+
+
+def _check_clopath() -> None:
+    """NEST keeps a neuron's depression for `max_delay` and a step, and reads it up to `min_delay` late."""
+    network, table = kernel.network, kernel.network.table
+    is_clopath = np.array([it.base == "clopath_synapse" for it in table.kinds], bool)
+    delays = [it.longest for it in network.rules if it.rows is None and it.kind.base == "clopath_synapse"]
+    delays += [table.delay[is_clopath[table.kind]].max(initial=0)] if is_clopath.any() else []
+    least, most = network.delay_extremes
+    if (needed := int(max(delays, default=0)) + least - 1) > most:
+        Difference.CLOPATH.report(least=network.ms(least), most=network.ms(needed + 1))
+
+
+def _check_intervals(transmitters: Block, until: int) -> None:
+    network = kernel.network
+    length = network.delay_extremes[0]
+    ends = transmitters.column("deliver_interval", np.arange(transmitters.size)) * length
+    if len(passed := ends[(ends > length) & (network.step < ends) & (ends <= until)]):
+        models = {it.model: it for it in (*network.table.kinds, *(rule.kind for rule in network.rules))}
+        if any(_dopamine.interval_steps(network, it) in passed.tolist() for it in models.values()):
+            Difference.DELIVER_INTERVAL.report()
+
+
+def _check_packets_drawn_now(generators: Block) -> None:
+    """After `Prepare`, NEST draws near packets anew, and from the beginning of the present slice on."""
+    network = kernel.network
+    length = network.delay_extremes[0]
+    for _, generator in generators.alike(np.arange(generators.size)) if network.step % length else ():
+        if network.step + 1 in _signals.stamps(network, generators.model, generator):
+            fix = f"end the Simulate before this one at a multiple of {network.ms(length):g} ms, or use Run"
+            _check_pulses(generator, network.step // length * length, network.step, fix)
+
+
+def _check_pulses(generator: dict[str, Any], first: int, last: int, fix: str) -> None:
+    """Report any pulse whose packet NEST takes to reach from one of these steps to the other."""
+    network, times = kernel.network, generator["pulse_times"]
+    reach = 10 * generator["sdev"]
+    is_near = (network.ms(first) - reach <= times) & (times < network.ms(last) + reach)
+    if generator["activity"] and is_near.any():
+        Difference.PULSE_PACKET.report(time=times[is_near][0], fix=fix)

@@ -1,0 +1,115 @@
+"""The known ways in which Ranvier would give other numbers than NEST. None of them passes in silence.
+
+Each has a row in the table "Other numbers" of `docs/from-nest.md`. A call that meets one is refused, unless
+the script has given `strict=False` to `setup`, or NEST's own number is an error of rounding. Then it warns.
+"""
+
+from __future__ import annotations
+
+import sys
+from enum import Enum
+from pathlib import Path
+
+from ranvier import _text
+from ranvier.nest._errors import Unsupported
+
+is_strict = True
+"""The option `strict` of `setup`."""
+
+
+class DifferenceWarning(UserWarning):
+    """The script goes on, and its results may differ from NEST's."""
+
+
+class Difference(Enum):
+    """One row of that table.
+
+    Attributes:
+        call: What meets it, in the words of the row's first cell.
+        problem: What would differ.
+        advice: What to write instead.
+        is_of_rounding: Whether NEST's own answer is an error of rounding, so that a warning is enough.
+    """
+
+    ORDER = (
+        "a `set` that picks connections by their position",
+        "NEST lists these connections in another order, so other synapses would get the values",
+        "read the collection's source and target and work the values out from those, or give Connect "
+        "an array of values",
+    )
+    PREPARED = (
+        "a `set`, `Create` or `Connect` between `Prepare` and `Cleanup`",
+        "NEST would not use {what} until the next Prepare",
+        "call Cleanup before this and Prepare after it, or use Simulate",
+    )
+    LATE_CONNECT = (
+        "a `Connect` between neurons after `Simulate`",
+        "NEST can send the spikes of the last min_delay along the wrong synapses after this Connect",
+        "connect before the first Simulate with a weight of 0, and set the weight now",
+    )
+    NEAREST_NEIGHBOUR = (
+        "a new weight, `lambda` or `mu_plus` of a nearest-neighbour synapse",
+        "neuron {source} has been silent for seconds, and NEST would apply the new {name} to the spikes "
+        "that its targets have fired since",
+        "change only the synapses of sources that have fired in the last 2 s, or use a stdp_synapse",
+    )
+    DOPAMINE_CHANGE = (
+        "a new weight or `A_plus` of a `stdp_dopamine_synapse`",
+        "NEST would apply the new {name} to some earlier spikes",
+        "simulate up to a multiple of {period:g} ms first",
+    )
+    DELIVER_INTERVAL = (
+        "a `Simulate` to the end of a `deliver_interval` above 1",
+        "NEST forgets some spikes of a dopamine synapse's target at the end of a deliver_interval above 1",
+        "set the deliver_interval to 1, or make it longer than the whole simulation",
+    )
+    CLOPATH = (
+        "a `Simulate` with a `clopath_synapse`",
+        "NEST loses some depression of a clopath_synapse with so short a max_delay",
+        "call nest.set(min_delay={least:g}, max_delay={most:g}) before the first Connect",
+    )
+    NMDA_OFFSETS = (
+        "a `Simulate` that records the spikes of an `iaf_bw_2001`",
+        "NEST subtracts the jump of the NMDA variable from the recorded spike times of an iaf_bw_2001",
+        "give the spike_recorder time_in_steps=True, and let it record to memory",
+    )
+    PULSE_PACKET = (
+        "a `Simulate` or a `set` that interrupts a pulse packet",
+        "NEST would send spikes of the pulse at {time:g} ms after their time has passed",
+        "{fix}",
+    )
+    ESTIMATED_DELAYS = (
+        "reading `min_delay` or `max_delay`, with delays by distance",
+        "min_delay and max_delay would be estimates, since rules with delays by distance are so large",
+        "set both before the first Connect",
+    )
+    MASK_EDGE = (
+        "a mask with nodes on its edge",
+        "nodes lie on the edge of this mask, and NEST loses some of those to rounding or takes them twice",
+        "move the edge a little",
+        True,
+    )
+    HALF_STEPS = (
+        "a `Connect` with delays by distance that lie halfway between two steps",
+        "some of these delays lie halfway between two steps and are rounded up, where NEST rounds down",
+        "add a little to the delays",
+        True,
+    )
+
+    def __init__(self, call: str, problem: str, advice: str, is_of_rounding: bool = False) -> None:
+        self.call, self.problem, self.advice, self.is_of_rounding = call, problem, advice, is_of_rounding
+
+    def report(self, **facts: object) -> None:
+        """Refuse the script's call, or warn of it. The `facts` fill the gaps of the message."""
+        message = f"{self.problem}; {self.advice}".format(**facts)
+        if is_strict and not self.is_of_rounding:
+            raise Unsupported(f"{message}. To go on with Ranvier's answer, give nest.setup strict=False")
+        warn(message, DifferenceWarning)
+
+
+def warn(message: str, category: type[Warning] = UserWarning) -> None:
+    """Give a warning that names the line of the script, however deep in this package it arises."""
+    level, package = 1, Path(__file__).parent
+    while Path(sys._getframe(level - 1).f_code.co_filename).parent == package:
+        level += 1
+    _text.warn(message, level, category)
