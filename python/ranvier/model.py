@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import warnings
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -21,6 +20,7 @@ from ranvier._initial import make_initial
 from ranvier._recording import Recording, SignalTerms, by_variable, recording
 from ranvier._saving import save_text
 from ranvier._setting import set_recording, set_values
+from ranvier._text import warn
 from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import holds_unit, plain
 from ranvier._values import get_values, names_of
@@ -456,5 +456,5 @@ def _unless_true(flag: object) -> object:
 def _with_warnings(tree: Tree) -> Tree:
     """Point out, at the line that loads a model, the parts of it that have no effect."""
     for message in _native.ignored_keys(to_json(tree)):
-        warnings.warn(message, stacklevel=3)
+        warn(message, stacklevel=3)
     return tree

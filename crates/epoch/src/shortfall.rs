@@ -38,7 +38,11 @@ pub async fn earlier_end(store: &Store, log: &LogSummary) -> Result<Option<Step>
         Some(end) => end,
         None => {
             let mut history = History::new(log.header().clone());
-            store.read_through(&mut history, log.records()).await?;
+            match store.read_through(&mut history, log.records()).await {
+                // That is for `verify` to report. A user may need `status` to get away from such a run.
+                Err(StoreError::DamagedLog { .. }) => {}
+                outcome => outcome?,
+            }
             history.epochs().iter().map(end_of).filter(|&end| end != OPEN_END).max().unwrap_or(0)
         }
     };

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::layout::{INPUTS, SPIKES, STATE, checkpoint_key, list_key, window_glob};
 use crate::log::Restored;
-use crate::part::{RecordedEvent, Section, SectionFilter, SectionKind, malformed};
+use crate::part::{MISSING, RecordedEvent, Section, SectionFilter, SectionKind, malformed};
 use crate::{Activity, Commit, History, Parts, PopulationInfo, Result, RunHeader, Store, StoreError};
 
 const WINDOWS_IN_FLIGHT: usize = 8;
@@ -36,6 +36,13 @@ pub struct Damage {
     pub end: Step,
     /// What it held.
     pub content: PartContent,
+}
+
+impl Damage {
+    /// Whether the part is not there at all.
+    pub fn is_missing(&self) -> bool {
+        self.why == MISSING
+    }
 }
 
 /// What a part holds.

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -11,6 +10,7 @@ import numpy as np
 from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
 
+from ranvier._text import warn
 from ranvier.launch import Options
 from ranvier.pynn import grid, simulator
 from ranvier.pynn.populations import Population
@@ -71,7 +71,7 @@ def setup(
     timestep, min_delay, max_delay = in_unit("a time", (timestep, min_delay, max_delay), "ms")
     common.setup(timestep, min_delay, max_delay=max_delay, **options)
     if options.get("spike_precision") == "off_grid":
-        warnings.warn("spike_precision='off_grid' is ignored: Ranvier's spikes lie on the grid", stacklevel=2)
+        warn("spike_precision='off_grid' is ignored: Ranvier's spikes lie on the grid", stacklevel=2)
     ours = {name: it for name, it in options.items() if name in Options.__annotations__ or name == "progress"}
     if "start_from" in ours:
         raise ValueError("setup() takes no start_from, since a PyNN simulation begins at time 0")

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import warnings
 from collections.abc import Iterator
 from copy import deepcopy
 from typing import Any
@@ -16,6 +15,7 @@ from pyNN.standardmodels import electrodes
 from ranvier._clock import Clock
 from ranvier._fronts import portable
 from ranvier._fronts.spelling import by_neuron, nearest_steps, part
+from ranvier._text import warn
 from ranvier._tree import Tree
 from ranvier.pynn import simulator
 from ranvier.pynn.generators import PortableState
@@ -213,7 +213,7 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
         is_last = np.diff(steps, append=np.inf) > 0
         is_lost = ~is_last & (np.diff(amplitudes, append=0) != 0)
         if is_lost.any():
-            warnings.warn(
+            warn(
                 f"{is_lost.sum()} amplitudes of a StepCurrentSource have no effect, the first at "
                 f"{times[is_lost][0]:g} ms, since the next time rounds to the same step; shorten the step",
                 stacklevel=2,

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import sys
-import warnings
 from collections import Counter, defaultdict
 
 from ranvier._fronts.spelling import by_neuron
 from ranvier._lists import Lists
+from ranvier._text import warn
 from ranvier._tree import Tree, checked, given
 from ranvier.model import Model
 from ranvier.pynn import native_projections
@@ -183,4 +183,4 @@ def _check_rate(population: Population, dt: float) -> None:
         problem = (
             f"at {hz:g} Hz, the counts of {population.name} vary {hz * dt / 1000:.0%} less than they should"
         )
-        warnings.warn(f"{problem}, since it fires at most once in a step. {fix}", stacklevel=2)
+        warn(f"{problem}, since it fires at most once in a step. {fix}", stacklevel=2)

@@ -91,7 +91,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
                 _ => Some(format!("{error:#}")),
             },
         };
-        let sound = if kept == Kept::Trimmed { "is sound, as far as it was kept" } else { "is sound" };
+        let sound = if kept == Kept::Whole { "is sound" } else { "is sound, as far as it is there" };
         rows.push(("retired", format!("{id} {}", if fault.is_some() { "is damaged" } else { sound })));
         if let Some(why) = fault {
             faults.push(format!("in the retired run {id}: {why}"));
@@ -133,6 +133,19 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
         }
         store.collect(&verification.history).await?;
         patient.of_run(verification.history.run()).renew_copies().await?;
+    }
+    if kept == Kept::Unchecked {
+        // The store does not claim to have all parts of such a run, and lacks some if its `restore` was cut short.
+        let is_lacking = |it: &mut Damage| {
+            it.content.is_computed() && it.content != PartContent::FirstState && it.is_missing()
+        };
+        let (run, lacking) =
+            (verification.history.run(), verification.damage.extract_if(.., is_lacking).count());
+        if lacking > 0 {
+            note(format_args!(
+                "warning: the retired run {run} lacks {lacking} parts, which `restore` computes"
+            ));
+        }
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));

@@ -206,7 +206,7 @@ impl Store {
         match self.backend.get_range(key, range.clone()).await? {
             Some(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
             Some(_) => Err(damaged(key, "is cut short")),
-            None => Err(damaged(key, "is missing")),
+            None => Err(damaged(key, MISSING)),
         }
     }
 }
@@ -230,6 +230,9 @@ pub(super) fn parse_index(index: &[u8], part: &Part) -> Option<Vec<SectionHeader
     let bytes = headers.iter().try_fold(index.len() as u64, |sum, header| sum.checked_add(header.bytes))?;
     (bytes == part.bytes).then_some(headers)
 }
+
+/// What is said of a part that is not there.
+pub const MISSING: &str = "is missing";
 
 pub fn damaged(key: &str, why: impl Into<String>) -> StoreError {
     StoreError::DamagedPart { key: key.into(), why: why.into() }

@@ -8,7 +8,7 @@ mod section;
 mod states;
 
 pub use self::narrowing::MOST_WIDENING;
-pub use file::{EncodedPart, SectionFilter, damaged, malformed};
+pub use file::{EncodedPart, MISSING, SectionFilter, damaged, malformed};
 pub use section::{Events, RecordedEvent, Section, SectionHeader, SectionKind};
 
 #[cfg(test)]
