@@ -25,7 +25,7 @@ JOBS := 1
 endif
 
 .PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-paused test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
-.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-install build package
+.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-encryption bench-mpi wheel test-install build package
 
 demo: build
 	rm -rf scratch/demo
@@ -152,6 +152,12 @@ bench-brian: build
 	$(PYTHON) -m venv scratch/brian
 	scratch/brian/bin/pip install --quiet brian2 'numpy<2.3'
 	scratch/brian/bin/python -m tools.benchmarks.bench_brian $(ARGS)
+
+# What encryption costs: for a frame and a handshake, and in a run whose ranks talk only through sockets.
+bench-encryption: build package
+	cargo run --locked --release -p ranvier-crypto --example encryption_cost
+	$(BIN)/python -m tools.benchmarks.bench microcircuit:2000 --no-nest --repeats 5 --cores $(CORES) $(ARGS) \
+		--variant='--ranks $(CORES)' --variant='--ranks $(CORES) --no-shared-memory'
 
 # The same cores as threads, as TCP ranks and as MPI ranks.
 bench-mpi: package

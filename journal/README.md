@@ -178,4 +178,5 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A record names those 1, 2, 4… before it](one-history.md)
 - [Trials share a list by a hard link](sharing-lists.md)
 - [Provenance lies beside the log, and a store's directory says who may write](provenance-and-sharing.md)
+- [Every connection is encrypted, and only writing the store gives trust](encrypted-connections.md)
 - [A stranger's text is escaped where it leaves, and a link of unknown owner is not followed](text-and-links-of-strangers.md)

@@ -16,7 +16,7 @@ launcher's umask, so after a colleague's turn the owner could not collect old st
 3. Readable for those who may write the directory, who could replace it anyway. If it is older than their right, or mere readers may read it, they replace it, unless the run is live.
 
 The third was built. Machines that start together must agree on the replacement, and deleting and creating would race. So they create a successor that is named after
-the old file, and each copies the winner over it.
+the old file, and each copies the winner over it. [Encrypted connections](encrypted-connections.md) have replaced that: the secret now signs only hints, so a writer who cannot read it just replaces it.
 
 **Pruning** is `list` followed by the removal that `overwrite` uses. A flag to protect runs would be forgotten, so what protects one is what people do anyway: a note,
 or being someone else's. Each run is read again just before it is deleted.

@@ -1,5 +1,7 @@
 # A launch went on with a secret that mere readers had
 
+**Replaced** by [encrypted connections](../encrypted-connections.md): the secret now signs only hints, and is not renewed for its rights.
+
 **How it showed.** After `chmod -R a+rX`, or `chmod -R g-w`, of a store, a user without the right to write it read the secret, posed as a rank, and had 27 Hz committed for 94.
 
 **Found by.** The audit of e943d4d.

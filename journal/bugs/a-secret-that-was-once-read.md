@@ -1,5 +1,7 @@
 # A secret that had once been read stayed in use
 
+**Replaced** by [encrypted connections](../encrypted-connections.md): the secret now signs only hints, and is not renewed for its rights.
+
 **How it showed.** After `chmod 644` and `chmod 600` of the secret, the next launch went on with it. A live run kept its secret however open that was.
 
 **Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.

@@ -1,5 +1,7 @@
 # A test of the secret's renewal waited in vain
 
+**Replaced** by [encrypted connections](../encrypted-connections.md): the secret now signs only hints, and is not renewed for its rights.
+
 **How it showed.** `a_machine_that_slept_through_a_renewal_joins_again_and_holds_nobody_up` failed in CI with "waited in vain for a new secret". It passed 48 times of 48 elsewhere.
 
 **Found by.** CI.

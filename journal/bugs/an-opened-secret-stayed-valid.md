@@ -1,5 +1,7 @@
 # An opened secret stayed valid for some seconds
 
+**Replaced** by [encrypted connections](../encrypted-connections.md): the secret now signs only hints, and is not renewed for its rights.
+
 **How it showed.** After `chmod a+r` of its secret, a live run went on committing for up to 10 s, in which a reader could pose as a rank. If the secret was closed again between two looks, it stayed in use until the next launch.
 
 **Found by.** The author of [the earlier fix](a-secret-that-was-once-read.md).

@@ -73,21 +73,3 @@ def test_a_leader_that_freezes_with_its_mount_is_replaced_and_comes_back(tmp_pat
     )
     assert finished["spike_digest"] == undisturbed["spike_digest"]
     output_of(RANVIER, "verify", healthy_store)
-
-
-@pytest.mark.skipif("RANVIER_TEST_CEPHFS" not in os.environ, reason="`make test-cephfs` runs it")
-def test_a_secret_is_renewed_only_if_its_rights_were_changed() -> None:
-    mounts = Path(os.environ["RANVIER_TEST_CEPHFS"])
-    (mounts / "0/secret").mkdir(mode=0o755)
-
-    def secret_after_launch(client: int, duration_ms: int) -> Path:
-        store = mounts / str(client) / "secret"
-        output_of(RANVIER, "run", *MODEL, "--out", store, "--duration", duration_ms)
-        return next(store.glob("*-secret"))
-
-    secret = secret_after_launch(0, 1)
-    for duration_ms, modes in enumerate([[], [0o644], [0o644, 0o600]], start=2):
-        before = secret.read_bytes()
-        for mode in modes:
-            secret.chmod(mode)
-        assert (secret_after_launch(1, duration_ms).read_bytes() != before) == bool(modes)

@@ -216,11 +216,9 @@ impl Epoch {
         })
     }
 
-    /// What its ranks know each other by. A copy of the store has the same secret and counts its epochs alike, and may
-    /// have another model. But it has other launches, and each launch has a random id.
-    pub fn secret(&self, secret_of_run: &[u8; 32], key_of_leader: &[u8; 32]) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new_keyed(secret_of_run);
-        hasher.update(key_of_leader);
+    /// The key by which its ranks know each other. Only its members and its leader have it.
+    pub fn secret(&self, key_of_leader: &[u8; 32]) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_keyed(key_of_leader);
         self.ids().chain([self.metadata.leader.id]).for_each(|id| _ = hasher.update(&id.to_le_bytes()));
         hasher.finalize().into()
     }

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
+use ranvier_crypto::PublicKey;
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
 use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, Trial};
 use serde::{Deserialize, Serialize};
 
 use crate::effort::Efforts;
-use crate::keys::PublicBytes;
 use crate::recovery::Paused;
 use crate::{DeadEnd, Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
 /// Machines work together only if they agree on this. It rises when one could get round a check of the other's.
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 3;
 
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub(crate) struct Heartbeat {
     pub protocol: u32,
     /// See [`Keys`](crate::keys::Keys).
     #[serde(default)]
-    pub public_key: Option<PublicBytes>,
+    pub public_key: Option<PublicKey>,
     /// Grows with each write.
     #[serde(rename = "beat")]
     pub number: u64,
@@ -44,9 +44,9 @@ pub(crate) struct Heartbeat {
     /// See [`Settings::mpi_job`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mpi_job: Option<u32>,
-    /// [`Settings::invitation`], enciphered.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub invitation: Vec<u8>,
+    /// See [`Settings::invitation`].
+    #[serde(rename = "script", default, skip_serializing_if = "Option::is_none")]
+    pub invitation: Option<String>,
     /// It has been asked to stop.
     pub leaving: bool,
     /// The same, since the script that it serves is gone.
@@ -210,7 +210,7 @@ impl Heartbeat {
             until: settings.until,
             controller: settings.controller,
             mpi_job: settings.mpi_job,
-            invitation: Vec::new(),
+            invitation: settings.invitation.clone(),
             leaving: false,
             has_lost_controller: false,
             restarts: 0,

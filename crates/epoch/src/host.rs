@@ -24,8 +24,6 @@ pub struct Host<S> {
     pub hint_socket: S,
     /// The machine notes this when it leaves, and one that is given such a note counts on from there.
     pub cost_so_far: std::cell::Cell<Option<crate::CostSoFar>>,
-    /// How often in a row this launch has joined its run, and found that the secret's rights had been changed.
-    pub doubtful_joins: std::cell::Cell<u32>,
 }
 
 impl<S> Host<S> {

@@ -136,7 +136,7 @@ pub struct Assignment {
     pub working: Vec<Range<Rank>>,
     /// Where each rank of the plan listens.
     pub addresses: Vec<SocketAddr>,
-    /// The epoch's secret. Ranks prove to each other that they know it when they connect.
+    /// The epoch's key. Ranks prove to each other that they know it when they connect.
     pub secret: [u8; 32],
     /// The step after which to compute.
     pub start: Step,

@@ -186,9 +186,6 @@ pub enum Error {
         /// One of the others.
         other: String,
     },
-    /// The other machines no longer know this one.
-    #[error("the run has got a new secret, which this launch lacks; give the command again")]
-    SecretRenewed,
     /// The rate limit was passed. The window that passed it is committed.
     #[error(
         "{population} fired at {rate_hz:.1} Hz over the {span_ms} ms ending at {end_ms} ms, above the limit of {limit_hz} Hz"
@@ -231,6 +228,6 @@ impl From<ranvier_request::Error> for Error {
 impl Error {
     /// Whether the launch may take part again as a new machine. It must [sign off](crate::sign_off) the old one in the end.
     pub fn asks_to_join_again(&self) -> bool {
-        matches!(self, Self::SharedAddress { .. } | Self::SecretRenewed)
+        matches!(self, Self::SharedAddress { .. })
     }
 }

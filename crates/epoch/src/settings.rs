@@ -21,8 +21,8 @@ pub struct Settings {
     pub controller: Option<u64>,
     /// The same for the nodes of one MPI job, whose ranks can reach no others.
     pub mpi_job: Option<u32>,
-    /// How other machines can call the controller that this one serves. Empty if there is none.
-    pub invitation: Vec<u8>,
+    /// How other machines can call the controller that this one serves. Readers of the store see this.
+    pub invitation: Option<String>,
     /// Whether this process has tested the store in an earlier launch.
     pub is_store_tested: bool,
     /// A run that has come to the store since is not retired.
@@ -74,7 +74,7 @@ impl Settings {
             until,
             controller: None,
             mpi_job: None,
-            invitation: Vec::new(),
+            invitation: None,
             is_store_tested: false,
             given: crate::Given::default(),
             window,

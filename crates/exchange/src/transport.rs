@@ -49,11 +49,6 @@ pub struct LinkError {
     pub cause: io::Error,
 }
 
-/// The cause of a link's loss when a checksum fails.
-pub(crate) fn damaged() -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, "a message was damaged on its way")
-}
-
 impl LinkError {
     pub(crate) fn no_peer(peer: Rank) -> Self {
         Self { peer, cause: io::Error::new(io::ErrorKind::NotFound, "it is no peer") }

@@ -19,6 +19,7 @@ mod ends;
 mod error;
 mod finding;
 mod fork;
+mod guests;
 mod heartbeats;
 mod identity;
 mod inputs;
@@ -44,7 +45,7 @@ mod trial;
 mod verify;
 mod waypoint;
 
-pub use backend::{Access, Backend, BackendError, Creation, FileSystem};
+pub use backend::{Backend, BackendError, Creation, FileSystem};
 pub use buffer::{BufferReuse, PooledBuffer};
 pub use collect::EndedEpochs;
 pub use coverage::Coverage;

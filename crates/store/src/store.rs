@@ -135,7 +135,7 @@ impl Store {
             self.refuse_foreign_files().await?;
             self.test_creation().await?;
             // A run keeps its secret at the top, which may be closed to us although the folders are not.
-            Ok(self.backend.file_system().begins_closed(SECRET).await.map(drop)?)
+            Ok(self.backend.file_system().check_creation(SECRET).await?)
         };
         outcome.await.map_err(|error| match error {
             StoreError::Backend(BackendError::Permanent(why)) => self.unfit(why),

@@ -113,16 +113,14 @@ def chmod(run: Scenario) -> None:
     lab = run.lab
     run.await_commit(20)
     secret = Path(lab.store, f"{lab.log[0]['id']}-secret")
-    known, fault = secret.read_bytes(), lab.begin("store_opened_to_readers")
+    if secret.stat().st_mode & S_IROTH:
+        lab.complain("X3", "all may read the secret")
+    fault = lab.begin("store_opened_to_readers")
     shell(f"chmod -R a+rX {lab.store}", check=False)
     if other := run.random.choice([kill, pause, stop, None, None]):
         time.sleep(run.random.uniform(0, 3))
         other(run)
         run.relaunch()
-    if not wait_for(lambda: lab.medium.get(lab.store, secret.name) not in (known, None), 10):
-        lab.complain("N12", "the secret stays in use 10 s after it was opened")
-    elif secret.stat().st_mode & S_IROTH:
-        lab.complain("X3", "all may read the new secret")
     run.must_go_on("G20", fault, 40)
 
 

@@ -28,8 +28,11 @@ pub async fn serve(invitation: &Path, controller: u64, command: Vec<OsString>) -
             invitation.display()
         )
     })?;
-    let found: Invitation = serde_json::from_slice(&text)?;
+    let mut found: Invitation = serde_json::from_slice(&text)?;
     ensure!(found.controller_id() == controller, "{} has been replaced", invitation.display());
+    found
+        .sign_in_beside(invitation)
+        .with_context(|| format!("cannot write beside {}", invitation.display()))?;
     serve_launches(Server::new(found), None, command, signals).await
 }
 

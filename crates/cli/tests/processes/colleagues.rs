@@ -144,17 +144,17 @@ fn so_does_one_that_is_reached_after_the_command_has_begun() {
 }
 
 #[test]
-fn the_secret_of_a_live_run_is_not_replaced() {
+fn a_live_run_goes_on_beside_a_colleague_who_may_write_only_the_top_of_its_store() {
     let Some(lab) = lab_with_store(0o755) else { return };
     let _live = Job::of(&mut run_as(&lab, OWNER, "022", FOR_EVER_MS));
     lab.await_commit("store");
-    // If the secret's own rights were changed too, the live run would renew it, and the colleague could then join.
     fs::set_permissions(lab.path("store"), Permissions::from_mode(0o775)).unwrap();
-    assert!(refusal(&lab, COLLEAGUE).contains("is live"));
+    assert!(refusal(&lab, COLLEAGUE).contains("rights"));
+    assert!(may_read_the_secret(&lab, OWNER));
     lab.await_commit("store");
 }
 
-/// The colleague is refused if the run has not renewed its secret yet, and otherwise stands by.
+/// The colleague may not read the secret, replaces it, and stands by.
 #[test]
 fn a_colleague_does_not_disturb_a_live_run_that_is_opened_to_the_group() {
     let Some(lab) = lab_with_store(0o755) else { return };
@@ -163,11 +163,11 @@ fn a_colleague_does_not_disturb_a_live_run_that_is_opened_to_the_group() {
     let_the_group_write(&lab);
     let complaints = File::create(lab.path("complaints")).unwrap();
     let colleague = Job::of(run_as(&lab, COLLEAGUE, "022", FOR_EVER_MS).stderr(complaints));
-    eventually("the colleague to be refused or seen", || {
+    eventually("the colleague to be seen", || {
         colleague.processes().is_empty() || lab.status("store")["machines"][1].is_object()
     });
     let words = fs::read_to_string(lab.path("complaints")).unwrap();
-    assert!(!colleague.processes().is_empty() || words.contains("is live"), "{words}");
+    assert!(!colleague.processes().is_empty(), "{words}");
     lab.await_commit("store");
     assert!(!owner.processes().is_empty());
     drop((owner, colleague));

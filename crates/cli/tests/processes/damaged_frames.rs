@@ -35,7 +35,7 @@ pub fn outlives_flips(
 #[test]
 fn a_bit_that_flips_in_a_socket_costs_only_time() {
     let with = |lab: &Lab, variables: &[String]| lab.under(&format!("env {}", variables.join(" ")));
-    // The handshake, a length, the two checksums, and spikes.
-    let flips = [(0, 5), (12, 2), (12, 5), (12, 9), (30, -2), (50, -2), (70, -3)];
+    // The handshake, a length, its tag, the tag of a body, and spikes.
+    let flips = [(0, 5), (12, 2), (12, 5), (12, 9), (30, -2), (50, -2), (70, -3), (70, 22)];
     outlives_flips("cc", with, "--ranks 2 --no-shared-memory", &flips);
 }

@@ -1,7 +1,10 @@
 //! Sending and receiving hints.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use ranvier_store::{RunId, Store};
 use tokio::time::Instant;
 
 use crate::protocol::Knowledge;
@@ -10,9 +13,23 @@ use crate::{HINT_BYTES, Hint, HintKey, HintSocket};
 /// A flood of datagrams must not keep a machine from its other work.
 const MOST_DATAGRAMS_AT_ONCE: usize = 4096;
 
+/// How often the run's secret is read again, from a directory and from S3, where each read is a request.
+const BETWEEN_READS: Duration = Duration::from_secs(2);
+const BETWEEN_REMOTE_READS: Duration = Duration::from_secs(16);
+
+/// Keeps the `key` that of the secret in the store. Another user's launch or a repair may replace that.
+pub(super) async fn follow_secret(store: &Store, run: RunId, key: &Cell<HintKey>) -> ! {
+    loop {
+        tokio::time::sleep(if store.is_directory() { BETWEEN_READS } else { BETWEEN_REMOTE_READS }).await;
+        if let Ok(Some(secret)) = store.stored_secret(run).await {
+            key.set(HintKey::new(&secret));
+        }
+    }
+}
+
 pub(super) struct Hints<'a, S> {
     socket: &'a S,
-    key: HintKey,
+    key: &'a Cell<HintKey>,
     /// When all peers are next sent a hint, even if it has not changed.
     pub next_round: Instant,
     /// What each peer has been sent since the last such round began.
@@ -22,9 +39,8 @@ pub(super) struct Hints<'a, S> {
 }
 
 impl<'a, S: HintSocket> Hints<'a, S> {
-    pub fn new(socket: &'a S, secret: &[u8; 32]) -> Self {
-        let (key, next_round) = (HintKey::new(secret), Instant::now());
-        Self { socket, key, next_round, sent: BTreeMap::new(), announced_records: 0 }
+    pub fn new(socket: &'a S, key: &'a Cell<HintKey>) -> Self {
+        Self { socket, key, next_round: Instant::now(), sent: BTreeMap::new(), announced_records: 0 }
     }
 
     /// Sends the hints that have changed, or all of them if it is time to.
@@ -38,7 +54,7 @@ impl<'a, S: HintSocket> Hints<'a, S> {
         for (to, address, hears_you) in known.detector.hint_receivers() {
             let hint = Hint { from, to, number: 0, log_records, heartbeat, hears_you };
             if self.sent.insert(to, hint) != Some(hint) {
-                self.socket.send(address, hint, &self.key);
+                self.socket.send(address, hint, &self.key.get());
             }
         }
     }
@@ -51,7 +67,7 @@ impl<'a, S: HintSocket> Hints<'a, S> {
         let (mut buffer, mut has_news) = ([0; HINT_BYTES + 1], false);
         for _ in 0..MOST_DATAGRAMS_AT_ONCE {
             let Some(length) = self.socket.try_receive(&mut buffer) else { return has_news };
-            let hint = Hint::decode(&buffer[..length], &self.key);
+            let hint = Hint::decode(&buffer[..length], &self.key.get());
             let Some(hint) = hint.filter(|hint| hint.to == known.id()) else { continue };
             // This counts from any sender, since that is how a new leader makes itself known.
             if hint.log_records > known.log.summary.records() {
@@ -73,6 +89,25 @@ impl<'a, S: HintSocket> Hints<'a, S> {
             if self.receive(known) {
                 return;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn hints_are_signed_with_the_secret_that_the_store_has_now() {
+        let (folder, run) = (tempfile::tempdir().unwrap(), RunId::new(7));
+        let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+        let key = Cell::new(HintKey::new(&store.secret(run, [1; 32]).await.unwrap()));
+        let hint = Hint { from: 1, to: 2, number: 3, log_records: 4, heartbeat: 5, hears_you: true };
+        // A damaged secret is passed over.
+        for (stored, expected) in [(&[2; 32][..], 2), (&[3; 5], 2)] {
+            std::fs::write(folder.path().join(format!("{run}-secret")), stored).unwrap();
+            _ = tokio::time::timeout(2 * BETWEEN_READS, follow_secret(&store, run, &key)).await;
+            assert_eq!(hint.encode(&key.get()), hint.encode(&HintKey::new(&[expected; 32])));
         }
     }
 }

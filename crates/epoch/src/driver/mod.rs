@@ -6,8 +6,8 @@ mod forking;
 mod hints;
 mod opening;
 mod requests;
-mod secret;
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -18,17 +18,16 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::calls::{CallKind, PendingStoreCalls};
-use self::hints::Hints;
+use self::hints::{Hints, follow_secret};
 use self::opening::{Opened, Opening};
 use self::requests::{LogTail, Requests, Response};
-use self::secret::SecretGuard;
 use crate::heartbeat::Heartbeat;
 use crate::keys::Keys;
 use crate::planning::Planning;
 use crate::protocol::{Action, Knowledge, Protocol};
 use crate::{
-    Cost, CostSoFar, DeadEnd, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks,
-    Outcome, RankEvent, Settings,
+    Cost, CostSoFar, DeadEnd, Ending, Error, Event, Experiment, HintKey, HintSocket, Host, Interrupt,
+    LocalRanks, Outcome, RankEvent, Settings,
 };
 
 /// How long a machine that leaves may wait for the store.
@@ -80,7 +79,6 @@ pub async fn take_part(
     }
     let (Opened { log, rate_limit, secret, is_tested, warnings, past }, cost) = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
-    heartbeat.invitation = crate::cipher(&settings.invitation, host.process.id, &secret);
     let keys = Keys::new(&host.seed_of_keys);
     let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat, keys);
     known.log.meter.is_counting = cost.is_some() && !known.is_standalone();
@@ -91,18 +89,11 @@ pub async fn take_part(
     let run = log.run();
     on_event(Event::Opened(run));
     let log = Mutex::new(LogTail { summary: log, unseen: Vec::new() });
-    let guard = SecretGuard::new(store, run, secret, settings, &host.doubtful_joins).await;
+    let hint_key = Cell::new(HintKey::new(&secret));
     let mut driver = Driver {
-        protocol: Protocol::new(known, secret, rate_limit),
-        requests: Requests {
-            store,
-            run,
-            log: &log,
-            secret: &guard,
-            is_tested,
-            calls: PendingStoreCalls::new(),
-        },
-        hints: Hints::new(&host.hint_socket, &secret),
+        protocol: Protocol::new(known, rate_limit),
+        requests: Requests { store, run, log: &log, is_tested, calls: PendingStoreCalls::new() },
+        hints: Hints::new(&host.hint_socket, &hint_key),
         planning: Planning::new(&experiment.network, settings),
         host,
         ranks,
@@ -112,7 +103,7 @@ pub async fn take_part(
     let ending = tokio::select! {
         biased;
         ending = driver.serve(&mut interrupts) => ending,
-        error = guard.loss() => Err(error),
+        never = follow_secret(store, run, &hint_key) => never,
     };
     driver.carry_out_actions();
     tokio::select! {
@@ -239,7 +230,6 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 membership.saver.written(number, write);
                 known.heartbeat.parts_written += 1;
             }
-            Response::SecretRenewed => return Err(Error::SecretRenewed),
             Response::Tried(time, seeks_room) => known.handle_passed_trial(time, seeks_room),
             Response::Collected(epochs, warning) => {
                 maintenance.collected = epochs;

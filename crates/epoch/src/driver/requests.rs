@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join3, try_join, try_join_all};
+use futures::future::{join3, try_join_all};
 use ranvier_store::{
     BackendError, LogFold, LogSummary, LogViolation, Record, RunId, SavedState, StateReader, Store,
     StoreError, Transfer,
@@ -12,7 +12,6 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::calls::{CallKind, PendingStoreCalls, test_store};
-use super::secret::SecretGuard;
 use crate::Error;
 use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off, withdraw};
 use crate::protocol::{FailingTransfers, Knowledge, Maintenance, Protocol};
@@ -27,7 +26,6 @@ pub(super) struct Requests<'a> {
     pub run: RunId,
     /// Locked only by the call of [`CallKind::Log`].
     pub log: &'a Mutex<LogTail>,
-    pub secret: &'a SecretGuard<'a>,
     /// Whether this machine tested the store when it opened it. If not, it does before it claims the lead.
     pub is_tested: bool,
     pub calls: PendingStoreCalls<'a, Response>,
@@ -45,8 +43,6 @@ pub(super) enum Response {
     Loaded(Vec<SavedState>, Box<StateReader>),
     /// The part with this number is durable.
     Written(u64),
-    /// A part may hold what a stranger has sent, so it must never be committed.
-    SecretRenewed,
     /// The store has passed a trial, in this time, and whether that sought room.
     Tried(Duration, bool),
     /// Garbage was collected, for the last time that of so many ended epochs. If that cannot be done, there is a warning.
@@ -101,11 +97,8 @@ impl<'a> Requests<'a> {
         let bytes = membership.saver.to_write().map(|(_, part)| part.bytes()).sum();
         for (number, part) in membership.saver.to_write() {
             if calls.is_due(CallKind::Write(number), Duration::ZERO) {
-                let (part, secret) = (part.clone(), self.secret);
-                let write = async move {
-                    let ((), has_held) = try_join(store.write(&part), secret.has_held()).await?;
-                    Ok(if has_held { Response::Written(number) } else { Response::SecretRenewed })
-                };
+                let part = part.clone();
+                let write = async move { store.write(&part).await.map(|()| Response::Written(number)) };
                 calls.start_transfer(CallKind::Write(number), bytes, write);
             }
         }

@@ -74,7 +74,7 @@ impl<'a> Knowledge<'a> {
                 heartbeat.id(),
                 Intervals::new(settings.timeouts, settings.machines),
             ),
-            heartbeat: Heartbeat { public_key: Some(keys.public), ..heartbeat },
+            heartbeat: Heartbeat { public_key: Some(keys.public()), ..heartbeat },
             keys,
             news: HeartbeatNews { is_unwritten: true, ..HeartbeatNews::default() },
             access: StoreAccess::default(),

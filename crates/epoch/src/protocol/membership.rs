@@ -32,7 +32,6 @@ pub(crate) struct Membership {
     pub(super) has_committed_with_others: bool,
     /// Since the last commit of an epoch that this machine was a member of.
     rank_failures: u32,
-    secret: [u8; 32],
 }
 
 struct Participation {
@@ -52,14 +51,13 @@ struct Participation {
 }
 
 impl Membership {
-    pub(super) fn new(run: RunId, settings: &Settings, secret: [u8; 32]) -> Self {
+    pub(super) fn new(run: RunId, settings: &Settings) -> Self {
         Self {
             current: None,
             work: None,
             saver: Saver::new(run, settings),
             has_committed_with_others: false,
             rank_failures: 0,
-            secret,
         }
     }
 
@@ -143,7 +141,7 @@ impl Membership {
             ranks,
             working: epoch.workers_with_ranks().map(|(_, ranks)| ranks).collect(),
             addresses,
-            secret: epoch.secret(&self.secret, &key),
+            secret: epoch.secret(&key),
             start,
             until,
             committed,

@@ -56,9 +56,9 @@ pub(crate) struct Protocol<'a> {
 }
 
 impl<'a> Protocol<'a> {
-    pub fn new(known: Knowledge<'a>, secret: [u8; 32], rate_limit: Option<RateLimit>) -> Self {
+    pub fn new(known: Knowledge<'a>, rate_limit: Option<RateLimit>) -> Self {
         Self {
-            membership: Membership::new(known.log.summary.run(), known.settings, secret),
+            membership: Membership::new(known.log.summary.run(), known.settings),
             leadership: Leadership::new(&known),
             maintenance: Maintenance::new(&known.log.summary),
             rate_limit,

@@ -24,7 +24,6 @@ use ranvier_store::{Appended, Input, LogSummary, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 pub use self::controller::{EditedModel, Replies, Steering};
-pub(crate) use self::invitation::cipher;
 pub use self::invitation::invitations;
 pub use self::queue::InstructionQueue;
 use crate::{Assignment, Epoch, EpochMetadata};

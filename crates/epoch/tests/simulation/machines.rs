@@ -255,7 +255,6 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
         secret: [machine.index as u8; 32],
         seed_of_keys: blake3::hash(&machine.process.id.to_le_bytes()).into(),
         cost_so_far: None.into(),
-        doubtful_joins: world.doubtful_joins.clone(),
         hint_socket: machine
             .process
             .hint_address

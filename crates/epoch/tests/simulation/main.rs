@@ -27,7 +27,6 @@ mod rate_limit;
 mod recovery;
 mod replacement;
 mod schedule;
-mod secret;
 mod seeded;
 mod standalone;
 mod steering;

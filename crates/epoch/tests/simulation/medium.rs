@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
-use ranvier_store::{Access, Author, Backend, BackendError, Creation, FileSystem, RunId, Store};
+use ranvier_store::{Author, Backend, BackendError, Creation, FileSystem, RunId, Store};
 
 use crate::world::Bug;
 
@@ -43,17 +43,8 @@ pub struct Disk {
     pub late_deletions: u64,
     /// Whether it passes for a file system.
     pub is_directory: bool,
-    pub rights: Option<Rights>,
     pub weather: Weather,
     pub bug: Option<Bug>,
-}
-
-/// Who may read the secrets in a file system.
-pub struct Rights {
-    pub of_first: Access,
-    pub of_successors: Access,
-    /// Whether it is only `chmod` that opens those.
-    pub are_kept: bool,
 }
 
 #[derive(Clone, Default)]
@@ -135,7 +126,6 @@ impl Medium {
             removed_run: None,
             late_deletions: 0,
             is_directory: false,
-            rights: None,
             weather,
             bug: None,
         })))
@@ -505,19 +495,6 @@ impl Backend for Client {
 impl FileSystem for Client {
     fn local_path(&self, key: &str) -> Option<PathBuf> {
         self.medium.disk().is_directory.then(|| key.into())
-    }
-
-    /// The first secret is that of the first machine, which is all zeros.
-    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        let disk = self.medium.disk();
-        Ok(disk.rights.as_ref().zip(disk.visible.get(key)).map(|(rights, secret)| {
-            let version = u64::from_le_bytes(*secret.first_chunk().unwrap());
-            (if version == 0 { rights.of_first } else { rights.of_successors }, version)
-        }))
-    }
-
-    async fn begins_closed(&self, _key: &str) -> Result<bool, BackendError> {
-        Ok(self.medium.disk().rights.as_ref().is_some_and(|rights| rights.are_kept))
     }
 
     async fn touch(&self, key: &str) {

@@ -107,8 +107,6 @@ pub struct World {
     pub chunk_steps: Cell<Step>,
     /// After how many steps a rank looks at its output. An epoch can end in between.
     pub stride_steps: Cell<Step>,
-    /// What a machine that is launched now remembers of earlier secrets.
-    pub doubtful_joins: Cell<u32>,
     pub script: ScriptInbox,
     began: Instant,
     trace: RefCell<Vec<String>>,
@@ -195,7 +193,6 @@ impl World {
             chunk_steps: Cell::new(8),
             stride_steps: Cell::new(1),
             kept_spike_bytes: Cell::new(1 << 20),
-            doubtful_joins: Cell::default(),
             script: ScriptInbox::default(),
             began,
             trace,

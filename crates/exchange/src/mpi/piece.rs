@@ -5,8 +5,6 @@ use std::io;
 
 use bytes::BufMut;
 
-use crate::transport::damaged;
-
 /// MPI libraries send a message of this size eagerly, so that taking one never waits for its sender.
 pub const PIECE_BYTES: usize = 4000;
 /// What is left of that beside the epoch, the number, the kind and the checksum.
@@ -81,7 +79,7 @@ impl Joiner {
     /// Gives the frame that this piece completes, if it does.
     pub fn add<'a>(&mut self, piece: Piece<'a>) -> io::Result<Option<Cow<'a, [u8]>>> {
         if piece.number != self.next_number {
-            return Err(damaged());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a message was damaged on its way"));
         }
         self.next_number = self.next_number.wrapping_add(1);
         match piece.kind {

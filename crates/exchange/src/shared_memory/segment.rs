@@ -51,9 +51,7 @@ impl SharedSegment {
     pub(super) fn create(rings: usize) -> io::Result<Self> {
         let ring_pages = (ALL_RINGS_BYTES / rings).min(LARGEST_RING_BYTES) / page_size();
         let ring_bytes = ring_pages.max(1) * page_size();
-        let mut id = [0; 16];
-        getrandom::fill(&mut id).map_err(|error| io::Error::other(error.to_string()))?;
-        let id = u128::from_le_bytes(id);
+        let id = u128::from_le_bytes(ranvier_crypto::random_bytes()?);
         let flags = MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING;
         let file = Arc::new(File::from(memfd_create(name(id).as_str(), flags)?));
         file.set_len((page_size() + rings * ring_bytes) as u64)?;

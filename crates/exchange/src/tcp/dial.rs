@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use ranvier_crypto::{Call, Session, Welcome};
 use ranvier_plan::Rank;
 use socket2::{SockRef, TcpKeepalive};
 
-use super::handshake::{self, Credentials, Nonce, PartialMessage, Proof};
+use super::handshake::{Challenge, Credentials, PartialMessage};
 
 /// A connection to a peer's port that has not been answered yet.
 ///
@@ -17,16 +18,18 @@ use super::handshake::{self, Credentials, Nonce, PartialMessage, Proof};
 /// is merely busy leaves it in its backlog, for as long as it likes.
 pub struct Dial {
     pub stream: TcpStream,
-    challenge: PartialMessage<{ size_of::<Nonce>() }>,
-    /// Once the hello is sent: what must come back, and what has.
-    welcome: Option<(blake3::Hash, PartialMessage<{ size_of::<Proof>() }>)>,
+    challenge: PartialMessage<{ size_of::<Challenge>() }>,
+    has_challenge: bool,
+    /// From the hello until the welcome is whole.
+    call: Option<Call>,
+    welcome: PartialMessage<{ size_of::<Welcome>() }>,
 }
 
 /// How far a handshake has come.
 pub enum Handshake {
     Open,
-    Done,
-    /// The peer is not ready for this rank.
+    Done(Session),
+    /// The peer lives, but is not ready for this rank, or was only probed.
     PutOff,
 }
 
@@ -40,17 +43,18 @@ impl Dial {
         let mut stream = TcpStream::connect(address)?;
         tune(&stream, timeout, Some(timeout))?;
         registry.register(&mut stream, token, Interest::READABLE)?;
-        Ok(Self { stream, challenge: PartialMessage::new(), welcome: None })
+        let (challenge, welcome) = (PartialMessage::new(), PartialMessage::new());
+        Ok(Self { stream, challenge, has_challenge: false, call: None, welcome })
     }
 
     /// For a probe, which is done once the peer has accepted the connection.
     pub fn hear_answer(&mut self) -> io::Result<Handshake> {
-        Ok(self.challenge.read(&mut self.stream)?.map_or(Handshake::Open, |_| Handshake::Done))
+        Ok(self.challenge.read(&mut self.stream)?.map_or(Handshake::Open, |_| Handshake::PutOff))
     }
 
     /// Whether the handshake has got past its first message.
     pub fn has_challenge(&self) -> bool {
-        self.welcome.is_some()
+        self.has_challenge
     }
 
     /// Takes the handshake as far as it will go.
@@ -59,23 +63,15 @@ impl Dial {
         if credentials.is_put_off_by(&challenge) {
             return Ok(Handshake::PutOff);
         }
-        let (expected, welcome) = match &mut self.welcome {
-            Some(awaited) => awaited,
-            unsent => {
-                let (hello, expected) = credentials.hello(peer, &challenge, &handshake::nonce()?);
-                let awaited = unsent.insert((expected, PartialMessage::new()));
-                self.stream.write_all(&hello)?;
-                awaited
-            }
-        };
-        match welcome.read(&mut self.stream)? {
-            Some(proof) if *expected == proof => Ok(Handshake::Done),
-            Some(_) => Err(io::Error::new(
-                ErrorKind::InvalidData,
-                "the process on its port does not belong to this run",
-            )),
-            None => Ok(Handshake::Open),
+        if !self.has_challenge {
+            let (call, hello) = credentials.call(peer, &challenge)?;
+            (self.has_challenge, self.call) = (true, Some(call));
+            self.stream.write_all(&hello)?;
         }
+        let Some(welcome) = self.welcome.read(&mut self.stream)? else { return Ok(Handshake::Open) };
+        self.call.take().and_then(|call| call.finish(&welcome)).map(Handshake::Done).ok_or_else(|| {
+            io::Error::new(ErrorKind::InvalidData, "the process on its port does not belong to this run")
+        })
     }
 }
 

@@ -1,14 +1,11 @@
-//! Messages on a byte stream: each follows its length, its kind and two checksums.
-//!
-//! TCP's own checksum has 16 bits, and misses some damage. A header has a checksum of its own, since a reader that
-//! believed a wrong length would wait for ever. It also covers the message's number in the stream, which is not sent.
+//! Messages on an encrypted byte stream: each follows its length and its kind.
 
 use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, BytesMut};
+use ranvier_crypto::{Decryptor, Encryptor, RECORD_BYTES};
 
 use crate::MAX_FRAME_BYTES;
-use crate::transport::damaged;
 
 /// An empty buffer larger than this was grown by a burst, and is given back.
 const KEPT_BYTES: usize = 1 << 18;
@@ -21,7 +18,7 @@ pub enum MessageKind {
     Pong,
     /// Says where the sender's shared memory is.
     Offer,
-    /// Ends the receiver's sleep, since there is a frame in its shared memory.
+    /// Ends the receiver's sleep, since there is a frame in its shared memory. It also serves as a trailer.
     WakeUp,
 }
 
@@ -30,109 +27,103 @@ impl MessageKind {
     const ALL: [Self; 5] = [Self::Frame, Self::Ping, Self::Pong, Self::Offer, Self::WakeUp];
 }
 
-/// What comes before a message's body.
-struct Header {
-    kind: MessageKind,
-    length: usize,
-    body_checksum: u32,
-}
-
-/// The length and the kind, the checksum of the body, and that of the header.
-type HeaderBytes = [[u8; 4]; 3];
-
-impl Header {
-    fn encode(&self, number: u32) -> HeaderBytes {
-        let announced = (self.length as u32 | (self.kind as u32) << 24).to_le_bytes();
-        let body_checksum = self.body_checksum.to_le_bytes();
-        [announced, body_checksum, Self::checksum(number, announced, body_checksum)]
-    }
-
-    fn decode([announced, body_checksum, checksum]: HeaderBytes, number: u32) -> io::Result<Self> {
-        if checksum != Self::checksum(number, announced, body_checksum) {
-            return Err(damaged());
-        }
-        let [low, middle, high, kind] = announced;
-        let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
-        match MessageKind::ALL.get(usize::from(kind)).filter(|_| length <= MAX_FRAME_BYTES) {
-            Some(&kind) => Ok(Self { kind, length, body_checksum: u32::from_le_bytes(body_checksum) }),
-            None => {
-                let message = format!("it announced a message of kind {kind} and {length} bytes");
-                Err(io::Error::new(ErrorKind::InvalidData, message))
-            }
-        }
-    }
-
-    fn checksum(number: u32, announced: [u8; 4], body_checksum: [u8; 4]) -> [u8; 4] {
-        crc32fast::hash([number.to_le_bytes(), announced, body_checksum].as_flattened()).to_le_bytes()
-    }
-}
-
 /// The messages that have not yet fitted into the socket's own buffer.
 #[derive(Default)]
 pub struct SendBuffer {
-    bytes: BytesMut,
+    /// Messages wait here unencrypted, since there are no keys before the handshake.
+    plain: BytesMut,
+    /// The record that is being written, and how much of it has been.
+    record: Vec<u8>,
+    written: usize,
     grown: bool,
-    /// How many messages the stream has had. It wraps.
-    messages: u32,
-    /// How many of the bytes must go before the last pong has gone.
+    /// Whether a message has been pushed since the last trailer.
+    needs_trailer: bool,
+    /// How many of the plain bytes must go before the last pong has gone.
     through_pong: usize,
 }
 
 impl SendBuffer {
     pub fn push(&mut self, kind: MessageKind, body: &[u8]) {
         assert!(body.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", body.len());
-        let header = Header { kind, length: body.len(), body_checksum: crc32fast::hash(body) };
-        self.bytes.extend_from_slice(header.encode(self.messages).as_flattened());
-        self.messages = self.messages.wrapping_add(1);
-        self.bytes.extend_from_slice(body);
-        self.grown |= self.bytes.len() > KEPT_BYTES;
+        self.plain.extend_from_slice(&(body.len() as u32 | (kind as u32) << 24).to_le_bytes());
+        self.plain.extend_from_slice(body);
+        self.grown |= self.plain.len() > KEPT_BYTES;
+        self.needs_trailer = true;
+    }
+
+    /// Follows the latest messages with an empty one. A record that is taken out of the stream shows only when the next
+    /// arrives, so both ends could otherwise wait for ever.
+    pub fn push_trailer(&mut self) {
+        if self.needs_trailer && self.is_empty() {
+            self.push(MessageKind::WakeUp, &[]);
+            self.needs_trailer = false;
+        }
     }
 
     /// Does nothing while the last pong still waits here, so a peer that pings and never reads takes no memory.
     pub fn push_pong(&mut self) {
         if self.through_pong == 0 {
             self.push(MessageKind::Pong, &[]);
-            self.through_pong = self.bytes.len();
+            self.through_pong = self.plain.len();
         }
     }
 
     pub fn len(&self) -> usize {
-        self.bytes.len()
+        self.plain.len() + self.record.len() - self.written
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.len() == 0
     }
 
-    /// Writes until the kernel is full.
-    pub fn flush(&mut self, stream: &mut impl Write) -> io::Result<()> {
-        while !self.bytes.is_empty() {
-            match stream.write(&self.bytes) {
-                Ok(count) => {
-                    self.bytes.advance(count);
-                    self.through_pong = self.through_pong.saturating_sub(count);
-                }
+    /// Encrypts and writes until the kernel is full.
+    pub fn flush(&mut self, encryptor: &mut Encryptor, stream: &mut impl Write) -> io::Result<()> {
+        while !self.is_empty() {
+            if self.written == self.record.len() {
+                let count = self.plain.len().min(RECORD_BYTES);
+                self.record.clear();
+                encryptor.encrypt(&self.plain[..count], &mut self.record);
+                self.plain.advance(count);
+                (self.written, self.through_pong) = (0, self.through_pong.saturating_sub(count));
+            }
+            match stream.write(&self.record[self.written..]) {
+                Ok(count) => self.written += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             }
         }
         if self.grown {
-            (self.bytes, self.grown) = (BytesMut::new(), false);
+            *self = Self { needs_trailer: self.needs_trailer, ..Self::default() };
         }
         Ok(())
     }
 }
 
+/// Where all streams of a rank are read to and decrypted.
+pub struct Scratch {
+    encrypted: Box<[u8]>,
+    plain: Vec<u8>,
+}
+
+impl Scratch {
+    /// For reads of at most so many `bytes`.
+    pub fn new(bytes: usize) -> Self {
+        Self { encrypted: vec![0; bytes].into(), plain: Vec::new() }
+    }
+}
+
 /// The reading end of a stream.
-#[derive(Default)]
 pub struct ReceiveBuffer {
+    decryptor: Decryptor,
     /// The start of a message whose end is still on its way.
     partial: Vec<u8>,
-    /// How many messages the stream has had. It wraps.
-    messages: u32,
 }
 
 impl ReceiveBuffer {
+    pub fn new(decryptor: Decryptor) -> Self {
+        Self { decryptor, partial: Vec::new() }
+    }
+
     /// Reads all that has arrived. Messages that arrive whole are handed over straight from `scratch`.
     ///
     /// A short read shows that nothing is left, which saves a system call. Only the end of the stream can hide
@@ -141,47 +132,50 @@ impl ReceiveBuffer {
         &mut self,
         stream: &mut impl Read,
         closing: bool,
-        scratch: &mut [u8],
+        Scratch { encrypted, plain }: &mut Scratch,
         each: &mut impl FnMut(MessageKind, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         loop {
-            let count = match stream.read(scratch) {
+            let count = match stream.read(encrypted) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "it closed the connection")),
                 Ok(count) => count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             };
             if self.partial.is_empty() {
-                self.partial.extend_from_slice(split_messages(&scratch[..count], &mut self.messages, each)?);
+                plain.clear();
+                let decrypted = self.decryptor.decrypt(&encrypted[..count], plain);
+                self.partial.extend_from_slice(split_messages(plain, each)?);
+                decrypted?;
             } else {
-                self.partial.extend_from_slice(&scratch[..count]);
-                let used =
-                    self.partial.len() - split_messages(&self.partial, &mut self.messages, each)?.len();
+                let decrypted = self.decryptor.decrypt(&encrypted[..count], &mut self.partial);
+                let used = self.partial.len() - split_messages(&self.partial, each)?.len();
+                decrypted?;
                 self.partial.drain(..used);
                 if self.partial.is_empty() {
                     self.partial.shrink_to(KEPT_BYTES);
                 }
             }
-            if count < scratch.len() && !closing {
+            if count < encrypted.len() && !closing {
                 return Ok(());
             }
         }
     }
 }
 
-/// Hands over the whole messages at the start of `bytes`, counts them in `messages`, and returns the rest.
+/// Hands over the whole messages at the start of `bytes`, and returns the rest.
 fn split_messages<'a>(
     mut bytes: &'a [u8],
-    messages: &mut u32,
     each: &mut impl FnMut(MessageKind, &[u8]) -> io::Result<()>,
 ) -> io::Result<&'a [u8]> {
-    while let Some(&header) = bytes.as_chunks().0.first_chunk() {
-        let Header { kind, length, body_checksum } = Header::decode(header, *messages)?;
-        let Some((body, rest)) = bytes[size_of::<HeaderBytes>()..].split_at_checked(length) else { break };
-        if crc32fast::hash(body) != body_checksum {
-            return Err(damaged());
-        }
-        *messages = messages.wrapping_add(1);
+    while let Some((&[low, middle, high, kind], rest)) = bytes.split_first_chunk() {
+        let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
+        let Some(&kind) = MessageKind::ALL.get(usize::from(kind)).filter(|_| length <= MAX_FRAME_BYTES)
+        else {
+            let message = format!("it announced a message of kind {kind} and {length} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidData, message));
+        };
+        let Some((body, rest)) = rest.split_at_checked(length) else { break };
         each(kind, body)?;
         bytes = rest;
     }
@@ -194,63 +188,88 @@ mod tests {
 
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use ranvier_crypto::{Answer, Call};
 
     use super::*;
 
-    /// The frames in `stream`, read `chunk` bytes at a time, and how it ended.
-    fn read(mut stream: &[u8], chunk: usize) -> (Vec<Vec<u8>>, ErrorKind) {
-        let mut frames = Vec::new();
-        let mut each = |_, frame: &[u8]| {
-            frames.push(frame.to_vec());
-            Ok(())
-        };
-        let end = ReceiveBuffer::default().drain(&mut stream, true, &mut vec![0; chunk], &mut each);
-        (frames, end.unwrap_err().kind())
+    /// What a record adds to its bytes, and a message to its body.
+    const OVERHEAD: usize = 34 + 4;
+
+    /// One direction of a connection.
+    struct Pipe {
+        unsent: SendBuffer,
+        encryptor: Encryptor,
+        incoming: ReceiveBuffer,
     }
 
-    fn stream_of(kind: MessageKind, bodies: &[impl AsRef<[u8]>]) -> Vec<u8> {
-        let (mut unsent, mut stream) = (SendBuffer::default(), Vec::new());
-        for body in bodies {
-            unsent.push(kind, body.as_ref());
-            unsent.flush(&mut stream).unwrap();
+    impl Pipe {
+        fn new() -> Self {
+            let (call, hello) = Call::with_shared_key(&[7; 32], b"", 0).unwrap();
+            let (welcome, far) = Answer::with_shared_key(&[7; 32], b"", &hello).unwrap().0.accept().unwrap();
+            let (encryptor, incoming) =
+                (call.finish(&welcome).unwrap().encryptor, ReceiveBuffer::new(far.decryptor));
+            Self { unsent: SendBuffer::default(), encryptor, incoming }
         }
-        stream
+
+        fn flushed(&mut self) -> Vec<u8> {
+            let mut stream = Vec::new();
+            self.unsent.flush(&mut self.encryptor, &mut stream).unwrap();
+            stream
+        }
+
+        fn send(&mut self, frame: &[u8]) -> Vec<u8> {
+            self.unsent.push(MessageKind::Frame, frame);
+            self.flushed()
+        }
+
+        /// The frames of a `stream` that is read `chunk` bytes at a time, and how it ended.
+        fn read(mut self, mut stream: &[u8], chunk: usize) -> (Vec<Vec<u8>>, ErrorKind) {
+            let mut frames = Vec::new();
+            let mut each = |_, frame: &[u8]| {
+                frames.push(frame.to_vec());
+                Ok(())
+            };
+            let end = self.incoming.drain(&mut stream, true, &mut Scratch::new(chunk), &mut each);
+            (frames, end.unwrap_err().kind())
+        }
     }
 
     #[test]
     fn a_flipped_bit_is_found_without_waiting_for_more_bytes() {
         let frames = [vec![1; 40], vec![], vec![2; 3]];
-        let sound = stream_of(MessageKind::Frame, &frames);
-        for bit in 0..8 * sound.len() {
-            let mut stream = sound.clone();
+        for bit in 0..8 * (43 + 3 * OVERHEAD) {
+            let mut pipe = Pipe::new();
+            let mut stream = Vec::from_iter(frames.iter().flat_map(|frame| pipe.send(frame)));
             stream[bit / 8] ^= 1 << (bit % 8);
-            let before = [52, 64].into_iter().filter(|&end| end <= bit / 8).count();
-            assert_eq!(read(&stream, 7), (frames[..before].to_vec(), ErrorKind::InvalidData));
+            let before = [40 + OVERHEAD, 40 + 2 * OVERHEAD].into_iter().filter(|&end| end <= bit / 8).count();
+            assert_eq!(pipe.read(&stream, 7), (frames[..before].to_vec(), ErrorKind::InvalidData));
         }
     }
 
     #[test]
     fn a_message_that_is_left_out_or_repeated_is_found() {
         let frames = [vec![1; KEPT_BYTES], vec![2; KEPT_BYTES], vec![3; KEPT_BYTES]];
-        let stream = stream_of(MessageKind::Frame, &frames);
-        assert!(read(&stream, 1000) == (frames.to_vec(), ErrorKind::UnexpectedEof));
-        let messages: Vec<_> = stream.chunks(stream.len() / 3).collect();
-        for wrong in [messages[0], messages[2]] {
-            assert!(
-                read(&[messages[0], wrong].concat(), 1000) == (frames[..1].to_vec(), ErrorKind::InvalidData)
-            );
+        for (order, arriving, end) in [
+            ([0, 1, 2], 3, ErrorKind::UnexpectedEof),
+            ([0, 0, 1], 1, ErrorKind::InvalidData),
+            ([0, 2, 1], 1, ErrorKind::InvalidData),
+        ] {
+            let mut pipe = Pipe::new();
+            let messages = frames.each_ref().map(|frame| pipe.send(frame));
+            let stream = order.map(|at: usize| &messages[at][..]).concat();
+            assert!(pipe.read(&stream, 1000) == (frames[..arriving].to_vec(), end));
         }
     }
 
     #[test]
     fn a_stream_with_nothing_more_to_read_is_not_broken() {
-        let (mut near, mut far) = UnixStream::pair().unwrap();
+        let ((mut near, mut far), mut pipe) = (UnixStream::pair().unwrap(), Pipe::new());
         near.set_nonblocking(true).unwrap();
-        far.write_all(&stream_of(MessageKind::Frame, &["full"])).unwrap();
+        far.write_all(&pipe.send(b"full")).unwrap();
         // The frame fills the scratch space exactly, so that it takes a second read to find the stream empty.
         let mut frames = 0;
-        ReceiveBuffer::default()
-            .drain(&mut near, false, &mut [0; 16], &mut |_, _| {
+        pipe.incoming
+            .drain(&mut near, false, &mut Scratch::new(4 + OVERHEAD), &mut |_, _| {
                 frames += 1;
                 Ok(())
             })
@@ -260,24 +279,26 @@ mod tests {
 
     #[test]
     fn a_broken_stream_is_not_taken_for_a_busy_one() {
-        let (mut near, far) = UnixStream::pair().unwrap();
+        let ((mut near, far), mut pipe) = (UnixStream::pair().unwrap(), Pipe::new());
         near.write_all(b"never read, so that closing resets the stream").unwrap();
         drop(far);
-        let reading = ReceiveBuffer::default().drain(&mut near, true, &mut [0; 8], &mut |_, _| Ok(()));
+        let reading = pipe.incoming.drain(&mut near, true, &mut Scratch::new(8), &mut |_, _| Ok(()));
         assert_eq!(reading.unwrap_err().kind(), ErrorKind::ConnectionReset);
-        let mut unsent = SendBuffer::default();
-        unsent.push(MessageKind::Frame, b"frame");
-        assert_eq!(unsent.flush(&mut near).unwrap_err().kind(), ErrorKind::BrokenPipe);
+        pipe.unsent.push(MessageKind::Frame, b"frame");
+        assert_eq!(
+            pipe.unsent.flush(&mut pipe.encryptor, &mut near).unwrap_err().kind(),
+            ErrorKind::BrokenPipe
+        );
     }
 
     #[test]
     fn a_flood_of_pings_gets_one_pong_until_that_has_gone() {
-        let (mut unsent, mut stream) = (SendBuffer::default(), Vec::new());
+        let (mut pipe, mut stream) = (Pipe::new(), Vec::new());
         for _ in 0..2 {
-            (0..1000).for_each(|_| unsent.push_pong());
-            unsent.flush(&mut stream).unwrap();
+            (0..1000).for_each(|_| pipe.unsent.push_pong());
+            stream.extend(pipe.flushed());
         }
-        assert_eq!(stream, stream_of(MessageKind::Pong, &[[], []]));
+        assert_eq!(pipe.read(&stream, 1000), (vec![vec![]; 2], ErrorKind::UnexpectedEof));
     }
 
     proptest! {
@@ -285,15 +306,16 @@ mod tests {
         fn frames_survive_any_cut_until_one_is_oversized(
             frames in vec(vec(any::<u8>(), 0..200), 0..20),
             chunk in 1..500usize,
-            oversized in prop_oneof![MAX_FRAME_BYTES as u32 + 1..1 << 24, (MessageKind::ALL.len() as u32) << 24..],
+            oversized in proptest::option::of(
+                prop_oneof![MAX_FRAME_BYTES as u32 + 1..1 << 24, (MessageKind::ALL.len() as u32) << 24..]
+            ),
         ) {
-            let (mut unsent, mut stream) = (SendBuffer::default(), Vec::new());
-            frames.iter().for_each(|frame| unsent.push(MessageKind::Frame, frame));
-            unsent.flush(&mut stream).unwrap();
-            prop_assert_eq!(read(&stream, chunk), (frames.clone(), ErrorKind::UnexpectedEof));
-            let (announced, number) = (oversized.to_le_bytes(), frames.len() as u32);
-            stream.extend([announced, [0; 4], Header::checksum(number, announced, [0; 4])].as_flattened());
-            prop_assert_eq!(read(&stream, chunk), (frames, ErrorKind::InvalidData));
+            let mut pipe = Pipe::new();
+            frames.iter().for_each(|frame| pipe.unsent.push(MessageKind::Frame, frame));
+            pipe.unsent.plain.extend(oversized.into_iter().flat_map(u32::to_le_bytes));
+            let stream = pipe.flushed();
+            let end = oversized.map_or(ErrorKind::UnexpectedEof, |_| ErrorKind::InvalidData);
+            prop_assert_eq!(pipe.read(&stream, chunk), (frames, end));
         }
 
         #[test]
@@ -301,7 +323,12 @@ mod tests {
             garbage in vec(prop_oneof![4 => Just(0u8), 1 => 0..32u8], 0..400),
             chunk in 1..50usize,
         ) {
-            prop_assert_eq!(read(&garbage, chunk), read(&garbage, 400));
+            let [in_pieces, whole] = [chunk, 400].map(|chunk| {
+                let (mut pipe, mut stream) = (Pipe::new(), Vec::new());
+                garbage.chunks(chunk).for_each(|piece| pipe.encryptor.encrypt(piece, &mut stream));
+                pipe.read(&stream, chunk)
+            });
+            prop_assert_eq!(in_pieces, whole);
         }
     }
 }

@@ -1,97 +1,71 @@
-//! Three messages of fixed size, by which two ranks prove to each other that they know their epoch's secret.
+//! Three messages of fixed size, by which two ranks prove that they know their epoch's key, and agree on keys for one connection.
 //!
-//! The answerer sends a nonce. The caller signs it, with a nonce of its own, the epoch and both ranks.
-//! The answerer signs the same in return.
+//! The answerer sends a random challenge. The caller's hello and the answerer's welcome are a Noise handshake, which is bound to
+//! that challenge, to the epoch and to the answerer's rank.
 //!
-//! The answerer's nonce begins with a mark of its epoch. So a caller can tell a peer that is not ready for it from a handshake that fails.
+//! A challenge begins with a mark of its epoch. So a caller can tell a peer that is not ready for it from a handshake that fails.
 
 use std::io::{self, ErrorKind, Read, Write};
 
+use ranvier_crypto::{Answer, Call, SharedKeyHello, random_bytes};
 use ranvier_plan::Rank;
 
-pub type Nonce = [u8; 16];
-pub type Proof = [u8; blake3::OUT_LEN];
-/// The caller's rank, its nonce and its proof.
-pub type Hello = [u8; size_of::<Rank>() + size_of::<Nonce>() + size_of::<Proof>()];
+/// The first bytes that a caller gets.
+pub type Challenge = [u8; 16];
 
 /// Begins each challenge.
 const MAGIC: u8 = b'R';
 
 /// In place of a challenge, from a rank that takes no call now.
-const NOT_NOW: Nonce = *b"R\0\0\0 call again\n";
+const NOT_NOW: Challenge = *b"R\0\0\0 call again\n";
 
 /// Who this rank is, and what proves it.
 pub struct Credentials {
     pub me: Rank,
+    epoch: u64,
     key: [u8; 32],
     /// Begins the challenges of its epoch.
     mark: [u8; 4],
 }
 
 impl Credentials {
-    /// Each epoch and wire version has its own key, so a rank of another one is refused like any foreign process.
-    pub fn new(me: Rank, epoch: u64, secret: &[u8; 32]) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("ranvier tcp handshake, wire version 2");
+    pub fn new(me: Rank, epoch: u64, key: &[u8; 32]) -> Self {
         // The upper half of an epoch's number counts launches.
         let [low, high, _, _, launch, ..] = epoch.to_le_bytes();
-        let mark = [MAGIC, low, high, launch | 0x80];
-        Self { me, key: hasher.update(secret).update(&epoch.to_le_bytes()).finalize().into(), mark }
+        Self { me, epoch, key: *key, mark: [MAGIC, low, high, launch | 0x80] }
     }
 
-    pub fn challenge(&self) -> io::Result<Nonce> {
-        let mut challenge = nonce()?;
+    pub fn challenge(&self) -> io::Result<Challenge> {
+        let mut challenge: Challenge = random_bytes()?;
         challenge[..self.mark.len()].copy_from_slice(&self.mark);
         Ok(challenge)
     }
 
     /// Whether a `challenge` is that of a rank which is in another epoch, or takes no call now.
-    pub fn is_put_off_by(&self, challenge: &Nonce) -> bool {
+    pub fn is_put_off_by(&self, challenge: &Challenge) -> bool {
         challenge[0] == MAGIC && !challenge.starts_with(&self.mark)
     }
 
-    /// Meets `answerer`'s challenge. Also gives the welcome that only the true answerer can send.
-    pub fn hello(&self, answerer: Rank, challenge: &Nonce, nonce: &Nonce) -> (Hello, blake3::Hash) {
-        let sign = |role| self.sign(role, [self.me, answerer], [challenge, nonce]);
-        let mut hello = [0; size_of::<Hello>()];
-        hello.copy_from_slice(
-            &[&self.me.to_le_bytes()[..], nonce, sign(HandshakeSide::Caller).as_bytes()].concat(),
-        );
-        (hello, sign(HandshakeSide::Answerer))
+    /// Meets `answerer`'s challenge.
+    pub fn call(&self, answerer: Rank, challenge: &Challenge) -> io::Result<(Call, SharedKeyHello)> {
+        Call::with_shared_key(&self.key, &self.context(answerer, challenge), self.me)
     }
 
-    /// The caller's rank and its welcome, if `hello` meets `challenge`.
-    pub fn welcome(&self, challenge: &Nonce, hello: &Hello) -> Option<(Rank, Proof)> {
-        let (caller, rest) = hello.split_first_chunk()?;
-        let (nonce, proof) = rest.split_first_chunk()?;
-        let caller = Rank::from_le_bytes(*caller);
-        let sign = |role| self.sign(role, [caller, self.me], [challenge, nonce]);
-        // A hash compares in constant time.
-        (sign(HandshakeSide::Caller) == *proof).then(|| (caller, sign(HandshakeSide::Answerer).into()))
+    /// Gives the caller's rank too. `None` unless the `hello` meets the `challenge`.
+    pub fn answer(&self, challenge: &Challenge, hello: &SharedKeyHello) -> Option<(Answer, Rank)> {
+        Answer::with_shared_key(&self.key, &self.context(self.me, challenge), hello)
     }
 
-    fn sign(&self, role: HandshakeSide, ranks: [Rank; 2], nonces: [&Nonce; 2]) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new_keyed(&self.key);
-        hasher.update(&[role as u8]).update(ranks.map(Rank::to_le_bytes).as_flattened());
-        hasher.update(nonces[0]).update(nonces[1]).finalize()
+    /// With this, a rank of another epoch or wire version is refused like any foreign process.
+    fn context(&self, answerer: Rank, challenge: &Challenge) -> Vec<u8> {
+        let purpose: &[u8] = b"ranvier ranks, wire version 3";
+        [purpose, &self.epoch.to_le_bytes(), &answerer.to_le_bytes(), challenge].concat()
     }
-}
-
-/// Keeps one side's proof from being played back as the other's.
-#[derive(Clone, Copy)]
-enum HandshakeSide {
-    Caller,
-    Answerer,
 }
 
 /// Hangs up on a new caller, who is to call again.
 pub fn put_off(mut stream: impl Write) {
     _ = stream.write_all(&NOT_NOW);
-}
-
-pub fn nonce() -> io::Result<Nonce> {
-    let mut nonce = Nonce::default();
-    getrandom::fill(&mut nonce).map_err(|error| io::Error::other(error.to_string()))?;
-    Ok(nonce)
 }
 
 /// A message of `N` bytes, which may arrive in parts.
@@ -127,26 +101,20 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_hello_is_good_for_one_secret_epoch_answerer_and_challenge(
-            secret: [u8; 32], epoch: u64, caller: Rank, answerer: Rank, challenge: Nonce, nonce: Nonce,
+        fn a_hello_is_good_for_one_key_epoch_answerer_and_challenge(
+            key: [u8; 32], epoch: u64, caller: Rank, answerer: Rank, challenge: Challenge,
         ) {
-            let (hello, expected) = Credentials::new(caller, epoch, &secret).hello(answerer, &challenge, &nonce);
-            let right = Credentials::new(answerer, epoch, &secret);
-            prop_assert_eq!(right.welcome(&challenge, &hello), Some((caller, expected.into())));
-            prop_assert!(!hello.ends_with(expected.as_bytes()), "an echo would pass as the welcome");
+            let (_, hello) = Credentials::new(caller, epoch, &key).call(answerer, &challenge)?;
+            let right = Credentials::new(answerer, epoch, &key);
+            prop_assert_eq!(right.answer(&challenge, &hello).map(|(_, rank)| rank), Some(caller));
 
-            prop_assert_eq!(right.welcome(&challenge.map(|byte| !byte), &hello), None);
+            prop_assert!(right.answer(&challenge.map(|byte| !byte), &hello).is_none());
             for wrong in [
-                Credentials::new(answerer ^ 1, epoch, &secret),
-                Credentials::new(answerer, epoch ^ 1, &secret),
-                Credentials::new(answerer, epoch, &secret.map(|byte| !byte)),
+                Credentials::new(answerer ^ 1, epoch, &key),
+                Credentials::new(answerer, epoch ^ 1, &key),
+                Credentials::new(answerer, epoch, &key.map(|byte| !byte)),
             ] {
-                prop_assert_eq!(wrong.welcome(&challenge, &hello), None);
-            }
-            for bit in 0..hello.len() * 8 {
-                let mut forged = hello;
-                forged[bit / 8] ^= 1 << (bit % 8);
-                prop_assert_eq!(right.welcome(&challenge, &forged), None);
+                prop_assert!(wrong.answer(&challenge, &hello).is_none());
             }
         }
     }

@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry};
+use ranvier_crypto::{Answer, Encryptor, Session};
 use ranvier_plan::Rank;
 
 use super::dial::{Dial, Handshake, tune};
-use super::framing::{MessageKind, ReceiveBuffer, SendBuffer};
-use super::handshake::{Credentials, Proof};
+use super::framing::{MessageKind, ReceiveBuffer, Scratch, SendBuffer};
+use super::handshake::Credentials;
 use super::round_trips::RoundTripTimer;
 use super::{Pollable, retransmission, socket_state};
 use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings, Sleep};
@@ -49,13 +50,13 @@ pub struct LinkContext<'a> {
 
 /// Where messages are read to.
 pub struct ReadBuffers {
-    socket: Box<[u8]>,
+    socket: Scratch,
     ring: Box<[u8]>,
 }
 
 impl Default for ReadBuffers {
     fn default() -> Self {
-        Self { socket: vec![0; 1 << 16].into(), ring: vec![0; LARGEST_RING_BYTES].into() }
+        Self { socket: Scratch::new(1 << 16), ring: vec![0; LARGEST_RING_BYTES].into() }
     }
 }
 
@@ -82,7 +83,7 @@ pub struct TcpLink {
 enum LinkState {
     Calling,
     Awaiting,
-    Open(TcpStream, ReceiveBuffer),
+    Open(TcpStream, Encryptor, ReceiveBuffer),
     Lost,
 }
 
@@ -140,7 +141,7 @@ impl TcpLink {
         match if probes { call.hear_answer() } else { call.shake_hands(self.peer, context.credentials) } {
             Ok(Handshake::Open) => self.call = Some(call),
             Ok(_) if probes => self.shows_life(context),
-            Ok(Handshake::Done) => self.open(call.stream, context)?,
+            Ok(Handshake::Done(session)) => self.open(call.stream, session, context)?,
             Ok(Handshake::PutOff) => {
                 (self.calling_since, self.hang_ups) = (None, None);
                 self.call_again(context);
@@ -151,14 +152,10 @@ impl TcpLink {
     }
 
     /// The peer has called and proved itself.
-    pub fn answer(
-        &mut self,
-        mut stream: TcpStream,
-        welcome: &Proof,
-        context: &LinkContext,
-    ) -> io::Result<()> {
-        stream.write_all(welcome)?;
-        self.open(stream, context)
+    pub fn answer(&mut self, mut stream: TcpStream, answer: Answer, context: &LinkContext) -> io::Result<()> {
+        let (welcome, session) = answer.accept()?;
+        stream.write_all(&welcome)?;
+        self.open(stream, session, context)
     }
 
     /// [`wake_if_asleep`](Self::wake_if_asleep) must follow.
@@ -232,16 +229,20 @@ impl TcpLink {
         self.flush()
     }
 
-    /// Fails if a stream to another machine has got no packet through for `timeout`.
-    pub fn inspect(&self, timeout: Duration) -> io::Result<()> {
+    /// Fails if a stream to another machine has got no packet through for `timeout`. Otherwise it sends any trailer that is due.
+    pub fn inspect(&mut self, timeout: Duration) -> io::Result<()> {
         match &self.state {
-            LinkState::Open(stream, _)
+            LinkState::Open(stream, ..)
                 if self.round_trips.is_some() && socket_state::is_stuck(stream, timeout) =>
             {
                 Err(io::Error::new(
                     ErrorKind::TimedOut,
                     "its connection loses all packets, or all large ones",
                 ))
+            }
+            LinkState::Open(..) => {
+                self.unsent.push_trailer();
+                self.flush()
             }
             _ => Ok(()),
         }
@@ -256,7 +257,7 @@ impl TcpLink {
         (self.state, self.call, self.unsent) = (LinkState::Lost, None, SendBuffer::default());
     }
 
-    fn open(&mut self, mut stream: TcpStream, context: &LinkContext) -> io::Result<()> {
+    fn open(&mut self, mut stream: TcpStream, session: Session, context: &LinkContext) -> io::Result<()> {
         tune(&stream, context.timeout, None)?;
         let is_remote = self.round_trips.is_some();
         if is_remote {
@@ -265,7 +266,7 @@ impl TcpLink {
         let interest = Interest::READABLE | Interest::WRITABLE;
         // Registering anew also reports the frames that came on the heels of the handshake.
         context.registry.reregister(&mut stream, Pollable::Stream(self.index).into(), interest)?;
-        self.state = LinkState::Open(stream, ReceiveBuffer::default());
+        self.state = LinkState::Open(stream, session.encryptor, ReceiveBuffer::new(session.decryptor));
         if let Some(rings) = &self.rings {
             self.unsent.push(MessageKind::Offer, &rings.offer);
         }
@@ -279,7 +280,7 @@ impl TcpLink {
         scratch: &mut ReadBuffers,
         each: &mut dyn FnMut(Rank, &[u8]),
     ) -> io::Result<()> {
-        let LinkState::Open(stream, incoming) = &mut self.state else { return Ok(()) };
+        let LinkState::Open(stream, _, incoming) = &mut self.state else { return Ok(()) };
         let mut has_frames = false;
         incoming.drain(stream, closing, &mut scratch.socket, &mut |kind, body| {
             has_frames |= kind == MessageKind::Frame;
@@ -313,7 +314,7 @@ impl TcpLink {
 
     fn flush(&mut self) -> io::Result<()> {
         match &mut self.state {
-            LinkState::Open(stream, _) => self.unsent.flush(stream),
+            LinkState::Open(stream, encryptor, _) => self.unsent.flush(encryptor, stream),
             _ => Ok(()),
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! It runs on the caller's thread and only while it is called. Whether a peer can be reached is for the two
 //! kernels to find out, so a rank that builds or computes for minutes is never taken for lost.
-//! Between the ranks of one machine, most frames bypass the connection through shared memory.
+//! All that goes over a connection is encrypted and authenticated. Between the ranks of one machine,
+//! most frames bypass the connection through shared memory.
 
 mod dial;
 mod doorkeeper;
@@ -27,6 +28,7 @@ use ranvier_plan::Rank;
 
 use self::dial::tune;
 pub use self::doorkeeper::Doorkeeper;
+pub use self::handshake::Challenge;
 use self::handshake::{Credentials, put_off};
 pub use self::link::Peer;
 use self::link::{LinkContext, ReadBuffers, TcpLink};
@@ -136,7 +138,8 @@ impl<'a> Tcp<'a> {
         if now >= self.next_inspection {
             self.next_inspection = now + self.timeout / 8;
             for link in &mut self.links {
-                self.unreported.extend(close_on_error(link, link.inspect(self.timeout)).err());
+                let outcome = link.inspect(self.timeout);
+                self.unreported.extend(close_on_error(link, outcome).err());
             }
         }
         for link in &mut self.links {
@@ -239,15 +242,14 @@ impl<'a> Tcp<'a> {
                     (index, outcome)
                 }
                 Pollable::Pending(arrival) => {
-                    let Some((peer, welcome, stream)) = self.pending.listen(arrival, &self.credentials)
-                    else {
+                    let Some((peer, answer, stream)) = self.pending.listen(arrival, &self.credentials) else {
                         continue;
                     };
                     let Some(index) = self.index_of(peer).filter(|&index| self.links[index].is_awaited())
                     else {
                         continue;
                     };
-                    let outcome = self.links[index].answer(stream, &welcome, &context);
+                    let outcome = self.links[index].answer(stream, answer, &context);
                     if !self.links.iter().any(TcpLink::is_awaited) {
                         self.pending.clear();
                     }

@@ -6,10 +6,11 @@ use std::net::IpAddr;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry};
+use ranvier_crypto::{Answer, SharedKeyHello};
 use ranvier_plan::Rank;
 
 use super::Pollable;
-use super::handshake::{Credentials, Hello, Nonce, PartialMessage, Proof};
+use super::handshake::{Challenge, Credentials, PartialMessage};
 
 /// How many connections may be pending, beyond one for each peer that has yet to call.
 const SPARE_CONNECTIONS: usize = 128;
@@ -24,8 +25,8 @@ pub struct PendingHandshakes {
 struct PendingConnection {
     stream: TcpStream,
     host: IpAddr,
-    challenge: Nonce,
-    hello: PartialMessage<{ size_of::<Hello>() }>,
+    challenge: Challenge,
+    hello: PartialMessage<{ size_of::<SharedKeyHello>() }>,
 }
 
 impl PendingHandshakes {
@@ -52,13 +53,13 @@ impl PendingHandshakes {
         Ok(())
     }
 
-    /// Reads from a connection. One that has proved itself is no longer pending, and is returned with its rank and the reply to send.
-    pub fn listen(&mut self, arrival: usize, credentials: &Credentials) -> Option<(Rank, Proof, TcpStream)> {
+    /// Reads from a connection. One that has proved itself is no longer pending, and is returned with its rank and its handshake.
+    pub fn listen(&mut self, arrival: usize, credentials: &Credentials) -> Option<(Rank, Answer, TcpStream)> {
         let connection = self.connections.get_mut(&arrival)?;
         let hello = connection.hello.read(&mut connection.stream).transpose()?;
         let connection = self.connections.remove(&arrival)?;
-        let (rank, welcome) = credentials.welcome(&connection.challenge, &hello.ok()?)?;
-        Some((rank, welcome, connection.stream))
+        let (answer, rank) = credentials.answer(&connection.challenge, &hello.ok()?)?;
+        Some((rank, answer, connection.stream))
     }
 
     /// Drops the oldest connection of the host that has most, so that a flood crowds out only itself.

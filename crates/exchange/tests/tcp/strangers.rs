@@ -73,8 +73,8 @@ fn a_stranger_on_a_peers_port_is_sent_no_frames() {
         stream.write_all(&[0; 16]).unwrap();
         let mut hello = [0; 52];
         stream.read_exact(&mut hello).unwrap();
-        // The caller's own proof, and a frame behind it.
-        stream.write_all(&[&hello[20..], b"\x01\0\0\0x"].concat()).unwrap();
+        // The caller's own hello, and a frame behind it.
+        stream.write_all(&[&hello[..48], b"\x01\0\0\0x"].concat()).unwrap();
         rest_of(stream)
     });
     assert!(after_hello.is_empty() && one.frames.is_empty());
@@ -100,7 +100,7 @@ fn a_flood_of_silent_callers_is_bounded_and_starves_no_peer() {
 struct Overheard {
     challenge: [u8; 16],
     hello: [u8; 52],
-    welcome: [u8; 32],
+    welcome: [u8; 48],
 }
 
 fn read<const N: usize>(stream: &mut TcpStream) -> [u8; N] {

@@ -1,7 +1,9 @@
 //! What a process and its parent say to each other: first a [`Setup`], then [`FromParent`] down and [`Message`]s up.
 
 mod controller;
+mod encrypted;
 mod heartbeat;
+mod invitation;
 mod stream;
 mod trace;
 
@@ -19,7 +21,9 @@ use ranvier_model::Seeds;
 use serde::{Deserialize, Serialize};
 
 pub use self::controller::*;
+pub use self::encrypted::EncryptedStream;
 pub use self::heartbeat::*;
+pub use self::invitation::Invitation;
 use self::stream::StreamMessage;
 pub use self::stream::{MessageReader, MessageWriter, SignOfLife, message_streams};
 pub use self::trace::*;

@@ -209,6 +209,7 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
     pub async fn flush(&mut self) -> io::Result<()> {
         loop {
             self.writer.write_all_buf(&mut self.unsent).await?;
+            self.writer.flush().await?;
             self.unsent = Bytes::new();
             let Some(encoding) = &mut self.encoding else { return self.flush_detached().await };
             match timeout(HEARTBEAT_INTERVAL / 2, encoding).await {
@@ -231,7 +232,13 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
             }
             self.detached.front_mut().into_iter().for_each(|chunk| chunk.advance(written));
         }
-        Ok(())
+        self.writer.flush().await
+    }
+
+    /// Sends a frame that the receiver skips. The writer must be [empty](Self::is_empty).
+    pub async fn send_empty_frame(&mut self) -> io::Result<()> {
+        self.unsent = EMPTY_FRAME;
+        self.flush().await
     }
 
     pub fn is_empty(&self) -> bool {

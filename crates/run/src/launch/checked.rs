@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::Absence;
 use super::recompute::take_part;
-use super::{Launch, Resident, secret};
+use super::{Launch, Resident};
 use crate::control::{Setup, ToController, TraceFile};
 use crate::host::knock::Door;
 use crate::host::{self, address};
@@ -147,7 +147,6 @@ impl CheckedLaunch {
         if experiment.overwrite {
             check_may_retire(&store).await?;
         }
-        secret::renew_if_unfit(&store).await?;
 
         let settings = Settings { mpi_job: node.as_ref().map(|node| node.job), ..settings };
         let mut externals = node.map(|node| node.externals);
@@ -156,11 +155,9 @@ impl CheckedLaunch {
             absence.see(&event);
             on_event(event);
         };
-        // The ranks of an MPI job cannot be started again, and no stranger can call them.
-        let can_rejoin = settings.carrier == Carrier::Tcp;
         let interrupted = Cell::new(None);
         let (mut interrupts, mut tried) = (pin!(interrupts.inspect(|&it| interrupted.set(Some(it)))), 0);
-        let (cost_so_far, doubtful_joins) = (Cell::new(None::<CostSoFar>), Cell::new(0));
+        let cost_so_far = Cell::new(None::<CostSoFar>);
         loop {
             let trace =
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
@@ -169,7 +166,6 @@ impl CheckedLaunch {
             let host =
                 request.host(&store, &setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
             host.cost_so_far.set(cost_so_far.get());
-            host.doubtful_joins.set(doubtful_joins.get());
             // A launch that joins again means the run that it has left, and makes no other if that is gone.
             let store = cost_so_far
                 .get()
@@ -190,17 +186,12 @@ impl CheckedLaunch {
                 let joins_again = matches!(error, Error::Run(error) if error.asks_to_join_again());
                 former_ids.extend(joins_again.then_some(host.process.id));
                 cost_so_far.set(host.cost_so_far.get());
-                doubtful_joins.set(host.doubtful_joins.get());
             });
             let door = Door { id: host.process.id, store: store.clone() };
             let shared = tokio::select! {
                 never = door.attend(host.process.knock_address) => never,
                 outcome = taking_part => match outcome {
                     Err(Error::Run(shared @ ranvier_epoch::Error::SharedAddress { .. })) => shared,
-                    Err(Error::Run(ranvier_epoch::Error::SecretRenewed)) if can_rejoin => {
-                        on_event(Event::Warning("the run has got a new secret, so this machine joins it again".into()));
-                        continue;
-                    }
                     outcome => return outcome,
                 },
                 error = absence.error(settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),
@@ -269,7 +260,6 @@ impl Launch {
             secret,
             seed_of_keys,
             cost_so_far: None.into(),
-            doubtful_joins: 0.into(),
         })
     }
 }

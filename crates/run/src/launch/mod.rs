@@ -10,7 +10,6 @@ mod mpi_node;
 mod provenance;
 mod recompute;
 mod resident;
-mod secret;
 
 use std::ffi::OsString;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};

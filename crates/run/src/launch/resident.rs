@@ -4,7 +4,7 @@ use ranvier_epoch::{OPEN_END, Settings};
 use ranvier_store::Store;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::control::{Invitation, ToController, encode};
+use crate::control::{Invitation, ToController};
 use crate::local_ranks::RankProcesses;
 use crate::resources::LayoutRequest;
 
@@ -31,7 +31,7 @@ impl Resident<'_> {
     pub(super) fn adjust(&self, settings: &mut Settings, store: &Store) {
         settings.controller = (settings.until == OPEN_END).then(|| self.invitation.controller_id());
         if settings.machines > 1 {
-            settings.invitation = encode(self.invitation).into();
+            settings.invitation = Some(self.invitation.for_guests());
         }
         settings.is_store_tested = *self.tested_store == Some(store.to_string());
         settings.lost_machines = self.lost_machines;

@@ -56,7 +56,7 @@ pub struct Machines {
     pub run: Option<ExpectedRun>,
     /// The last that any launch has opened, even if that has failed.
     pub opened: Option<RunId>,
-    port: Port,
+    pub port: Port,
     /// What has come between two calls of the script, and waits for the next.
     put_off: VecDeque<(usize, ConnectionEvent)>,
     connections: BTreeMap<usize, Connection>,
@@ -66,7 +66,7 @@ pub struct Machines {
     launch: Option<Launch>,
     /// The most machines that were connected at one time since they were started.
     most_machines: usize,
-    /// Whether any of those that were started has called.
+    /// Whether any machine has been admitted since the last were started.
     has_called: bool,
     /// Since the last commit.
     starts: u32,
@@ -256,6 +256,8 @@ impl Machines {
         let message = match event {
             ConnectionEvent::Opened(sender) => {
                 self.connections.insert(id, Connection { sender, machine: None });
+                // Its first word may yet be damaged on its way.
+                self.has_called = true;
                 return Ok(None);
             }
             ConnectionEvent::Closed => {
@@ -275,7 +277,6 @@ impl Machines {
             ToController::Ready { is_guest } => {
                 let machine = machine.get_or_insert_default();
                 (machine.is_ready, machine.is_guest) = (true, is_guest);
-                self.has_called |= !is_guest;
                 self.most_machines = self.most_machines.max(self.machines().count());
                 self.hand_out_launch();
             }

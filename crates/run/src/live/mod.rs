@@ -1,5 +1,6 @@
 //! A simulation that stays alive: the script's [`Controller`], and the [`Server`] with which a machine serves it.
 
+mod admission;
 mod asking;
 mod controller;
 mod error;

@@ -4,8 +4,10 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{self, IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::time::Duration;
 
+use ranvier_crypto::KeyPair;
 use ranvier_exchange::tcp::Doorkeeper;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -13,7 +15,9 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::control::{FromController, Invitation, ToController, converse};
+use super::admission::Admission;
+use super::asking::AskedRun;
+use crate::control::{EncryptedStream, FromController, Invitation, ToController, converse};
 use crate::host::address;
 
 /// How many callers may have yet to prove themselves.
@@ -32,6 +36,9 @@ pub struct Port {
     pub invitation: Invitation,
     /// Each event comes after the number of its connection.
     pub inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
+    admission: Admission,
+    /// For the machines whose invitation no reader of a store can get at.
+    machine_keys: KeyPair,
     accepting: JoinHandle<()>,
     /// Little or nothing is accepted between two calls of a script.
     _doorkeeper: Doorkeeper,
@@ -60,10 +67,25 @@ impl Port {
     async fn open(places: &[SocketAddr], ips: Vec<IpAddr>) -> io::Result<Self> {
         let listener = TcpListener::bind(places).await?.into_std()?;
         let _doorkeeper = Doorkeeper::beside(&listener)?;
-        let invitation = Invitation::new(ips, listener.local_addr()?.port())?;
+        let (keys, machine_keys, admission) =
+            (KeyPair::generate()?, KeyPair::generate()?, Admission::default());
+        let mut invitation = Invitation::new(ips, listener.local_addr()?.port(), keys.public());
+        invitation.machine_keys = Some(machine_keys.clone());
+        admission.admit(machine_keys.public());
         let (events, inbox) = unbounded_channel();
-        let accepting = tokio::spawn(accept(TcpListener::from_std(listener)?, invitation.clone(), events));
-        Ok(Self { invitation, inbox, accepting, _doorkeeper })
+        let accepting =
+            tokio::spawn(accept(TcpListener::from_std(listener)?, keys, admission.clone(), events));
+        Ok(Self { invitation, inbox, admission, machine_keys, accepting, _doorkeeper })
+    }
+
+    /// Admits whoever may write the store of this run. If the folder for the invitation lies in that store,
+    /// the invitation gets no keys, since a `chmod` could open it to readers.
+    pub fn turn_to(&mut self, AskedRun { store, options, .. }: &AskedRun) {
+        let (location, folder) = (Path::new(&options.request.out), &options.folder);
+        let is_inside = |folder: &Path| location.canonicalize().is_ok_and(|store| folder.starts_with(store));
+        let inside = folder.canonicalize().ok().filter(|folder| is_inside(folder));
+        self.invitation.machine_keys = inside.is_none().then(|| self.machine_keys.clone());
+        self.admission.turn_to(store.clone(), inside);
     }
 }
 
@@ -73,10 +95,11 @@ impl Drop for Port {
     }
 }
 
-/// Serves each caller that knows the key.
+/// Serves each caller that is admitted.
 async fn accept(
     listener: TcpListener,
-    invitation: Invitation,
+    keys: KeyPair,
+    admission: Admission,
     events: UnboundedSender<(usize, ConnectionEvent)>,
 ) {
     let mut pending = PendingCallers::default();
@@ -87,10 +110,11 @@ async fn accept(
             sleep(RETRY).await;
             continue;
         };
-        let (invitation, events, eviction) = (invitation.clone(), events.clone(), pending.admit(caller.ip()));
+        let (keys, admission, events) = (keys.clone(), admission.clone(), events.clone());
+        let eviction = pending.admit(caller.ip());
         tokio::spawn(async move {
             let answered = tokio::select! {
-                answered = invitation.answer(stream) => answered,
+                answered = EncryptedStream::answer(stream, &keys, |machine| admission.admits(machine)) => answered,
                 _ = eviction => return,
             };
             let Ok(stream) = answered else { return };

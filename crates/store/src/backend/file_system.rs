@@ -22,15 +22,9 @@ pub trait FileSystem: Send + Sync {
         false
     }
 
-    /// Who may read an object, and a number that tells it from any that had its key before. `None` if it is not there, or
-    /// the medium does not tell.
-    async fn access(&self, _key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        Ok(None)
-    }
-
-    /// Whether an object with this key would begin closed to mere readers, as far as the medium tells.
-    async fn begins_closed(&self, _key: &str) -> Result<bool, BackendError> {
-        Ok(false)
+    /// Fails if this user may not make an object with this key, as far as the medium tells without making it.
+    async fn check_creation(&self, _key: &str) -> Result<(), BackendError> {
+        Ok(())
     }
 
     /// Shows others that the writer of an object lives, in a way that takes no room, if the medium has one.
@@ -94,16 +88,3 @@ pub trait FileSystem: Send + Sync {
 pub(super) struct Absent;
 
 impl FileSystem for Absent {}
-
-/// Who may read an object: see [`FileSystem::access`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    /// This user, and nobody who may not write the store.
-    ForWriters,
-    /// The same now, but its rights have been changed, so that it may have been open in between.
-    Changed,
-    /// Also someone who may not write the store.
-    OpenToReaders,
-    /// Not this user.
-    ClosedToUs,
-}

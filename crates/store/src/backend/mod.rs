@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use directory::{Directory, check_links_to, follow_links_to};
-pub use file_system::{Access, FileSystem};
+pub use file_system::FileSystem;
 pub use landmark::Landmark;
 pub(crate) use patient::Patient;
 pub use s3::S3;

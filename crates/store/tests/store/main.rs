@@ -17,7 +17,6 @@ mod replacing;
 mod rules;
 mod runs;
 mod s3;
-mod secret;
 mod state;
 mod streaming;
 mod suitability;

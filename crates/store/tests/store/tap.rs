@@ -1,8 +1,8 @@
 //! A real directory behind a tap that counts what passes, and can make it misbehave.
 
 use std::collections::BTreeSet;
-use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, ops::Range};
@@ -10,7 +10,7 @@ use std::{fmt, ops::Range};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ranvier_store::backend::{Directory, FileCheck, FileSystem};
-use ranvier_store::{Access, Backend, BackendError, Creation, Store};
+use ranvier_store::{Backend, BackendError, Creation, Store};
 
 use crate::fixture::record_key;
 
@@ -29,8 +29,6 @@ pub struct Dials {
     pub made_durable: BTreeSet<String>,
     /// The next creation takes effect, but reports an error.
     pub lose_answer: bool,
-    /// So many of the next creations are opened to all at once, as by `chmod`.
-    pub opened_creations: usize,
     /// The next put fails, as it does when another process has deleted its temporary file.
     pub lose_put: bool,
     /// What the next put writes is deleted at once, as by another process.
@@ -104,11 +102,6 @@ impl Backend for Tap {
             return self.put(key, vec![bytes]).await.map(|()| Creation::Created);
         }
         let outcome = self.directory.create(key, bytes).await;
-        if self.dials().opened_creations > 0 {
-            self.dials().opened_creations -= 1;
-            fs::set_permissions(self.directory.local_path(key).unwrap(), Permissions::from_mode(0o644))
-                .unwrap();
-        }
         if std::mem::take(&mut self.dials().lose_answer) {
             Err(BackendError::Transient("lost".into()))
         } else {
@@ -190,10 +183,6 @@ fn write_at_a_later_date(path: &Path, bytes: &[u8]) {
 impl FileSystem for Tap {
     fn local_path(&self, key: &str) -> Option<PathBuf> {
         self.directory.local_path(key).filter(|_| self.dials().shows_paths)
-    }
-
-    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        self.directory.access(key).await
     }
 }
 

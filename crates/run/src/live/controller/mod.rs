@@ -82,7 +82,8 @@ impl Controller {
         let (asked, stage) = AskedRun::begin(options, model).await?;
         let ControllerOptions { is_remote, address, ref ports, .. } = asked.options;
         let port = if is_remote { Port::remote(address, ports.clone()).await } else { Port::local().await };
-        let machines = Machines::new(port?);
+        let mut machines = Machines::new(port?);
+        machines.port.turn_to(&asked);
         Ok(Self { machines, asked, stage, course: Course::default() })
     }
 
@@ -90,6 +91,7 @@ impl Controller {
     /// [closed](Self::close).
     pub async fn restart(&mut self, options: ControllerOptions, model: &Path) -> Result<(), ControlError> {
         (self.asked, self.stage) = AskedRun::begin(options, model).await?;
+        self.machines.port.turn_to(&self.asked);
         (self.machines.run, self.machines.opened, self.course) = Default::default();
         self.machines.end_launch(Interrupt::Abort);
         Ok(())

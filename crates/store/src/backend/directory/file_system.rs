@@ -13,16 +13,12 @@ use nix::sys::stat::futimens;
 use nix::sys::time::TimeSpec;
 use ranvier_model::ConnectionList;
 
-use super::sharing::is_open_to_readers;
-use super::{Directory, beacon, if_found, stamp, unix_ms};
-use crate::backend::{Access, Backend, BackendError, FileSystem};
+use super::{Directory, beacon, if_found, unix_ms};
+use crate::backend::{Backend, BackendError, FileSystem};
 use crate::layout::{TEMP_MARK, target_of};
 
 /// What a read gives for a bad sector, and for a file system's own checksum or structure that is wrong.
 const LOSSES: [Errno; 3] = [Errno::EIO, Errno::EBADMSG, Errno::EUCLEAN];
-
-/// A `chmod` may find one new file in the microseconds before its maker looks at it, but not so many in a row.
-const LOOKS_AT_NEW_FILES: usize = 16;
 
 /// A folder's date may be so much later than the last change of its newest file, and than the writing of that. A copy of
 /// the folder has only the latter.
@@ -40,36 +36,8 @@ impl FileSystem for Directory {
         self.at("link", key, move |this, names| this.link_to_twin(names, &list)).await == Ok(true)
     }
 
-    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
-        let look = |this: &Self, names: &[&str]| {
-            let (folder, name) = this.locate(names)?;
-            // In this order, a file that is replaced meanwhile does not pass its fault on to its successor.
-            let version = folder.version_of(name)?;
-            let access = match folder.open_file(name) {
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => Access::ClosedToUs,
-                Err(error) => return Err(error),
-                Ok(file) if is_open_to_readers(&file, this.open_folder(&[])?.as_file())? => {
-                    Access::OpenToReaders
-                }
-                Ok(file) if stamp::is_broken(&file)? => Access::Changed,
-                Ok(_) => Access::ForWriters,
-            };
-            Ok((access, version))
-        };
-        self.at("read", key, move |this, names| if_found(look(this, names))).await
-    }
-
-    async fn begins_closed(&self, key: &str) -> Result<bool, BackendError> {
-        self.at("write", key, |this, names| {
-            let root = this.open_root()?;
-            for _ in 0..LOOKS_AT_NEW_FILES {
-                if !is_open_to_readers(this.temp_file(names)?.as_file(), root.as_file())? {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        })
-        .await
+    async fn check_creation(&self, key: &str) -> Result<(), BackendError> {
+        self.at("write", key, |this, names| this.temp_file(names).map(drop)).await
     }
 
     /// Setting the time of the last access also moves the time of the last change, which no mere read does.

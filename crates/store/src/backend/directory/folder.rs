@@ -74,12 +74,6 @@ impl Folder {
         }
     }
 
-    /// A number that tells a file from any that had its name before. This takes no right to read it.
-    pub fn version_of(&self, name: &str) -> io::Result<u64> {
-        let file = self.open_entry(name, OFlag::O_PATH, 0)?.metadata()?;
-        Ok(file.ino() ^ (file.mtime().cast_unsigned() << 32) ^ file.mtime_nsec().cast_unsigned())
-    }
-
     /// Fails if the name is taken.
     pub fn make_file(&self, name: &str, mode: u32) -> io::Result<File> {
         self.open_entry(name, OFlag::O_WRONLY | OFlag::O_CREAT | OFlag::O_EXCL, mode)

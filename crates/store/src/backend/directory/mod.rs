@@ -10,7 +10,6 @@ mod file_system;
 mod folder;
 mod root;
 mod sharing;
-mod stamp;
 mod temp_file;
 mod twins;
 mod uncached;

@@ -63,12 +63,3 @@ pub fn share(made: &File, root: &File, readers: Readers) -> io::Result<()> {
     }
     acl::write(made, rights)
 }
-
-/// Whether someone may read `file` who neither owns it nor may write `root`.
-pub fn is_open_to_readers(file: &File, root: &File) -> io::Result<bool> {
-    let (of_store, _) = acl::read(root)?;
-    let is_sticky = root.metadata()?.mode() & STICKY != 0;
-    let writes = |who| !is_sticky && of_store.get(&who).unwrap_or(&of_store[&Who::Others]) & WRITE != 0;
-    let owner = Who::User(file.metadata()?.uid());
-    Ok(acl::read(file)?.0.into_iter().any(|(who, rights)| rights & READ != 0 && who != owner && !writes(who)))
-}

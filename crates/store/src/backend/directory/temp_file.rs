@@ -6,9 +6,9 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use bytes::Bytes;
 
 use super::folder::Folder;
-use super::{stamp, uncached};
+use super::uncached;
 use crate::backend::Creation;
-use crate::layout::{TEMP_MARK, is_secret};
+use crate::layout::TEMP_MARK;
 
 /// A file under a name of its own, which goes when this is dropped.
 pub struct TempFile {
@@ -49,7 +49,7 @@ impl TempFile {
 
     pub fn replace_durably(mut self) -> io::Result<()> {
         self.file.sync_data()?;
-        self.take_name(Self::replace)?;
+        self.replace()?;
         self.folder.sync()
     }
 
@@ -66,20 +66,12 @@ impl TempFile {
     /// Gives the file its target's name, durably, unless that is taken.
     pub fn link(mut self) -> io::Result<Creation> {
         self.file.sync_data()?;
-        let link = |this: &mut Self| this.folder.link(this.name(), &this.target).map(|()| this.unlink());
-        match self.take_name(link) {
+        match self.folder.link(self.name(), &self.target) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(Creation::Exists),
             outcome => outcome?,
         }
+        self.unlink();
         self.folder.sync().map(|()| Creation::Created)
-    }
-
-    fn take_name(&mut self, name: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
-        if is_secret(&self.target) {
-            stamp::after(&self.file.try_clone()?, || name(self))
-        } else {
-            name(self)
-        }
     }
 
     fn name(&self) -> &str {
