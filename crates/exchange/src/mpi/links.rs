@@ -11,10 +11,9 @@ use bytes::Bytes;
 use ranvier_plan::Rank;
 
 use super::backoff::Backoff;
-use super::piece::{Joiner, Piece};
+use super::piece::{Joiner, Piece, damaged};
 use super::{Endpoint, WorldRank};
 use crate::shared_memory::{LARGEST_RING_BYTES, Rings, SharedSegment};
-use crate::transport::damaged;
 use crate::{LinkError, Transport};
 
 /// While all frames come through shared memory, MPI is only called this often, to answer the peers' marks.

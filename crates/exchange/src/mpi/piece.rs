@@ -79,7 +79,7 @@ impl Joiner {
     /// Gives the frame that this piece completes, if it does.
     pub fn add<'a>(&mut self, piece: Piece<'a>) -> io::Result<Option<Cow<'a, [u8]>>> {
         if piece.number != self.next_number {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a message was damaged on its way"));
+            return Err(damaged());
         }
         self.next_number = self.next_number.wrapping_add(1);
         match piece.kind {
@@ -91,6 +91,11 @@ impl Joiner {
             }
         }
     }
+}
+
+/// The cause of a link's loss when a checksum fails.
+pub fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a message was damaged on its way")
 }
 
 #[cfg(test)]
