@@ -122,7 +122,8 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Everyone rolls back, which is now the fallback](rollback.md)
 - [What the simulation found](simulating-faults.md)
 - [Mutation testing: can the tests fail?](mutation-testing.md)
-- [Runs of numerics 7 in numerics 8](numerics-8.md)
+- [Read every release, and extend only your own](old-runs.md)
+- [Runs of numerics 7 in numerics 8](numerics-8.md), which that has replaced
 - [What the fixes since dba2d284 cost](what-the-fixes-of-numerics-8-cost.md)
 - [Format 5](format-5.md)
 - [Soaking the random tests](soaking-the-random-tests.md)

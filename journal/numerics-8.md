@@ -1,5 +1,7 @@
 # Runs of numerics 7 in numerics 8
 
+**Replaced** by [one rule for all old runs](old-runs.md), but for the last paragraph.
+
 **Decision.** Numerics 8 mends bugs, and leaves the bits of all other models. A run of numerics 7 is resumed, forked, replayed, repaired and restored, unless a fix may touch one of its stages or edits.
 `crates/engine/src/mended.rs` lists the fixes, and `crates/request/src/numerics.rs` goes through a run's log.
 

@@ -1,5 +1,7 @@
 # An old script that read and then set a variable was refused by its store
 
+This fix has given way to [one rule for all old runs](../old-runs.md).
+
 **How it showed.** `weights()` and then `set(V_m=-60)`, both before the first step, counted as a different run than the one that the last release had made of it.
 
 **Found by.** A tester of the fixes of live edits. It was a regression of those.

@@ -1,5 +1,7 @@
 # Forks of numerics 7 did not know their parent once it was made again
 
+This fix has given way to [one rule for all old runs](../old-runs.md).
+
 **How it showed.** A script of a warm-up and its forks was run again after the upgrade. The warm-up had been purged, and came back with the same digest, but each fork was refused, or retired under `--overwrite`.
 
 **Found by.** An independent search of the operator's tools.

@@ -1,5 +1,7 @@
 # More scripts for NEST and PyNN lost their stores of the last release
 
+This fix has given way to [one rule for all old runs](../old-runs.md).
+
 **How it showed.** `DifferentRunError` from an unchanged script that draws before `setup`, calls `reset` before its first `run`, or begins with a network of devices.
 With `overwrite=True`, a store whose results were right was retired, and computed again with other bits.
 

@@ -1,5 +1,7 @@
 # NEST scripts no longer resumed stores whose results were right
 
+This fix has given way to [one rule for all old runs](../old-runs.md).
+
 **How it showed.** `DifferentRunError` from an unchanged script. Of 240 seeded random scripts, the last release gave NEST's answer for 61, and only 7
 of those stores resumed.
 

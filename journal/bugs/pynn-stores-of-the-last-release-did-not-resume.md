@@ -1,5 +1,7 @@
 # PyNN's stores of the last release did not resume from their scripts
 
+This fix has given way to [one rule for all old runs](../old-runs.md).
+
 **How it showed.** A script with two background inputs onto one population, which set the rate of one, got a `DifferentRunError` from its own store of numerics 7.
 So did scripts with `np.exp` in a function, with drawn values for the rows of a file, with a `start` that was set in the past, or with weights that were set to what they were.
 

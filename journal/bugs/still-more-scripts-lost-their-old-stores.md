@@ -1,5 +1,7 @@
 # Three more kinds of script lost their stores of numerics 7
 
+This fix has given way to [one rule for all old runs](../old-runs.md).
+
 **How it showed.** A NEST script was refused if the ranks had drawn Poisson input for a parrot, and a SONATA circuit if its weight function had `np.exp`. `overwrite=True` retired the store of an unchanged PyNN script that recorded noise or edited background input.
 
 **Found by.** Independent checks of the fixes of the front ends, which had caused all three.

@@ -111,7 +111,9 @@ def complaint(code: int, output: str, failure: type[RanvierError]) -> RanvierErr
 
 def as_keywords(message: str) -> str:
     """Name options as a script does: `min_machines` for `--min-machines <N>`."""
-    message = message.replace("--overwrite", "overwrite=True")
-    # An option at the end of a quoted command stays as it is.
-    options = r"(?<![\w/-])--([a-z-]++)(?!`)( <[^>]*>)?"
-    return re.sub(options, lambda option: option[1].replace("-", "_"), message)
+
+    def keyword(found: re.Match[str]) -> str:
+        return "overwrite=True" if found[1] == "overwrite" else (found[1] or "").replace("-", "_") or found[0]
+
+    # A quoted command stays as it is, so that it can be given.
+    return re.sub(r"`[^`\s]+ [^`]*`|(?<![\w/-])--(overwrite|[a-z-]++(?!`))( <[^>]*>)?", keyword, message)

@@ -55,6 +55,7 @@ class LearningRun(OpenedRun):
             synapses = Synapses(*chosen.synapses())
             # The store may have gone further meanwhile, and would then have given later weights.
             if not self._is_passed():
+                self._warn_of_states(are_stored=True)
                 return synapses
         return self._in_last_state().weights(source, target, projection=projection, variable=variable)
 
@@ -107,6 +108,7 @@ class LearningRun(OpenedRun):
             "no_later_than": self._end,
         }
         arguments = [self.store, *_command.flags(options)]
+        self._warn_of_states(are_stored=True)
         if not self._last_inputs:
             return self._call("weights", arguments)
         with NamedTemporaryFile("w", encoding="utf-8", prefix="ranvier-") as file:
@@ -127,11 +129,12 @@ class LearningRun(OpenedRun):
     @cached_property
     def _last_state(self) -> Self:
         """A run that has the state at the end of these results, which the store has passed."""
-        if self._end not in self.status()["kept_states_ms"]:
+        if not (is_kept := self._end in self.status()["kept_states_ms"]):
             say(f"warning: the state at {self._end:g} ms was not kept, so it is computed again")
         store, name = TemporaryStore(), self._name()
         request = {"model": name, "parent": name, "out": store.path, "duration_ms": self._end}
         _command.call(
             ["run-request", json.dumps(request | {"may_be_empty": True}), "--progress=none"], StoreError
         )
+        self._warn_of_states(are_stored=is_kept)
         return type(self)(store.path)

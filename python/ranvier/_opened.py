@@ -9,7 +9,7 @@ from ranvier import _command, _native
 from ranvier._clock import Clock
 from ranvier._recorded import Recording
 from ranvier._temporary import TemporaryStore
-from ranvier._text import say_once
+from ranvier._text import say_once, warn
 from ranvier.activity import Spikes
 from ranvier.errors import StoreError, UsageError
 from ranvier.population import Population, Selection, bounds, select
@@ -36,6 +36,8 @@ class OpenedRun:
             for it, layout in zip(origin["populations"], self._log.layouts(), strict=True)
         }
         self._numerics: int = origin["numerics"]
+        # For a run of other numerics, the warning that goes with weights and states that were computed again.
+        self._whose_states: str | None = origin["whose_states"]
         self._known_recording: Recording | None = None
         self.summary: dict[str, Any] = {}
         self._temporary = TemporaryStore.holding(self.store)
@@ -45,6 +47,13 @@ class OpenedRun:
     def status(self) -> dict[str, Any]:
         """Return what `ranvier status --json` prints: `state`, `rates_hz`, `waiting_for_rank` and more."""
         return self._log.status()
+
+    def _warn_of_states(self, *, are_stored: bool) -> None:
+        """Warn if other numerics than the run's have computed the weights or variables being read."""
+        if not self._whose_states:
+            return
+        if not are_stored or (status := self.status())["state_numerics"] != status["numerics"]:
+            warn(self._whose_states, stacklevel=3)
 
     def _name(self) -> dict[str, Any]:
         """Return how a request names this run at its own time."""

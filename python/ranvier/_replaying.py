@@ -36,6 +36,7 @@ class ReplayableRun(OpenedRun):
         """
         replay, span = self._replay(neurons, start, stop, interval)
         steps, ids, values, unit = replay.samples(variable)
+        self._warn_of_states(are_stored=False)
         return Samples(steps, ids, select(self.populations, neurons), *span, self.dt, values, variable, unit)
 
     def replay_weights(
@@ -57,6 +58,7 @@ class ReplayableRun(OpenedRun):
         steps, sources, targets, weights = replay.weights(
             bounds(select(self.populations, source)), projection, variable
         )
+        self._warn_of_states(are_stored=False)
         times = self._clock.all_ms(steps)
         return WeightTraces(times, sources, targets, weights.reshape(len(steps), len(sources)))
 

@@ -6,6 +6,7 @@ import zlib
 
 from known_issues.lab import ROOT, Lab, call, ranvier
 from known_issues.models import pair
+from stored import make_irreproducible
 
 
 def test_a_shorter_launch_that_was_killed_and_is_repeated_leaves_its_run(lab: Lab) -> None:
@@ -26,6 +27,7 @@ def test_a_trimmed_run_with_wrong_results_is_refused_with_the_ways_that_are_left
     body = json.dumps(record)
     first.write_text(f'{{"crc32":"{zlib.crc32(body.encode()):08x}","body":{body}}}\n')
     shutil.rmtree(lab.store / "state")
+    make_irreproducible(lab.store)
     said = call("restore", lab.store).stderr
-    assert "to this release, with a new store" in said
+    assert "For this release's results, give the run's command with a new store" in said
     assert f"`ranvier restore {lab.store} {run}`" in said

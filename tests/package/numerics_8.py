@@ -33,7 +33,7 @@ def network(rule: Any = None, **keys: Any) -> rv.Model:
     model = rv.Model()
     inputs = model.add_poisson_source("inputs", 4, rate=100)
     cells = model.add_population("cells", 2, params={"I_e": 700}, record_V_m=1, record_interval=10)
-    weight = {} if rule else {"weight": 50}
+    weight: dict[str, Any] = {} if rule else {"weight": 50}
     model.connect(inputs, cells, rule or rv.AllToAll(), delay=2, **weight, **keys)
     return model
 

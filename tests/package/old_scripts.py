@@ -14,8 +14,6 @@ SCRIPTS = {
     "unread": f"E.set(V_m={DRAWN})",
     "wrong": f"s.weights(); E.set(V_m={DRAWN})",
     "patterns": "for _ in range(3): light.set(amplitude=rv.Uniform(0, 900)); s.advance(5)",
-    "rounded": "s.run_until(1.23); E.set(I_e=700); s.run_until(2.27); E.set(I_e=650); "
-    "s.run(3.10001); E.set(I_e=900)",
 }
 
 

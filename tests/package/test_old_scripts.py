@@ -2,12 +2,17 @@
 
 import tarfile
 from pathlib import Path
+from typing import Any
 
 import pytest
+from stored import says, stored_files
 
 import ranvier as rv
 
 from .old_scripts import SCRIPTS, WHOLE_SCRIPTS, play
+
+# The others now give their runs other inputs.
+RETURNED = {"unread"}
 
 
 @pytest.fixture(autouse=True)
@@ -16,35 +21,26 @@ def _stores(tmp_path: Path) -> None:
         archive.extractall(tmp_path, filter="data")
 
 
-@pytest.mark.parametrize("overwrite", [False, True])
-@pytest.mark.parametrize("name", ["stage", "loop", "unread"])
-def test_a_script_that_reads_before_it_sets_a_variable_goes_on(name: str, overwrite: bool) -> None:
-    retired = rv.open(name).status()["retired"]
-    old, new = (play(f"s.weights(); {SCRIPTS[name]}", it, 30, overwrite=overwrite) for it in (name, "new"))
-    assert (old.digest, old.status()["retired"]) == (new.digest, retired)
+def run_again(name: str, store: str, **options: Any) -> rv.Run:
+    return play(SCRIPTS[name], store, 20, **options) if name in SCRIPTS else WHOLE_SCRIPTS[name](store, 20)
 
 
-def test_it_is_told_of_the_fix_if_the_read_had_changed_its_results() -> None:
-    with pytest.raises(
-        rv.DifferentRunError, match=r"numerics 7.* has mended setting a variable after a read"
-    ):
-        play(SCRIPTS["wrong"], "wrong", 30)
-    assert play(SCRIPTS["wrong"], "wrong", 20, overwrite=True).digest == rv.open("unread").digest
+@pytest.mark.parametrize("name", [*SCRIPTS, *WHOLE_SCRIPTS])
+def test_a_script_gets_its_stored_results_or_is_refused(name: str) -> None:
+    before, digest = stored_files(name), rv.open(name).digest
+    if name in RETURNED:
+        with says("returned as it is"):
+            assert run_again(name, name).digest == digest
+    else:
+        with pytest.raises(rv.DifferentRunError, match="numerics version 7"):
+            run_again(name, name)
+    assert stored_files(name) == before
 
 
-def test_a_stimulus_keeps_its_one_pattern_in_an_old_run_and_not_in_a_new_fork_of_that() -> None:
-    script = SCRIPTS["patterns"]
-    old = play(script, "patterns", 30)
-    assert old.digest == play(script.replace("range(3)", "range(1)"), "new", 30).digest
-    for _ in range(2):
-        fork = play(script, "fork", 50, start_from=old)
-        assert fork.model.to_dict()["populations"][0]["currents"][0]["amplitude"]["uniform"]["draw"] == 2
-
-
-def test_stages_that_end_between_two_steps_are_rounded_as_they_were() -> None:
-    assert list(play(SCRIPTS["rounded"], "rounded", 30).models()) == [0, 1.2, 2.3, 5.4]
-
-
-@pytest.mark.parametrize("name", WHOLE_SCRIPTS)
-def test_a_script_goes_on_whose_earlier_run_had_a_temporary_store(name: str) -> None:
-    assert WHOLE_SCRIPTS[name](name, 30).committed == 30
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_with_overwrite_it_gets_the_results_of_a_new_store_and_is_told(name: str) -> None:
+    old = rv.open(name)._identity().partition("@")[0]
+    with says("retires the run .* numerics version 7"):
+        anew = run_again(name, name, overwrite=True)
+    assert anew.digest == run_again(name, "new").digest
+    assert old in [it["run"] for it in anew.status()["retired"]]

@@ -24,7 +24,7 @@ def read_by_its_release(store_format: int, command: str) -> list[list[float]]:
     return [[float(cell) for cell in row] for row in csv.reader(rows[1:])]
 
 
-@pytest.mark.parametrize("store_format", [1, 2, 3])
+@pytest.mark.parametrize("store_format", [1, 2, 3, 4, 5])
 def test_an_old_run_is_read_also_once_it_is_retired_and_is_restored(store_format: int) -> None:
     old = old_run(store_format)
     new = rv.run(old.model, "old", 5, overwrite=True, threads=1, progress=False)

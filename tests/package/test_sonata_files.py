@@ -1,7 +1,6 @@
 """What SONATA's files mean."""
 
 import math
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -208,21 +207,3 @@ def test_spaces_around_a_value_do_not_keep_a_node_out_of_a_set() -> None:
     Path("lgn.csv").write_text("node_type_id , pop_name , model_type\n1 , on , virtual\n")
     configure(inputs={"lgn": INPUT | {"node_set": {"pop_name": "on"}}})
     assert simulated() == AS_BUILT
-
-
-def decaying(length: float = 1) -> rv.Model:
-    """A release with numerics 7 wrote `old_circuit.tar.gz` by `rv.run(decaying(), "old", 5)`."""
-    write_edges_by_place(np.linspace(0.1, 3, 200))
-    functions = {"decay": lambda _edges, sources, _targets: np.exp(-sources.x / length)}
-    return rv.sonata.load("config.json", weight_functions=functions).model
-
-
-def test_a_store_of_numerics_7_takes_the_weight_function_that_made_it() -> None:
-    shutil.unpack_archive(Path(__file__).with_name("old_circuit.tar.gz"), filter="data")
-    quiet: Any = {"threads": 1, "progress": False}
-    with pytest.raises(rv.DifferentRunError):
-        rv.run(decaying(1 + 1e-12), "old", 10, **quiet)
-    assert rv.run(decaying(), "old", 10, **quiet).committed == 10
-    with rv.Simulation(decaying(), "old", **quiet) as simulation:
-        assert simulation.run(15)._numerics == 7
-    assert rv.run(decaying(), "fork", 20, start_from="old@15", **quiet).start == 15

@@ -1,4 +1,8 @@
-"""The script of `old_script.tar.gz`, which a release with numerics 7 wrote by `script(nest, "old")`."""
+"""The script of two stores.
+
+A release of numerics 7 wrote `old_script.tar.gz` by `script(nest, "old")`, and one of numerics 8
+`old_script_8.tar.gz` by `script(nest, "recent")`.
+"""
 
 from typing import Any
 
@@ -23,15 +27,3 @@ def script(nest: Any, store: str, seed: int = 9, **options: Any) -> Any:
     noise.rate = 7000.0
     nest.Simulate(10.0)
     return meter.events["V_m"]
-
-
-def poisson_parrots(nest: Any, store: str, **options: Any) -> Any:
-    """That of `old_parrots.tar.gz`, with the store "parrots"."""
-    nest.ResetKernel()
-    nest.setup(store, threads=1, **options)
-    many, one = nest.Create("parrot_neuron", 120), nest.Create("parrot_neuron")
-    nest.Connect(nest.Create("poisson_generator", params={"rate": 50.0}), many + one)
-    nest.Connect(many[0], one, syn_spec={"synapse_model": "stdp_synapse", "receptor_type": 1})
-    nest.Connect(many + one, recorder := nest.Create("spike_recorder"))
-    nest.Simulate(20.0)
-    return recorder.events["times"]

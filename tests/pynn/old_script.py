@@ -1,4 +1,7 @@
-"""The script of `old_script.tar.gz`. To make that, run this file here with the release of format 4."""
+"""The script of `old_script.tar.gz`. To make that, run this file here with the release of format 4.
+
+`old_script_8.tar.gz` has the store "recent", which the release of format 5 has made in the same way.
+"""
 
 import shutil
 import tempfile
@@ -11,7 +14,7 @@ sim: Any = ranvier.pynn
 
 
 def script(store: Path, **options: Any) -> Any:
-    """Return the voltages. Each of its edits is spelt otherwise in a new run."""
+    """Return the voltages. Each of its edits was spelt otherwise in numerics 7."""
     sim.setup(store=store, threads=1, **options)
     cells, pulse = sim.Population(2, sim.IF_curr_exp(i_offset=2)), sim.DCSource(start=1)
     sources = [sim.Population(2, sim.SpikeSourcePoisson(rate=900, start=1)) for _ in range(3)]

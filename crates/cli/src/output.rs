@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ranvier_export::csv_line;
 pub use ranvier_export::printable;
-use ranvier_run::{LinePrinter, Results};
+use ranvier_run::{LinePrinter, NUMERICS_VERSION, Results};
 use serde::Serialize;
 
 /// While this process serves a script's launch, its notes and its JSON go to that script.
@@ -105,7 +105,7 @@ pub fn results_table(results: &Results) -> Vec<(&'static str, String)> {
     };
     let rates: Vec<_> = rates.iter().map(|(name, rate_hz)| format!("{name} {rate_hz:.2}")).collect();
     let trial = if results.trial == 0 { String::new() } else { format!(", trial {}", results.trial) };
-    vec![
+    let mut rows = vec![
         (
             "network",
             format!("{} neurons, {} synapses, seed {seed}{trial}", count(*neurons), count(*synapses)),
@@ -114,7 +114,21 @@ pub fn results_table(results: &Results) -> Vec<(&'static str, String)> {
         ("spikes", format!("{}, a mean of {mean_rate_hz:.2} Hz", count(*spikes))),
         (label, format!("{} Hz", rates.join(", "))),
         ("digest", results.spike_digest.to_string()),
-    ]
+    ];
+    rows.extend(other_numerics(results).map(|text| ("numerics", text)));
+    rows
+}
+
+/// Says which numerics versions have had a part in these results, unless that is only this release's.
+fn other_numerics(&Results { numerics, parent_numerics, state_numerics, .. }: &Results) -> Option<String> {
+    let remarks = [
+        (numerics != NUMERICS_VERSION).then(|| format!("this release has {NUMERICS_VERSION}")),
+        parent_numerics.filter(|&it| it != numerics).map(|it| format!("its parent had {it}")),
+        (state_numerics != numerics)
+            .then(|| format!("its weights and states were computed again by {state_numerics}")),
+    ];
+    let remarks = Vec::from_iter(remarks.into_iter().flatten());
+    (!remarks.is_empty()).then(|| format!("{numerics} ({})", remarks.join("; ")))
 }
 
 /// Formats a number with separators between the thousands.

@@ -83,7 +83,7 @@ pub struct EpochMetadata {
     /// each launch begins with short ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_short_jobs: bool,
-    /// `None` if its leader is of an earlier release.
+    /// The keys of its members. `None` in a run of format 4 or earlier.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keys: Option<SealedKeys>,
 }
@@ -206,7 +206,6 @@ impl Epoch {
             start: log.committed(),
             change: log.change_record(),
             change_fingerprint: log.change_fingerprint(),
-            numerics: Some(ranvier_request::NUMERICS_VERSION),
             handover: self.handover,
             carried: self.carried.clone(),
             until: self.until,

@@ -114,7 +114,6 @@ fn a_record_with_an_absurd_count_of_ranks_is_damaged() {
             start: 0,
             change: None,
             change_fingerprint: None,
-            numerics: None,
             handover: None,
             carried: None,
             until: 1,

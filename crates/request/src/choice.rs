@@ -3,7 +3,11 @@
 use ranvier_model::{Continuation, Step};
 use ranvier_store::{LogSummary, RunId, Store};
 
-use crate::{Error, Experiment, KeptState, is_same_place, last_inputs_within, other_draws};
+use crate::numerics::way_to_go_on;
+use crate::{
+    Error, Experiment, KeptState, is_same_place, last_inputs_within, other_draws, other_numerics,
+    returned_as_it_is, whose_states, whose_stored_state,
+};
 
 /// What a launch has to do next. After any but the first, it chooses again.
 pub enum Choice {
@@ -79,7 +83,7 @@ impl Experiment {
             (None, None) if self.takes_any_past && current.is_none() => {
                 Err(Error::Refused(format!("the run that was to go on is gone from {store}")))
             }
-            (None, None) => self.begin(store, until).await,
+            (None, None) => self.begin(store, current, until).await,
         }
     }
 
@@ -107,25 +111,22 @@ impl Experiment {
         {
             return Err(Error::Different(vec![self.inputs_of_a_script(*step)]));
         }
-        let is_older = self.other_numerics(log.header());
-        match &is_older {
+        let older = self.other_numerics(log.header());
+        match &older {
             Some(older) if self.overwrite => return Err(Error::Different(vec![older.clone()])),
             Some(older) if committed < until => {
-                let advice = format!("only that release can take it beyond {} ms", ms(committed));
+                let advice = way_to_go_on(store, log, until).await?;
                 return Err(Error::Different(vec![format!("{older}, so {advice}")]));
             }
             // A script of many stages says this once.
-            Some(older) if self.change_at.is_none() => warnings.push(format!(
-                "this run is returned as it is: {older}, and may give other spikes; --overwrite retires it and computes \
-                 it anew"
-            )),
+            Some(_) if self.change_at.is_none() => warnings.extend(returned_as_it_is(log.header())),
             _ => {}
         }
         if is_edited && next.is_some_and(|[theirs, ours]| !theirs.is_spelt_like(&ours)) {
             return Ok(Choice::Change);
         }
         let has_unasked_end =
-            is_older.is_none() && committed >= until && !store.is_asked_end(log, until).await?;
+            older.is_none() && committed >= until && !store.is_asked_end(log, until).await?;
         if committed > until && has_unasked_end && self.overwrite && !self.takes_any_past {
             return Err(Error::Different(vec![format!("it has come to {} ms", ms(committed))]));
         }
@@ -203,18 +204,29 @@ impl Experiment {
 
     async fn refuse_change(&self, store: &Store, log: &LogSummary, step: Step) -> Result<(), Error> {
         let reason = match self.other_numerics(log.header()) {
+            Some(older) if other_draws(log.header()).is_some() => Some(format!(
+                "{older}; go on with a release of its own numerics, or begin anew from the first stage with --overwrite"
+            )),
             Some(older) => Some(format!(
-                "{older}; go on with that release, or begin anew from the first stage with --overwrite"
+                "{older}; start a new store from {store}@{}, or begin anew from the first stage with --overwrite",
+                self.network.time_ms(step)
             )),
             None => self.obstacle(store, log, step, Continuation::Change).await?,
         };
         reason.map_or(Ok(()), |reason| Err(Error::Change { time_ms: self.network.time_ms(step), reason }))
     }
 
-    /// A new run from time 0, or from the parent.
-    async fn begin(&self, store: &Store, until: Step) -> Result<Choice, Error> {
+    /// A new run from time 0, or from the parent. It retires the `current` one.
+    async fn begin(&self, store: &Store, current: Option<&LogSummary>, until: Step) -> Result<Choice, Error> {
+        // The release that made such a run would have kept it, for the very same launch.
+        let replaced = current.and_then(|log| self.other_numerics(log.header()));
+        let mut warnings = Vec::from_iter(replaced.map(|older| {
+            format!(
+                "--overwrite retires the run in {store}: {older}; `ranvier restore {store}` brings it back"
+            )
+        }));
         let Some(parent) = &self.parent else {
-            return Ok(Choice::Begin { state: None, warnings: Vec::new() });
+            return Ok(Choice::Begin { state: None, warnings });
         };
         if self.overwrite && is_same_place(store, &parent.store) {
             return Err(Error::Refused(format!(
@@ -223,9 +235,9 @@ impl Experiment {
         }
         let (log, step) = parent.start().await?;
         let obstacle = match other_draws(log.header()) {
-            Some(older) => {
-                Some(format!("{older}; fork it with that release, or compute it anew with --overwrite"))
-            }
+            Some(older) => Some(format!(
+                "{older}; fork it with a release of its own numerics, or compute it anew with --overwrite"
+            )),
             None if log.header().seed != self.seed => {
                 Some(format!("its seed is {}, not {}", log.header().seed, self.seed))
             }
@@ -241,8 +253,16 @@ impl Experiment {
             );
             return Err(parent.refusal(reason));
         }
-        let warnings = self.fork_warnings(&parent.store, &log, step).await?;
-        Ok(match parent.kept_state(&log, step).await? {
+        warnings.extend(self.fork_warnings(&parent.store, &log, step).await?);
+        // A fork that may be empty is only made to read the parent's weights.
+        if let Some(other) = other_numerics(log.header()).filter(|_| !self.may_be_empty) {
+            warnings
+                .push(format!("this run starts from {}, which has other numerics: {other}", parent.location));
+        }
+        let state = parent.kept_state(&log, step).await?;
+        let is_stored = state.as_ref().is_some_and(|state| state.origin.is_none());
+        warnings.extend(if is_stored { whose_stored_state(&log, step) } else { whose_states(log.header()) });
+        Ok(match state {
             Some(state) => Choice::Begin { state: Some(Box::new(state)), warnings },
             None => {
                 let (store, continuation) = (parent.store.of_run(log.run()), Continuation::Fork);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ranvier_model::{Continuation, Digest, Model, ModelError, Network, Seeds, Step};
 use ranvier_store::{LogSummary, ModelChange, RunHeader, RunId, Store};
 
+use crate::numerics::draws_alike;
 use crate::{Error, Inherited, Parent};
 
 /// What decides the spikes, and what may be done to get them. Every machine of a run must bring the same.
@@ -171,15 +172,18 @@ impl Experiment {
         Ok([theirs.as_of(log.committed())?, self.model.clone().as_of(log.committed())?])
     }
 
-    /// Whether the run of `log` began with the seeds, the parent and the circuit that ours would.
+    /// Whether the run of `log` began with the seeds, the parent and the circuit that ours would. A run of other numerics
+    /// counts only if it is to be returned as it is.
     pub async fn has_first_state_of(&self, store: &Store, log: &LogSummary) -> Result<bool, Error> {
         // At time 0 the state is that of whichever network is asked.
         let has_circuit = log.header().start() == 0
             || stored_model(log.header(), None)
                 .is_ok_and(|theirs| self.model.may_continue(&theirs, Continuation::Fork).is_ok());
+        let numerics = log.header().numerics;
+        let has_numerics = numerics == self.numerics || draws_alike(numerics) && !self.overwrite;
         match self.recognise_past(store, log).await {
             Err(Error::Store(error)) if error.is_transient() => Err(error.into()),
-            past => Ok(past.is_ok() && has_circuit && self.other_numerics(log.header()).is_none()),
+            past => Ok(past.is_ok() && has_circuit && has_numerics),
         }
     }
 

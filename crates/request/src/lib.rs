@@ -25,7 +25,9 @@ pub use error::Error;
 pub use experiment::{Experiment, differences_after};
 pub use last_inputs::last_inputs_within;
 pub use name::{RunName, is_same_place};
-pub use numerics::{other_draws, other_numerics, other_wiring};
+pub use numerics::{
+    other_draws, other_numerics, other_wiring, returned_as_it_is, whose_states, whose_stored_state,
+};
 pub use origin::{Inherited, Origin};
 pub use parent::{KeptState, Parent};
 pub use ranvier_engine::NUMERICS_VERSION;

@@ -4,7 +4,10 @@
 //! the same noise as today. Such a run can be forked, and it can be computed again as far as its log confirms the outcome.
 
 use ranvier_engine::{KNOWN_WIRINGS, NUMERICS_VERSION};
-use ranvier_store::RunHeader;
+use ranvier_model::Step;
+use ranvier_store::{LogSummary, RunHeader, Store};
+
+use crate::{Error, last_inputs_within};
 
 /// The oldest numerics version whose random numbers and saved states this release can go on from.
 const OLDEST_WITH_OUR_DRAWS: u32 = 7;
@@ -33,4 +36,53 @@ pub fn other_draws(header: &RunHeader) -> Option<String> {
 /// The same, but only if this release cannot tell which synapses the run had.
 pub fn other_wiring(header: &RunHeader) -> Option<String> {
     other_draws(header).filter(|_| !KNOWN_WIRINGS.contains(&header.numerics))
+}
+
+/// A warning for whoever is given weights or states that this release has computed again for a run of other numerics.
+pub fn whose_states(header: &RunHeader) -> Option<String> {
+    other_numerics(header).map(|other| {
+        format!(
+            "{other}. Computed again, it has the same spikes and samples. No digest covers its weights and other variables, \
+             so those are this release's, and may differ from what the run had"
+        )
+    })
+}
+
+/// The same, if the state that the store has for this `step` of a run is such a one.
+pub fn whose_stored_state(log: &LogSummary, step: Step) -> Option<String> {
+    whose_states(log.header()).filter(|_| log.numerics_of_state(step) != log.header().numerics)
+}
+
+/// A warning for a launch or a script that is given the stored results of a run of other numerics.
+pub fn returned_as_it_is(header: &RunHeader) -> Option<String> {
+    other_numerics(header).map(|other| {
+        format!(
+            "this run is returned as it is: {other}, which may give other spikes; --overwrite retires it and computes it anew"
+        )
+    })
+}
+
+/// What a user can do to take a run of other numerics on to the step `until`, which is [`Step::MAX`] for a closed loop.
+pub(crate) async fn way_to_go_on(store: &Store, log: &LogSummary, until: Step) -> Result<String, Error> {
+    let (header, step) = (log.header(), log.committed());
+    let (ms, place) = (header.time_grid().ms(step), store.to_string());
+    let own_release = format!("a release of numerics version {}", header.numerics);
+    if !draws_alike(header.numerics) || step == 0 {
+        return Ok(format!("only {own_release} can take it beyond {ms} ms"));
+    }
+    let (parent, out) = (format!("{place}@{ms}"), format!("{}-continued", place.trim_end_matches('/')));
+    let fork = if until == Step::MAX {
+        format!("give the simulation a new store and start_from={parent:?}")
+    } else {
+        let duration = header.time_grid().ms(until).to_string();
+        let words = ["ranvier", "run", &place, "--from", &parent, "--out", &out, "--duration", &duration];
+        format!("give `{}`", shlex::try_join(words).expect("the name of a store has no NUL"))
+    };
+    let was_edited_last = log.change().is_some_and(|change| change.step == step)
+        || !last_inputs_within(store, log, step..step + 1).await?.is_empty();
+    let caveat =
+        if was_edited_last { ", which lacks what a script has set in the run at that time" } else { "" };
+    Ok(format!(
+        "only {own_release} can take it beyond {ms} ms; to go on from there in a fork{caveat}, {fork}"
+    ))
 }

@@ -6,7 +6,7 @@ use ranvier_model::{Digest, Step};
 use ranvier_store::{Commit, LogSummary, ParentRun, RunHeader, RunId, StateCopy, Store, StoreError};
 
 use crate::source::{committed_step, step_at};
-use crate::{Error, RunName};
+use crate::{Error, NUMERICS_VERSION, RunName};
 
 /// So many of a parent's ends are listed in a message.
 const LISTED_ENDS: usize = 8;
@@ -127,10 +127,10 @@ impl Parent {
         }
         if let Some(sibling) = &self.sibling
             && let Ok(Some(header)) = sibling.header().await
+            && header.numerics == NUMERICS_VERSION
             && let Some(origin) = header.parent.clone().filter(|it| it.state.end == step)
             && origin.fingerprint == Some(self.store.fingerprint(log, step).await?)
         {
-            let origin = ParentRun { has_coarse_sums: header.has_coarse_sums(), ..origin };
             return kept(sibling, LogSummary::new(header), None, Some(origin));
         }
         Ok(None)
@@ -163,14 +163,16 @@ impl Parent {
             return Err(self.refusal(StoreError::NoRun(self.store.to_string()).to_string()));
         };
         self.refuse_if_replaced(&log, step).await?;
+        // A fork of an earlier release does not say which numerics its parent had. They were no later than its own.
+        let numerics = log.header().numerics;
+        if recorded.numerics.map_or(fork.numerics < numerics, |then| then != numerics) {
+            return differs(format!(
+                "it began from {origin}, and the run now in {location} has other numerics than that one had"
+            ));
+        }
         if !recorded.is_run(&self.store, &log).await? {
             return differs(format!(
                 "the one now in {location} is not the run that it began from, which was in {origin}"
-            ));
-        }
-        if fork.numerics < log.header().numerics {
-            return differs(format!(
-                "it began from {origin}, and the run now in {location} has later numerics"
             ));
         }
         if self.at_ms.is_some() {

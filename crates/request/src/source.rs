@@ -8,7 +8,7 @@ use ranvier_store::{Downloads, History, LogSummary, ModelChange, RunHeader, Stor
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::{Error, RunName, is_same_place, other_numerics, other_wiring};
+use crate::{Error, RunName, is_same_place, other_draws, other_numerics, other_wiring};
 
 /// A model, and what else its origin tells.
 #[derive(Clone)]
@@ -98,7 +98,8 @@ impl ModelSource {
         Ok(Self {
             model: Model::deserialize(tree).map_err(unreadable)?,
             seeds: Some(header.seeds()),
-            other_numerics: other_numerics(header),
+            other_numerics: other_draws(header)
+                .or_else(|| Some(other_numerics(header)? + ", which may give other spikes")),
             other_wiring: other_wiring(header),
             numerics: header.numerics_of_synapses(),
             changed_at_ms: since.map(|step| header.time_grid().ms(step)),

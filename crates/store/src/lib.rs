@@ -61,6 +61,7 @@ pub use part::{EncodedPart, RecordedEvent};
 pub use piece::{Piece, RankOutput, STATE_SECTION_BYTES};
 pub use provenance::{BatchJob, GitState, LaunchRecord, Provenance};
 pub use reader::{Batch, Query, Reader, SpikeSpread};
+pub use repair::StateRepair;
 pub use runs::{Kept, Removal, RetiredRun, Runs, Scope};
 pub use share::{PART_BYTES, ShareBuilder};
 pub use state::{SavedState, StateReader};

@@ -1,4 +1,4 @@
-//! What it takes to read the formats 1 to 3, and to take a run of format 4 further.
+//! What it takes to read the formats 1 to 3, and what tells the runs of the formats 4 and 5 from new ones.
 //!
 //! A store of the first three has no run log, and its records name none before them. Its run's header is [`FIRST_RECORD`], of which
 //! format 3 keeps a copy where format 4 has its header. In formats 1 and 2 no name begins with an identity. In format 1 a

@@ -1,14 +1,14 @@
 //! `ranvier replay`
 
 use anyhow::{Result, ensure};
-use ranvier_run::{PartialReplay, ReplayRequest, ReplaySubject};
+use ranvier_run::{PartialReplay, ReplayRequest, ReplaySubject, whose_states};
 use ranvier_store::Store;
 
 use super::query::neurons;
 use super::verify::simulating_again;
 use crate::args::ReplayArgs;
 use crate::exit::Exit;
-use crate::output::Csv;
+use crate::output::{Csv, note};
 
 pub async fn replay(args: ReplayArgs) -> Result<Exit> {
     let store = Store::open(&args.selection.store)?.expecting(args.selection.run_id);
@@ -42,6 +42,9 @@ pub async fn replay(args: ReplayArgs) -> Result<Exit> {
         interval_ms: args.interval,
     };
     let mut replay = PartialReplay::open(&store.of_run(history.run()), &history, request).await?;
+    if let Some(warning) = whose_states(history.header()) {
+        note(format_args!("warning: {warning}"));
+    }
     let mut csv = Csv::new(&[&["step"], neuron_columns, &[&column]].concat())?;
     while let Some(replayed) = replay.next().await? {
         if bar.length() > Some(replayed.step.into()) {

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
-use ranvier_run::{run_to_restore, tidy};
+use ranvier_run::{run_to_restore, tidy, whose_stored_state};
 use ranvier_store::{Kept, Store};
 
 use crate::args::RestoreArgs;
@@ -30,6 +30,10 @@ pub async fn restore(RestoreArgs { store, run }: RestoreArgs) -> Result<Exit> {
     match outcome? {
         Some(replaced) => note(format_args!("restored the run in {store}, and retired {replaced}")),
         None => note(format_args!("that run is now the current one in {store}")),
+    }
+    let log = patient.of_run(run).summary().await.ok().flatten();
+    if let Some(warning) = log.and_then(|log| whose_stored_state(&log, log.committed())) {
+        note(format_args!("warning: {warning}"));
     }
     match tidy(&store).await {
         Ok(remark) => remark.iter().for_each(|remark| note(format_args!("{remark}"))),

@@ -120,7 +120,8 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
         };
     }
     let mut verification = store.verify().await?;
-    if kept == Kept::Trimmed {
+    let is_old = verification.history.header().numerics != ranvier_run::NUMERICS_VERSION;
+    if kept == Kept::Trimmed || kept == Kept::Unchecked && is_old && repairs {
         // Such a run lacks all that can be computed, and only `restore` computes it.
         verification.damage.retain(|it| !it.content.is_computed() || it.content == PartContent::FirstState);
     } else if repairs {

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use ranvier_export::{AtomicFile, FileFormat, SynapseWriter};
 use ranvier_model::{RunInputs, Step, Synapse, SynapseVariable, TimeGrid};
-use ranvier_run::{ModelSource, is_finished};
+use ranvier_run::{ModelSource, is_finished, whose_stored_state};
 use ranvier_store::LogSummary;
 use ranvier_store::Store;
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
@@ -48,6 +48,9 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     tell_shortfall(&log, args.no_later_than.or(args.to));
     let is_finished = !args.traces && !args.histogram && is_finished(&store, &log).await?;
     let tell_commit = |step| {
+        if let Some(warning) = whose_stored_state(&log, step) {
+            note(format_args!("warning: {warning}"));
+        }
         if !is_at_start && (!is_finished || step != log.committed()) {
             note(format_args!("the run is not finished; these are its weights at {} ms", grid.ms(step)));
         }

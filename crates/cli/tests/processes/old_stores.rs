@@ -1,10 +1,11 @@
-//! Real stores of the formats 1 to 4. `old_stores/make.sh` has made them, and has noted what their releases read.
+//! Real stores of the formats 1 to 5. `old_stores/make.sh` has made them, and has noted what their releases read.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 use crate::lab::*;
+use crate::removing::files;
 
 /// A lab that has the stores `parent` and `fork` of this format.
 pub fn lab_with(format: u32) -> Lab {
@@ -33,7 +34,7 @@ pub fn assert_reads_as_its_release_did(lab: &Lab, format: u32) {
 
 #[test]
 fn an_old_store_opens_whole() {
-    for format in 1..=4 {
+    for format in 1..=5 {
         let lab = lab_with(format);
         assert_reads_as_its_release_did(&lab, format);
         for store in ["parent", "fork"] {
@@ -51,7 +52,7 @@ fn an_old_store_opens_whole() {
 
 #[test]
 fn an_old_run_is_retired_whole_and_restored() {
-    for format in 1..=4 {
+    for format in 1..=5 {
         let lab = lab_with(format);
         for store in ["parent", "fork"] {
             for seed in 1..=4 {
@@ -70,7 +71,7 @@ fn an_old_run_is_retired_whole_and_restored() {
 
 #[test]
 fn an_old_run_is_removed_to_its_last_file_whether_it_is_current_or_retired() {
-    for format in 1..=4 {
+    for format in 1..=5 {
         let lab = lab_with(format);
         lab.stdout("remove fork");
         assert_eq!(fs::read_dir(lab.path("fork")).unwrap().count(), 0, "format {format}");
@@ -91,7 +92,7 @@ fn an_old_run_whose_first_record_is_torn_is_removed() {
         let lab = lab_with(format);
         fs::write(lab.path("parent/log/0000000000.json"), "{").unwrap();
         lab.stdout("remove parent");
-        let left = crate::removing::files(&lab.path("parent"));
+        let left = files(&lab.path("parent"));
         // In format 3 nothing shows whose that file is.
         assert_eq!(left, Vec::from_iter((format == 3).then_some("log/0000000000.json")), "format {format}");
     }
@@ -111,7 +112,7 @@ fn either_header_of_format_3_stands_in_for_the_other() {
 
 #[test]
 fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
-    for format in 1..=3 {
+    for format in 1..=5 {
         let (lab, inputs) =
             (lab_with(format), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/old_stores"));
         let text = |name| fs::read_to_string(inputs.join(name)).unwrap();
@@ -122,7 +123,8 @@ fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
             if format == 1 { (40, "") } else { (80, "--set populations.E.params.I_e=420") };
         let mut script = vec!["--out parent --duration 40".to_owned()];
         script.extend((format > 1).then(|| format!("--out parent --duration 80 --change-at 40 {change}")));
-        script.push(format!("--out fork --from parent --duration 120 {change}"));
+        let parent = if format < 4 { "parent" } else { "parent@80" };
+        script.push(format!("--out fork --from {parent} --duration 120 {change}"));
         let launch = |options: &str| format!("run model.toml --seed 7 --threads 1 {options}");
 
         for line in script.iter().filter(|line| !line.contains("--change-at")) {
@@ -131,18 +133,21 @@ fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
             assert!(output.status.success() && said.contains("is returned as it is"), "{line}: {said}");
         }
         script.iter().for_each(|line| assert_eq!(lab.json(&launch(line))["simulated_ms"], 0.0));
-        for line in [
-            format!("--out fork --from parent --duration 130 {change}"),
-            format!("--out other --from parent@{end_ms} --duration 130 {change}"),
-            "--out other --from parent@20 --duration 130".to_owned(),
+        let mut refused = vec![
+            format!("--out fork --from {parent} --duration 130 {change}"),
             format!("--out parent --duration 130 --change-at {end_ms} --set populations.E.params.I_e=1"),
-        ] {
+        ];
+        if format < 4 {
+            refused.push(format!("--out other --from parent@{end_ms} --duration 130 {change}"));
+            refused.push("--out other --from parent@20 --duration 130".to_owned());
+        }
+        for line in refused {
             assert!(lab.refusal(&launch(&line)).contains("made by Ranvier 0.1.0 with numerics"), "{line}");
         }
         assert_reads_as_its_release_did(&lab, format);
 
         for line in script {
-            let line = line.replace("--from parent", &format!("--from parent@{end_ms}"));
+            let line = line.replace("--from parent ", &format!("--from parent@{end_ms} "));
             assert_eq!(lab.json(&launch(&format!("{line} --overwrite")))["finished"], true);
         }
         for store in ["parent", "fork"] {
@@ -153,20 +158,55 @@ fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
 }
 
 #[test]
-fn a_run_of_format_4_goes_on_in_it_and_is_forked_and_repaired() {
-    let lab = lab_with(4);
-    fs::remove_dir_all(lab.path("parent/spikes/epoch-1")).unwrap();
-    lab.stdout("verify parent --repair");
-    assert_reads_as_its_release_did(&lab, 4);
-    lab.stdout("run parent --from parent@80 --out new --duration 120 --threads 1");
-    lab.stdout("run parent --out parent --duration 120 --window 2 --threads 1");
-    assert_eq!(lab.stdout("spikes new"), lab.stdout("spikes fork"));
-    assert_eq!(lab.stdout("weights parent"), lab.stdout("weights fork"));
-    assert_eq!(lab.command("verify parent").output().unwrap().stderr, b"");
-    for file in crate::removing::files(&lab.path("parent")).iter().filter(|it| it.starts_with("log")) {
-        assert!(
-            fs::read_to_string(lab.path("parent").join(file)).unwrap().contains(r#""format":4,"#),
-            "{file}"
-        );
+fn the_refusal_to_extend_an_old_run_prints_the_command_that_forks_it() {
+    for (format, numerics) in [(4, 7), (5, 8)] {
+        let lab = lab_with(format);
+        let before = files(&lab.path("parent"));
+        let refusal = lab.refusal("run parent --out parent --duration 120");
+        assert_eq!(files(&lab.path("parent")), before);
+        lab.stdout(refusal.split('`').nth(1).unwrap().strip_prefix("ranvier ").unwrap());
+
+        // The old release has made `fork` from the same state.
+        for results in ["spikes", "voltages", "weights"] {
+            let [ours, theirs] =
+                ["parent-continued", "fork"].map(|it| lab.stdout(&format!("{results} {it}")));
+            assert_eq!(ours, theirs, "{results} of format {format}");
+        }
+        let status = lab.status("parent-continued");
+        assert_eq!([&status["numerics"], &status["parent_numerics"]], [9, numerics]);
+        assert!(lab.stdout("status parent-continued").contains(&format!("9 (its parent had {numerics})")));
+    }
+}
+
+#[test]
+fn below_numerics_7_the_refusal_names_the_release_that_resumes_it() {
+    let refusal = lab_with(3).refusal("run parent --out parent --duration 120");
+    assert!(refusal.contains("only a release of numerics version 6 can take it beyond 80 ms"), "{refusal}");
+    assert!(!refusal.contains("--from"), "{refusal}");
+}
+
+#[test]
+fn a_repair_gives_an_old_run_its_spikes_again_and_never_another_state() {
+    for format in 4..=5 {
+        let lab = lab_with(format);
+        let states = files(&lab.path("parent/state"));
+        for epoch in ["epoch-1", "epoch-2"] {
+            fs::remove_dir_all(lab.path("parent/spikes").join(epoch)).unwrap();
+        }
+        lab.stdout("verify parent --repair");
+        assert_reads_as_its_release_did(&lab, format);
+        assert_eq!(files(&lab.path("parent/state")), states);
+        for file in files(&lab.path("parent")).iter().filter(|it| it.starts_with("log")) {
+            let record = fs::read_to_string(lab.path("parent").join(file)).unwrap();
+            assert!(record.contains(&format!(r#""format":{format},"#)), "{file}");
+        }
+
+        let spikes = lab.stdout("spikes parent");
+        for folder in ["parent/spikes", "parent/state"] {
+            fs::remove_dir_all(lab.path(folder)).unwrap();
+        }
+        assert!(lab.refusal("verify parent --repair").contains("the state at 80 ms is damaged"));
+        assert_eq!(lab.stdout("spikes parent"), spikes);
+        assert!(!lab.path("parent/state").exists());
     }
 }

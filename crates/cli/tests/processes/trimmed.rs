@@ -33,8 +33,10 @@ fn on_a_small_machine(lab: &Lab, line: &str) -> std::process::Output {
 fn it_is_restored_with_its_changes_and_states_and_without_its_parent() {
     let (lab, restore) = lab();
     assert_eq!(trimmed_run(&lab)["whole"], false);
-    lab.stdout(&restore);
+    let said = String::from_utf8(lab.command(&restore).output().unwrap().stderr).unwrap();
+    assert!(said.contains("those are this release's"), "{said}");
     assert_is_restored(&lab);
+    assert_eq!(lab.status("store")["state_numerics"], 9);
 }
 
 #[test]
@@ -57,6 +59,8 @@ fn a_restored_run_needs_none_of_the_parts_that_a_paused_launch_is_about_to_delet
     lab.stdout(&restore);
     files(&lab.path("parts")).iter().for_each(|part| _ = fs::remove_file(lab.path("store").join(part)));
     assert_is_restored(&lab);
+    // The states that were still there have been copied, and not computed.
+    assert_eq!(lab.status("store")["state_numerics"], 7);
 }
 
 #[test]
@@ -87,6 +91,6 @@ fn only_new_runs_have_a_format_that_its_release_cannot_read() {
         let record: Value =
             serde_json::from_slice(&fs::read(lab.path("store").join(&file)).unwrap()).unwrap();
         let is_new = file.contains(new["run_id"].as_str().unwrap());
-        assert_eq!(record["body"]["format"], if is_new { 5 } else { 4 }, "{file}");
+        assert_eq!(record["body"]["format"], if is_new { 6 } else { 4 }, "{file}");
     }
 }

@@ -9,7 +9,6 @@ use ranvier_store::{Commit, Handover, LogSummary, LogViolation, Record, StoreErr
 use tokio::time::Instant;
 
 use super::knowledge::Knowledge;
-use super::log_view::LogView;
 use super::planner::Planner;
 use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
@@ -235,7 +234,7 @@ impl<'a> Leadership<'a> {
             others.filter(|it| known.detector.has_shown_life(it.id()) && it.role != MachineRole::Standalone);
         for other in Vec::from_iter(living.map(|it| it.process.clone())) {
             let fault = "runs another release of Ranvier, and all machines of a run need the same";
-            if known.log.leader().is_some_and(|leader| leader.id == other.id) && !is_usurped(known) {
+            if known.log.leader().is_some_and(|leader| leader.id == other.id) {
                 return Err(Error::LocalRanks(format!(
                     "{other}, the leader, {fault}; stop the run, and launch it again"
                 )));
@@ -378,20 +377,10 @@ fn longest_until(known: &Knowledge, members: &[&Heartbeat]) -> Step {
     launches().map(|it| it.until).chain(inherited).fold(known.settings.until, Ord::max)
 }
 
-/// Whether a machine of an earlier release, which was left out, has claimed to lead those that this one has worked with.
-fn is_usurped(known: &Knowledge) -> bool {
-    let LogView { metadata, epoch, .. } = &known.log;
-    metadata.as_ref().is_some_and(|claim| claim.keys.is_none())
-        && epoch.as_ref().is_some_and(|last| last.metadata.keys.is_some() && last.involves(known.id()))
-}
-
 /// Why the run needs a new leader, if it does.
 fn vacancy(known: &Knowledge) -> Option<String> {
     let Knowledge { log, detector, heartbeat, .. } = known;
     let Some(leader) = log.leader() else { return Some("the run began".into()) };
-    if is_usurped(known) {
-        return Some(format!("{leader}, the leader, runs another release"));
-    }
     if known.access.is_at_fault(leader.id) && !heartbeat.cannot_use_store {
         return Some(format!("{leader}, the leader, cannot use the store"));
     }

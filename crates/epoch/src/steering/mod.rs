@@ -126,6 +126,10 @@ pub async fn close_open_run(store: &Store, step: Step) -> Result<(), StoreError>
         log.epoch().filter(|last| last.until == OPEN_END && log.committed() == step).map(Epoch::of)
     };
     let mut log = store.existing_summary().await?;
+    // A script has only read a run of other numerics, and its own release may still take it further.
+    if ranvier_request::other_numerics(log.header()).is_some() {
+        return Ok(());
+    }
     while let Some(last) = closing(&log).transpose()? {
         let (reason, number) = ("its script has ended".into(), last.number + 1);
         let metadata = EpochMetadata {

@@ -309,27 +309,3 @@ fn a_machine_comes_back_from_quarantine_within_a_window_but_not_for_ever() {
         assert_eq!((returns, world.committed()), (vec![true, true, true, false], 0));
     });
 }
-
-#[test]
-fn a_machine_of_an_earlier_release_that_claims_the_lead_is_deposed_at_once() {
-    scenario_with(1, LONG, async |world| {
-        follower_at(world, &in_one_window(3), 300).await;
-        let (store, leader) = (world.medium.store(0), world.epochs().await[0].metadata.leader.pid);
-        // This one stands for the intruder, and lives on.
-        let intruder = world.launch(&Settings { spare: true, ..in_one_window(3) });
-        sleep(SECOND).await;
-        intruder.set_paused(true);
-        world.machine(leader as usize).end(Fate::Killed);
-        let mut log = store.existing_summary().await.unwrap();
-        let mut claim = world.history().await.epochs()[0].clone();
-        claim.number = log.epoch().unwrap().number + 1;
-        claim.plan["leader"] = serde_json::json!(intruder.process);
-        claim.plan.as_object_mut().unwrap().remove("keys");
-        let appended = store.append(&mut log, ranvier_store::Record::Epoch(claim.clone())).await.unwrap();
-        assert_ne!(appended, ranvier_store::Appended::Lost);
-        sleep(3 * SECOND / 2).await;
-        assert!(world.history().await.epoch().unwrap().number > claim.number);
-        world.pass(0).await;
-        assert!(world.epochs().await[1].reached() >= 290);
-    });
-}

@@ -17,7 +17,7 @@ async fn repair_last_window(world: &World) {
     let (last, author) = (history.commits().last().unwrap().clone(), Author::Repair(1));
     world.medium.copy_parts(last.state.author, author);
     let [spikes, state] = [last.spikes, last.state].map(|parts| Parts { author, ..parts });
-    let repair = Repair { spikes, state: Some(state), activity: last.activity };
+    let repair = Repair { spikes, state: Some(state), state_numerics: None, activity: last.activity };
     assert_ne!(store.append(&mut history, Record::Repair(repair)).await.unwrap(), Appended::Lost);
     store.collect(&history).await.unwrap();
 }

@@ -1,12 +1,15 @@
 //! What a store already has of a script that is run again.
 
+use std::collections::BTreeSet;
+
 use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
-use ranvier_request::{Experiment, differences_after};
-use ranvier_store::{EditSummary, ExpectedRun, History, Input, Store};
+use ranvier_request::{Experiment, differences_after, other_numerics, returned_as_it_is, whose_states};
+use ranvier_store::{EditSummary, ExpectedRun, History, Input, RunId, Store};
 
 use super::stage::Stage;
+use super::{ControlError, Script};
 use crate::results::SpikeCursor;
-use crate::{Error, Replay};
+use crate::{Error, LayoutRequest, Replay};
 
 /// The committed steps of a run, for a script that goes through them in order.
 pub struct Past {
@@ -21,6 +24,8 @@ pub struct Past {
     replay: Option<Replay>,
     /// A replay has given the committed windows through this step.
     checked_through: Step,
+    /// The warnings that the script has been given about a run of other numerics.
+    warnings: BTreeSet<String>,
 }
 
 /// For a `model` that a store has.
@@ -28,6 +33,19 @@ pub fn editor_of(model: serde_json::Value) -> Result<Editor, Error> {
     let model = Model::from_tree(model)?;
     let network = model.check_for_reading()?;
     Ok(Editor::new(model, network))
+}
+
+/// A replay that has the last state of this `run`, if that has other numerics and ends at `step`. No launch could read it,
+/// since none goes on with such a run.
+pub async fn end_of_old_run(store: &Store, run: RunId, step: Step) -> Result<Option<Replay>, Error> {
+    let store = store.of_run(run);
+    if store.header().await?.is_none_or(|header| other_numerics(&header).is_none()) {
+        return Ok(None);
+    }
+    let history = store.existing_history().await?;
+    let Some(last) = history.last_commit().filter(|last| last.end() == step) else { return Ok(None) };
+    let state = Some((&store, last.state.clone()));
+    Ok(Some(Replay::within(&LayoutRequest::default(), &store, &history, step, state).await?))
 }
 
 impl Past {
@@ -59,24 +77,26 @@ impl Past {
             spikes: None,
             replay: None,
             checked_through: 0,
+            warnings: BTreeSet::new(),
         }))
     }
 
     /// What the ranks would answer to a `query` where the script stands, with the `network` of its `stage`. It is computed
-    /// unless it was saved for this `question`, which stands for the query and the edits before it.
+    /// unless it was saved for this `question`, which stands for the query and the edits before it. It also tells
+    /// whether the answer was saved.
     pub async fn answer(
         &mut self,
         stage: &Stage,
         network: impl Future<Output = Result<Network, Error>>,
         question: Digest,
         query: &Query,
-    ) -> Result<Answer, Error> {
+    ) -> Result<(Answer, bool), Error> {
         let step = stage.step;
         let saved = self.input_at(step).await?.answers.into_iter().find(|(asked, _)| *asked == question);
         if let Some(saved) = saved.and_then(|(_, answer)| postcard::from_bytes(&answer).ok())
             && self.has_model(step, stage).await?
         {
-            return Ok(saved);
+            return Ok((saved, true));
         }
         let start = self.store.nearest_state(&self.history, step).await?;
         if step > self.checked_through.max(start) && self.history.commit_ending(step).is_none() {
@@ -89,7 +109,25 @@ impl Past {
         let mut replay = self.replay_to(start, step).await?;
         let answer = replay.read_with(&network.await?, query)?;
         self.replay = Some(replay);
-        Ok(answer)
+        Ok((answer, false))
+    }
+
+    /// Warns the `script` once that it is given the results of other numerics, and once that any which were not stored
+    /// are this release's.
+    pub fn warn_of_numerics(
+        &mut self,
+        are_stored: bool,
+        script: &mut dyn Script,
+    ) -> Result<(), ControlError> {
+        let header = self.history.header();
+        for warning in
+            returned_as_it_is(header).into_iter().chain(whose_states(header).filter(|_| !are_stored))
+        {
+            if self.warnings.insert(warning.clone()) {
+                script.show(&format!("warning: {warning}"))?;
+            }
+        }
+        Ok(())
     }
 
     /// A replay that stands at `step`, where the nearest state is that of `start`.

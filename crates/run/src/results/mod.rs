@@ -8,9 +8,10 @@ mod scripts;
 mod spike_cursor;
 mod status;
 mod summary;
+mod trimmed;
 mod wiring;
 
-pub use ranvier_request::{ModelSource, other_wiring};
+pub use ranvier_request::{ModelSource, NUMERICS_VERSION, other_wiring, whose_states, whose_stored_state};
 pub(crate) use removal::at_work;
 pub use removal::{SilentMachines, check_is_meant, check_may_retire, check_removal, remove_runs};
 pub use repair::repair;

@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use ranvier_model::Step;
-use ranvier_store::{Commit, History, LOG_CHECKPOINT_INTERVAL, PartContent, Store, Verification};
+use ranvier_store::{Commit, LOG_CHECKPOINT_INTERVAL, PartContent, StateRepair, Store, Verification};
 
 use super::at_work;
 use super::replay::Replay;
 use crate::Error;
-use ranvier_request::ModelSource;
+use ranvier_request::{ModelSource, NUMERICS_VERSION, other_numerics};
 
 /// Replaces the damaged windows of `verification`, on all cores of this process, and its damaged connection lists
 /// from the files that they came from. The checkpoints of the log are made anew in any case.
 ///
 /// It simulates up to each damaged window from the nearest sound state that is kept, or else from the run's start, and tells
 /// `on_window` the end of each window on the way. The store accepts a window only if it has the committed digest.
+/// No digest covers a state, so a state that other numerics have computed is never replaced.
 pub async fn repair(
     store: &Store,
     verification: &Verification,
@@ -43,58 +44,104 @@ pub async fn repair(
     }
     let windows = damage.iter().filter(|damage| damage.content != PartContent::FirstState);
     let mut ends = BTreeSet::from_iter(windows.map(|damage| damage.end));
+    let rewriting = Rewriting { store, verification, was_trimmed: false };
     if !has(PartContent::FirstState) {
-        return rewrite(store, history, &ends, on_window).await;
+        return rewriting.rewrite(&ends, on_window).await;
     }
     // What comes after a sound kept state does not need the first.
     let is_damaged = |step| damage.iter().any(|it| it.end == step && it.content != PartContent::Spikes);
     if let Some(sound) = history.kept_states().steps().find(|&step| !is_damaged(step)) {
-        rewrite(store, history, &ends.split_off(&(sound + 1)), on_window).await?;
+        rewriting.rewrite(&ends.split_off(&(sound + 1)), on_window).await?;
     }
     let fix = "restore it from a backup, or run again into a new store, with --from";
     Err(Error::Refused(format!("the state that this run was started from is damaged; {fix}")))
 }
 
-/// Computes the windows with these `ends` again, and gives them new parts.
-pub(super) async fn rewrite(
-    store: &Store,
-    history: &History,
-    ends: &BTreeSet<Step>,
-    on_window: impl FnMut(Step),
-) -> Result<(), Error> {
-    at_work(store, history.run(), compute_windows(store, history, ends, on_window)).await
+/// Gives windows of a run new parts.
+pub(super) struct Rewriting<'a> {
+    pub store: &'a Store,
+    pub verification: &'a Verification,
+    /// Whether an earlier release has deleted the run's results on purpose, so that no state is stored for good.
+    pub was_trimmed: bool,
 }
 
-async fn compute_windows(
-    store: &Store,
-    history: &History,
-    ends: &BTreeSet<Step>,
-    mut on_window: impl FnMut(Step),
-) -> Result<(), Error> {
-    let (mut latest, mut earlier) = (history.clone(), None::<Replay>);
-    for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| ends.contains(&it.end())) {
-        // A damaged state is at the end of a damaged window, so the earlier replay has passed it.
-        let start = store.nearest_state(history, window.start).await?;
-        let mut replay = match earlier.take().filter(|replay| replay.step() >= start) {
-            Some(replay) => replay,
-            None => Replay::open(store, history, start).await?,
-        };
-        let first = history.commits().partition_point(|commit| commit.end() <= replay.step());
-        for end in history.commits()[first..place].iter().map(Commit::end) {
-            replay.skip_to(end).await?;
-            on_window(end);
+impl Rewriting<'_> {
+    /// Computes the windows with these `ends` again. It is an error if a damaged state among them has to stay so.
+    pub async fn rewrite(&self, ends: &BTreeSet<Step>, on_window: impl FnMut(Step)) -> Result<(), Error> {
+        let history = &self.verification.history;
+        let stays_damaged = |end| self.has_damaged_state(end) && self.of_state(end) == StateRepair::Untouched;
+        let wanted = ends.iter().copied().filter(|&end| !stays_damaged(end) || self.has_damaged_spikes(end));
+        at_work(self.store, history.run(), self.compute_windows(&wanted.collect(), on_window)).await?;
+        match ends.iter().find(|&&end| stays_damaged(end)).zip(other_numerics(history.header())) {
+            Some((&end, other)) => Err(Error::Refused(format!(
+                "the state at {} ms is damaged, and {other}. No digest could confirm a state that this release computes, so \
+                 restore it from a backup, or repair it with a release of the run's numerics",
+                history.header().time_grid().ms(end)
+            ))),
+            None => Ok(()),
         }
-        let mut failure = None;
-        let pieces = replay.window_through(window.end()).await?;
-        let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
-        let repaired = store.repair(&mut latest, window.end(), pieces).await;
-        failure.map_or(Ok(()), Err)?;
-        repaired?;
-        on_window(window.end());
-        earlier = Some(replay);
     }
-    if latest.records() >= LOG_CHECKPOINT_INTERVAL {
-        store.checkpoint_log(&latest).await?;
+
+    fn has_damaged_state(&self, end: Step) -> bool {
+        let is_state = |content| matches!(content, PartContent::LastState | PartContent::KeptState);
+        self.verification.damage.iter().any(|it| it.end == end && is_state(it.content))
     }
-    Ok(())
+
+    fn has_damaged_spikes(&self, end: Step) -> bool {
+        self.verification.damage.iter().any(|it| it.end == end && it.content == PartContent::Spikes)
+    }
+
+    fn of_state(&self, end: Step) -> StateRepair {
+        let is_ours = self.verification.history.numerics_of_state(end) == NUMERICS_VERSION;
+        match (is_ours, self.was_trimmed, self.has_damaged_state(end)) {
+            (true, ..) | (false, true, true) => StateRepair::Computed(NUMERICS_VERSION),
+            (false, true, false) => StateRepair::Copied,
+            (false, false, _) => StateRepair::Untouched,
+        }
+    }
+
+    /// The step from which the window after `step` is computed: that of a sound kept state, or else the run's start.
+    async fn start_before(&self, step: Step) -> Result<Step, Error> {
+        let history = &self.verification.history;
+        let mut start = self.store.nearest_state(history, step).await?;
+        while start > history.header().start() && self.has_damaged_state(start) {
+            start = self.store.nearest_state(history, start - 1).await?;
+        }
+        Ok(start)
+    }
+
+    async fn compute_windows(
+        &self,
+        ends: &BTreeSet<Step>,
+        mut on_window: impl FnMut(Step),
+    ) -> Result<(), Error> {
+        let (store, history) = (self.store, &self.verification.history);
+        let (mut latest, mut earlier) = (history.clone(), None::<Replay>);
+        for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| ends.contains(&it.end()))
+        {
+            let start = self.start_before(window.start).await?;
+            let mut replay = match earlier.take().filter(|replay| replay.step() >= start) {
+                Some(replay) => replay,
+                None => Replay::open(store, history, start).await?,
+            };
+            let first = history.commits().partition_point(|commit| commit.end() <= replay.step());
+            for end in history.commits()[first..place].iter().map(Commit::end) {
+                replay.skip_to(end).await?;
+                on_window(end);
+            }
+            let mut failure = None;
+            let pieces = replay.window_through(window.end()).await?;
+            let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
+            let repaired =
+                store.repair_with(&mut latest, window.end(), pieces, self.of_state(window.end())).await;
+            failure.map_or(Ok(()), Err)?;
+            repaired?;
+            on_window(window.end());
+            earlier = Some(replay);
+        }
+        if latest.records() >= LOG_CHECKPOINT_INTERVAL {
+            store.checkpoint_log(&latest).await?;
+        }
+        Ok(())
+    }
 }

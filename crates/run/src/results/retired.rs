@@ -3,16 +3,12 @@
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
-use ranvier_store::{
-    Commit, Kept, LogSummary, PartContent, RetiredRun, RunId, Store, StoreError, Verification,
-};
+use ranvier_store::{Kept, LogSummary, RetiredRun, RunId, Store, StoreError};
 use serde::Serialize;
 
 use super::removal::check_may_retire;
-use super::repair::{repair, rewrite};
+use super::trimmed::make_whole;
 use crate::Error;
-use crate::resources::DOES_NOT_FIT;
-use ranvier_request::other_draws;
 
 const RUNS_AT_ONCE: usize = 16;
 
@@ -122,55 +118,4 @@ pub async fn restore(
         return Err(Error::Refused(format!("another run has begun in {store} meanwhile; restore again")));
     }
     Ok(replaced.filter(|&it| it != run))
-}
-
-/// Gives a retired run all of its parts.
-async fn make_whole(store: &Store, run: RunId, mut on_window: impl FnMut(Step, Step)) -> Result<(), Error> {
-    let was_trimmed = store.reopen(run).await?;
-    store.mend_records().await?;
-    let verification = store.verify().await?;
-    let store = &store.tied_to(&verification.history).await?;
-    let (is_sound, last) = (verification.damage.is_empty(), verification.history.committed());
-    let on_window = |end| on_window(end, last);
-    let outcome = match (other_draws(verification.history.header()), was_trimmed) {
-        (Some(_), false) => Ok(()),
-        (Some(difference), true) => {
-            let launches = store.provenance(run).await?.launches;
-            let command = launches.first().map(|it| format!(", `{}` in {},", it.command, it.directory));
-            Err(Error::Refused(format!(
-                "only the log of that run was kept, and {difference}. For right results, give its command{} to this \
-                 release, with a new store. The release that made it can try to compute the old results, by \
-                 `ranvier restore {store} {run}`",
-                command.unwrap_or_default()
-            )))
-        }
-        (None, false) => repair(store, &verification, on_window).await,
-        (None, true) => rewrite_all(store, verification, on_window).await,
-    };
-    match outcome {
-        // A mirror that deletes nothing still has the parts of a trimmed run.
-        Err(Error::Refused(_) | Error::Store(StoreError::Refused(_))) if is_sound => Ok(()),
-        outcome => outcome,
-    }
-}
-
-/// No part of a trimmed run is relied on, since a paused launch may still delete it.
-async fn rewrite_all(
-    store: &Store,
-    mut verification: Verification,
-    on_window: impl FnMut(Step),
-) -> Result<(), Error> {
-    verification.damage.retain(|it| !it.content.is_computed() || it.content == PartContent::FirstState);
-    repair(store, &verification, drop).await?;
-    let history = &verification.history;
-    match rewrite(store, history, &history.commits().iter().map(Commit::end).collect(), on_window).await {
-        // The advice for a launch, such as to use more machines, does not apply.
-        Err(Error::Refused(why)) if why.starts_with(DOES_NOT_FIT) => Err(Error::Refused(format!(
-            "only the log of that run was kept, and {}. Give this command on a machine with that much memory, or give the \
-             run's own command again, which `ranvier status --json` shows",
-            why.split_once("; ").map_or(&*why, |(lack, _)| lack)
-        ))),
-        outcome => outcome,
-    }?;
-    Ok(store.collect(&store.existing_history().await?).await.map(drop)?)
 }

@@ -6,7 +6,7 @@ use ranvier_model::Digest;
 use ranvier_store::{Commit, LogSummary};
 use serde::Serialize;
 
-/// What is committed. All but `epochs` depends only on the model, the seed, the trial and the time.
+/// What is committed. Its counts, rates and digest depend only on the model, the seed, the trial, the time and the numerics.
 #[derive(Clone, Debug, Serialize)]
 pub struct Results {
     /// The time through which all is saved.
@@ -31,6 +31,12 @@ pub struct Results {
     pub dt_ms: f64,
     /// How many times the run has been planned: at each launch, recovery and rebalancing.
     pub epochs: u64,
+    /// The numerics version that has computed the run.
+    pub numerics: u32,
+    /// That of the run from which it was forked. `None` without a parent, and for a fork of a format before 6.
+    pub parent_numerics: Option<u32>,
+    /// That which has computed its last state, with its weights. It is another one if a trimmed run was restored.
+    pub state_numerics: u32,
 }
 
 impl Results {
@@ -60,6 +66,9 @@ impl Results {
             trial: header.trial,
             dt_ms: header.dt_ms,
             epochs: log.epoch_count(),
+            numerics: header.numerics,
+            parent_numerics: header.parent.as_ref().and_then(|parent| parent.numerics),
+            state_numerics: log.numerics_of_state(end),
         }
     }
 }

@@ -17,6 +17,7 @@ impl ParentRun {
             digest,
             fingerprint: Some(store.fingerprint(log, state.end).await?),
             meaning: store.meaning(log, state.end).await?,
+            numerics: Some(log.header().numerics),
             past_rates: store.past_rates(log, state.end).await?,
             has_coarse_sums: log.header().has_coarse_sums(),
             state,
@@ -88,7 +89,7 @@ impl Store {
         let models = meaning(&header.model).zip(changes.into_iter().collect::<Option<Vec<_>>>());
         let parent =
             header.parent.as_ref().map(|it| (it.meaning.or(it.fingerprint), it.digest, it.state.end));
-        // Numerics 8 computes what 7 did, but for the models that it has mended. Those are for the caller to tell.
+        // Stored forks of numerics 8 have this digest with a 7 in it. The caller compares the numerics themselves.
         let (RunHeader { seed, trial, .. }, numerics) =
             (header, if header.numerics == 8 { 7 } else { header.numerics });
         Ok(models.map(|models| {

@@ -186,6 +186,9 @@ pub struct ParentRun {
     /// The same, of what its models mean and not of how they are written. Only the release that made it need agree.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub meaning: Option<Digest>,
+    /// Its numerics version. Before format 6 a fork did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub numerics: Option<u32>,
     /// What still keeps the neurons of its `refractory_source`s dead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub past_rates: Vec<super::PastRates>,
@@ -254,9 +257,6 @@ pub struct EpochRecord {
     /// releases left it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub change_fingerprint: Option<Digest>,
-    /// The numerics version that computes it, which may be later than that of the header. Those before 8 left it out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub numerics: Option<u32>,
     /// Who owns which neurons. The crate `epoch` interprets it, and the store does not.
     pub plan: Value,
 }
@@ -345,6 +345,9 @@ pub struct Repair {
     pub spikes: Parts,
     /// Replaces [`Commit::state`].
     pub state: Option<Parts>,
+    /// The numerics version that has computed that state, if it is not the run's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_numerics: Option<u32>,
     /// What the recomputation gave.
     pub activity: Activity,
 }

@@ -46,6 +46,10 @@ impl History {
         }
         if !self.header().tells_own_inputs() {
             Model::keep_fired_spikes(&mut model);
+            // Nor does such a run tell whether the script of a front has drawn lists or values, so it may have.
+            if ["NEST", "PyNN"].iter().any(|&front| model["name"] == front) {
+                model["drawn_with_seed"] = self.header().seed.into();
+            }
         }
         Model::remove_inputs(&mut model);
         model

@@ -66,9 +66,18 @@ pub(super) struct Numbered<T> {
 pub(super) struct RepairEntry {
     pub record: u64,
     pub end: Step,
+    /// See [`Repair::state_numerics`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_numerics: Option<u32>,
 }
 
 impl LogSummary {
+    /// The numerics version that has computed the stored state of this `step`.
+    pub fn numerics_of_state(&self, step: Step) -> u32 {
+        let mut repairs = self.repairs.iter().rev().filter(|repair| repair.end == step);
+        repairs.find_map(|repair| repair.state_numerics).unwrap_or(self.header().numerics)
+    }
+
     /// The log of a run that has just been created.
     pub fn new(header: RunHeader) -> Self {
         Self {
@@ -315,7 +324,7 @@ impl LogSummary {
 
     /// Only a repair of the last window can be compared with its commit here. Whoever reads an earlier commit compares
     /// that one.
-    fn check_repair(&self, Repair { spikes, state, activity }: &Repair) -> Result<(), LogViolation> {
+    fn check_repair(&self, Repair { spikes, state, activity, .. }: &Repair) -> Result<(), LogViolation> {
         let end = spikes.end;
         if self.last_commit().is_none_or(|last| end > last.start) {
             check_recomputed(self.last_commit(), end, activity)?;
@@ -357,7 +366,11 @@ impl LogFold for LogSummary {
             Record::Change(change) => self.change = Some(Numbered { record, content: Arc::new(change) }),
             Record::Repair(repair) => {
                 let end = repair.spikes.end;
-                Arc::make_mut(&mut self.repairs).push(RepairEntry { record, end });
+                Arc::make_mut(&mut self.repairs).push(RepairEntry {
+                    record,
+                    end,
+                    state_numerics: repair.state_numerics,
+                });
                 if let Some(last) = self.commit.as_mut().filter(|last| last.content.end() == end) {
                     Arc::make_mut(&mut last.content).replace_parts(repair);
                 }

@@ -199,7 +199,6 @@ pub fn epoch(history: &History, machines: usize) -> EpochRecord {
         carried: None,
         change: history.change_record(),
         change_fingerprint: history.change_fingerprint(),
-        numerics: None,
         plan: Value::Null,
     }
 }

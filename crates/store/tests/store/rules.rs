@@ -89,7 +89,8 @@ fn a_repair_has_the_activity_of_a_committed_window_and_names_only_its_own_parts(
     let history = history(1, 35, &[10, 20]);
     let parts = |author, end| Parts { author, end, shares: vec![Vec::new()] };
     let own = |end| parts(Author::Repair(7), end);
-    let sound = Repair { spikes: own(20), state: Some(own(20)), activity: Activity::default() };
+    let sound =
+        Repair { spikes: own(20), state: Some(own(20)), state_numerics: None, activity: Activity::default() };
     assert_eq!(history.check(&Record::Repair(sound.clone())), Ok(()));
     for repair in [
         Repair { activity: Activity { counts: vec![1], ..Activity::default() }, ..sound.clone() },

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use ranvier_epoch::Experiment;
 use ranvier_model::Step;
-use ranvier_request::{ModelSource, last_inputs_within};
+use ranvier_request::{ModelSource, last_inputs_within, other_numerics};
 use ranvier_store::{
     Author, Commit, EpochRecord, LogFold, LogSummary, ModelChange, PART_BYTES, ParentRun, Parts, Piece,
     RankOutput, Record, RunHeader, RunId, Share, ShareBuilder, StateCopy, StoreError, Waypoint,
 };
 
 use super::way::{Way, next_save, random};
+use crate::resources::DOES_NOT_FIT;
 use crate::{Error, Replay};
 
 /// A run that is made from an old one, as far as the `way` goes.
@@ -139,13 +140,20 @@ impl NewRun {
     async fn source(&self, experiment: &Experiment, takes_lots: bool) -> Result<Source, Error> {
         // The advice that comes with a refusal is for launches and replays.
         let problem = |refusal: String| refusal.split(';').next().unwrap_or_default().to_owned();
+        // Lots confirm no samples, which is too little for a run of other numerics.
+        let other = other_numerics(self.way.history.header());
         let why = match self.way.replay(self.start).await {
-            Err(Error::Refused(too_large)) if takes_lots => match self.way.lots(&experiment.network).await {
-                Err(Error::Refused(why)) => {
-                    format!("{}. Nor can it in lots: {}", problem(too_large), problem(why))
+            Err(Error::Refused(why)) if other.is_some() && !why.starts_with(DOES_NOT_FIT) => {
+                return Err(Error::Refused(why));
+            }
+            Err(Error::Refused(too_large)) if takes_lots && other.is_none() => {
+                match self.way.lots(&experiment.network).await {
+                    Err(Error::Refused(why)) => {
+                        format!("{}. Nor can it in lots: {}", problem(too_large), problem(why))
+                    }
+                    lots => return lots.map(Source::Lots),
                 }
-                lots => return lots.map(Source::Lots),
-            },
+            }
             Err(Error::Refused(why)) => problem(why),
             replay => return Ok(Source::Replay(Box::new(replay?))),
         };

@@ -18,18 +18,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use ranvier_epoch::{Instruction, Interrupt, Replies, Steering};
 use ranvier_model::{Answer, Edit, Editor, Model, Query, RunInputs, Spike, Step};
-use ranvier_request::{RunName, RunRequest};
+use ranvier_request::{RunName, RunRequest, other_numerics};
 use ranvier_store::{ExpectedRun, RunId, digest_of_bytes};
 
 use super::asking::AskedRun;
 use super::machines::{Machines, News, Script};
-use super::past::{Past, editor_of};
+use super::past::{Past, editor_of, end_of_old_run};
 use super::port::Port;
 use super::stage::Stage;
 use super::steered::{Awaited, EditedNetwork, SteeredLaunch};
 use super::{ControlError, ControllerOptions};
-use crate::Error;
 use crate::control::{decode, encode};
+use crate::{Error, Replay};
 
 /// A larger answer is not saved, and a script that is run again has it computed.
 const LARGEST_SAVED_ANSWER: usize = 256 << 10;
@@ -71,6 +71,8 @@ struct Course {
     has_run_away: bool,
     /// Whether any call has taken the run further.
     has_computed: bool,
+    /// Has the last state of a run of other numerics, once the script has read from that.
+    end_of_old_run: Option<Replay>,
     examined: Option<RunId>,
     /// Whether that run is one that does not [tell its own inputs](ranvier_store::RunHeader::tells_own_inputs).
     is_old: bool,
@@ -146,7 +148,12 @@ impl Controller {
             } else if self.is_in_the_past(script).await? {
                 let (past, stage) = (self.course.past.as_mut().expect("the script is in it"), &self.stage);
                 self.asked.hold(Some(past.history.run())).await;
-                break past.answer(stage, self.asked.network(stage), question(stage), query).await?;
+                let (answer, is_saved) =
+                    past.answer(stage, self.asked.network(stage), question(stage), query).await?;
+                past.warn_of_numerics(is_saved, script)?;
+                break answer;
+            } else if let Some(answer) = self.read_end_of_old_run(query).await? {
+                break answer;
             }
             self.instruct(self.step(), vec![(asked.clone(), query.clone())], None, script).await?;
         };
@@ -156,6 +163,19 @@ impl Controller {
             answers.push((question, saved));
         }
         Ok(answer)
+    }
+
+    /// The answer to a `query`, if the script stands at the end of a run of other numerics.
+    async fn read_end_of_old_run(&mut self, query: &Query) -> Result<Option<Answer>, Error> {
+        let step = self.step();
+        let Some(run) = self.run_id().filter(|_| self.course.steered.is_none()) else { return Ok(None) };
+        if self.course.end_of_old_run.is_none() {
+            self.course.end_of_old_run = end_of_old_run(&self.asked.store, run, step).await?;
+        }
+        let Some(replay) = self.course.end_of_old_run.as_mut().filter(|it| it.step() == step) else {
+            return Ok(None);
+        };
+        Ok(Some(replay.read_with(&self.asked.network(&self.stage).await?, query)?))
     }
 
     /// Takes the steps through `until`, and gives their recorded spikes. It waits for no commit.
@@ -175,6 +195,7 @@ impl Controller {
                 let past = self.course.past.as_mut().expect("the script is in it");
                 if reached > step {
                     spikes.extend(past.spikes(step, reached).await?);
+                    past.warn_of_numerics(true, script)?;
                     self.follow_to(reached, until);
                     continue;
                 }
@@ -383,6 +404,7 @@ impl Controller {
         let gives_way =
             self.asked.options.request.overwrite || self.course.abandoned == Some(past.history.run());
         if !differences.is_empty() && !gives_way {
+            let differences = [differences, Vec::from_iter(other_numerics(past.history.header()))].concat();
             let (ms, differences) = (self.asked.ms(reached), differences.join("; "));
             return Err(ControlError::Different(format!(
                 "it was given other inputs at {ms} ms: {differences}"

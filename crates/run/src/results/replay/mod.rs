@@ -11,7 +11,7 @@ use std::{iter, slice};
 
 use ranvier_engine::{BuildError, Config, Engine, footprint};
 use ranvier_model::{Answer, Editor, Network, NeuronId, Query, Seeds, Step};
-use ranvier_request::{ModelSource, other_draws};
+use ranvier_request::{ModelSource, other_draws, other_numerics};
 use ranvier_store::{
     Activity, Downloads, History, Input, ModelChange, Parts, Piece, RankOutput, SavedState, StateReader,
     Store, StoreError,
@@ -86,9 +86,20 @@ impl Replay {
     ) -> Result<Self, Error> {
         if let Some(difference) = other_draws(history.header()) {
             return Err(Error::Refused(format!(
-                "{difference}; only the release that made it can compute it again"
+                "{difference}; only a release of its own numerics can compute it again"
             )));
         }
+        Self::built(layout, store, history, start, saved, focus).await.map_err(|it| unconfirmed(history, it))
+    }
+
+    async fn built(
+        layout: &LayoutRequest,
+        store: &Store,
+        history: &History,
+        start: Step,
+        saved: Option<(&Store, Parts)>,
+        focus: Option<Focus>,
+    ) -> Result<Self, Error> {
         // As in a replay that has come from further back, a change at `start` is made only before the next step.
         let is_made = |change: &&ModelChange| change.step < start || change.step == history.header().start();
         let change = history.changes().iter().rfind(is_made);
@@ -157,7 +168,8 @@ impl Replay {
         self.activity += piece.activity();
         if is_last && self.step() == self.edits_through {
             let activity = std::mem::take(&mut self.activity);
-            self.history.check_recomputed(self.step(), &activity).map_err(StoreError::from)?;
+            let checked = self.history.check_recomputed(self.step(), &activity);
+            checked.map_err(|violation| unconfirmed(&self.history, StoreError::from(violation).into()))?;
         }
         Ok(piece)
     }
@@ -215,6 +227,10 @@ impl Replay {
 
     /// Takes in what the store says of the window that the next step is in, and gives its end.
     async fn prepare(&mut self) -> Result<Step, Error> {
+        self.enter_window().await.map_err(|error| unconfirmed(&self.history, error))
+    }
+
+    async fn enter_window(&mut self) -> Result<Step, Error> {
         let step = self.step();
         let change = change_at(&self.history, step);
         let is_changed = change.is_some() && self.stage.changed_at != Some(step);
@@ -260,6 +276,10 @@ impl Replay {
 
     /// Takes steps towards `end` until their output fills a piece. `None` once it is there.
     fn next_output(&mut self, end: Step) -> Result<Option<RankOutput>, Error> {
+        self.take_steps(end).map_err(|error| unconfirmed(&self.history, error))
+    }
+
+    fn take_steps(&mut self, end: Step) -> Result<Option<RankOutput>, Error> {
         let Self { engine, recorder, edits, stage, .. } = self;
         while let step = engine.step()
             && step < end
@@ -274,6 +294,40 @@ impl Replay {
             }
         }
         Ok(None)
+    }
+}
+
+/// Computes all windows that have some of these `steps`, from the nearest state, and tells `on_window` the end of each. It
+/// fails unless the log's digests confirm every spike and sample.
+pub(super) async fn confirm(
+    store: &Store,
+    history: &History,
+    steps: Range<Step>,
+    mut on_window: impl FnMut(Step),
+) -> Result<(), Error> {
+    let start = store.nearest_state(history, steps.start).await?;
+    let mut replay = Replay::open(store, history, start).await?;
+    for window in history.commits().iter().filter(|it| start <= it.start && it.start < steps.end) {
+        replay.skip_to(window.end()).await?;
+        on_window(window.end());
+    }
+    Ok(())
+}
+
+/// For a run of other numerics, turns an `error` that a change of numerics can explain into a refusal that says so.
+fn unconfirmed(history: &History, error: Error) -> Error {
+    let why = match &error {
+        Error::OtherSpikes(spike) => format!("computed again, {spike}"),
+        Error::Model(_) | Error::Build(_) | Error::Neuron(_) | Error::Store(StoreError::Refused(_)) => {
+            error.to_string()
+        }
+        _ => return error,
+    };
+    match other_numerics(history.header()) {
+        Some(other) => Error::Refused(format!(
+            "{other}, which does not reproduce it ({why}), so only a release of the run's numerics can"
+        )),
+        None => error,
     }
 }
 

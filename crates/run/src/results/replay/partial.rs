@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use ranvier_model::{Answer, Network, NeuronId, Query, Sample, Spike, Step, Synapse, SynapseChoice};
-use ranvier_request::ModelSource;
+use ranvier_request::{ModelSource, other_numerics};
 use ranvier_store::{History, Piece, Recording, Store};
 
 use super::focus::{Focus, inputs};
 use super::known::KnownSpikes;
-use super::{Replay, STRIDE, change_at};
+use super::{Replay, STRIDE, change_at, confirm, unconfirmed};
 use crate::Error;
 use crate::resources::LayoutRequest;
 
@@ -86,8 +86,15 @@ pub struct PartialReplay {
 
 impl PartialReplay {
     /// Builds the neurons. It refuses if spikes that they need were not recorded.
+    ///
+    /// Only the whole network has digests. So before it samples a run of other numerics, it computes all of that network.
     pub async fn open(store: &Store, history: &History, request: ReplayRequest) -> Result<Self, Error> {
-        Self::within(&LayoutRequest::default(), store, history, request).await
+        let replay = Self::within(&LayoutRequest::default(), store, history, request).await?;
+        let ReplayRequest { subject, steps, .. } = &replay.request;
+        if other_numerics(history.header()).is_some() && !matches!(subject, ReplaySubject::Nothing) {
+            confirm(store, history, replay.replay.step()..steps.end, drop).await?;
+        }
+        Ok(replay)
     }
 
     /// The same with the memory and the threads of a `layout` of one rank.
@@ -220,7 +227,7 @@ impl PartialReplay {
             let recording = &self.recordings[self.recordings.partition_point(|it| it.steps.end < spike.step)];
             recording.populations[network.population_of(spike.neuron)].records(spike.neuron)
         });
-        compare(network, &fired, committed)
+        compare(network, &fired, committed).map_err(|error| unconfirmed(&self.replay.history, error))
     }
 }
 
