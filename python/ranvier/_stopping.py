@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import multiprocessing
 import os
+import re
 import signal
 import threading
 from collections.abc import Callable, Iterator
@@ -21,12 +22,14 @@ def stopped() -> StoppedError:
 
 
 def _free_stops() -> list[signal.Signals]:
-    """Return those that nothing else has a use for."""
+    """Return the stop signals for which the script has no handler of its own."""
     # A pool ends its workers by SIGTERM, and a worker would outlive an exception.
     if threading.current_thread() is not threading.main_thread() or multiprocessing.parent_process():
         return []
-    # Python does not know of the handlers of native code, such as `faulthandler`.
-    caught = int(Path("/proc/self/status").read_bytes().partition(b"SigCgt:")[2].split()[0], 16)
+    # Python does not know of the handlers of native code, such as `faulthandler`. Linux lists them, though a
+    # sandbox such as gVisor does not.
+    mask = re.search(rb"^SigCgt:\s*(\w+)", Path("/proc/self/status").read_bytes(), re.MULTILINE)
+    caught = int(mask[1], 16) if mask else 0
     return [it for it in _STOPS if signal.getsignal(it) is signal.SIG_DFL and not caught >> (it - 1) & 1]
 
 

@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -104,3 +105,12 @@ def test_the_handlers_of_native_code_stay() -> None:
     rv.run(model, 1, **quiet)
     signal.raise_signal(signal.SIGUSR1)"""
     assert ended_by(call) == 0
+
+
+def test_a_script_runs_where_the_kernel_lists_no_signal_handlers(monkeypatch: pytest.MonkeyPatch) -> None:
+    """GVisor's `/proc/self/status` has no line `SigCgt`."""
+    read = Path.read_bytes
+    monkeypatch.setattr(Path, "read_bytes", lambda path: read(path).replace(b"SigCgt:", b"Other:"))
+    model = rv.Model()
+    model.add_spike_source("cue", [[1.0, 2.5]])
+    assert rv.run(model, duration=5, **QUIET).spikes().times.tolist() == [1.0, 2.5]

@@ -146,6 +146,11 @@ pub fn size(mib: f64) -> impl Display {
     bytesize::ByteSize((mib * f64::from(1 << 20)) as u64)
 }
 
+/// A process's peak memory. A system that does not report it, such as gVisor, gives 0.
+pub fn peak_memory(mib: f64) -> String {
+    if mib > 0.0 { size(mib).to_string() } else { "an unknown amount".into() }
+}
+
 /// Rows of numbers on stdout, without the cost of `format!`.
 pub struct Csv(BufWriter<StdoutLock<'static>>);
 

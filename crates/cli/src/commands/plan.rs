@@ -9,7 +9,7 @@ use ranvier_run::{DryRun, Forecast, KeepRequest, RunEstimate};
 
 use crate::args::PlanArgs;
 use crate::exit::Exit;
-use crate::output::{count, machines_in_use, print_json, print_table, size};
+use crate::output::{count, machines_in_use, peak_memory, print_json, print_table, size};
 
 pub async fn plan(args: PlanArgs, command: Vec<OsString>) -> Result<Exit> {
     let source = args.model.load().await?;
@@ -99,6 +99,6 @@ fn dry_run_table(dry_run: DryRun) -> [(&'static str, String); 4] {
         ("rank", format!("{rank}, with {} neurons and {peers} peers", count(neurons as u64))),
         ("synapses", format!("{}, of which {} stored", count(synapses), count(stored_synapses))),
         ("build", format!("{build_s:.2} s")),
-        ("memory", format!("{} at the peak", size(peak_rss_mib))),
+        ("memory", format!("{} at the peak", peak_memory(peak_rss_mib))),
     ]
 }

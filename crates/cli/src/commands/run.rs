@@ -20,7 +20,9 @@ use super::interrupts::{aside, exit_after, interrupts, last_words};
 use super::new_store::NewStore;
 use crate::args::{ClusterArgs, LaunchArgs, ProgressStyle, TransportChoice};
 use crate::exit::Exit;
-use crate::output::{count, machines_in_use, note, print_json, print_table, results_table, size, too_few};
+use crate::output::{
+    count, machines_in_use, note, peak_memory, print_json, print_table, results_table, too_few,
+};
 use crate::progress::RunProgress;
 
 pub async fn run(
@@ -321,7 +323,7 @@ fn table(summary: &RunSummary) -> Vec<(&'static str, String)> {
             ("time", format!("{build_s:.2} s to build, {wall_s:.2} s to run: {wall_s_per_bio_s:.2} s a biological second")),
             ("of which", format!("update {update_s:.2}, deliver {deliver_s:.2}, exchange {exchange_s:.2}, wait {wait_s:.2}, commit {commit_s:.2} s")),
             ("work", format!("{} synaptic events, {:.1} messages a step", count(summary.synaptic_events), summary.messages_per_step)),
-            ("memory", format!("{} in the largest process", size(summary.peak_rss_mib))),
+            ("memory", format!("{} in the largest process", peak_memory(summary.peak_rss_mib))),
         ]);
         if summary.machines_used > 1 {
             rows.push(("working", machines_in_use(summary.working_machines, summary.machines_used)));
