@@ -14,6 +14,8 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A change of a model is checked by itself](building-a-model.md)
 - [A script's changes reach its ranks as edits, or as a whole model](a-script-and-its-ranks.md)
 - [A CI that builds twice, and runs its suites side by side](a-quicker-ci.md)
+- [A script's own functions run untouched](a-scripts-functions-run-untouched.md)
+- [The fronts and the readers are tested on both sides of each threshold of size](both-sides-of-each-threshold.md)
 - [The field's words, and one library for system calls](names-and-libraries.md)
 
 **The engine**

@@ -66,6 +66,15 @@ class RunError(RanvierError):
 class DifferentRunError(RunError):
     """The store, or the run to start from, has another model, seed or trial. The message says which."""
 
+    def __str__(self) -> str:
+        # Messages name an array, or a list of synapses, by its digest.
+        if "(digest " not in self.message:
+            return super().__str__()
+        return (
+            f"{super().__str__()}. If the script computes those values, their last bits can differ on "
+            "another CPU or with another NumPy: save them to a file once, and load that"
+        )
+
 
 class RunawayError(RunError):
     """A population fired faster than the rate limit."""

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from .expecting import fails_with, require, require_success
 from .lab import execute, output, python
 
@@ -25,24 +23,6 @@ def test_new_weights_take_no_more_room_for_many_delays(longest_ms: float) -> Non
     output(*python(script))
     each = sum(file.stat().st_size for file in Path("store").rglob("*") if file.is_file()) / 2500
     require(each < 200, f"the store has {each} bytes for each synapse")
-
-
-@fails_with("base", "float(x)", control="x")
-def test_a_power_in_a_script_s_function_does_not_depend_on_the_cpu(base: str) -> None:
-    """Python takes two plain floats to the C library, which uses FMA if there is any."""
-
-    def is_portable(script: str) -> bool:
-        without_fma = ["env", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2"]
-        return output(*python(script)) == output(*without_fma, *python(script))
-
-    if is_portable("print([(i / 9000) ** 0.7 for i in range(20_000)])"):
-        pytest.skip("this machine cannot stand in for two kinds of CPU")
-    script = f"""
-        import numpy as np, ranvier.pynn as sim
-        current = lambda i: np.array([{base} ** 0.7 for x in np.ravel(i / 9000)])
-        print(sim.Population(20_000, sim.IF_curr_exp(i_offset=current)).get("i_offset").tolist())
-    """
-    require(is_portable(script), "the values differ in their last bits")
 
 
 @fails_with("name", "a", control="fast")

@@ -1,16 +1,15 @@
 """What SONATA's files mean."""
 
-import math
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import h5py
 import numpy as np
+import pandas as pd
 import pytest
 
 import ranvier as rv
-from ranvier._fronts import portable
 
 from .sonata_circuit import (
     AS_BUILT,
@@ -169,32 +168,18 @@ def test_an_hdf5_file_cannot_take_data_from_another_file(add: Callable[[Any], No
         rv.sonata.load("config.json")
 
 
-@pytest.mark.parametrize(
-    "decay",
-    [
-        lambda nodes: np.exp(-nodes["x"]),
-        lambda nodes: np.exp(-nodes.x.values),
-        lambda nodes: np.exp(-nodes[["x"]]).x,
-        lambda nodes: np.exp(-nodes[["x"]].to_numpy()[:, 0]),
-        lambda nodes: np.exp(nodes.x.values - 2 * nodes.x),
-        lambda nodes: np.exp(np.where(nodes.x > 0, -nodes.x, 0)),
-        lambda nodes: np.exp(-np.clip(nodes.x, 0, 9)),
-        lambda nodes: (-nodes.x).apply(np.exp),
-    ],
-)
-def test_a_weight_function_gives_the_same_bits_on_any_cpu(decay: Callable[[Any], Any]) -> None:
-    """The engine's `exp` rounds otherwise than any of NumPy's for some of these numbers."""
+def test_a_weight_function_gets_plain_frames_and_its_result_is_taken_as_it_is() -> None:
     x, found = np.linspace(0.1, 3, 200), []
     write_edges_by_place(x)
 
-    def weights(_edges: Any, sources: Any, _targets: Any) -> Any:
-        found.extend([decay(sources), sources.x**-0.7, 3**sources.x, np.power(sources.x, sources.x.values)])
-        found.append(sources.x.map(lambda it: math.exp(-it)))
+    def weights(*frames: Any) -> Any:
+        assert {type(it) for it in frames} == {pd.DataFrame}
+        found.append((frames[1][["x"]] ** pd.Series({"x": -0.7})).x)
         return found[0]
 
-    rv.sonata.load("config.json", weight_functions={"decay": weights})
-    powers = [portable.power(*it) for it in ((x, -0.7), (3, x), (x, x))]
-    assert np.array_equal(found, [portable.exp(-x), *powers, portable.exp(-x)])
+    model = rv.sonata.load("config.json", weight_functions={"decay": weights}).model
+    np.testing.assert_allclose(found[0], x**-0.7, rtol=1e-15)
+    np.testing.assert_allclose(np.sort(model.synapses().weight), np.sort(found[0]), rtol=1e-9)
 
 
 @pytest.mark.parametrize(("t_ref", "interval"), [(float(np.float32(2.2)), 2.3), (2.2004, 2.3), (2.2006, 2.4)])

@@ -16,9 +16,8 @@ pub fn portable<'py>(
     let x = x.as_array();
     let values = match y.as_ref().map(|y| y.as_array()) {
         None => unary(name).map(|function| Vec::from_iter(x.iter().map(|&x| function(x)))),
-        Some(y) => binary(name)
-            .filter(|_| x.len() == y.len())
-            .map(|function| x.iter().zip(y).map(|(&x, &y)| function(x, y)).collect()),
+        Some(y) => (name == "pow" && x.len() == y.len())
+            .then(|| x.iter().zip(y).map(|(&x, &y)| libm::pow(x, y)).collect()),
     };
     let values =
         values.ok_or_else(|| PyValueError::new_err(format!("no function {name:?} takes these arrays")))?;
@@ -28,38 +27,12 @@ pub fn portable<'py>(
 fn unary(name: &str) -> Option<fn(f64) -> f64> {
     Some(match name {
         "exp" => libm::exp,
-        "expm1" => libm::expm1,
         "log" => libm::log,
         "log1p" => libm::log1p,
-        "log2" => libm::log2,
-        "log10" => libm::log10,
         "sin" => libm::sin,
         "cos" => libm::cos,
-        "tan" => libm::tan,
-        "asin" => libm::asin,
         "acos" => libm::acos,
-        "atan" => libm::atan,
-        "sinh" => libm::sinh,
-        "cosh" => libm::cosh,
-        "tanh" => libm::tanh,
-        "asinh" => libm::asinh,
-        "acosh" => libm::acosh,
-        "atanh" => libm::atanh,
-        "exp2" => libm::exp2,
-        "cbrt" => libm::cbrt,
-        "erf" => libm::erf,
-        "erfc" => libm::erfc,
-        "lgamma" => libm::lgamma,
         "tgamma" => libm::tgamma,
-        _ => return None,
-    })
-}
-
-fn binary(name: &str) -> Option<fn(f64, f64) -> f64> {
-    Some(match name {
-        "pow" => libm::pow,
-        "atan2" => libm::atan2,
-        "hypot" => libm::hypot,
         _ => return None,
     })
 }

@@ -15,7 +15,6 @@ from pyNN.space import Space
 from pyNN.standardmodels.base import check_weights
 
 from ranvier._clock import Clock
-from ranvier._fronts.portable_arrays import wrapped
 from ranvier._fronts.spelling import mixed, nearest_steps
 from ranvier._tree import given
 from ranvier.pynn import native_projections, simulator
@@ -54,8 +53,7 @@ class Projection(common.Projection):
         self.state = simulator.state
         self.state.change_structure("a new projection")
         ends = presynaptic_neurons, postsynaptic_neurons
-        space = _with_portable_distances(space or Space())
-        super().__init__(*ends, connector, synapse_type, source, receptor_type, space, label)
+        super().__init__(*ends, connector, synapse_type, source, receptor_type, space or Space(), label)
         if not isinstance(self.synapse_type, Synapse):
             refuse(f"the synapse type {type(self.synapse_type).__name__}", "Take one from ranvier.pynn.")
         if source is not None or connector.location_selector is not None:
@@ -330,17 +328,6 @@ class Projection(common.Projection):
 
     def _set_initial_value_array(self, variable: str, values: object) -> None:
         refuse(f"setting {variable} of synapses", "Their variables begin at rest.")
-
-
-def _with_portable_distances(space: Space) -> Space:
-    """Return a copy, whose distances give the same bits everywhere in a script's expressions."""
-    portable = copy(space)
-    portable.distances = partial(_portable_distances, space)
-    return portable
-
-
-def _portable_distances(space: Space, *ends: Any, **options: Any) -> Any:
-    return wrapped(space.distances(*ends, **options))
 
 
 def _read(connector: Any) -> Any:

@@ -15,7 +15,6 @@ from pyNN.errors import InvalidParameterValueError
 from pyNN.parameters import ArrayParameter, LazyArray
 from pyNN.random import RandomDistribution
 
-from ranvier._fronts import portable_names
 from ranvier._time_grid import check_is_not_widened, on_grid
 from ranvier._units import has_unit, plain
 from ranvier.pynn import grid
@@ -72,13 +71,13 @@ def _may_hold_units(value: Any) -> bool:
 
 
 class _Converted:
-    """A function with portable arguments and converted results. Unlike a closure, it can be pickled."""
+    """A script's function, whose results are converted to a unit. Unlike a closure, it can be pickled."""
 
     def __init__(self, name: str, function: Any, unit: str | None) -> None:
         self.name, self.function, self.unit = name, function, unit
 
     def __call__(self, *arguments: Any) -> Any:
-        return in_unit(self.name, portable_names.call(self.function, *arguments), self.unit)
+        return in_unit(self.name, self.function(*arguments), self.unit)
 
 
 class _ConvertedByIndex(_Converted, IndexBasedExpression):
@@ -87,7 +86,7 @@ class _ConvertedByIndex(_Converted, IndexBasedExpression):
     def __call__(self, *indices: Any) -> Any:
         function = copy(self.function)
         function.projection = self.projection
-        return in_unit(self.name, portable_names.call(function, *indices), self.unit)
+        return in_unit(self.name, function(*indices), self.unit)
 
 
 def units_of(model: Any) -> Mapping[str, str]:

@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ranvier._fronts import portable_names
 from ranvier.activity import _optional
 from ranvier.errors import ModelError
 from ranvier.model import Model
@@ -21,7 +20,6 @@ from ranvier.rules import FromArrays
 from ranvier.sonata import _types
 from ranvier.sonata._config import Config, Entry
 from ranvier.sonata._csv import as_numbers, first_that_is_no_id
-from ranvier.sonata._frames import portable_frame
 from ranvier.sonata._hdf5 import OWN_PARAMETER
 from ranvier.sonata._nodes import Nodes
 from ranvier.sonata._places import warn, within
@@ -147,7 +145,7 @@ class _Edges:
         if "syn_weight" in edges:
             edges["syn_weight"] = rows.numbers("syn_weight")
         nodes = (self._nodes.table.loc[it].set_index("node_id") for it in ends.values())
-        result = np.asarray(portable_names.call(functions[name], *map(portable_frame, (edges, *nodes))))
+        result = np.asarray(functions[name](edges, *nodes))
         weights, wrong = as_numbers(_optional("pandas").Series(np.ravel(result)))
         if len(weights) not in (1, len(edges)) or wrong is not None:
             gave = (
