@@ -178,6 +178,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [The JSON Schema is made from the checks' own lists of keys](json-schema.md)
 - [A sweep gives each run one or two threads, and widens the last by resuming them](packing-a-sweep.md)
 - [Runs lie side by side, and a second log says which is current](runs-side-by-side.md)
+- [Removing a run only retires it](removing-only-retires.md)
 - [A record names those 1, 2, 4… before it](one-history.md)
 - [Trials share a list by a hard link](sharing-lists.md)
 - [Provenance lies beside the log, and a store's directory says who may write](provenance-and-sharing.md)

@@ -2,6 +2,7 @@
 
 **Decision.** Who launched a run, the command and the git commit are one small object for each launch, in `provenance/`, and the note is a text file there.
 Whatever a run makes in a directory gets the rights of that directory's writers. There is no index of runs.
+`prune` no longer deletes or checks ages: [it only retires](removing-only-retires.md).
 
 **Provenance.** In the first record it would be atomic and cost no read. But that record is "what decides the results", it cannot take a note afterwards, and it
 would not tell who extended the run. In each epoch's record it would be repeated at every recovery. Beside the log, it is written once the store has accepted the

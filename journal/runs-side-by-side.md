@@ -2,6 +2,7 @@
 
 **Decision.** Replacing a run retires it, and deletes nothing. Which run is current, which are retired and which are garbage is the last record of a *run log*,
 made by create-if-absent like the run's own. The latest two retired runs stay whole, and older ones keep what it takes to compute them again.
+Its way of removing runs no longer stands: [a removal only retires](removing-only-retires.md).
 
 **Since then** [nothing is trimmed](bugs/trimming-lost-runs.md), and what the last section gives up [is back](bugs/a-paused-process-damaged-a-backup-again.md).
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import Any, Literal
 
@@ -20,7 +21,7 @@ def list_runs(
     model: str | None = None,
     user: str | None = None,
     note: str | None = None,
-    state: Literal["finished", "stopped", "running", "waiting"] | None = None,
+    state: Literal["finished", "stopped", "running", "waiting", "retired"] | None = None,
     older_than: str | None = None,
     newer_than: str | None = None,
 ) -> Table:
@@ -32,7 +33,7 @@ def list_runs(
         model: One for the model's name.
         user: One for who made the run.
         note: One for its whole note.
-        state: What it is doing.
+        state: What it is doing. A store without a current run shows its latest retired one, as `"retired"`.
         older_than: How long ago it was last written, such as `"90d"`, `"12h"` or `"2w"`.
         newer_than: Likewise.
 
@@ -77,19 +78,37 @@ def restore(store: str | os.PathLike[str], run: str | None = None) -> Run:
     return Run(store, _command.call(["restore", *words], StoreError).strip())
 
 
-# These two switches have no gain to measure. The options of `ranvier remove` say when to turn them on.
-def remove(store: str | os.PathLike[str], *, retired: bool = False, force: bool = False) -> None:
-    """Delete the runs in a store for good, unless one is live. Other files there stay.
+# `force` has no gain to measure. The option of `ranvier remove` says when to turn it on.
+def remove(
+    store: str | os.PathLike[str],
+    *,
+    retired: str | Iterable[str] | Literal[False] = False,
+    force: bool = False,
+) -> list[str]:
+    """Retire the run in a store, which `restore` undoes, or delete retired runs for good.
+
+    Retiring frees no room. `rv.remove(store, retired=rv.remove(store))` takes both steps, for good.
 
     Args:
         store: A directory or an `s3://` URL.
-        retired: Whether to delete only the retired runs, and keep the current one.
-        force: Whether machines that fell silent without signing off have ended, and are not just paused.
+        retired: The names of retired runs to delete for good. The current run then stays as it is.
+        force: Whether to go ahead even if a process seems to be at work on the run. That process then stops.
+
+    Returns:
+        The names of the runs that still take room after the store's run was retired. With `retired`, none.
     """
-    flags = _command.flags({"retired": retired, "force": force})
-    if not retired:
+    words = ["remove", _command.location(store), *_command.flags({"force": force})]
+    if retired is False:
         _holders.give_up(_command.location(store))
-    _command.call(["remove", _command.location(store), *flags], StoreError)
+        return _command.call(words, StoreError).split()
+    if not isinstance(retired, Iterable):
+        raise UsageError(
+            'name the runs to delete, as in retired=[it["run"] for it in run.status()["retired"]]; '
+            "rv.remove(store) also returns such names"
+        )
+    if names := [retired] if isinstance(retired, str) else list(retired):
+        _command.call([*words, *(f"--retired={name}" for name in names)], StoreError)
+    return []
 
 
 def _check_whole(runs: list[Run]) -> None:

@@ -58,6 +58,11 @@ def ranvier(*words: object) -> str:
     return output(RANVIER, *words)
 
 
+def retired_in(store: object) -> list[str]:
+    """The names of the retired runs, the latest first."""
+    return [it["run"] for it in json.loads(ranvier("status", store, "--json"))["retired"]]
+
+
 def children_of(pid: int) -> list[int]:
     found = []
     with suppress(OSError):

@@ -3,7 +3,7 @@
 from .bucket import URL, Bucket, on_s3
 from .expecting import fails_with, require_success
 from .lab import FOR_EVER_MS, RANVIER, Lab, call, ranvier
-from .models import learning, pair
+from .models import learning
 
 
 @fails_with("is_live", True, control=False)
@@ -23,14 +23,3 @@ def test_a_slow_reader_gets_the_weights_of_a_live_run(lab: Lab, bucket: Bucket, 
     bucket.intercept = take_ten_commits
     done = call("weights", URL, "--digest")
     require_success(done, "faster than they can be fetched")
-
-
-@fails_with("arrives", True, control=False)
-def test_a_deletion_that_is_on_its_way_spares_a_backup(lab: Lab, bucket: Bucket, arrives: bool) -> None:
-    """A backup has the same names, and this service takes no condition on a deletion."""
-    ranvier(*on_s3(lab, pair(20), 5))
-    backup, deleted = dict(bucket.objects), list[str]()
-    bucket.intercept = lambda method, key: deleted.append(key) if method == "DELETE" else None
-    ranvier(*on_s3(lab, pair(20), 10))
-    bucket.objects = {key: it for key, it in backup.items() if not (arrives and key in deleted)}
-    require_success(call("verify", URL), "damaged: state/")

@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from known_issues.lab import QUIET, RANVIER, Lab, execute, ranvier
+from known_issues.lab import QUIET, RANVIER, Lab, execute, ranvier, retired_in
 from known_issues.models import pair
 
 import ranvier as rv
@@ -26,14 +26,13 @@ def test_a_script_that_follows_its_own_run_does_not_wait_for_itself(lab: Lab) ->
         assert sum(map(len, rv.open(lab.store).follow())) == len(spikes)
 
 
-@pytest.mark.parametrize("flags", [[], ["--force"]])
-def test_the_run_of_a_script_is_not_removed_between_two_stages(lab: Lab, flags: list[str]) -> None:
+def test_the_run_of_a_script_is_not_removed_between_two_stages(lab: Lab) -> None:
     with rv.Simulation(rv.Model.from_dict(pair(20)), lab.store, **QUIET) as simulation:
         simulation.run(50)
-        assert "has a simulation of it open" in execute(RANVIER, "remove", lab.store, *flags).stderr
+        assert "has a simulation of it open" in execute(RANVIER, "remove", lab.store).stderr
         assert simulation.run(50).committed == 100
-    ranvier("remove", lab.store)
-    assert [it for it in lab.store.rglob("*") if it.is_file() and it.parent.name != "runs"] == []
+    rv.remove(lab.store, retired=rv.remove(lab.store))
+    assert [it for it in lab.store.rglob("*") if it.is_file() and it.parent.name != "run-log"] == []
 
 
 def test_a_shorter_launch_that_was_paused_warns_that_it_sums_up_a_later_time(lab: Lab) -> None:
@@ -63,7 +62,7 @@ def test_removing_retired_runs_does_not_end_the_current_one() -> None:
     rv.run(model := rv.Model.from_dict(pair(20)), "warm", 1, seed=5, **QUIET)
     with rv.Simulation(model, "warm", overwrite=True, **QUIET) as simulation:
         simulation.advance(2)
-        rv.remove("warm", retired=True)
+        rv.remove("warm", retired=retired_in("warm"))
         simulation.advance(2)
     assert rv.run(model, "fork", 6, start_from="warm", **QUIET).start == 4
 
@@ -76,8 +75,8 @@ def test_a_script_removes_the_run_that_it_has_retired_and_then_its_store() -> No
         simulation.run(4)
         cells.set(I_e=4)
         simulation.advance(2)
-        ranvier("remove", "store", "--retired")
+        ranvier("remove", "store", "--retired", *retired_in("store"))
         assert simulation.results.status()["retired"] == []
-        rv.remove("store")
+        rv.remove("store", retired=rv.remove("store"))
     with pytest.raises(rv.NoRunError):
         simulation.results.spikes()

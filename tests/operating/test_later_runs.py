@@ -1,14 +1,11 @@
-"""A command that was given before a run began leaves that run alone."""
+"""A command that was given before a run began, or whose request comes late, does not destroy that run."""
 
 import json
 
 import pytest
-from known_issues.lab import RANVIER, Lab, execute, ranvier
+from known_issues.bucket import URL, Answer, Bucket, on_s3
+from known_issues.lab import RANVIER, Lab, call, execute, ranvier, retired_in
 from known_issues.models import pair
-
-
-def job(restarts: int, *words: object) -> int:
-    return execute("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={restarts}", RANVIER, *words).returncode
 
 
 def launch(lab: Lab, seed: int) -> list[object]:
@@ -16,14 +13,111 @@ def launch(lab: Lab, seed: int) -> list[object]:
 
 
 @pytest.mark.parametrize("removes", [False, True])
-def test_a_requeued_job_leaves_a_run_that_was_made_while_it_waited(lab: Lab, removes: bool) -> None:
-    assert job(0, *launch(lab, 1)) == 0
-    ranvier(*launch(lab, 2))
-    assert job(1, *(["remove", lab.store] if removes else launch(lab, 1))) == 1
-    assert json.loads(ranvier("status", lab.store, "--json"))["seed"] == 2
+def test_a_requeued_job_only_retires_a_run_that_was_made_while_it_waited(lab: Lab, removes: bool) -> None:
+    def job(restarts: int, *words: object) -> None:
+        execute("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={restarts}", RANVIER, *words)
+
+    job(0, *launch(lab, 1))
+    deletion = ["remove", lab.store, "--retired", *ranvier("remove", lab.store).split()]
+    later = json.loads(ranvier(*launch(lab, 2), "--json"))
+    job(1, *(["remove", lab.store] if removes else launch(lab, 1)))
+    job(1, *deletion)
+    ranvier("restore", lab.store, later["run_id"])
+    assert json.loads(ranvier("verify", lab.store, "--json"))["spike_digest"] == later["spike_digest"]
 
 
-def test_it_replaces_its_own_runs_and_those_from_before_it(lab: Lab) -> None:
-    ranvier(*launch(lab, 3))
-    for restarts, seed in (1, 1), (1, 2), (2, 1), (2, 2):
-        assert job(restarts, *launch(lab, seed)) == 0
+@pytest.mark.parametrize("words", [["remove", URL], ["prune", "s3://bucket", "--name=*", "--delete"]])
+def test_a_removal_that_is_held_up_loses_no_run_that_begins_just_after_it(
+    lab: Lab, bucket: Bucket, words: list[str]
+) -> None:
+    """Only the store's dates could order the commands of two hosts, and on S3 they have whole seconds."""
+    lab.run(pair(20), duration_ms=5)
+    files = {
+        f"run/{it.relative_to(lab.store)}": it.read_bytes() for it in lab.store.rglob("*") if it.is_file()
+    }
+
+    def begin(_method: str, _key: str) -> None:
+        with bucket.lock:
+            bucket.objects = files | bucket.objects
+
+    bucket.intercept = begin
+    ranvier(*words)
+    ranvier("restore", URL)
+    assert ranvier("spikes", URL) == ranvier("spikes", lab.store)
+
+
+def test_a_new_run_outlasts_the_late_deletions_of_an_earlier_removal(lab: Lab, bucket: Bucket) -> None:
+    """They arrive again just as the first machine has begun the run, and before the second looks."""
+    launch = on_s3(lab, pair(20), 5)
+    ranvier(*launch)
+    deleted: list[str] = []
+    bucket.intercept = lambda method, key: deleted.append(key) if method == "DELETE" else None
+    ranvier("remove", URL, "--retired", *ranvier("remove", URL).split())
+
+    def delete_and_launch_again(method: str, key: str) -> None:
+        if method == "PUT" and "/log/" in key:
+            bucket.intercept = lambda _method, _key: None
+            with bucket.lock:
+                bucket.objects = {key: it for key, it in bucket.objects.items() if key not in deleted}
+            ranvier(*launch)
+
+    bucket.intercept = delete_and_launch_again
+    ranvier(*launch)
+    assert deleted
+    assert bucket.count("/headers/") == 1
+
+
+@pytest.mark.parametrize("command", ["remove", "restore", "overwrite"])
+def test_the_late_record_of_a_killed_command_does_not_retire_a_run_that_has_been_extended(
+    lab: Lab, bucket: Bucket, command: str
+) -> None:
+    for seed in 1, 2:
+        ranvier(*on_s3(lab, pair(20), 5), "--seed", seed, "--overwrite")
+    put, moments = bucket.put, []
+
+    def look(key: str, body: bytes, must_be_new: bool) -> Answer:
+        if "/run-log/" in key:
+            moments.append((dict(bucket.objects), key, body))
+        return put(key, body, must_be_new)
+
+    bucket.put = look  # type: ignore[method-assign]
+    ranvier(
+        *([*on_s3(lab, pair(20), 5), "--seed=3", "--overwrite"] if command == "overwrite" else [command, URL])
+    )
+    bucket.objects, key, record = moments[0]
+    ranvier(*on_s3(lab, pair(20), 10), "--seed", 2)
+    put(key, record, True)
+    status = json.loads(ranvier("status", URL, "--json"))
+    assert (status["seed"], status["committed_ms"]) == (2, 10)
+
+
+def test_a_late_deletion_that_hits_a_backup_is_found_and_repaired(lab: Lab, bucket: Bucket) -> None:
+    """The backup has the same names, and this service takes no condition. A new place is out of reach."""
+    ranvier(*on_s3(lab, pair(20), 5))
+    backup, spikes, deleted = dict(bucket.objects), ranvier("spikes", URL), list[str]()
+    bucket.intercept = lambda method, key: deleted.append(key) if method == "DELETE" else None
+    ranvier(*on_s3(lab, pair(20), 10))
+    backup |= {f"new-{key}": it for key, it in backup.items()}
+    bucket.objects = {key: it for key, it in backup.items() if key not in deleted}
+    ranvier("verify", "s3://bucket/new-run")
+    hit = call("verify", URL)
+    assert hit.returncode == 1
+    assert "state/" in hit.stdout + hit.stderr
+    ranvier("verify", URL, "--repair")
+    assert ranvier("spikes", URL) == spikes
+
+
+@pytest.mark.parametrize("lost", ["json", "*"])
+def test_a_run_whose_restore_is_lost_stays_among_the_retired(lab: Lab, lost: str) -> None:
+    """Without that record and its copy, the store is file for file what it was before the restore."""
+    first, _ = (json.loads(ranvier(*launch(lab, seed), "--json")) for seed in (1, 2))
+    ranvier("restore", lab.store)
+    for file in lab.store.glob(f"run-log/*-0000000003.{lost}"):
+        file.unlink()
+    assert (first["run_id"] in retired_in(lab.store)) == (lost == "*")
+    assert call("remove", lab.store, "--retired").returncode == 1
+    ranvier("restore", lab.store, first["run_id"])
+    assert (
+        json.loads(ranvier("verify", lab.store, "--repair", "--json"))["spike_digest"]
+        == first["spike_digest"]
+    )

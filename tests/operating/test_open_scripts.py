@@ -38,7 +38,7 @@ def test_it_is_not_removed_after_its_script_has_turned_to_the_store(step: str, l
     with opened() as simulation:
         getattr(simulation, step)(5)
         eval(line, globals() | {"s": simulation})
-        assert "has a simulation of it open" in call("remove", "store", "--force").stderr
+        assert "has a simulation of it open" in call("remove", "store").stderr
     ranvier("remove", "store")
 
 

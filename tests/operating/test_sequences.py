@@ -1,6 +1,6 @@
 """Random commands on one store are killed or paused, and single files are lost or damaged.
 
-After each step, every run that nobody has asked to delete reads as before, or is refused until a repair.
+After each step, every run that nobody has named for deletion reads as before, or is refused until a repair.
 `SEEDS=1000-1300 pytest tests/operating -n 8` tries other sequences. A failure prints its commands.
 """
 
@@ -10,8 +10,7 @@ import random
 import signal
 import subprocess
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import pytest
@@ -38,11 +37,12 @@ class Run:
 
 @dataclass
 class Command:
-    """Its words, the seed of the run that it makes current, and which runs it is asked to delete."""
+    """Its words, the seed of the run that it makes current, and the runs that it names for deletion."""
 
     words: list[object]
     seed: int | None = None
-    doomed: Callable[[], set[str]] = set
+    doomed: set[str] = field(default_factory=set)
+    may_retire: bool = False
 
 
 class Operator:
@@ -56,7 +56,7 @@ class Operator:
         self.calmly(self.overwrite())
         self.launch_s = time.monotonic() - began
         if seed % 2:
-            place.put("report.html", b"Beside this, a removal leaves the run log.")
+            place.put("report.html", b"This is no part of a run.")
 
     def start(self, words: list[object]) -> subprocess.Popen[str]:
         print("$", *words, flush=True)
@@ -81,24 +81,25 @@ class Operator:
         return self.launch(self.draw.randrange(1, 6))
 
     def any_command(self) -> Command:
-        def pruned() -> set[str]:
-            return set(self.runs) if all(run.seed % 2 for run in self.runs.values()) else set()
-
         commands = [self.overwrite() for _ in range(4)]
         commands += [
-            Command(["remove", self.store], doomed=lambda: set(self.runs)),
-            Command(["remove", self.store, "--retired"], doomed=lambda: set(self.runs) - {self.current}),
+            Command(["remove", self.store], may_retire=True),
             Command(["prune", self.store, "--older-than", "1d", "--delete"]),
-            Command(["prune", self.store, "--model", "m1", "--delete"], doomed=pruned),
+            Command(["prune", self.store, "--model", "m1", "--delete"], may_retire=True),
         ]
+        if retired := sorted(self.runs.keys() - {self.current}):
+            commands.append(self.deletion(self.draw.sample(retired, self.draw.randint(1, len(retired)))))
+        for name in self.draw.choices(list(self.runs), k=3) if self.runs else []:
+            commands.append(Command(["restore", self.store, name], self.runs[name].seed))
         if self.current:
             commands.append(Command(["verify", self.store, "--repair"]))
-            for name in self.draw.choices(list(self.runs), k=3):
-                commands.append(Command(["restore", self.store, name], self.runs[name].seed))
             if self.runs[self.current].spikes.count("\n") > 1:
                 edit = f"populations.E.params.I_e={self.draw.randrange(1, 4)}"
                 commands += [self.launch(self.runs[self.current].seed, "--change-at", 10, "--set", edit)] * 2
         return self.draw.choice(commands)
+
+    def deletion(self, names: list[str]) -> Command:
+        return Command(["remove", self.store, "--retired", *names], doomed=set(names))
 
     def check(self, commands: list[Command], doomed: set[str], *, is_backup: bool = False) -> None:
         """Hold the store to what it was before these `commands`, which may have done part of their work."""
@@ -110,7 +111,8 @@ class Operator:
         found = {it["run"]: it["seed"] for it in listed} | ({current: status["seed"]} if current else {})
         assert self.runs.keys() - doomed <= found.keys()
         meant = {it.seed for it in commands}
-        assert current == self.current or (status["seed"] in meant if current else self.current in doomed)
+        may_retire = any(it.may_retire for it in commands)
+        assert current == self.current or (status["seed"] in meant if current else may_retire)
         runs = {name: run for name, run in self.runs.items() if name in found}
         # A killed removal may have left runs. They count again in a backup, with the same spikes.
         known = self.removed | self.runs if is_backup else self.runs
@@ -129,10 +131,9 @@ class Operator:
 
     def calmly(self, command: Command | None = None) -> None:
         command = command or self.any_command()
-        doomed = command.doomed()
         assert self.output(*command.words) is not None
-        self.check([command], doomed)
-        assert not doomed & self.runs.keys() or command.words[0] == "prune"
+        self.check([command], command.doomed)
+        assert not command.doomed & self.runs.keys()
         assert command.seed is None or self.runs[self.current or ""].seed == command.seed
 
     def strike(self, command: Command, how: int) -> subprocess.Popen[str]:
@@ -144,23 +145,21 @@ class Operator:
     def killed(self) -> None:
         command = self.any_command()
         self.strike(command, signal.SIGKILL).communicate()
-        self.check([command], command.doomed())
+        self.check([command], command.doomed)
 
     def paused(self) -> None:
         """Another command comes and goes meanwhile. Either may refuse."""
         first, second = self.any_command(), self.any_command()
-        doomed, process = first.doomed(), self.strike(first, signal.SIGSTOP)
+        process = self.strike(first, signal.SIGSTOP)
         try:
-            # What the second is asked to delete depends on how far the first has come.
-            self.check([first], doomed)
-            doomed |= second.doomed()
+            self.check([first], first.doomed)
             self.output(*second.words)
-            self.check([first, second], doomed)
+            self.check([first, second], second.doomed)
         finally:
             os.killpg(process.pid, signal.SIGCONT)
             process.communicate()
-        # One that is paused before its first instruction has not been given yet.
-        self.check([first], first.doomed())
+        # A run that has been restored meanwhile is not deleted, although it was named.
+        self.check([first], first.doomed - {self.current})
 
     def put_back(self) -> None:
         """First a backup of the store as the faults have left it, and then one that must outlast a loss."""
@@ -175,7 +174,9 @@ class Operator:
     def remove_and_unpack(self, empty: set[str]) -> None:
         """A backup of all files is unpacked over whatever a removal has left."""
         backup = {key: self.place.get(key) for key in self.place.listing()}
-        assert self.output("remove", self.store) is not None
+        names = self.output("remove", self.store)
+        assert names
+        assert self.output(*self.deletion(names.split()).words) is not None
         for key, data in backup.items():
             self.place.put(key, data)
         if self.output("status", self.store) is None:
@@ -189,7 +190,7 @@ class Operator:
         self.lose_a_file()
 
     def lose_a_file(self) -> None:
-        """Before it is repaired, the retired runs may be removed."""
+        """Before it is repaired, the retired runs may be deleted."""
         if not (keys := self.lasting_keys()):
             return
         key, how = self.draw.choice(keys), self.draw.choice(["lost", "torn", "flipped"])
@@ -203,7 +204,8 @@ class Operator:
         for name, run in self.runs.items():
             chosen = [] if name == self.current else ["--run-id", name]
             assert self.output("spikes", self.store, *chosen) in (None, run.spikes)
-        if self.draw.random() < 0.3 and self.output("remove", self.store, "--retired") is not None:
+        deletion = self.deletion(sorted(self.runs.keys() - {self.current}))
+        if self.draw.random() < 0.3 and self.output(*deletion.words) is not None:
             self.runs = {name: run for name, run in self.runs.items() if name == self.current}
         self.repair()
         self.check([], set())

@@ -147,5 +147,5 @@ def test_their_file_is_verified_and_repaired(is_lost: bool) -> None:
     shutil.rmtree("store/inputs")
     assert rv.open("store").weights().weight.tolist() == expected
     rv.open("store").verify(repair=True)
-    rv.remove("store")
-    assert not [it for it in Path("store").rglob("*") if it.is_file()]
+    rv.remove("store", retired=rv.remove("store"))
+    assert [it.name for it in Path("store").iterdir()] == ["run-log"]

@@ -34,7 +34,7 @@ def test_an_old_run_is_read_also_once_it_is_retired_and_is_restored(store_format
         assert np.c_[spikes.steps, spikes.neurons].tolist() == read_by_its_release(
             store_format, "spikes parent"
         )
-    rv.remove("old", retired=True)
+    rv.remove("old", retired=[it["run"] for it in rv.open("old").status()["retired"]])
     with pytest.raises(rv.NoRunError):
         new.spikes()
 

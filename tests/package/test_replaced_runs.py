@@ -62,7 +62,7 @@ def test_no_file_is_written_of_another_run(verb: str, before_the_command: Meddli
 
     def replace_for_good() -> None:
         overwrite()
-        rv.remove("run", retired=True)
+        rv.remove("run", retired=rv.open("run").status()["retired"][0]["run"])
 
     before_the_command(replace_for_good)
     with pytest.raises(rv.NoRunError):

@@ -60,7 +60,7 @@ def test_overwrite_retires_a_run_whose_reader_goes_on_reading_it(
     second = rv.run(changed, "store", 30, overwrite=True, launcher=launcher, **QUIET)
     assert (second.committed, second.digest) == (30, expected)
     assert first.spikes().times.tolist() == spikes
-    rv.remove("store", retired=True)
+    rv.remove("store", retired=second.status()["retired"][0]["run"])
     for read in first.spikes, first.rates, first.status, first.report:
         with pytest.raises(rv.NoRunError, match="is gone"):
             read()

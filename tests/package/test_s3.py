@@ -179,19 +179,21 @@ def test_a_sweep_on_s3_is_listed_compared_and_pruned(model: rv.Model) -> None:
     assert sorted(rv.list_runs(url).column("store")) == [f"{url}/alone", *table.column("store")]
     assert rv.diff(*table.column("store"))["spikes"]["are"] == "different"
     subprocess.run([sys.executable, "-m", "ranvier", "prune", url, "--name=*", "--delete"], check=True)
-    assert rv.list_runs(url).column("note") == ["keep"]
+    assert rv.list_runs(url, state="finished").column("note") == ["keep"]
+    assert rv.restore(table[0]["store"]).digest == table[0]["spike_digest"]
+    listing = [sys.executable, "-m", "ranvier", "prune", url, "--retired"]
+    said = subprocess.run(listing, check=True, capture_output=True, text=True).stderr
+    subprocess.run([*listing, *said.split("`")[-2].split()], check=True)
+    assert sorted(rv.list_runs(url).column("store")) == [f"{url}/alone", table[0]["store"]]
 
 
-def test_a_run_is_pruned_by_the_age_that_the_service_gives_it(model: rv.Model) -> None:
-    model.save("model.json")
+def test_a_run_that_is_pruned_by_a_wrong_clock_is_restored(model: rv.Model) -> None:
     url = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}"
-    run = ["run", "model.json", "--out", f"{url}/new", "--duration", 20, "--threads", 1]
-    subprocess.run(with_clock("-100d", *run), check=True)
-    for offset in ("+0", "+100d"):
-        subprocess.run(with_clock(offset, "prune", url, "--older-than=90d", "--delete"), check=True)
+    digest = rv.run(model, f"{url}/new", 20, threads=1).digest
+    subprocess.run(with_clock("+100d", "prune", url, "--older-than=90d", "--delete"), check=True)
+    assert rv.list_runs(url).column("state") == ["retired"]
+    assert rv.restore(f"{url}/new").digest == digest
     rv.open(f"{url}/new").verify()
-    subprocess.run(with_clock("-100d", "prune", url, "--newer-than=1d", "--delete"), check=True)
-    assert len(rv.list_runs(url)) == 0
 
 
 def test_a_closed_loop_on_s3_is_resumed_and_replayed(model: rv.Model) -> None:

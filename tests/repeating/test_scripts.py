@@ -128,8 +128,9 @@ class Attempts:
 
 
 def runs_in(store: Path) -> list[list[bytes]]:
-    """Return the spikes of the current run and of each retired one. All are restored in turn."""
-    found = [spikes_in(store)]
+    """Return the spikes of the current run and of each retired one. All are removed, and then restored."""
+    found = []
+    output_of(RANVIER, "remove", store)
     for retired in json.loads(output_of(RANVIER, "status", store, "--json"))["retired"]:
         output_of(RANVIER, "restore", store, retired["run"])
         output_of(RANVIER, "verify", store)
@@ -174,3 +175,18 @@ def test_a_script_that_is_killed_and_run_again_gives_the_undisturbed_results(
         is_kept = [it in found for it in wanted]
         assert (store, found[0] == wanted[-1], is_kept) == (store, True, [True] * len(runs))
         assert len(found) == len(runs), f"{store} has runs that were computed twice"
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1, 5))
+def test_a_script_whose_runs_were_removed_computes_the_same_results_anew(seed: int, tmp_path: Path) -> None:
+    script = Script(seed)
+    print(spelling.text(script, 0))
+    attempts = Attempts(script, tmp_path)
+    attempts.run(0)
+    removed = {store: runs_in(tmp_path / store) for store in script.runs}
+    output_of(RANVIER, "prune", tmp_path, "--name=*", "--delete")
+    attempts.run(0)
+    for first in (tmp_path / "seen").glob("0-*"):
+        assert first.with_name(f"1{first.name[1:]}").read_bytes() == first.read_bytes()
+    for store, runs in removed.items():
+        assert sorted(runs_in(tmp_path / store)) == sorted(runs * 2), store

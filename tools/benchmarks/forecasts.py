@@ -57,7 +57,9 @@ def new_store(place: str) -> Iterator[str]:
     try:
         yield store
     finally:
-        subprocess.run([RANVIER, "remove", store, "--force"], capture_output=True, check=False)
+        removal = [str(RANVIER), "remove", store, "--force"]
+        names = subprocess.run(removal, capture_output=True, text=True, check=False).stdout.split()
+        subprocess.run([*removal, "--retired", *names], capture_output=True, check=False)
 
 
 def compare(model: Path, machines: int, arguments: argparse.Namespace) -> str:

@@ -3,8 +3,11 @@
 use ranvier_epoch::{Epoch, Silence, Timing};
 use ranvier_model::Digest;
 use ranvier_run::{Error, StatusReport};
-use ranvier_store::{LogSummary, RunId, Store};
+use ranvier_store::{LogSummary, RunId, Store, StoreError};
 use serde::Serialize;
+
+/// The state of a store that has only retired runs.
+pub const RETIRED: &str = "retired";
 
 /// The name that is shown if a store does not say who made its run.
 const UNKNOWN_USER: &str = "unknown";
@@ -13,11 +16,11 @@ const UNKNOWN_USER: &str = "unknown";
 #[derive(Clone, Debug, Serialize)]
 pub struct CatalogEntry {
     /// Which run this is about, should another take its place.
-    #[serde(skip)]
+    #[serde(rename = "run_id")]
     pub run: RunId,
     /// Its directory or URL.
     pub store: String,
-    /// `running`, `waiting`, `finished` or `stopped`.
+    /// `running`, `waiting`, `finished` or `stopped`. It is [`RETIRED`] for the latest retired run of a store without a current one.
     pub state: &'static str,
     /// The model's name.
     pub model: String,
@@ -58,7 +61,19 @@ impl CatalogEntry {
         Ok(Self::at_a_glance(store).await?.0)
     }
 
-    pub(crate) async fn at_a_glance(store: &Store) -> Result<(Self, Option<Silence>), Error> {
+    /// The entry of a store's current run, or else of its latest retired one.
+    pub(crate) async fn of_store(store: &Store) -> Result<(Self, Option<Silence>), Error> {
+        match Self::at_a_glance(store).await {
+            Err(Error::Store(StoreError::NoRun(_)))
+                if let Some(run) = store.runs().await?.retired.first() =>
+            {
+                Ok((Self { state: RETIRED, ..Self::at(&store.of_run(run.id)).await? }, None))
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn at_a_glance(store: &Store) -> Result<(Self, Option<Silence>), Error> {
         let log = store.existing_summary().await?;
         let (StatusReport { results, state, provenance, .. }, silence) =
             StatusReport::at_a_glance(&store.of_run(log.run())).await?;
@@ -98,11 +113,6 @@ impl CatalogEntry {
             }
         }
         Ok(self)
-    }
-
-    /// Whether a machine of the run is alive.
-    pub fn is_live(&self) -> bool {
-        !matches!(self.state, "finished" | "stopped")
     }
 }
 

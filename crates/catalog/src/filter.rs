@@ -1,7 +1,5 @@
 //! Choosing among runs.
 
-use ranvier_epoch::Epoch;
-use ranvier_store::{Store, StoreError};
 use wildmatch::WildMatch;
 
 use crate::CatalogEntry;
@@ -38,41 +36,6 @@ impl Filter {
         ];
         texts.iter().all(|(pattern, text)| pattern.as_ref().is_none_or(|it| WildMatch::new(it).matches(text)))
             && self.chooses_time(entry.written_unix_ms)
-    }
-
-    /// Whether it chooses by time.
-    pub fn asks_for_age(&self) -> bool {
-        self.written_before_unix_ms.or(self.written_after_unix_ms).is_some()
-    }
-
-    /// Whether a run also has the chosen age by its store's own clock. [`Self::chooses`] compares the clock of the run's
-    /// leader with ours, which is not enough to delete it.
-    pub async fn confirms_age(&self, entry: &CatalogEntry) -> Result<bool, StoreError> {
-        if !self.asks_for_age() {
-            return Ok(true);
-        }
-        let store = Store::open(&entry.store)?.of_run(entry.run);
-        let log = store.existing_summary().await?;
-        let now = ranvier_run::unix_ms();
-        let age = store.time_since_last_record(&log).await?;
-        Ok(self.chooses_time(Some(now.saturating_sub(age.as_millis() as u64))))
-    }
-
-    /// Whether this host has begun a run's last leader too recently for the chosen age. That holds whatever its clock showed.
-    pub async fn is_belied_by_uptime(&self, entry: &CatalogEntry) -> Result<bool, StoreError> {
-        let Some(limit) = self.written_before_unix_ms else { return Ok(false) };
-        let store = Store::open(&entry.store)?.of_run(entry.run);
-        let epoch = store.existing_summary().await?.epoch().map(Epoch::of).transpose()?;
-        let now = ranvier_run::unix_ms();
-        let age = epoch.and_then(|epoch| ranvier_run::time_since_start_of(&epoch.metadata.leader, &store));
-        Ok(age.is_some_and(|age| now.saturating_sub(age.as_millis() as u64) >= limit))
-    }
-
-    /// Whether a store is as old as is asked for, if a restore counts as a use. No run's own log shows one.
-    pub async fn allows_last_use(&self, store: &Store) -> Result<bool, StoreError> {
-        let Some(limit) = self.written_before_unix_ms else { return Ok(true) };
-        let age = store.time_since_last_use().await?;
-        Ok(age.is_none_or(|age| ranvier_run::unix_ms().saturating_sub(age.as_millis() as u64) < limit))
     }
 
     fn chooses_time(&self, written: Option<u64>) -> bool {

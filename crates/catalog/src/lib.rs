@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use ranvier_store::{Store, StoreError};
 
 pub use self::comparison::{Comparison, SpikeComparison};
-pub use self::entry::CatalogEntry;
+pub use self::entry::{CatalogEntry, RETIRED};
 pub use self::filter::Filter;
 
 const STORES_AT_ONCE: usize = 16;
@@ -31,7 +31,7 @@ impl Catalog {
         let mut catalog =
             Self { problems: found.errors.iter().map(ToString::to_string).collect(), ..Self::default() };
         // All runs are seen once before any is seen again, so those whose machines are silent are watched together.
-        let look = async |location: &str| CatalogEntry::at_a_glance(&Store::open(location)?).await;
+        let look = async |location: &str| CatalogEntry::of_store(&Store::open(location)?).await;
         let glance = async |location: String| (look(&location).await, location);
         let glances: Vec<_> =
             stream::iter(found.locations).map(glance).buffered(STORES_AT_ONCE).collect().await;

@@ -60,14 +60,6 @@ pub struct Process {
     pub knock_address: Option<SocketAddr>,
 }
 
-impl Process {
-    /// Whether their ticks count from the same moment. Clones of one machine share a boot id, so the name must match too.
-    pub fn has_boot_of(&self, other: &Self) -> bool {
-        let [ours, theirs] = [self, other].map(|it| it.pid_space.split_once('/').map(|(boot, _)| boot));
-        self.host == other.host && ours.is_some() && ours == theirs
-    }
-}
-
 impl fmt::Display for Process {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} (pid {})", self.host, self.pid)

@@ -18,7 +18,6 @@
 //! under deterministic simulation. `journal/simulating-faults.md` says what they check.
 
 mod address;
-mod command;
 mod cost;
 mod detector;
 mod driver;
@@ -46,7 +45,6 @@ mod steering;
 mod timing;
 mod windows;
 
-pub use command::Given;
 pub use cost::CostSoFar;
 pub use driver::take_part;
 pub use effort::Effort;

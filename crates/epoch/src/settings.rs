@@ -25,8 +25,6 @@ pub struct Settings {
     pub invitation: Option<String>,
     /// Whether this process has tested the store in an earlier launch.
     pub is_store_tested: bool,
-    /// A run that has come to the store since is not retired.
-    pub given: crate::Given,
     /// The leader's value holds.
     pub window: WindowLength,
     /// The steps whose state stays in the store. The leader's value holds.
@@ -76,7 +74,6 @@ impl Settings {
             mpi_job: None,
             invitation: None,
             is_store_tested: false,
-            given: crate::Given::default(),
             window,
             keep: KeepSchedule::default(),
             part_bytes: PART_BYTES,

@@ -141,7 +141,7 @@ impl Experiment {
         Ok(Choice::Resume(Resumption { warnings, has_unasked_end }))
     }
 
-    /// The retired run that has most of our steps, if that is more than the current one `has`.
+    /// The retired run that has most of our steps, if that is more than the current one `has`. One that was removed does not count.
     async fn retired_run_beyond(
         &self,
         store: &Store,
@@ -157,7 +157,7 @@ impl Experiment {
         };
         let (ours, mut best) = (Self { past, ..self.clone() }, None);
         // To compute a trimmed run again takes no less than to begin a new one.
-        for run in store.runs().await?.retired.into_iter().filter(|run| run.is_whole()) {
+        for run in Vec::from_iter(store.runs().await?.replaced().filter(|run| run.is_whole()).copied()) {
             let retired = store.of_run(run.id);
             let committed = async {
                 let log = retired.existing_summary().await?;

@@ -32,8 +32,7 @@ pub use control::{Invitation, WORKER_COMMAND};
 pub use error::Error;
 pub use forecast::*;
 pub use host::{
-    command_runtime, cores, ignores_signal, memory_bytes, own_command, stop_with_parent, time_since_start_of,
-    unix_ms, user,
+    command_runtime, cores, ignores_signal, memory_bytes, own_command, stop_with_parent, unix_ms, user,
 };
 pub use launch::{
     CheckedLaunch, ClusterOptions, KeepRequest, Launch, Launcher, ProvenanceWriter, RecomputeLimits,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join;
 use ranvier_model::{RunInputs, Step};
 
-use crate::layout::{INPUTS, PROVENANCE, bare, record_key};
+use crate::layout::{INPUTS, PROVENANCE, bare};
 use crate::mending::Twins;
 use crate::seal::{seal, unseal};
 use crate::{BackendError, History, LogSummary, Result, RunId, Store};
@@ -19,8 +19,6 @@ const MARK: &str = "end-";
 const OF_INPUTS: &str = "-before-inputs";
 /// The name of the mark of the latest launch.
 const LATEST: &str = "end-latest";
-/// A launch within this time of the last record is no further use of the run.
-const USES_APART_MS: u64 = 600_000;
 
 impl Store {
     /// Notes that a launch for this `end` has finished, and has left this `log`.
@@ -31,18 +29,6 @@ impl Store {
             return Ok(());
         }
         Ok(self.backend.overwrite(&key, seal(&(passed, log.records()))).await?)
-    }
-
-    /// Notes that a launch has asked for the run at this time, and found nothing to compute. No record shows that.
-    pub async fn note_use(&self, log: &LogSummary, now_unix_ms: u64) -> Result<()> {
-        let recorded = self.backend.modified_unix_ms(&record_key(log.run(), log.records() - 1)).await?;
-        let is_stale = recorded
-            .is_some_and(|it| it.saturating_add(USES_APART_MS) < self.unix_ms().unwrap_or(now_unix_ms));
-        if is_stale && !self.has_old_format(log.run()).await? {
-            let mark = self.get_sealed(&latest_key(log.run())).await?;
-            self.backend.overwrite(&latest_key(log.run()), mark.unwrap_or_default()).await?;
-        }
-        Ok(())
     }
 
     /// The end that the latest launch has asked for, if the run had passed that or set out to. Any later record voids
@@ -131,8 +117,7 @@ impl Store {
     }
 }
 
-/// Its date is that of the last launch which left no record.
-pub(crate) fn latest_key(run: RunId) -> String {
+fn latest_key(run: RunId) -> String {
     run.key(PROVENANCE, LATEST)
 }
 

@@ -29,10 +29,10 @@ pub enum StoreError {
     /// The run that was being read or written is no longer in its place.
     #[error("this run is gone: it has been removed from {0} or moved away, or a copy has taken its place")]
     RunGone(String),
-    /// Another run has replaced the one that was being computed or followed.
+    /// The run that was being computed or followed has been removed, or another has replaced it.
     #[error(
-        "this run has been retired, since another has replaced it in {0}; it keeps what it has committed, and \
-         `ranvier restore {0}` brings it back"
+        "this run has been retired, since it was removed or another has replaced it in {0}; it keeps what it has \
+         committed, and `ranvier restore {0}` brings it back"
     )]
     RunRetired(String),
     /// The parts of a retired run have been deleted.
@@ -58,22 +58,44 @@ pub enum StoreError {
         /// What is wrong with it.
         why: String,
     },
-    /// The place holds the rest of a run whose removal has not ended.
+    /// The place holds the rest of a run whose deletion has not ended.
     #[error(
-        "{0} holds the rest of a run whose removal was cut short, or is still at work; `ranvier remove {0}` deletes it. If \
-         that is a backup, unpack it into an empty place"
+        "{0} holds the rest of a run whose deletion was cut short, or is still at work; `ranvier remove {0} --retired` lists \
+         it for deletion. If that is a backup, unpack it into an empty place"
     )]
     HalfRemoved(String),
-    /// A run was used between the checks of its removal and its deletion.
+    /// The runs that a command has looked at are no longer as it saw them.
     #[error(
-        "a run in {0} has been launched, extended or given a note since this command was given, so nothing was removed"
+        "a run in {0} has begun or been restored since this command looked at the store, so it has changed nothing"
     )]
     UsedMeanwhile(String),
+    /// The user has named the current run among the retired ones.
+    #[error("the run {run} is the current one in {location}, and not retired, so nothing was deleted")]
+    NotRetired {
+        /// The directory or URL.
+        location: String,
+        /// Which run it is.
+        run: RunId,
+    },
+    /// The medium has refused to delete some objects of a run that counts as deleted.
+    #[error(
+        "the runs in {location} are deleted, but for these files: {}. The first reason: {why}. Once they may be deleted, give \
+         the command again",
+        first_few(keys)
+    )]
+    Undeleted {
+        /// The directory or URL.
+        location: String,
+        /// Their names in the store.
+        keys: Vec<String>,
+        /// What the medium said of the first.
+        why: String,
+    },
     /// Nothing shows that the run log has not lost its end.
     #[error(
         "an earlier release has written the run log of {location}, and nothing shows that it has not lost a `restore`; see \
          which run `ranvier status {location}` calls current, confirm the right one as in `ranvier restore {location} {run}`, \
-         and give this command again. If the store is too full for that, and the right run is current, add --force"
+         and give this command again. If the store is too full for that, name the runs after --retired"
     )]
     Unconfirmed {
         /// The directory or URL.
@@ -83,7 +105,7 @@ pub enum StoreError {
     },
     /// A run has come back while it was being deleted.
     #[error(
-        "the removal has stopped, since a copy of the run was put into {0} meanwhile; check it with `ranvier verify {0}`"
+        "the deletion has stopped, since a copy of the run was put into {0} meanwhile; check it with `ranvier verify {0}`"
     )]
     PutBack(String),
     /// A record of the log cannot be trusted, and so nothing after it can.
@@ -156,6 +178,13 @@ impl StoreError {
     pub fn is_full(&self) -> bool {
         matches!(self, Self::Backend(BackendError::Full(_)))
     }
+}
+
+fn first_few(keys: &[String]) -> String {
+    const MOST_SHOWN: usize = 10;
+    let (shown, others) = keys.split_at(keys.len().min(MOST_SHOWN));
+    let more = if others.is_empty() { String::new() } else { format!(", and {} more", others.len()) };
+    shown.join(", ") + &more
 }
 
 /// The outcome of a `first` read, or of a second if that shows damage. Bytes may also be damaged on their way.

@@ -1,7 +1,6 @@
 //! The heartbeats that machines write to the store. No result depends on them: one may be old, lost or deleted at any
 //! time, so its machine must keep writing it.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,9 +9,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::layout::{HEARTBEATS, PROBES, TEMP_MARK, WORK_MARK, bare, farewell_key, name_in, owner_of};
 use crate::seal::{seal, unseal};
 use crate::{BackendError, Result, RunId, Store};
-
-/// More than most heartbeats take.
-const HEARTBEAT_BYTES: usize = 16 << 10;
 
 /// Ends the name of a script's mark.
 const OF_SCRIPT: &str = "-script";
@@ -68,30 +64,6 @@ impl Store {
     /// A number that changes whenever a machine has tried to write its heartbeat, if the medium tells.
     pub async fn heartbeat_touches(&self, run: RunId, machine: &str) -> Result<Option<u64>> {
         Ok(self.backend.file_system().touches(&run.key(HEARTBEATS, machine)).await?)
-    }
-
-    /// Those numbers for all the heartbeats of a run, also for those that cannot be read.
-    pub async fn all_heartbeat_touches(&self, run: RunId) -> Result<BTreeSet<u64>> {
-        let mut touches = BTreeSet::new();
-        for name in self.heartbeat_names(run).await? {
-            touches.extend(self.heartbeat_touches(run, &name).await?);
-        }
-        Ok(touches)
-    }
-
-    /// Returns once a live machine can show that it lives, so that silence means something. A frozen file system holds
-    /// this up, and a full one still takes touches. Another medium that is full fails it.
-    pub async fn check_signs_of_life_pass(&self) -> Result<()> {
-        let written = self.try_a_write().await?;
-        if self.is_directory() { Ok(()) } else { written }
-    }
-
-    /// Gives the outcome of a small write, once it has deleted that.
-    pub(crate) async fn try_a_write(&self) -> Result<Result<()>> {
-        let key = format!("{PROBES}/{:016x}", self.writer);
-        let written = self.backend.overwrite(&key, vec![0; HEARTBEAT_BYTES].into()).await;
-        self.backend.delete(&key).await?;
-        Ok(written.map_err(Into::into))
     }
 
     /// Leaves word that this process computes `run` again, or takes that back if there is no `worker`. It is no machine of the run,

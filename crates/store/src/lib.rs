@@ -9,7 +9,6 @@
 //! Above the [`Backend`] nothing spawns a task or reads the wall clock, so all of it can be simulated.
 //! Nothing there retries either, unless it is [asked to](Store::with_patience): after a [transient](StoreError::is_transient) error, make the same call again.
 
-mod age;
 pub mod backend;
 mod buffer;
 mod collect;
@@ -62,7 +61,7 @@ pub use piece::{Piece, RankOutput, STATE_SECTION_BYTES};
 pub use provenance::{BatchJob, GitState, LaunchRecord, Provenance};
 pub use reader::{Batch, Query, Reader, SpikeSpread};
 pub use repair::StateRepair;
-pub use runs::{Kept, Removal, RetiredRun, Runs, Scope};
+pub use runs::{Consent, Kept, RetiredRun, Runs};
 pub use share::{PART_BYTES, ShareBuilder};
 pub use state::{SavedState, StateReader};
 pub use store::Store;

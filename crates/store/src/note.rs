@@ -55,12 +55,6 @@ impl Store {
         }))
     }
 
-    /// The note after the number of its version.
-    pub(crate) async fn note(&self, run: RunId) -> Result<(u32, Option<String>)> {
-        let (version, note) = self.last_note(run, &self.names_of(run, PROVENANCE).await?).await?;
-        Ok((version, note.text))
-    }
-
     pub(crate) async fn has_note_after(&self, run: RunId, version: u32) -> Result<bool> {
         self.exists(&key_of(run, version.wrapping_add(1))).await
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{PROVENANCE, parse_record_name, record_name};
 use crate::seal::{seal, unseal};
-use crate::{Result, RunId, Store};
+use crate::{Creation, Result, RunId, Store};
 
 /// The record of a run's first launch is looked for among so many epochs. A leader may take one to gather its machines.
 const FIRST_EPOCHS: usize = 4;
@@ -75,15 +75,16 @@ pub struct Provenance {
 
 impl Store {
     /// Records the launch that began with this `epoch`. Of several machines that were launched together, the first counts.
-    pub async fn record_launch(&self, run: RunId, epoch: u64, launch: &LaunchRecord) -> Result<()> {
+    /// Tells whether that is this one, and the run has been launched before.
+    pub async fn record_launch(&self, run: RunId, epoch: u64, launch: &LaunchRecord) -> Result<bool> {
         let mut follows_another = false;
         for earlier in (1..epoch).take(FIRST_EPOCHS) {
             follows_another =
                 follows_another || self.exists(&run.key(PROVENANCE, &record_name(earlier))).await?;
         }
         let stored = StoredLaunch { launch: launch.clone(), follows_another };
-        self.backend.create(&run.key(PROVENANCE, &record_name(epoch)), seal(&stored)).await?;
-        Ok(())
+        let creation = self.backend.create(&run.key(PROVENANCE, &record_name(epoch)), seal(&stored)).await?;
+        Ok(creation == Creation::Created && follows_another)
     }
 
     /// Reads the launches and the note. A launch whose record is damaged is left out.

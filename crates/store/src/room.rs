@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use crate::layout::{PROBES, STATE, TEMP_MARK};
-use crate::{Author, LogSummary, Result, RunId, Store};
+use crate::{Author, BackendError, LogSummary, Result, RunId, Store};
 
 /// The reserve is this fraction of a state, since a smaller state leaves less garbage.
 const STATE_DIVISOR: u64 = 16;
@@ -16,6 +16,9 @@ const LEAST_BYTES: u64 = 64 << 10;
 
 /// This is enough for the record of an epoch with a thousand machines.
 const MOST_BYTES: u64 = 1 << 20;
+
+/// More than a record of the run log takes, and than a file system keeps in an inode.
+const TRIAL_BYTES: usize = 16 << 10;
 
 impl Store {
     /// The size of the reserve that this run should have, if any. A bucket counts its bytes too late for one to help.
@@ -38,6 +41,14 @@ impl Store {
         let mut noise = vec![0; bytes];
         fastrand::Rng::with_seed(self.writer).fill(&mut noise);
         noise.into()
+    }
+
+    /// Whether the store has no room for a small write.
+    pub(crate) async fn is_full(&self) -> Result<bool> {
+        let key = format!("{PROBES}/{:016x}", self.writer);
+        let written = self.backend.overwrite(&key, self.noise(TRIAL_BYTES)).await;
+        self.backend.delete(&key).await?;
+        Ok(matches!(written, Err(BackendError::Full(_))))
     }
 
     /// Deletes the reserve.

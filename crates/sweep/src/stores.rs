@@ -25,7 +25,7 @@ impl Sweep {
         let log = match store.summary().await {
             Ok(Some(log)) => log,
             // A run that is made there while ours waits for its turn is not retired.
-            Ok(None) if !overwrite || store.runs().await?.retired.is_empty() => {
+            Ok(None) if !overwrite || store.runs().await?.replaced().next().is_none() => {
                 return Ok(RunState::Unfinished);
             }
             // `ranvier run` waits for a store that is away, and says what is wrong with any other.

@@ -21,8 +21,8 @@ from .slow_client import SlowClient
 END_MS, STEPS_PER_MS = 1200, 10
 END = END_MS * STEPS_PER_MS
 BY_HAND = ["moved", "deleted_by_hand"]
-BY_COMMAND = ["removed", "removed_twice", "removal_killed"]
-BY_RETIRING = ["overwritten", "overwritten", "overwrite_killed", "restored"]
+BY_COMMAND = ["deleted", "deleted_twice", "deletion_killed"]
+BY_RETIRING = ["overwritten", "overwritten", "overwrite_killed", "restored", "removed", "removed"]
 
 
 def replace_runs(lab: Lab, seed: int, seconds: float) -> None:
@@ -38,7 +38,7 @@ def replace_runs(lab: Lab, seed: int, seconds: float) -> None:
 
 
 class Replacement:
-    """A removed run and the next may have the same seed, so that only their identities tell them apart."""
+    """A deleted run and the next may have the same seed, so that only their identities tell them apart."""
 
     def __init__(self, lab: Lab, draw: random.Random, model: Path, oracles: dict[int, Oracle]) -> None:
         self.lab, self.draw, self.model, self.oracles = lab, draw, model, oracles
@@ -176,26 +176,29 @@ class Replacement:
         elif self.how == "restored":
             if (done := ranvier("restore", lab.store)).returncode:
                 self._complain("M3", f"restore fails: {done.stderr}")
-        elif not self.is_retired:
+        elif self.how == "removed":
             self._remove()
+        elif not self.is_retired:
+            self._delete(self._remove())
 
-    def _remove(self) -> None:
-        lab = self.lab
-        if self.how != "removed":
-            first = SlowClient(lab, "remove", "--force")
-            wait_for(lambda: not lab.current_run() or first.process.poll() is not None, 30, 0.002)
-            time.sleep(self.draw.choice([0, 0.03, 0.3]))
-            if self.how == "removal_killed":
+    def _remove(self) -> list[str]:
+        """Gives the names of the runs that it has retired."""
+        if (done := ranvier("remove", self.lab.store, "--force")).returncode:
+            self._complain("M2", f"remove --force fails: {done.stderr}")
+        return done.stdout.split()
+
+    def _delete(self, names: list[str]) -> None:
+        lab, options = self.lab, ["--force", "--retired", *names]
+        if self.how != "deleted":
+            first = SlowClient(lab, "remove", *options)
+            time.sleep(self.draw.uniform(0, 1.5))
+            if self.how == "deletion_killed":
                 first.signal(SIGKILL)
             else:
                 self.clients.append(first)
                 self._pause(first)
-        # A heartbeat that lands late makes a run look live for one attempt.
-        for _ in range(3):
-            done = ranvier("remove", lab.store, "--force")
-            if done.returncode == 0 or (self.how != "removed" and "no run" in done.stderr):
-                return
-        self._complain("M4", f"remove --force fails: {done.stderr}")
+        if (done := ranvier("remove", lab.store, *options)).returncode:
+            self._complain("M4", f"the retired run cannot be deleted: {done.stderr}")
 
     def _judge_launch(self, launch: Launch, seed: int) -> None:
         launch.signal(SIGKILL)
@@ -231,9 +234,8 @@ class Replacement:
             shutil.rmtree(f"{lab.store}-moved")
         elif self.how != "deleted_by_hand" and lab.medium.get(lab.store, "mine.txt") != b"mine":
             self._complain("M1", "a file of the user is gone")
-        done = ranvier("remove", lab.store, "--force")
-        if done.returncode:
-            self._complain("M4", f"the finished run cannot be removed: {done.stderr}")
+        if (done := ranvier("remove", lab.store, "--retired", *self._remove())).returncode:
+            self._complain("M4", f"the finished run cannot be deleted: {done.stderr}")
 
     def _judge_retired_run(self, told: int) -> None:
         """It has all that anyone was told, and goes on as if it had never been retired."""

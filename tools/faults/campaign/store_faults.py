@@ -190,12 +190,12 @@ def remove(run: Scenario) -> None:
 
 
 def force(run: Scenario) -> None:
-    """Whatever its own clock says, no command deletes a live run."""
+    """Whatever its own clock says, no command takes a live run unless it is forced to."""
     lab = run.lab
     run.await_commit(20)
     prune = ["prune", lab.store.rsplit("/", 1)[0], "--delete"]
     for words in (
-        ["remove", lab.store, "--force"],
+        ["remove", lab.store],
         [*prune, "--older-than", "1min"],
         [*prune, "--state", "stopped"],
     ):

@@ -115,7 +115,7 @@ pub struct FilterArgs {
     #[arg(long, value_name = "PATTERN")]
     pub note: Option<String>,
     /// What the run is doing
-    #[arg(long, value_parser = ["finished", "stopped", "running", "waiting"])]
+    #[arg(long, value_parser = ["finished", "stopped", "running", "waiting", "retired"])]
     pub state: Option<String>,
     /// Last written longer ago than this, such as 90d, 12h or 2w
     #[arg(long, value_name = "AGE", value_parser = age)]
@@ -142,17 +142,17 @@ pub struct ListArgs {
 pub struct PruneArgs {
     /// A directory or an s3:// URL
     pub folder: String,
-    /// Really delete them. Without this, they are only shown
-    // Frees the space that the list shows. It is off because a wrong condition would delete results for good.
-    // Turn it on once you have read that list (journal/provenance-and-sharing.md).
+    /// Retire them, which `ranvier restore` undoes. With --retired, ask at the terminal whether to delete them for good
+    // There is no gain to measure. It is off because a wrong condition would retire runs that are in use.
+    // Turn it on once you have read the list (journal/removing-only-retires.md).
     #[arg(long)]
     pub delete: bool,
-    /// Go by a run's age even where its machines dated its files themselves, as on Lustre, GPFS or CephFS, or where this host's uptime belies it
-    // Lets `prune` go by age there at all, so there is no gain to measure. It is off because a new run looks
-    // old there if its machines' clocks were behind. Turn it on if you know that they were right
-    // (journal/bugs/prune-trusted-the-clients-clocks.md).
+    /// Choose among the retired runs, whose room can be freed, and not among the current ones
     #[arg(long)]
-    pub trust_clocks: bool,
+    pub retired: bool,
+    /// Delete the retired runs for good, if they are still the list that was shown with this code
+    #[arg(long, value_name = "CODE", requires = "retired")]
+    pub confirm: Option<String>,
     #[command(flatten)]
     pub conditions: FilterArgs,
 }

@@ -75,7 +75,7 @@ pub enum CliCommand {
     Verify(VerifyArgs),
     /// Bring back a run that --overwrite has retired
     Restore(RestoreArgs),
-    /// Delete the runs in a store for good, unless one is live. Other files there stay
+    /// Retire a store's run, which `restore` undoes, or with --retired delete retired runs for good
     Remove(RemoveArgs),
     /// List the runs below a folder
     List(ListArgs),
@@ -83,7 +83,7 @@ pub enum CliCommand {
     Diff(DiffArgs),
     /// Write a note on a run
     Note(NoteArgs),
-    /// Show which runs below a folder meet some conditions, and with --delete delete them
+    /// Show which runs below a folder meet some conditions, and with --delete retire them. With --retired, free the room of retired runs
     Prune(PruneArgs),
     /// Write committed results as SONATA (.h5), NWB (.nwb) or Parquet (.parquet)
     Export(ExportArgs),

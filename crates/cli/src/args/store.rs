@@ -1,7 +1,7 @@
 //! The options of the commands that inspect and maintain one store.
 
 use clap::{Args, value_parser};
-use ranvier_store::ExpectedRun;
+use ranvier_store::{ExpectedRun, RunId};
 
 #[derive(Debug, Args)]
 pub struct StatusArgs {
@@ -25,13 +25,15 @@ pub struct RestoreArgs {
 pub struct RemoveArgs {
     /// A directory or an s3:// URL
     pub store: String,
-    /// Delete only the retired runs, and keep the current one
-    #[arg(long)]
-    pub retired: bool,
-    /// Delete even if the run's machines fell silent and may only be paused
-    // Frees a store whose machines died on other hosts; there is no gain to measure. It is off because a
-    // paused machine looks the same. Turn it on once the scheduler says that the job has ended
-    // (journal/running-again.md).
+    /// Delete these retired runs for good. Without names, list them all and ask at the terminal
+    #[arg(long, value_name = "RUN", num_args = 0..)]
+    pub retired: Option<Vec<RunId>>,
+    /// Delete the current run for good, if it has this name. This is for a store that is too full to retire it
+    #[arg(long, value_name = "RUN", conflicts_with = "retired")]
+    pub current: Option<RunId>,
+    /// Go ahead even if a process seems to be at work on the run. That process then stops
+    // There is no gain to measure. It is off so that a slip does not interrupt a job. Turn it on if you mean
+    // to stop the run, or if a dead process still looks alive (journal/removing-only-retires.md).
     #[arg(long)]
     pub force: bool,
 }

@@ -1,6 +1,7 @@
 //! One file for each command. They translate arguments and print; the work is done below.
 
 mod catalog;
+mod confirmation;
 mod diff;
 mod events;
 mod files;
@@ -8,6 +9,7 @@ mod interrupts;
 mod new_store;
 mod plan;
 mod positions;
+mod prune;
 mod query;
 mod remove;
 mod replay;
@@ -27,12 +29,13 @@ use anyhow::Result;
 use ranvier_plan::Options;
 use ranvier_run::ModelSource;
 
-pub use self::catalog::{list, prune, set_note};
+pub use self::catalog::{list, set_note};
 pub use self::diff::diff;
 pub use self::events::{samples, spikes, voltages};
 pub use self::files::{export, report};
 pub use self::plan::plan;
 pub use self::positions::positions;
+pub use self::prune::prune;
 pub use self::remove::remove;
 pub use self::run::run;
 pub use self::schema::schema;

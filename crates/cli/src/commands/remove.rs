@@ -1,31 +1,86 @@
 //! `ranvier remove`
 
-use std::time::Instant;
+use std::collections::BTreeSet;
+use std::io::{self, Write};
 
-use anyhow::Result;
-use ranvier_run::{SilentMachines, check_is_meant, remove_runs};
-use ranvier_store::{Scope, Store};
+use anyhow::{Result, ensure};
+use ranvier_run::{Activity, Deletion, command_to_delete};
+use ranvier_store::{Consent, RunId, Store};
 
+use super::confirmation::{Listed, amount, is_confirmed, show};
 use crate::args::RemoveArgs;
 use crate::exit::Exit;
 use crate::output::note;
 
-pub async fn remove(RemoveArgs { store, retired, force }: RemoveArgs, given: Instant) -> Result<Exit> {
-    let store = Store::open(&store)?.pinned().await?;
-    let scope = if retired { Scope::Retired } else { Scope::All };
-    let removal =
-        if force { store.plan_forced_removal(scope).await? } else { store.plan_removal(scope).await? };
-    let removal = removal.unless_used(&store).await?;
-    check_is_meant(&store.past_bad_sectors(), &removal, given).await?;
-    let silent = if force { SilentMachines::HaveEnded } else { SilentMachines::MayReturn };
-    let had_any = remove_runs(&store, &removal, silent, given).await?;
-    match (retired, removal.runs.iter().filter(|&&run| Some(run) != removal.current()).count()) {
-        (true, 0) => note(format_args!("there is no retired run in {store}")),
-        (true, 1) => note(format_args!("removed the retired run in {store}")),
-        (true, count) => note(format_args!("removed the {count} retired runs in {store}")),
-        _ if !had_any => note(format_args!("there is no run in {store}, so nothing was removed")),
-        (false, 0) => note(format_args!("removed the run in {store}")),
-        (false, count) => note(format_args!("removed the run in {store}, and {count} retired")),
+pub async fn remove(RemoveArgs { store, retired, current, force }: RemoveArgs) -> Result<Exit> {
+    let store = Store::open(&store)?;
+    let activity = if force { Activity::Interrupt } else { Activity::Respect };
+    match (retired, current) {
+        (_, Some(run)) => delete_named(&store, [run].into(), Consent::NamedAsCurrent, activity).await?,
+        (Some(runs), _) if runs.is_empty() => delete_listed(&store, activity).await?,
+        (Some(runs), _) => delete_named(&store, runs.into_iter().collect(), Consent::Named, activity).await?,
+        (None, None) => retire(&store.pinned().await?, activity).await?,
     }
     Ok(Exit::Done)
+}
+
+/// Prints the names of the runs whose room can then be freed.
+async fn retire(store: &Store, activity: Activity) -> Result<()> {
+    let seen = store.runs().await?;
+    ranvier_run::remove(store, &seen, activity).await?;
+    match seen.current {
+        Some(run) => {
+            note(format_args!("retired the run in {store}; `ranvier restore {store} {run}` brings it back"))
+        }
+        None => note(format_args!("there is no current run in {store}")),
+    }
+    // Only what was there before the removal is offered, and not a run that somebody has begun and replaced since.
+    let Deletion { mut candidates, runs, .. } = Deletion::prepare(store).await?;
+    candidates.retain(|it| {
+        seen.has(it.run) || runs.is_deleted(it.run) || seen.current.is_none() && !runs.has(it.run)
+    });
+    if !candidates.is_empty() {
+        note(format_args!(
+            "no room is freed yet: the store still holds {}, which `{}` deletes for good",
+            amount(candidates.iter().copied()),
+            command_to_delete(store, candidates.iter().map(|it| it.run))
+        ));
+    }
+    Ok(candidates.iter().try_for_each(|it| writeln!(io::stdout(), "{}", it.run))?)
+}
+
+async fn delete_named(
+    store: &Store,
+    runs: BTreeSet<RunId>,
+    consent: Consent,
+    activity: Activity,
+) -> Result<()> {
+    Deletion::prepare(store).await?.carry_out(&runs, consent, activity).await?;
+    note(format_args!("deleted {} in {store}", Vec::from_iter(runs.iter().map(RunId::to_string)).join(", ")));
+    Ok(())
+}
+
+async fn delete_listed(store: &Store, activity: Activity) -> Result<()> {
+    let deletion = Deletion::prepare(store).await?;
+    store.check_current_is_known(&deletion.runs)?;
+    if deletion.candidates.is_empty() {
+        note(format_args!("there is no retired run in {store}"));
+        return Ok(());
+    }
+    let mut list = Vec::new();
+    for &files in &deletion.candidates {
+        list.push(Listed::read(&deletion, files).await);
+    }
+    show(&list)?;
+    let (runs, amount) =
+        (deletion.candidates.iter().map(|it| it.run), amount(deletion.candidates.iter().copied()));
+    ensure!(
+        is_confirmed(&list)?,
+        "nothing was deleted, since the list was not confirmed at a terminal; to delete its {amount} for good, \
+         give `{}`",
+        command_to_delete(store, runs)
+    );
+    deletion.carry_out(&runs.collect(), Consent::Listed, activity).await?;
+    note(format_args!("deleted the {amount} above"));
+    Ok(())
 }

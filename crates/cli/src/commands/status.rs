@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use ranvier_run::{MachineStatus, RetiredReport, StatusReport};
-use ranvier_store::{LaunchRecord, Provenance, Store};
+use ranvier_catalog::RETIRED;
+use ranvier_run::{Error, MachineStatus, RetiredReport, StatusReport, retired_runs};
+use ranvier_store::{LaunchRecord, Provenance, Store, StoreError};
 
 use crate::output::{date, loading_text, machines_in_use, print_json, print_table, results_table, too_few};
 use crate::{Exit, args};
@@ -11,11 +12,34 @@ use crate::{Exit, args};
 const MOST_RETIRED_SHOWN: usize = 20;
 
 pub async fn status(args: args::StatusArgs) -> Result<Exit> {
-    let status = StatusReport::of(&Store::open(&args.store)?).await?;
+    let store = Store::open(&args.store)?;
+    let status = match StatusReport::of(&store).await {
+        Err(error @ Error::Store(StoreError::NoRun(_))) => {
+            let retired = retired_runs(&store).await?;
+            return if retired.is_empty() {
+                Err(error.into())
+            } else {
+                show_only_retired(&retired, args.json)
+            };
+        }
+        status => status?,
+    };
     if args.json {
         print_json(&status)?
     } else {
         print_table(table(&status))?
+    }
+    Ok(Exit::Done)
+}
+
+/// For a store whose runs are all retired.
+fn show_only_retired(retired: &[RetiredReport], as_json: bool) -> Result<Exit> {
+    if as_json {
+        print_json(&serde_json::json!({ "state": RETIRED, "retired": retired }))?
+    } else {
+        let state =
+            ("state", "there is no current run; `ranvier restore` brings back a retired one".to_owned());
+        print_table([vec![state], retired_table(retired)].concat())?
     }
     Ok(Exit::Done)
 }
@@ -51,8 +75,13 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
         rows.extend(status.machines.iter().map(|machine| ("machine", describe(machine))));
     }
     rows.extend(provenance_table(&status.provenance));
-    let (latest, older) = status.retired.split_at(status.retired.len().min(MOST_RETIRED_SHOWN));
-    rows.extend(latest.iter().map(|run| ("retired", describe_retired(run))));
+    rows.extend(retired_table(&status.retired));
+    rows
+}
+
+fn retired_table(retired: &[RetiredReport]) -> Vec<(&'static str, String)> {
+    let (latest, older) = retired.split_at(retired.len().min(MOST_RETIRED_SHOWN));
+    let mut rows = Vec::from_iter(latest.iter().map(|run| ("retired", describe_retired(run))));
     if !older.is_empty() {
         let size = ByteSize(older.iter().map(|run| run.bytes).sum());
         rows.push(("retired", format!("{} more, of {size} together; --json lists all", older.len())));

@@ -77,7 +77,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let mut rows = current.as_ref().map(Findings::table).unwrap_or_default();
     let mut faults = Vec::from_iter(current.as_ref().and_then(|it| it.fault(&args.store)));
     let mut damaged_retired_runs = Vec::new();
-    for RetiredRun { id, kept } in retired_runs().await? {
+    for RetiredRun { id, kept, .. } in retired_runs().await? {
         let fault = match check_run(&store.of_run(id), args.repair, kept).await {
             Ok((findings, _)) => {
                 findings.warn_of_unchecked_changes(&format!("the model of the retired run {id}"));

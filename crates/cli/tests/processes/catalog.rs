@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 use serde_json::{Value, json};
 
 use crate::lab::Lab;
+use crate::retiring::prune_retired;
 
 const MODEL: &str = r#"
 name = "cells"
@@ -199,7 +200,7 @@ fn runs_are_found_at_any_depth_and_chosen_by_what_they_record() {
 }
 
 #[test]
-fn pruning_deletes_only_what_was_shown_and_is_plainly_unwanted() {
+fn pruning_takes_only_what_was_shown_and_is_plainly_unwanted() {
     let lab = Lab::with_model(MODEL);
     for store in ["runs/plain", "runs/shared", "runs/shared/inner", "runs/old", "outside"] {
         lab.run(store, 20.0, "");
@@ -220,16 +221,21 @@ fn pruning_deletes_only_what_was_shown_and_is_plainly_unwanted() {
     assert_eq!(names(&lab, "runs"), before);
 
     assert_eq!(lab.stdout("prune runs --name * --delete"), shown);
+    assert_eq!(names(&lab, "runs --state retired"), ["inner", "plain", "shared"]);
+    prune_retired(&lab, "runs");
     assert_eq!(names(&lab, "runs"), ["live", "noted", "old"]);
     lab.stdout("prune runs --user * --note * --delete");
+    prune_retired(&lab, "runs");
+    assert_eq!(names(&lab, "runs --state retired"), ["noted", "old"]);
+    prune_retired(&lab, "runs --user * --note *");
     assert_eq!(names(&lab, "runs"), ["live"]);
-    assert!(!lab.path("runs/plain").exists() && strangers.iter().all(|file| lab.path(file).exists()));
+    assert!(!lab.path("runs/plain/spikes").exists() && strangers.iter().all(|file| lab.path(file).exists()));
     lab.stdout("verify outside");
     lab.await_commit("runs/live");
 }
 
 #[test]
-fn the_rest_of_a_run_whose_pruning_was_killed_is_named_by_the_next() {
+fn the_rest_of_a_run_whose_deletion_was_killed_is_named_and_then_pruned() {
     let lab = Lab::with_model(MODEL);
     lab.run("runs/a", 20.0, "");
     let folder = lab.path("runs/a/spikes/epoch-1").canonicalize().unwrap();
@@ -237,13 +243,14 @@ fn the_rest_of_a_run_whose_pruning_was_killed_is_named_by_the_next() {
         "strace -fqq -o /dev/null -P {} -e trace=unlinkat -e inject=unlinkat:error=EIO:signal=KILL",
         folder.display()
     );
+    let deletion = format!("remove runs/a --retired {}", lab.stdout("remove runs/a"));
+    assert!(!lab.wrapped(&killing, &deletion).output().unwrap().status.success());
     let prune = "prune runs --name * --delete";
-    assert!(!lab.wrapped(&killing, prune).output().unwrap().status.success());
     let said = |line| String::from_utf8(lab.command(line).output().unwrap().stderr).unwrap();
     for line in ["list runs", prune] {
         assert!(said(line).contains("runs/a holds the rest of a run"), "{line}: {}", said(line));
     }
-    lab.stdout("remove runs/a");
+    prune_retired(&lab, "runs");
     assert!(!folder.exists() && !said(prune).contains("warning"));
 }
 

@@ -8,19 +8,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::Signal;
 
-use crate::lab::{ELSEWHERE, Job, Lab, eventually};
+use crate::lab::{ELSEWHERE, Job, Lab, eventually, results};
 
 /// A machine whose wall clock is off by `offset`. Its monotonic clock is sound, and files keep their own dates.
 /// The command `faketime` is avoided, since it fails on what an earlier one of the same pid left behind when it was killed.
 pub fn with_clock(offset: &str) -> String {
     let library = "/usr/$LIB/faketime/libfaketimeMT.so.1";
     format!("env LD_PRELOAD={library} FAKETIME={offset} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1")
-}
-
-/// A host whose uptime `prune` cannot ask, and whose clock is behind by so many `days`.
-pub fn days_ago(lab: &Lab, days: u64) -> Lab {
-    fs::write(lab.path("rename.sh"), r#"hostname elsewhere && exec "$@""#).unwrap();
-    lab.under(&format!("unshare --map-root-user --uts sh rename.sh {}", with_clock(&format!("-{days}d"))))
 }
 
 pub fn date_files(path: &Path, time: SystemTime) {
@@ -31,90 +25,30 @@ pub fn date_files(path: &Path, time: SystemTime) {
 }
 
 #[test]
-fn a_live_run_whose_clock_is_behind_is_not_removed() {
+fn a_live_run_whose_clock_is_behind_is_not_lost_by_a_removal() {
     let lab = Lab::new();
-    let _job = lab.under(&format!("{ELSEWHERE} {}", with_clock("-1h"))).start_run("store", "--timeout 1000");
+    let mut job =
+        lab.under(&format!("{ELSEWHERE} {}", with_clock("-1h"))).start_run("store", "--timeout 1000");
     lab.await_commit("store");
-    assert!(lab.refusal("remove store --force").contains("is live"));
     assert_ne!(lab.status("store")["state"], "stopped");
-    lab.await_commit("store");
+    lab.refusal("remove store");
+    lab.stdout("remove store --force");
+    assert_eq!(job.exit_code(), Some(1));
+    lab.stdout("restore store");
+    lab.stdout("verify store");
 }
 
 #[test]
-fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
-    let lab = Lab::new();
-    let is_there = |store: &str| lab.committed_ms(store) > 0.0;
-    for store in ["runs/new", "runs/old"] {
-        days_ago(&lab, 100).run(store, 10.0, "");
-    }
-    assert_eq!(
-        lab.json("list runs --older-than 90d")["runs"].as_array().unwrap().len(),
-        2,
-        "is faketime installed?"
-    );
-    let long_ago = SystemTime::now() - Duration::from_secs(100 * 24 * 3600);
-    date_files(&lab.path("runs/old"), long_ago);
-    let prune = "prune runs --older-than 90d --delete";
-    lab.stdout(prune);
-    assert!(is_there("runs/new") && !is_there("runs/old"));
-
-    // Nor does it help if the clock of whoever prunes is ahead.
-    assert!(lab.wrapped(&with_clock("+100d"), prune).status().unwrap().success());
-    assert!(is_there("runs/new"));
-}
-
-#[test]
-fn the_uptime_spares_a_new_run_if_the_only_clock_was_behind() {
-    let lab = Lab::new();
-    lab.under(&with_clock("-100d")).run("runs/new", 10.0, "");
-    date_files(&lab.path("runs/new"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
-    lab.stdout("prune runs --older-than 90d --delete");
-    assert_eq!(lab.committed_ms("runs/new"), 10.0);
-    lab.stdout("prune runs --older-than 90d --delete --trust-clocks");
-    assert!(!lab.path("runs/new").exists());
-}
-
-#[test]
-fn a_file_system_with_no_inode_left_still_tells_a_runs_age() {
-    let lab = Lab::new();
-    for store in ["runs/new", "runs/old"] {
-        days_ago(&lab, 100).run(store, 10.0, "");
-    }
-    date_files(&lab.path("runs/old"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
-    let script = r#"mkdir full && mount -t tmpfs -o nr_inodes=200 none full && cp -a runs full && cd full || exit
-        for name in $(seq 200); do touch $name 2>/dev/null; done
-        "$@" >&2 && ls runs"#;
-    fs::write(lab.path("fill.sh"), script).unwrap();
-    let mut prune = lab.wrapped(&format!("{ELSEWHERE} sh fill.sh"), "prune runs --older-than 90d --delete");
-    let output = prune.output().unwrap();
-    assert_eq!(output.stdout, b"new\n", "{output:?}");
-}
-
-#[test]
-fn where_clients_date_their_files_a_run_is_pruned_by_age_only_if_its_clocks_are_trusted() {
-    let lab = Lab::new();
-    days_ago(&lab, 100).run("runs/new", 10.0, "");
-    date_files(&lab.path("runs/new"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
-    // The kind of a file system is the first field of the answer, and this is Lustre's.
-    let on_lustre =
-        "strace -fqq -o /dev/null -e trace=fstatfs -e inject=fstatfs:poke_exit=@arg2=d00bd00b00000000";
-    let prune = |options: &str| {
-        let line = format!("prune runs --older-than 90d --delete {options}");
-        String::from_utf8(lab.wrapped(on_lustre, &line).output().unwrap().stderr).unwrap()
-    };
-    assert!(prune("").contains("--trust-clocks") && lab.committed_ms("runs/new") == 10.0);
-    assert!(prune("--trust-clocks").contains("deleted the 1 above"));
-}
-
-/// Only the leader writes records, and all machines write state.
-#[test]
-fn where_clients_date_their_files_one_right_clock_or_an_absurd_date_spares_a_run() {
-    let lab = Lab::new();
-    for (store, days, folder) in [("runs/leader", 100, "log"), ("runs/reset", 9000, "")] {
-        days_ago(&lab, days).run(store, 10.0, "");
-        date_files(&lab.path(store).join(folder), SystemTime::now() - Duration::from_secs(days * 24 * 3600));
-        lab.stdout("prune runs --older-than 90d --delete");
-        assert_eq!(lab.committed_ms(store), 10.0);
+fn a_new_run_that_a_wrong_clock_makes_prune_take_for_old_is_restored_whole() {
+    for (its_clock, our_clock) in [("-100d", "+0"), ("+0", "+100d")] {
+        let lab = Lab::new();
+        let expected = lab.under(&with_clock(its_clock)).run("runs/new", 10.0, "");
+        date_files(&lab.path("runs/new"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
+        let pruning = lab.wrapped(&with_clock(our_clock), "prune runs --older-than 90d --delete").output();
+        assert!(pruning.unwrap().status.success());
+        assert_eq!(lab.status("runs/new")["state"], "retired", "is faketime installed?");
+        lab.stdout("restore runs/new");
+        assert_eq!(results(&lab.json("verify runs/new")), results(&expected));
     }
 }
 

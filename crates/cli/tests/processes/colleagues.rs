@@ -4,7 +4,6 @@
 use std::fs::{self, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
-use std::panic;
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -12,7 +11,6 @@ use nix::sys::stat::Mode;
 use nix::unistd::{geteuid, mkfifo};
 
 use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
-use crate::lists::first_file;
 
 const OWNER: u32 = 61_001;
 const COLLEAGUE: u32 = 61_002;
@@ -104,7 +102,10 @@ fn an_access_list_lets_its_writers_and_the_owner_take_turns_and_keeps_the_secret
         [OWNER, COLLEAGUE, OWNER].into_iter().for_each(|user| assert_extends(&lab, user, "077"));
         assert!(!may_read_the_secret(&lab, READER));
         assert_extends(&lab, COLLEAGUE, "077");
-        assert!(as_user(&lab, OWNER, "022", "./ranvier remove store").output().unwrap().status.success());
+        let deletion =
+            format!("./ranvier remove store --current {}", lab.json("list store")["runs"][0]["run_id"]);
+        assert!(as_user(&lab, OWNER, "022", &deletion).output().unwrap().status.success());
+        fs::remove_dir_all(lab.path("store/run-log")).unwrap();
         if has_default_list {
             assert!(set_list("-k").unwrap().success());
         }
@@ -197,7 +198,7 @@ fn in_a_container_nothing_is_changed_through_root_s_link_and_the_refusal_gives_t
 }
 
 #[test]
-fn a_run_stays_whole_if_not_all_of_it_may_be_deleted() {
+fn a_run_stays_whole_whoever_removes_it_and_whatever_their_rights() {
     for (mode, remover, is_extended_by_root) in
         [(0o555, OWNER, false), (0o3775, COLLEAGUE, false), (0o755, OWNER, true)]
     {
@@ -207,57 +208,16 @@ fn a_run_stays_whole_if_not_all_of_it_may_be_deleted() {
             assert_extends(&lab, 0, "022");
         }
         fs::set_permissions(lab.path("store"), Permissions::from_mode(mode)).unwrap();
-        let spikes = lab.stdout("spikes store");
+        let (spikes, run) = (lab.stdout("spikes store"), lab.json("list store")["runs"][0]["run_id"].clone());
         for line in ["remove store", "prune . --user '*' --delete"]
             .into_iter()
             .chain((mode == 0o555).then_some("run model --out store --duration 5 --seed 2 --overwrite"))
         {
-            let refused = as_user(&lab, remover, "002", &format!("./ranvier {line}")).output().unwrap();
-            assert_eq!(refused.status.code(), Some(1), "{refused:?}");
+            as_user(&lab, remover, "002", &format!("./ranvier {line}")).output().unwrap();
+            lab.stdout(&format!("restore store {}", run.as_str().unwrap()));
             assert!(lab.stdout("spikes store") == spikes, "{mode:o}: {line}");
         }
     }
-}
-
-fn assert_is_not_removed(lab: &Lab, user: u32, wrapper: &str) {
-    let spikes = lab.stdout("spikes store");
-    let line = format!("{wrapper} ./ranvier remove store");
-    let refused = as_user(lab, user, "002", &line).output().unwrap();
-    assert!(String::from_utf8_lossy(&refused.stderr).contains("left as it was"), "{refused:?}");
-    assert!(lab.stdout("spikes store") == spikes);
-}
-
-#[test]
-fn so_it_does_for_the_root_of_a_container() {
-    let Some(lab) = lab_with_store(0o3775) else { return };
-    assert_extends(&lab, OWNER, "002");
-    assert_is_not_removed(&lab, COLLEAGUE, "unshare --map-root-user");
-}
-
-#[test]
-fn so_does_a_protected_copy_that_has_no_secret() {
-    let Some(lab) = lab_with_store(0o755) else { return };
-    assert_extends(&lab, OWNER, "022");
-    fs::remove_file(lab.of_run("store", "secret")).unwrap();
-    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o555)).unwrap();
-    assert_is_not_removed(&lab, OWNER, "");
-}
-
-/// Not every root may set these attributes, and not every file system has them.
-#[test]
-fn so_does_one_with_an_immutable_file_or_a_folder_that_only_takes_more() {
-    let Some(lab) = lab_with_store(0o755) else { return };
-    assert_extends(&lab, OWNER, "022");
-    let part = first_file(&lab, "store/state/epoch-1");
-    for (attribute, path) in [("i", part), ("a", lab.path("store/spikes/epoch-1"))] {
-        let set = |sign: char| Command::new("chattr").arg(format!("{sign}{attribute}")).arg(&path).output();
-        if set('+').is_ok_and(|it| it.status.success()) {
-            let outcome = panic::catch_unwind(|| assert_is_not_removed(&lab, OWNER, ""));
-            set('-').unwrap();
-            outcome.unwrap();
-        }
-    }
-    lab.stdout("verify store");
 }
 
 /// Clusters keep such a link to their scratch folders. The lab's folder is the `/` of this container.
@@ -284,7 +244,7 @@ fn in_a_container_a_run_is_removed_through_a_link_in_the_top_folder_unless_other
             as_user(&lab, OWNER, "022", "unshare --map-root-user --mount sh enter").output().unwrap();
         String::from_utf8(output.stderr).unwrap()
     };
-    for (mode_of_top, outcome) in [(0o775, "this container"), (0o755, "removed the run")] {
+    for (mode_of_top, outcome) in [(0o775, "this container"), (0o755, "retired the run")] {
         let said = remove(mode_of_top);
         assert!(said.contains(outcome), "{mode_of_top:o}: {said}");
     }

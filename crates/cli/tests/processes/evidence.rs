@@ -3,13 +3,11 @@
 use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use ranvier_store::{Scope, Store, StoreError};
-
 use crate::lab::{Lab, results};
 use crate::mending::lose_copies;
 use crate::old_stores::{copy_into, lab_with_copy_of};
 use crate::removing::files;
-use crate::retiring::overwrite_with;
+use crate::retiring::{overwrite_with, prune_retired};
 
 fn lose_the_last(lab: &Lab, folder: &str) {
     fs::remove_file(lab.path(folder).join(files(&lab.path(folder)).pop().unwrap())).unwrap();
@@ -22,14 +20,13 @@ fn a_backup_that_was_put_back_outlasts_one_lost_file() {
             let lab = Lab::new();
             lab.run("store", 10.0, "");
             copy_into(&lab.path("store"), &lab.path("backup"));
-            fs::write(lab.path("store/report.html"), "").unwrap();
-            lab.stdout("remove store");
+            lab.empty("store");
             copy_into(&lab.path("backup"), &lab.path("store"));
             let expected = lab.run("store", end_ms, "");
-            let is_recorded = files(&lab.path("store/run-log")).iter().any(|it| it.ends_with("4.json"));
+            let is_recorded = files(&lab.path("store/run-log")).iter().any(|it| it.ends_with("5.json"));
             assert_eq!(is_recorded, end_ms > 10.0);
             fs::remove_file(lab.of_run(folder, name)).unwrap();
-            lab.command("remove store --retired").output().unwrap();
+            lab.command(&lab.line_to_delete_retired("store")).output().unwrap();
             assert_eq!(results(&lab.json("verify store --repair")), results(&expected));
         }
     }
@@ -50,10 +47,12 @@ fn lab_that_may_have_lost_a_restore(date: SystemTime) -> Lab {
 fn retired_runs_stay_while_a_restore_may_be_lost() {
     for lab in [lab_that_may_have_lost_a_restore(UNIX_EPOCH), lab_with_copy_of("trimmed")] {
         lab.stdout("verify store --repair");
-        let said = lab.refusal("remove store --retired");
+        assert!(lab.refusal("remove store --retired").contains("confirm the right one"));
+        prune_retired(&lab, ". --user *");
+        let said = lab.refusal(&lab.line_to_delete_retired("store"));
         assert_eq!(lab.status("store")["retired"].as_array().unwrap().len(), 3);
         lab.stdout(said.rsplit('`').nth(1).unwrap().strip_prefix("ranvier ").unwrap());
-        lab.stdout("remove store --retired");
+        lab.delete_retired("store");
         assert_eq!(lab.status("store")["retired"], serde_json::json!([]));
     }
 }
@@ -117,75 +116,32 @@ fn a_run_is_not_retired_for_a_record_that_has_a_copy() {
     assert_eq!(lab.run("store", 30.0, "--overwrite")["simulated_ms"], 10.0);
 }
 
-#[tokio::test]
-async fn a_removal_spares_a_run_that_has_been_used_since_its_checks() {
-    for line in ["note store figure", "run store --out store --duration 20 --threads 1"] {
-        let lab = Lab::new();
-        lab.run("store", 10.0, "");
-        let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
-        let removal = store.plan_removal(Scope::All).await.unwrap().unless_used(&store).await.unwrap();
-        lab.stdout(line);
-        assert!(matches!(store.remove(&removal).await, Err(StoreError::UsedMeanwhile(_))));
-        lab.stdout("verify store");
-    }
-}
-
 #[test]
-fn a_run_stays_whole_if_its_file_server_protects_one_file() {
-    for (folder, calls) in [("state/epoch-1", "unlinkat,/rename"), ("headers", "unlinkat")] {
-        let lab = Lab::new();
-        let expected = lab.run("store", 10.0, "");
-        let folder = lab.path("store").join(folder);
-        // The copy of a header has its name.
-        if folder.ends_with("headers") {
-            lose_copies(&lab, "store");
-        }
-        let name = files(&folder).pop().unwrap();
-        let protecting =
-            format!("strace -fqq -o /dev/null -P {name} -e trace={calls} -e inject={calls}:error=EPERM");
-        assert!(!lab.wrapped(&protecting, "remove store").output().unwrap().status.success());
-        assert_eq!(results(&lab.json("verify store")), results(&expected));
-        assert_eq!(files(&folder), [name]);
-    }
-}
-
-#[tokio::test]
-async fn a_removal_spares_a_retired_run_that_has_been_used_since_its_checks() {
-    let lab = Lab::new();
-    overwrite_with(&lab, [1, 2]);
-    let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
-    let removal = store.plan_removal(Scope::Retired).await.unwrap().unless_used(&store).await.unwrap();
-    lab.stdout(&format!("note store figure --run-id {}", removal.runs[0]));
-    assert!(matches!(store.remove(&removal).await, Err(StoreError::UsedMeanwhile(_))));
-}
-
-#[test]
-fn the_record_of_a_removal_does_not_count_if_it_arrives_after_an_extension() {
+fn the_record_of_a_removal_that_arrives_after_an_extension_only_retires_the_run() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");
     copy_into(&lab.path("store"), &lab.path("twin"));
-    fs::write(lab.path("twin/report.html"), "").unwrap();
     lab.stdout("remove twin");
     let expected = lab.run("store", 20.0, "");
     let record = lab.of_run("twin/run-log", "0000000002.json");
     fs::copy(&record, lab.path("store/run-log").join(record.file_name().unwrap())).unwrap();
+    lab.stdout("restore store");
     assert_eq!(results(&lab.json("verify store")), results(&expected));
-    lab.stdout("remove store");
-    assert!(files(&lab.path("store")).is_empty());
 }
 
+/// The release of format 5 has made these stores. The record of its removal came after the run had been extended, or into a backup.
 #[test]
-fn nor_does_it_if_it_arrives_in_a_backup() {
-    for scope in ["", "--retired"] {
-        let lab = Lab::new();
-        overwrite_with(&lab, [1, 2]);
-        copy_into(&lab.path("store"), &lab.path("backup"));
-        let expected = lab.status("backup");
-        fs::write(lab.path("store/report.html"), "").unwrap();
-        lab.stdout(&format!("remove store {scope}"));
-        let record = lab.of_run("store/run-log", "0000000003.json");
-        fs::copy(&record, lab.path("backup/run-log").join(record.file_name().unwrap())).unwrap();
-        assert_eq!(lab.status("backup"), expected);
+fn a_void_removal_of_an_earlier_release_still_does_not_count() {
+    let lab = lab_with_copy_of("void-removals");
+    for store in ["extended", "backup"] {
+        let expected = fs::read_to_string(lab.path(&format!("{store}.csv"))).unwrap();
+        assert_eq!(lab.stdout(&format!("spikes {store}")), expected);
+        assert_eq!(lab.status(store)["retired"][0]["seed"], 1);
+        assert_eq!(lab.stdout(&format!("remove {store}")).lines().count(), 2);
+        lab.stdout(&format!("restore {store}"));
+        lab.delete_retired(store);
+        lab.stdout(&format!("verify {store}"));
+        assert_eq!(lab.stdout(&format!("spikes {store}")), expected);
     }
 }
 
@@ -211,13 +167,16 @@ fn a_draft_of_that_release_is_no_reason_for_doubt() {
 }
 
 #[test]
-fn a_removal_that_is_taken_back_chooses_no_run_among_those_in_doubt() {
+fn runs_in_doubt_are_not_deleted_until_all_have_been_removed() {
     let lab = Lab::new();
     overwrite_with(&lab, [1, 2]);
+    let deletion = lab.line_to_delete_retired("store");
     fs::remove_dir_all(lab.path("store/run-log")).unwrap();
-    let name = files(&lab.path("store/state/epoch-1")).pop().unwrap();
-    let protecting =
-        format!("strace -fqq -o /dev/null -P {name} -e trace=/rename -e inject=/rename:error=EPERM");
-    assert!(!lab.wrapped(&protecting, "remove store").output().unwrap().status.success());
-    assert!(lab.refusal("remove store --retired").contains("nothing tells which is current"));
+    for line in ["remove store --retired", &deletion] {
+        assert!(lab.refusal(line).contains("nothing tells which is current"));
+    }
+    assert_eq!(lab.stdout("remove store").lines().count(), 2);
+    lab.stdout(&deletion);
+    lab.stdout("restore store");
+    assert_eq!(lab.status("store")["seed"], 2);
 }

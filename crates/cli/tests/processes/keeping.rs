@@ -1,48 +1,27 @@
 //! Nothing deletes a committed run unless that was asked for.
 
 use std::fs;
-use std::time::{Duration, SystemTime};
 
-use crate::clocks::{date_files, days_ago};
+use crate::clocks::with_clock;
 use crate::lab::{Lab, eventually, results};
 use crate::mending::{flip_a_bit, lose_copies};
 use crate::old_stores::copy_into;
 use crate::removing::files;
-use crate::retiring::{overwrite_with, retired};
-
-/// Makes runs that are 100 days old by their logs and by their files.
-fn old_runs(lab: &Lab, seeds: &[u32]) {
-    overwrite_with(&days_ago(lab, 100), seeds.iter().copied());
-    date_files(&lab.path("store"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
-}
-
-fn is_pruned(lab: &Lab, conditions: &str) -> bool {
-    lab.stdout(&format!("prune . --delete {conditions}"));
-    !lab.path("store").exists()
-}
-
-#[test]
-fn prune_keeps_an_old_run_that_has_just_been_restored() {
-    for is_restored in [false, true] {
-        let lab = Lab::new();
-        old_runs(&lab, &[1, 2]);
-        if is_restored {
-            lab.stdout("restore store");
-        }
-        lab.stdout("remove store --retired");
-        assert_eq!(is_pruned(&lab, "--older-than 90d"), !is_restored);
-    }
-}
+use crate::retiring::{overwrite_with, prune_retired, retired};
 
 #[test]
 fn prune_holds_each_retired_run_to_all_of_its_conditions() {
     let lab = Lab::new();
-    old_runs(&lab, &[1]);
+    overwrite_with(&lab.under(&with_clock("-100d")), [1]);
     lab.run("store", 10.0, "--overwrite --seed 2 --set name=scratch");
-    for conditions in ["--model scratch", "--newer-than 1d"] {
-        assert!(!is_pruned(&lab, conditions), "{conditions}");
+    lab.stdout("prune . --model scratch --delete");
+    assert_eq!(retired(&lab, "seed"), [2, 1]);
+    for conditions in [". --model scratch", ". --newer-than 1d"] {
+        prune_retired(&lab, conditions);
+        assert_eq!(retired(&lab, "seed"), [1], "{conditions}");
     }
-    assert!(is_pruned(&lab, "--state finished --newer-than 200d"));
+    prune_retired(&lab, ". --state finished --newer-than 200d");
+    assert!(lab.status("store").is_null());
 }
 
 #[test]
@@ -51,13 +30,14 @@ fn the_retired_runs_are_not_removed_unless_it_is_certain_which_they_are() {
         let lab = Lab::new();
         overwrite_with(&lab, [2]);
         let current = lab.run("store", 10.0, "--overwrite");
+        let deletion = lab.line_to_delete_retired("store");
         lose_copies(&lab, "store");
         for name in
             files(&lab.path("store/run-log")).iter().filter(|name| lost.iter().any(|it| name.ends_with(it)))
         {
             fs::remove_file(lab.path("store/run-log").join(name)).unwrap();
         }
-        let is_removed = lab.command("remove store --retired").output().unwrap().status.success();
+        let is_removed = lab.command(&deletion).output().unwrap().status.success();
         assert_eq!(is_removed, lost == ["1.json"]);
         lab.stdout(&format!("restore store {}", current["run_id"].as_str().unwrap()));
         assert_eq!(results(&lab.json("verify store")), results(&current));
@@ -75,7 +55,7 @@ fn a_live_run_is_not_removed_whatever_has_become_of_the_run_log() {
     flip_a_bit(&last);
     assert!(lab.refusal("remove store").contains("is live"));
     fs::write(&last, "{").unwrap();
-    assert!(lab.refusal("remove store --force").contains("is live") && last.exists());
+    assert!(lab.refusal("remove store --force").contains("fails its checksum") && last.exists());
 }
 
 #[test]
@@ -90,10 +70,11 @@ fn a_backup_that_is_put_back_after_a_removal_counts_again() {
             "strace -fqq -o /dev/null -P {} -e trace=unlinkat -e inject=unlinkat:signal=KILL",
             parts.display()
         );
-        let removal = lab.wrapped(if is_cut_short { &killing } else { "env" }, "remove store").output();
+        let deletion = format!("remove store --retired {}", lab.stdout("remove store"));
+        let removal = lab.wrapped(if is_cut_short { &killing } else { "env" }, &deletion).output();
         assert_eq!(removal.unwrap().status.success(), !is_cut_short);
         copy_into(&lab.path("backup"), &lab.path("store"));
-        lab.stdout("remove store --retired");
+        assert!(lab.refusal(&deletion).contains("is the current one"));
         assert_eq!(results(&lab.json("verify store --repair")), results(&before));
         assert_eq!(lab.run("store", 30.0, "")["simulated_ms"], 10.0);
     }
@@ -104,7 +85,7 @@ fn so_does_a_retired_run() {
     let lab = Lab::new();
     overwrite_with(&lab, [1, 2]);
     copy_into(&lab.path("store"), &lab.path("backup"));
-    lab.stdout("remove store --retired");
+    lab.delete_retired("store");
     // This is also what a mirror holds that deletes nothing.
     copy_into(&lab.path("backup"), &lab.path("store"));
     lab.stdout("verify store --repair");
@@ -129,16 +110,18 @@ fn a_live_run_of_an_earlier_format_is_not_retired() {
     body["format"] = 3.into();
     let crc32 = crc32fast::hash(body.to_string().as_bytes());
     fs::write(header, format!("{{\"crc32\":\"{crc32:08x}\",\"body\":{body}}}\n")).unwrap();
-    for line in ["restore store", "run model --out store --duration 10 --seed 3 --overwrite"] {
+    for line in
+        ["restore store", "remove store --force", "run model --out store --duration 10 --seed 3 --overwrite"]
+    {
         assert!(lab.refusal(line).contains("would not notice that it is retired"), "{line}");
     }
 }
 
 #[test]
-fn other_files_in_the_folder_of_the_run_log_stay() {
+fn the_run_log_is_never_deleted() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");
-    fs::write(lab.path("store/run-log/2027-01.json"), "").unwrap();
-    lab.stdout("remove store");
-    assert_eq!(files(&lab.path("store")), ["run-log/2027-01.json"]);
+    let before = files(&lab.path("store/run-log"));
+    lab.empty("store");
+    assert!(before.iter().all(|name| lab.path("store/run-log").join(name).exists()));
 }

@@ -117,6 +117,23 @@ impl Lab {
         )
     }
 
+    /// Deletes the retired runs of a store for good, by their names.
+    pub fn delete_retired(&self, store: &str) {
+        self.stdout(&self.line_to_delete_retired(store));
+    }
+
+    pub fn line_to_delete_retired(&self, store: &str) -> String {
+        let status = self.status(store);
+        let names = status["retired"].as_array().into_iter().flatten().map(|it| it["run"].as_str().unwrap());
+        format!("remove {store} --retired {}", Vec::from_iter(names).join(" "))
+    }
+
+    /// Removes the run of a store, and then deletes all that the removal has offered to.
+    pub fn empty(&self, store: &str) {
+        let names = self.stdout(&format!("remove {store}"));
+        self.stdout(&format!("remove {store} --retired {names}"));
+    }
+
     /// Null until the run is created.
     pub fn status(&self, store: &str) -> Value {
         let output = self.command(&format!("status {store} --json")).output().unwrap();

@@ -82,7 +82,7 @@ fn trials_share_one_copy_of_a_large_list_and_each_store_stands_alone() {
     assert_eq!(files, [files[0]; 4]);
 
     fs::remove_file(lab.path(LIST)).unwrap();
-    lab.stdout("remove trials/0");
+    lab.empty("trials/0");
     fs::remove_dir_all(lab.path("trials/1")).unwrap();
     assert_eq!(results(&lab.json("verify trials/2")), results(&trials[2]));
 }
@@ -95,7 +95,7 @@ fn a_copy_that_is_damaged_or_has_other_rights_is_not_shared() {
     fs::write(first_file(&lab, "trials/0/connection-lists"), "?").unwrap();
     lab.run("trials/1", 1.0, "");
     lab.stdout("verify trials/1");
-    lab.stdout("remove trials/0");
+    lab.empty("trials/0");
     let open = std::os::unix::fs::PermissionsExt::from_mode(0o666);
     fs::set_permissions(first_file(&lab, "trials/1/connection-lists"), open).unwrap();
     lab.run("trials/2", 1.0, "");
@@ -230,6 +230,6 @@ fn a_new_run_takes_a_list_that_only_the_run_which_it_retires_has() {
     let expected = lab.run("reference", 20.0, "--seed 2");
     fs::remove_file(lab.path(LIST)).unwrap();
     assert_eq!(results(&lab.run("store", 20.0, "--seed 2 --overwrite")), results(&expected));
-    lab.stdout("remove store --retired");
+    lab.delete_retired("store");
     lab.stdout("verify store");
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use crate::lab::Lab;
 use crate::mending::lose_copies;
+use crate::removing::files_beside_the_run_log;
 
 /// Every file of the store with its contents.
 fn contents(lab: &Lab) -> Vec<(PathBuf, Vec<u8>)> {
@@ -73,8 +74,8 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
         lab.finish_and_compare("store", "");
 
         lose();
-        lab.stdout("remove store");
-        assert_eq!(contents(&lab), []);
+        lab.empty("store");
+        assert_eq!(files_beside_the_run_log(&lab.path("store")), [""; 0]);
     }
 }
 
@@ -120,8 +121,8 @@ fn a_launch_deletes_nothing_of_a_run_whose_move_was_cut_short() {
         lab.command("run model --out store --duration 5 --threads 1").output().unwrap();
         let now = contents(&lab);
         assert!(rest.iter().all(|file| now.contains(file)), "before {next}");
-        lab.stdout("remove store");
-        assert_eq!(contents(&lab), []);
+        lab.empty("store");
+        assert_eq!(files_beside_the_run_log(&lab.path("store")), [""; 0]);
     }
 }
 
@@ -140,25 +141,29 @@ fn a_launch_that_was_killed_before_it_had_created_its_fork_is_given_again() {
     assert_eq!((count("/state/fork-"), count("/headers/")), (1, 1));
 }
 
+/// Gives `remove` to a store that takes no record, and then each command that its refusal has printed.
 fn remove_from_full_store(lab: &Lab) {
     let full = "strace -fqq -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=ENOSPC";
     fs::write(lab.path("store/report.html"), "").unwrap();
-    let output = lab.wrapped(full, "remove store").output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    let before = contents(lab);
+    let refusal = lab.wrapped(full, "remove store").output().unwrap();
+    assert!(!refusal.status.success() && contents(lab) == before);
+    for line in
+        String::from_utf8(refusal.stderr).unwrap().split('`').filter_map(|it| it.strip_prefix("ranvier "))
+    {
+        let output = lab.wrapped(full, line).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
 }
 
 #[test]
 fn a_run_is_removed_from_a_store_that_takes_no_new_file_and_the_next_begins_once_there_is_room() {
     let lab = Lab::new();
     lab.run("store", 40.0, "--window 20");
-    for _ in 0..2 {
-        remove_from_full_store(&lab);
-        let names = Vec::from_iter(
-            contents(&lab).into_iter().map(|(path, _)| path).filter(|it| it.extension().unwrap() != "copy"),
-        );
-        assert_eq!(names, ["store/report.html", "store/run-log/0000000001.json"].map(|it| lab.path(it)));
-        assert!(lab.refusal("status store").contains("there is no run"));
-    }
+    lab.run("store", 40.0, "--seed 2 --overwrite");
+    remove_from_full_store(&lab);
+    assert_eq!(files_beside_the_run_log(&lab.path("store")), ["report.html"]);
+    assert!(lab.refusal("status store").contains("there is no run"));
     lab.run("store", 10.0, "");
 }
 

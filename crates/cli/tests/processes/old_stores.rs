@@ -62,7 +62,7 @@ fn an_old_run_is_retired_whole_and_restored() {
             let retired = status["retired"].as_array().unwrap();
             assert_eq!(Vec::from_iter(retired.iter().map(|run| run["whole"] == true)), [true; 4]);
             lab.stdout(&format!("restore {store} {}", retired[3]["run"].as_str().unwrap()));
-            lab.stdout(&format!("remove {store} --retired"));
+            lab.delete_retired(store);
             lab.stdout(&format!("verify {store}"));
         }
         assert_reads_as_its_release_did(&lab, format);
@@ -74,10 +74,13 @@ fn an_old_run_is_removed_to_its_last_file_whether_it_is_current_or_retired() {
     for format in 1..=5 {
         let lab = lab_with(format);
         lab.stdout("remove fork");
-        assert_eq!(fs::read_dir(lab.path("fork")).unwrap().count(), 0, "format {format}");
+        lab.stdout("restore fork");
+        assert_reads_as_its_release_did(&lab, format);
+        lab.empty("fork");
+        assert_eq!(crate::removing::files_beside_the_run_log(&lab.path("fork")), [""; 0], "format {format}");
 
         let new = lab.run("parent", 2.0, "--overwrite");
-        lab.stdout("remove parent --retired");
+        lab.delete_retired("parent");
         let files =
             Command::new("find").arg(lab.path("parent")).args(["-type", "f"]).output().unwrap().stdout;
         for file in String::from_utf8(files).unwrap().lines() {
@@ -91,8 +94,8 @@ fn an_old_run_whose_first_record_is_torn_is_removed() {
     for format in 1..=3 {
         let lab = lab_with(format);
         fs::write(lab.path("parent/log/0000000000.json"), "{").unwrap();
-        lab.stdout("remove parent");
-        let left = files(&lab.path("parent"));
+        lab.empty("parent");
+        let left = crate::removing::files_beside_the_run_log(&lab.path("parent"));
         // In format 3 nothing shows whose that file is.
         assert_eq!(left, Vec::from_iter((format == 3).then_some("log/0000000000.json")), "format {format}");
     }

@@ -5,7 +5,6 @@ use std::process::Stdio;
 
 use nix::sys::signal::{Signal, killpg};
 
-use crate::clocks::{date_files, days_ago};
 use crate::lab::{Job, Lab, eventually, results};
 use crate::old_stores::copy_into;
 use crate::removing::files;
@@ -58,14 +57,15 @@ fn a_paused_removal_deletes_nothing_of_a_backup() {
     for folder in ["store/headers", "store/log", "store/spikes/epoch-1"] {
         let lab = lab_with_a_backup();
         let replace = || {
-            // At its first call in this folder it has recorded nothing yet, and knows the store only by its directory.
+            // It knows the store by its directory, as well as by its own record.
             if folder == "store/headers" {
                 fs::rename(lab.path("store"), lab.path("replaced")).unwrap();
                 fs::create_dir(lab.path("store")).unwrap();
             }
             put_back(&lab);
         };
-        pause(&lab, "remove store", ("unlinkat", folder), replace);
+        let deletion = format!("remove store --retired {}", lab.stdout("remove store"));
+        pause(&lab, &deletion, ("unlinkat", folder), replace);
         assert_eq!(files(&lab.path("store")), files(&lab.path("backup")), "{folder}");
     }
 }
@@ -83,29 +83,26 @@ fn a_paused_launch_changes_nothing_in_a_backup() {
 }
 
 #[test]
-fn a_command_that_is_paused_before_it_looks_spares_a_run_that_has_begun_since() {
-    let commands =
-        ["run model --duration 10 --threads 1 --seed 3 --overwrite --out", "remove", "remove --retired"];
-    for (words, is_elsewhere) in commands.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+fn a_command_that_is_paused_before_it_looks_loses_no_run_that_has_begun_since() {
+    for command in 0..4 {
         let lab = Lab::new();
-        lab.run("store", 10.0, "");
-        let overwrite = || {
-            // The dates of files are only so exact, and this host does without them.
-            std::thread::sleep(std::time::Duration::from_millis(if is_elsewhere { 2100 } else { 20 }));
-            if is_elsewhere {
-                days_ago(&lab, 0).run("store", 10.0, "--overwrite --seed 2");
-            } else {
-                lab.run("store", 10.0, "--overwrite --seed 2");
-                date_files(&lab.path("store"), std::time::UNIX_EPOCH);
-            }
-        };
-        assert_eq!(
-            pause(&lab, &format!("{words} store"), ("openat", "store"), overwrite),
-            Some(1),
-            "{words}"
-        );
-        let status = lab.status("store");
-        assert_eq!([&status["seed"], &status["retired"][0]["seed"]], [2, 1], "{words}");
+        lab.run("store", 10.0, "--seed 4");
+        let first = lab.run("store", 10.0, "--overwrite");
+        let line = [
+            "run model --duration 10 --threads 1 --seed 3 --overwrite --out store",
+            "remove store",
+            "remove store --retired",
+            &lab.line_to_delete_retired("store"),
+        ][command]
+            .to_owned();
+        let mut second = None;
+        pause(&lab, &line, ("openat", "store"), || {
+            second = Some(lab.run("store", 10.0, "--overwrite --seed 2"))
+        });
+        for run in [first, second.unwrap()] {
+            lab.stdout(&format!("restore store {}", run["run_id"].as_str().unwrap()));
+            assert_eq!(results(&lab.json("verify store")), results(&run), "{line}");
+        }
     }
 }
 
@@ -126,20 +123,17 @@ fn a_store_is_not_removed_while_a_run_in_it_is_computed_again() {
             lab.stdout("remove store --retired");
         };
         assert_eq!(pause(&lab, line, ("linkat", "store/log"), try_to_delete), Some(0), "{line}");
+        // The run that was replaced still lacks those spikes.
+        lab.delete_retired("store");
         lab.stdout("verify store");
     }
 }
 
 #[test]
-fn a_removal_that_is_paused_before_it_looks_spares_a_run_that_has_been_used_since() {
-    for line in ["note store figure", "run store --out store --duration 20 --threads 1"] {
-        let lab = Lab::new();
-        lab.run("store", 10.0, "");
-        let use_it = || {
-            std::thread::sleep(std::time::Duration::from_millis(2100));
-            lab.stdout(line);
-        };
-        assert_eq!(pause(&lab, "remove store", ("openat", "store"), use_it), Some(1), "{line}");
-        lab.stdout("verify store");
-    }
+fn a_paused_deletion_spares_a_run_that_has_been_restored_since() {
+    let lab = Lab::new();
+    let expected = lab.run("store", 10.0, "");
+    let deletion = format!("remove store --retired {}", lab.stdout("remove store"));
+    assert_eq!(pause(&lab, &deletion, ("openat", "store"), || _ = lab.stdout("restore store")), Some(1));
+    assert_eq!(results(&lab.json("verify store")), results(&expected));
 }

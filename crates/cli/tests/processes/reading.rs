@@ -109,7 +109,7 @@ fn a_closed_pipe_hides_no_failure() {
         // earnest.
         let (_, closed) = io::pipe().unwrap();
         let code = lab.command(line).stdout(closed).output().unwrap().status.code();
-        let has_pruned = line.starts_with("prune") && !lab.path("runs/store").exists();
+        let has_pruned = line.starts_with("prune") && lab.status("runs/store")["state"] == "retired";
         assert!(code == Some(1) || has_pruned, "`{line}` gave {code:?}");
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
 
@@ -23,6 +23,11 @@ pub fn files(folder: &Path) -> Vec<String> {
     }
     found.sort();
     found
+}
+
+/// The same without the run log, which is never deleted.
+pub fn files_beside_the_run_log(store: &Path) -> Vec<String> {
+    files(store).into_iter().filter(|it| !it.starts_with("run-log/")).collect()
 }
 
 fn write_all(folder: &Path, names: &[&str]) {
@@ -51,17 +56,14 @@ fn a_run_is_replaced_and_other_files_stay() {
     lab.stdout("verify store");
 
     write_all(&lab.path("store"), &["log/1.json"]);
-    lab.stdout("remove store");
+    lab.empty("store");
     let mut expected = [&foreign[..], &["log/1.json"]].concat();
     expected.sort_unstable();
-    // The run log stays, and lets the next run begin among these files.
-    assert_eq!(
-        Vec::from_iter(files(&lab.path("store")).into_iter().filter(|it| !it.starts_with("run-log/"))),
-        expected
-    );
+    assert_eq!(files_beside_the_run_log(&lab.path("store")), expected);
+    // The run log lets the next run begin among these files.
     lab.run("store", 10.0, "");
-    lab.stdout("remove reference");
-    assert_eq!(fs::read_dir(lab.path("reference")).unwrap().count(), 0);
+    lab.empty("reference");
+    assert_eq!(fs::read_dir(lab.path("reference")).unwrap().count(), 1);
 }
 
 #[test]
@@ -70,19 +72,19 @@ fn a_place_without_a_run_loses_nothing() {
     let names = ["log/0000000000.json", "secret", "spikes/epoch-1/0000000010-0.part", "thesis.tex"];
     write_all(&lab.path("place"), &names);
     lab.refusal("run model --out place --duration 10 --overwrite");
-    lab.stdout("remove place --force");
+    lab.empty("place");
     assert_eq!(files(&lab.path("place")), names);
 }
 
 #[test]
 fn a_run_whose_header_or_run_log_is_torn_is_removed() {
-    let lab = Lab::new();
     for folder in ["store/headers", "store/run-log"] {
+        let lab = Lab::new();
         lab.run("store", 10.0, "");
         let first = lab.path(folder).join(&files(&lab.path(folder))[0]);
         fs::write(&first, &fs::read(&first).unwrap()[..100]).unwrap();
-        lab.stdout("remove store");
-        assert_eq!(files(&lab.path("store")), [""; 0]);
+        lab.empty("store");
+        assert_eq!(files_beside_the_run_log(&lab.path("store")), [""; 0]);
     }
 }
 
@@ -92,71 +94,73 @@ fn a_live_or_paused_run_is_not_removed_but_a_killed_one_is() {
     let mut job = lab.start_run("store", "--window 10");
     lab.await_commit("store");
     assert!(lab.refusal("remove store").contains("is live"));
-    assert!(lab.refusal("remove store --force").contains("is live"));
-
-    job.signal_group(Signal::SIGSTOP);
-    eventually("an overdue heartbeat", || {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        lab.refusal("remove store").contains("may only be paused")
-    });
+    job.pause();
+    assert!(lab.refusal("remove store").contains("is live"));
+    let output = lab.command("prune . --name *").output().unwrap();
+    assert!(output.stdout.is_empty() && String::from_utf8_lossy(&output.stderr).contains("is live"));
     job.signal_group(Signal::SIGCONT);
     lab.await_commit("store");
 
     job.signal_group(Signal::SIGKILL);
     job.exit_code();
     lab.stdout("remove store");
-    assert!(lab.status("store").is_null());
+    assert_eq!(lab.status("store")["state"], "retired");
 }
 
 #[test]
-fn prune_does_not_announce_a_paused_run_that_it_would_keep() {
-    let lab = Lab::new();
-    let job = lab.start_run("runs/paused", "--window 10");
-    lab.await_commit("runs/paused");
-    job.pause();
-    eventually("an overdue heartbeat", || {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        let output = lab.command("prune runs --name *").output().unwrap();
-        assert_eq!(String::from_utf8_lossy(&output.stdout), "");
-        String::from_utf8_lossy(&output.stderr).contains("may only be paused")
-    });
-}
-
-#[test]
-fn a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped() {
-    // The second is the name of one that has been set aside.
-    for ending in ["", ".silent"] {
+fn a_live_run_that_is_removed_by_force_stops_and_goes_on_after_a_restore() {
+    for is_paused in [false, true] {
         let lab = Lab::new();
-        let mut job = lab.start_run("store", "");
+        let mut job = lab.start_run("store", "--window 10");
         lab.await_commit("store");
-        job.pause();
-        let heartbeats: Vec<_> = fs::read_dir(lab.path("store/notices")).unwrap().collect();
-        for path in heartbeats.into_iter().map(|entry| entry.unwrap().path()) {
-            fs::remove_file(&path).unwrap();
-            fs::write(format!("{}{ending}", path.display()), "{").unwrap();
+        if is_paused {
+            job.pause();
         }
-        assert!(lab.refusal("remove store").contains("cannot be read"));
-        job.signal_group(Signal::SIGKILL);
-        job.exit_code();
+        let committed_ms = lab.committed_ms("store");
         lab.stdout("remove store --force");
+        _ = killpg(job.pid(), Signal::SIGCONT);
+        assert_eq!(job.exit_code(), Some(1));
+        lab.stdout("restore store");
+        assert!(lab.committed_ms("store") >= committed_ms);
+        lab.finish_and_compare("store", "");
     }
 }
 
 #[test]
-fn a_run_on_another_host_whose_heartbeat_is_lost_is_removed_only_once_it_has_signed_off() {
+fn a_paused_run_on_another_host_whose_heartbeat_is_lost_or_garbled_outlasts_its_removal() {
+    for is_lost in [true, false] {
+        let lab = Lab::new();
+        let mut job = lab.under(ELSEWHERE).start_run("store", "");
+        lab.await_commit("store");
+        job.pause();
+        for path in fs::read_dir(lab.path("store/notices")).unwrap().map(|entry| entry.unwrap().path()) {
+            if is_lost { fs::remove_file(path) } else { fs::write(path, "{") }.unwrap();
+        }
+        assert!(lab.refusal("remove store").contains(if is_lost {
+            "not signed off"
+        } else {
+            "cannot be read"
+        }));
+        lab.stdout("remove store --force");
+        job.signal_group(Signal::SIGCONT);
+        assert_eq!(job.exit_code(), Some(1));
+        lab.stdout("restore store");
+        lab.finish_and_compare("store", "--timeout 2");
+    }
+}
+
+#[test]
+fn a_run_on_another_host_whose_heartbeat_is_lost_is_in_doubt_until_it_has_signed_off() {
     let lab = Lab::new();
     let mut job = lab.under(ELSEWHERE).start_run("store", "");
     lab.await_commit("store");
     job.pause();
     fs::remove_dir_all(lab.path("store/notices")).unwrap();
-    assert!(lab.refusal("remove store").contains("has not signed off"));
     assert!(lab.stdout("status store").contains("stopped, or cut off"));
     job.signal_group(Signal::SIGCONT);
     kill(job.workers()[0], Signal::SIGTERM).unwrap();
     job.exit_code();
     assert_eq!(lab.status("store")["unheard_machines"], serde_json::json!([]));
-    lab.stdout("remove store");
-    assert_eq!(files(&lab.path("store")), [""; 0]);
 }
 
 #[test]
@@ -184,7 +188,7 @@ fn a_copy_of_a_live_store_is_not_live() {
     assert!(copied.unwrap().success());
     job.signal_group(Signal::SIGCONT);
     eventually("its heartbeat to be old", || lab.status("copy")["state"] == "stopped");
-    lab.stdout("remove copy --force");
+    lab.stdout(&format!("remove copy --retired {}", lab.stdout("remove copy --force")));
     lab.await_commit("store");
 }
 

@@ -165,13 +165,14 @@ fn a_launch_that_takes_its_model_from_a_run_goes_on_from_that_very_run_or_not_at
     let stronger = "--set populations.A/E.params.I_e=300";
     let replace = format!("run model --out store --duration 20 --threads 1 --overwrite {stronger}");
     for (options, meanwhile, reason) in [
-        ("--out store", "remove store", "this run is gone"),
+        ("--out store", "remove store", "retired"),
         ("--out store", &replace, "retired"),
-        ("--out fork --from store@20", "remove store", "this run is gone"),
+        ("--out fork --from store@20", "remove store --current RUN", "this run is gone"),
     ] {
         let lab = Lab::new();
         lab.run("store", 10.0, "");
-        lab.run("store", 20.0, &format!("--change-at 10 {stronger}"));
+        let run = lab.run("store", 20.0, &format!("--change-at 10 {stronger}"));
+        let meanwhile = &meanwhile.replace("RUN", run["run_id"].as_str().unwrap());
         let said = refusal_after(&lab, &format!("run store --duration 30 --threads 1 {options}"), meanwhile);
         assert!(said.contains(reason), "{said}");
         assert!(lab.committed_ms("store") <= 20.0 && lab.status("fork").is_null());

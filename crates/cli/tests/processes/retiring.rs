@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 
 use crate::lab::{Lab, results};
-use crate::removing::files;
+use crate::removing::{files, files_beside_the_run_log};
 
 pub fn retired(lab: &Lab, field: &str) -> Vec<Value> {
     lab.status("store")["retired"].as_array().unwrap().iter().map(|run| run[field].clone()).collect()
@@ -83,24 +83,34 @@ fn the_retired_runs_are_freed_alone_or_with_the_current_one() {
     let lab = Lab::new();
     overwrite_with(&lab, 1..=4);
     let (runs, before) = (retired(&lab, "run"), lab.json("verify store"));
-    lab.stdout("remove store --retired");
+    lab.delete_retired("store");
     assert_eq!(runs.iter().map(|run| bytes_of(&lab, run)).sum::<u64>(), 0);
     assert_eq!((retired(&lab, "run"), lab.json("verify store")), (Vec::new(), before));
 
     overwrite_with(&lab, [5]);
-    lab.stdout("remove store");
-    assert_eq!(fs::read_dir(lab.path("store")).unwrap().count(), 0);
+    lab.empty("store");
+    assert_eq!(files_beside_the_run_log(&lab.path("store")), [""; 0]);
+}
+
+/// Deletes the retired runs that `prune` lists under these conditions.
+pub fn prune_retired(lab: &Lab, conditions: &str) {
+    let line = format!("prune {conditions} --retired");
+    let said = String::from_utf8(lab.command(&line).output().unwrap().stderr).unwrap();
+    if let Some((_, code)) = said.split_once("`--confirm ") {
+        lab.stdout(&format!("{line} --confirm {}", code.split('`').next().unwrap()));
+    }
 }
 
 #[test]
-fn prune_keeps_a_store_whose_retired_run_has_a_note() {
+fn prune_keeps_a_retired_run_that_has_a_note() {
     let lab = Lab::new();
     lab.run("store", 10.0, "--note precious");
     overwrite_with(&lab, [2]);
     lab.stdout("prune . --name store --delete");
+    prune_retired(&lab, ".");
     assert_eq!(retired(&lab, "note"), ["precious"]);
-    lab.stdout("prune . --name store --note * --delete");
-    assert!(!lab.path("store").exists());
+    prune_retired(&lab, ". --note *");
+    assert_eq!(files_beside_the_run_log(&lab.path("store")), [""; 0]);
 }
 
 #[test]
@@ -111,7 +121,7 @@ fn a_damaged_run_log_is_named_and_loses_no_run() {
     for name in ["0000000002.json", "0000000002.copy"] {
         fs::write(lab.of_run("store/run-log", name), "{").unwrap();
     }
-    for line in ["status store", "run model --out store --duration 10 --overwrite --seed 3"] {
+    for line in ["status store", "remove store", "run model --out store --duration 10 --overwrite --seed 3"] {
         assert!(lab.refusal(line).contains("delete the folder `run-log`"), "{line}");
     }
     fs::remove_dir_all(lab.path("store/run-log")).unwrap();

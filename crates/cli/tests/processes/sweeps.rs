@@ -539,8 +539,8 @@ fn a_sweep_replaces_its_own_note_and_never_one_that_was_written_by_hand() {
     assert_eq!(notes_after("--duration 20 --note scan"), json!(["scan", "keep", 0]));
     assert_eq!(notes_after("--duration 20 --note second"), json!(["second", "keep", 1]));
     assert_eq!(notes_after("--duration 30 --note third"), json!(["third", "keep", 1]));
-    lab.stdout("remove runs/seed=2");
-    assert_eq!(fs::read_dir(lab.path("runs/seed=2")).unwrap().count(), 0);
+    lab.empty("runs/seed=2");
+    assert_eq!(crate::removing::files_beside_the_run_log(&lab.path("runs/seed=2")), [""; 0]);
 }
 
 #[test]

@@ -254,14 +254,6 @@ impl<'a, S> Opening<'a, S> {
             }
             choice => choice?,
         };
-        if let Some(log) = current.as_ref().filter(|_| !matches!(choice, Choice::Resume(_) | Choice::Change))
-            && self.may_replace.get()
-            && let Host { process, launched, .. } = self.host
-            && self.settings.given.is_before(store, log.run(), process, launched.elapsed()).await?
-        {
-            self.may_replace.set(false);
-            return Ok(None);
-        }
         let is_ours = match (choice, &mut *current) {
             (Choice::Resume(resumption), Some(log)) => {
                 return self.join_run(log.clone(), resumption).await.map(Some);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use ranvier_epoch::{Error, Event, Settings};
-use ranvier_store::{RunId, Scope, Store, StoreError};
+use ranvier_store::{Consent, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -78,7 +78,7 @@ impl EarlierRun {
         let mut found_it_gone = false;
         for machine in self.world.machines.borrow().iter() {
             match &*machine.result.borrow() {
-                Some(Err(Error::Store(StoreError::RunGone(_)))) => found_it_gone = true,
+                Some(Err(Error::Store(error))) if error.has_lost_its_run() => found_it_gone = true,
                 Some(Err(error)) => world.auditor.require(false, Promise::Progress, || error.to_string()),
                 // It had reached its end before the removal.
                 Some(Ok(outcome)) => self.world.auditor.check_history(&outcome.log),
@@ -99,15 +99,15 @@ fn has_opened(machine: &Machine) -> bool {
 }
 
 pub async fn remove(store: &Store) -> Result<(), StoreError> {
-    remove_runs(store, store.run_id().await?).await.map(drop)
+    remove_runs(store, store.run_id().await?).await
 }
 
-/// Deletes all runs, provided that the `current` one is still that.
-pub async fn remove_runs(store: &Store, current: Option<RunId>) -> Result<bool, StoreError> {
-    let removal = store.plan_removal(Scope::All).await?;
-    if removal.current() == current {
-        store.remove(&removal).await
-    } else {
-        Err(StoreError::RunGone(store.to_string()))
+/// Removes all runs and then deletes them, provided that the `current` one is still that.
+pub async fn remove_runs(store: &Store, current: Option<RunId>) -> Result<(), StoreError> {
+    let (sizes, seen) = (store.bytes_by_run().await?, store.runs().await?);
+    if seen.current != current {
+        return Err(StoreError::RunGone(store.to_string()));
     }
+    let removed = store.remove(&seen).await?;
+    store.delete_runs(&removed, &seen.all().chain(sizes.into_keys()).collect(), Consent::Named).await
 }

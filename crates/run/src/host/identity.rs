@@ -1,23 +1,18 @@
 //! Who this launch is, and what has become of another that ran here.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use nix::errno::Errno;
 use nix::sys::prctl;
 use nix::sys::signal::{Signal, kill};
-use nix::time::ClockId;
 use nix::unistd::{Pid, User, getppid, getuid};
 use procfs::process::Process;
-use ranvier_epoch::{Given, ProcessState};
+use ranvier_epoch::ProcessState;
 use ranvier_store::Store;
 
 use super::address;
-use super::system::{name, number_in, unix_ms};
-
-/// Linux fixes this for programs. Asking it through `procfs` crashes under Valgrind.
-const TICKS_PER_SECOND: u64 = 100;
+use super::system::name;
 
 /// This launch, as other machines will know it.
 pub fn this_process(id: u64, store: &Store) -> ranvier_epoch::Process {
@@ -32,28 +27,6 @@ pub fn this_process(id: u64, store: &Store) -> ranvier_epoch::Process {
         hint_address: None,
         knock_address: None,
     }
-}
-
-/// For a command of this process that was given at this `moment`.
-pub fn given_at(moment: Instant) -> Given {
-    // In this order, a pause between the two makes it seem later.
-    let age = moment.elapsed();
-    let since_boot = uptime().and_then(|now| now.checked_sub(age));
-    Given {
-        ticks: since_boot.map(|time| time.as_millis() as u64 * TICKS_PER_SECOND / 1000),
-        unix_ms: unix_ms().saturating_sub(age.as_millis() as u64),
-        requeued_job: number_in("SLURM_JOB_ID").filter(|_| number_in("SLURM_RESTART_COUNT") > Some(0)),
-    }
-}
-
-/// How long ago `other` began, if that was on this host and since its boot. No setting of a clock changes that.
-pub fn time_since_start_of(other: &ranvier_epoch::Process, store: &Store) -> Option<Duration> {
-    let ticks = other.start_ticks.filter(|_| other.has_boot_of(&this_process(0, store)))?;
-    uptime()?.checked_sub(Duration::from_millis(ticks.saturating_mul(1000) / TICKS_PER_SECOND))
-}
-
-fn uptime() -> Option<Duration> {
-    ClockId::CLOCK_BOOTTIME.now().ok().map(Duration::from)
 }
 
 /// The name of the account that this process runs under, or its number if it has none, as in some containers.

@@ -108,9 +108,6 @@ impl CheckedLaunch {
         }
         if let Ok(Outcome { ending: Ending::Finished, log, cost }) = &outcome {
             _ = timeout_at(deadline, store.note_latest_end(log, until)).await;
-            if cost.steps == 0 {
-                _ = timeout_at(deadline, store.note_use(log, host::unix_ms())).await;
-            }
             // Whoever has taken the run further has taken it over from any script that was killed.
             if controller.is_none() && until >= log.committed() {
                 _ = timeout_at(deadline, forget_scripts(&store, log.run(), cost.steps > 0)).await;

@@ -160,7 +160,6 @@ impl Launch {
         let defaults = Settings::new(until, window);
         Ok(Settings {
             keep: self.keep.schedule(network)?,
-            given: crate::host::given_at(self.launched),
             machines,
             min_machines: min_machines.max(1),
             spare: self.cluster.spare,

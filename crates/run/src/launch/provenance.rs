@@ -1,7 +1,7 @@
 //! Records in the store who launched the run. This happens in the background, and neither delays the run nor makes it
 //! fail.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Event, Outcome};
@@ -45,8 +45,11 @@ impl ProvenanceWriter {
             let (store, note) = (self.store.with_patience(|_| ()), self.note.take());
             self.writing = Some(tokio::spawn(async move {
                 let warning = write_note(&store, run, note).await?;
-                if let Ok(record) = record.await {
-                    store.record_launch(run, number, &record).await?;
+                if let Ok(record) = record.await
+                    && store.record_launch(run, number, &record).await?
+                    && is_new_to_this_process(run)
+                {
+                    store.fence_run_log(run).await?;
                 }
                 Ok(warning)
             }));
@@ -72,6 +75,12 @@ impl ProvenanceWriter {
         };
         Err(format!("the store may lack the note and the record of who launched the run: {why}"))
     }
+}
+
+/// A process that serves a script launches a run once for each stage, and the run log is not to grow with those.
+fn is_new_to_this_process(run: RunId) -> bool {
+    static LAST: Mutex<Option<RunId>> = Mutex::new(None);
+    LAST.lock().is_ok_and(|mut last| last.replace(run) != Some(run))
 }
 
 async fn write_note(store: &Store, run: RunId, note: Option<String>) -> Result<Option<String>, StoreError> {

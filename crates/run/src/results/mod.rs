@@ -1,5 +1,6 @@
 //! What can be asked of a run's store, and done to it, without a launch.
 
+mod deletion;
 mod removal;
 mod repair;
 mod replay;
@@ -11,9 +12,10 @@ mod summary;
 mod trimmed;
 mod wiring;
 
+pub use deletion::{Deletable, Deletion, command_to_delete};
 pub use ranvier_request::{ModelSource, NUMERICS_VERSION, other_wiring, whose_states, whose_stored_state};
 pub(crate) use removal::at_work;
-pub use removal::{SilentMachines, check_is_meant, check_may_retire, check_removal, remove_runs};
+pub use removal::{Activity, check_is_idle, check_may_retire, remove};
 pub use repair::repair;
 pub use replay::{PartialReplay, Replay, ReplayRequest, ReplaySubject, Replayed};
 pub use retired::{RetiredReport, restore, retired_runs, run_to_restore, tidy};

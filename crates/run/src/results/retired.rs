@@ -1,4 +1,4 @@
-//! The runs that others have replaced in a store: listing them, and bringing one back.
+//! The retired runs of a store: listing them, and bringing one back.
 
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,6 +21,8 @@ pub struct RetiredReport {
     pub bytes: u64,
     /// False if `restore` has to check its results, and may have to compute them again.
     pub whole: bool,
+    /// True if it was removed, and not just replaced. No launch then brings it back.
+    pub removed: bool,
     /// Its model's name. This and the next two are `None` if its log cannot be read.
     pub model: Option<String>,
     /// The seed from which its random numbers derive.
@@ -44,7 +46,7 @@ pub async fn retired_runs(store: &Store) -> Result<Vec<RetiredReport>, StoreErro
         return Ok(Vec::new());
     }
     let bytes = store.bytes_by_run().await?;
-    let describe = async |RetiredRun { id, kept }| {
+    let describe = async |RetiredRun { id, kept, is_removed, .. }| {
         let log = match store.of_run(id).existing_summary().await {
             Err(error) if error.is_transient() => return Err(error),
             log => log.ok(),
@@ -55,6 +57,7 @@ pub async fn retired_runs(store: &Store) -> Result<Vec<RetiredReport>, StoreErro
             run: id.to_string(),
             bytes: bytes.get(&id).copied().unwrap_or_default(),
             whole: kept == Kept::Whole,
+            removed: is_removed,
             model: header.map(|header| header.model["name"].as_str().unwrap_or("model").to_owned()),
             seed: header.map(|header| header.seed),
             committed_ms: log.as_ref().map(|log| log.header().time_grid().ms(log.committed())),
@@ -81,7 +84,7 @@ pub async fn tidy(store: &Store) -> Result<Option<String>, Error> {
         1 => "the retired run takes".to_owned(),
         count => format!("{count} retired runs take"),
     };
-    Ok(Some(format!("{runs} {size}, which `ranvier remove {store} --retired` frees")))
+    Ok(Some(format!("{runs} {size}, which `ranvier remove {store} --retired` lists and offers to free")))
 }
 
 /// The run in `store` whose identity begins with `name`, or else the latest retired one.

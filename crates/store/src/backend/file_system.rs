@@ -35,21 +35,6 @@ pub trait FileSystem: Send + Sync {
         Ok(None)
     }
 
-    /// Whether one clock dates all objects. Otherwise each writer may date its own.
-    async fn has_one_clock(&self) -> Result<bool, BackendError> {
-        Ok(true)
-    }
-
-    /// Has the medium give a folder the present date, which takes no room, and returns that. `None` if it cannot.
-    async fn date_folder(&self, _folder: &str) -> Result<Option<u64>, BackendError> {
-        Ok(None)
-    }
-
-    /// Whether the dates of a folder and of its files show that none has left it since its last record came.
-    async fn has_lost_no_file(&self, _folder: &str) -> Result<bool, BackendError> {
-        Ok(false)
-    }
-
     /// Whether the medium still finds an object, but says that it has lost some of its contents. That is no outage.
     async fn has_bad_sector(&self, _key: &str) -> bool {
         false
@@ -63,17 +48,6 @@ pub trait FileSystem: Send + Sync {
     /// A handle on the folder that is in this place now, whatever takes its name later. `None` if there is none.
     async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
         Ok(None)
-    }
-
-    /// Fails if a run in this place may be another one than the user means to remove, or if the medium can tell that not
-    /// all of its `keys` may be deleted.
-    async fn check_removal(&self, _keys: &[String]) -> Result<(), BackendError> {
-        Ok(())
-    }
-
-    /// Fails if an object turns out to be protected. It is out of its place for a moment, and for good if this process dies.
-    async fn rehearse_deletion(&self, _key: &str) -> Result<(), BackendError> {
-        Ok(())
     }
 
     /// Makes all deletions so far in a folder outlive a power cut, whoever has made them. The folder need not exist.

@@ -1,5 +1,6 @@
-//! Appending to the run log: beginning, retiring and restoring runs.
+//! Appending to the run log: beginning, retiring, removing and restoring runs. None of that deletes anything.
 
+use super::log::Tip;
 use super::{Kept, RetiredRun, Runs};
 use crate::layout::{header_key, record_copy_key};
 use crate::{History, Result, RunHeader, RunId, Store, StoreError};
@@ -14,25 +15,15 @@ impl Runs {
         (self.current, self.is_in_doubt, self.is_confirmed) = (Some(run), false, true);
     }
 
-    /// Undoes the record of a removal that has deleted nothing. These were the runs `before` it.
-    pub(super) fn take_back(&mut self, before: &Self) {
-        self.premise = None;
-        for id in before.all().chain(before.headless) {
-            // Runs among which nothing had chosen stay unnamed, and so in doubt.
-            let is_named = !before.is_in_doubt || before.headless.is_some();
-            if self.deleting.remove(&id) && self.deleted.remove(&id) && is_named {
-                match before.kept_of(id) {
-                    None if self.current.is_none() => self.current = Some(id),
-                    kept => self.retired.push(RetiredRun { id, kept: kept.unwrap_or(Kept::Whole) }),
-                }
-            }
+    pub(super) fn retire_current(&mut self) {
+        if let Some(id) = self.current.take() {
+            self.retired.insert(0, self.newly_retired(id));
         }
     }
 
-    pub(super) fn retire_current(&mut self) {
-        if let Some(id) = self.current.take() {
-            self.retired.insert(0, RetiredRun { id, kept: Kept::Whole });
-        }
+    /// A run that the next record is to retire.
+    pub(super) fn newly_retired(&self, id: RunId) -> RetiredRun {
+        RetiredRun { id, kept: Kept::Whole, is_removed: false, since: self.tip.number + 1 }
     }
 }
 
@@ -116,6 +107,36 @@ impl Store {
         self.change_runs(retire).await.map(drop)
     }
 
+    /// Retires the current run, marks all retired ones as [removed](RetiredRun::is_removed), and gives up the drafts. Fails if the
+    /// store has got another current run since these were `seen`.
+    pub async fn remove(&self, seen: &Runs) -> Result<Runs> {
+        let remove = |runs: &mut Runs| {
+            if runs.current.is_some() && runs.current != seen.current {
+                return Err(StoreError::UsedMeanwhile(self.to_string()));
+            }
+            runs.retire_current();
+            runs.retired.iter_mut().filter(|run| seen.has(run.id)).for_each(|run| run.is_removed = true);
+            runs.deleted.extend(runs.drafts.intersection(&seen.drafts));
+            runs.is_in_doubt = false;
+            runs.is_confirmed |= !runs.retired.is_empty();
+            Ok(())
+        };
+        self.change_runs(remove).await
+    }
+
+    /// For a launch that takes the current `run` further. On S3, the record of a command that was killed can still be on its way,
+    /// and would retire the run. This takes that record's number, with one that changes nothing.
+    pub async fn fence_run_log(&self, run: RunId) -> Result<()> {
+        if self.is_directory() || self.seen().begun == Some(run) {
+            return Ok(());
+        }
+        let runs = self.runs().await?;
+        if runs.current == Some(run) && runs.tip != Tip::default() {
+            self.record_runs(runs).await?;
+        }
+        Ok(())
+    }
+
     /// Lets a trimmed run have parts again, and tells whether it has been trimmed since it was last whole. Whoever trimmed it
     /// may then still be deleting the parts that it has now.
     pub async fn reopen(&self, run: RunId) -> Result<bool> {
@@ -129,25 +150,6 @@ impl Store {
         Ok(fates.find(|&kept| kept != Some(Kept::Unchecked)) == Some(Some(Kept::Trimmed)))
     }
 
-    /// The key of the latest record that shows a use of the store which no run's own log does: a restore, or a draft that is
-    /// still awaited if `drafts_count`.
-    pub(crate) async fn record_of_last_use(&self, drafts_count: bool) -> Result<Option<String>> {
-        let runs = self.runs().await?;
-        let is_use = |before: &Runs, after: &Runs| {
-            let is_reopened =
-                |it: &RetiredRun| it.kept == Kept::Trimmed && after.kept_of(it.id) == Some(Kept::Unchecked);
-            after.current != before.current
-                || before.retired.iter().any(is_reopened)
-                || drafts_count && after.drafts.difference(&before.drafts).any(|&draft| runs.awaits(draft))
-        };
-        let mut earlier = self.earlier_runs(runs.tip).await?;
-        // A first record with retired runs has chosen among some that were there before.
-        if earlier.first().is_some_and(|first| !first.retired.is_empty()) {
-            earlier.insert(0, Runs::default());
-        }
-        Ok(earlier.windows(2).rfind(|it| is_use(&it[0], &it[1])).map(|it| it[1].tip.last_key()))
-    }
-
     /// Appends records until `change` finds nothing left to change. So it does not matter who has won a number, or
     /// whether the answer to an earlier try was lost.
     pub(super) async fn change_runs(&self, change: impl Fn(&mut Runs) -> Result<()>) -> Result<Runs> {
@@ -159,12 +161,6 @@ impl Store {
                 return Ok(runs);
             }
             self.check_is_certain(&runs)?;
-            // Such a record would be disregarded, and so be written again and again.
-            if let Some(premise) = runs.premise.as_ref().filter(|_| runs.premise != before.premise)
-                && self.is_void(premise).await?
-            {
-                return Err(StoreError::UsedMeanwhile(self.to_string()));
-            }
             let current = runs.current;
             if self.record_runs(runs).await? {
                 self.seen().begun = current;

@@ -1,7 +1,7 @@
 //! The records of the run log.
 //!
-//! A removal deletes the run log last, so that the place is empty, and its numbers are used again. A late call must not
-//! reach into the next run log then. So the names of all later records begin with the checksum of the first, their
+//! Ranvier never deletes the run log, but a user may, and earlier releases did. Its numbers are then used again, and a late call
+//! must not reach into the next run log. So the names of all later records begin with the checksum of the first, their
 //! *origin*. Without that first record they count only if they name a run that is still there.
 //!
 //! A lost last record would leave no gap, and the one before it names another run. So each record has a copy.
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Runs;
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{RUN_LOG, header_key, record_key, record_name, target_of};
+use crate::layout::{RUN_LOG, header_key, record_key, record_name};
 use crate::mending::Twins;
 use crate::old::RUN_LOG_FORMAT;
 use crate::seal::{checksum_of, corrected, seal, unseal};
@@ -25,7 +25,7 @@ pub(crate) struct Tip {
     /// The checksum of its first record.
     origin: u32,
     /// The number of its last record, counted from 1.
-    number: u64,
+    pub(super) number: u64,
     /// The checksum of that one.
     crc32: u32,
 }
@@ -43,7 +43,7 @@ impl Tip {
     }
 
     fn twins(&self, number: u64) -> Twins {
-        // An earlier release wrote no copies, and a late removal can take the first record of the next run log.
+        // An earlier release wrote no copies, and its removals could take the first record of the next run log.
         Twins { needed: usize::from(number > 1), keys: vec![self.key(number), self.copy_key(number)] }
     }
 
@@ -101,7 +101,7 @@ impl Store {
             match last {
                 Some(Entry { runs, .. }) => return Ok(runs),
                 None if missed.replace(number) == Some(number) => return Err(self.vanished(&tip.key(number))),
-                // A removal has deleted the run log since it was listed.
+                // The run log has been deleted since it was listed.
                 None => {}
             }
         }
@@ -137,7 +137,7 @@ impl Store {
     /// Makes sure that the record of these `runs` outlives a power cut, and remembers them.
     pub(crate) async fn believe(&self, runs: &Runs) -> Result<()> {
         let is_new = runs.tip.number > 0 && runs.tip != self.seen().runs.tip;
-        // A removal may have deleted the run log since it was read. A launch tries again by itself.
+        // The run log may have been deleted since it was read. A launch tries again by itself.
         if is_new
             && let Err(error) = self.backend.make_durable(&runs.tip.last_key()).await
             && (self.is_of_a_launch || self.exists(&runs.tip.last_key()).await?)
@@ -206,13 +206,6 @@ impl Store {
     pub(crate) async fn run_log_twins(&self) -> Result<Vec<Twins>> {
         let tip = self.recorded_runs().await?.tip;
         Ok((1..=tip.number).map(|number| tip.twins(number)).collect())
-    }
-
-    /// The keys of the records of this run log and of earlier ones.
-    pub(super) async fn run_log_keys(&self) -> Result<Vec<String>> {
-        let is_record =
-            |name: &str| target_of(name) == record_name(1) || parse_name(target_of(name)).is_some();
-        self.keys_where(RUN_LOG, is_record).await
     }
 
     async fn run_log_entry(&self, log: Tip, number: u64) -> Result<Option<Entry>> {

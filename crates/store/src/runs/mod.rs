@@ -4,11 +4,13 @@
 //! create-if-absent and holds the whole answer, so a reader needs only the last. The names of a run's objects begin with
 //! its identity. So runs lie side by side, and no call for one can touch another, however late it comes.
 
+mod certainty;
 mod changing;
-mod evidence;
+mod deletion;
 mod log;
 mod objects;
-mod removal;
+mod premise;
+mod unbegun;
 mod unrecorded;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,9 +21,9 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join3};
 use serde::{Deserialize, Serialize};
 
-use self::evidence::Premise;
+pub use self::deletion::Consent;
 use self::log::Tip;
-pub use self::removal::{Removal, Scope};
+use self::premise::Premise;
 use crate::layout::{HEADERS, header_key, is_header, owner_of, record_key};
 use crate::{Result, RunId, Store, StoreError};
 
@@ -33,9 +35,9 @@ const MOST_READINGS: usize = 8;
 pub struct Runs {
     /// The run that commands mean unless they name another. Only this one is ever taken further.
     pub current: Option<RunId>,
-    /// The runs that have been replaced, the latest first.
+    /// The runs that have been replaced or removed, the latest first.
     pub retired: Vec<RetiredRun>,
-    /// A removal may delete their objects, unless they have been put back since. Some are launches that never began their run.
+    /// Their objects are garbage, unless they have been put back since. Some are launches that never began their run.
     deleted: BTreeSet<RunId>,
     /// Those of the deleted whose headers may still be there. If another has a header, it has been put back.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -43,7 +45,7 @@ pub struct Runs {
     /// A launch has written objects for these, and has not begun them. Those that are also deleted have been given up.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     drafts: BTreeSet<RunId>,
-    /// What a removal of the current run saw, until it has deleted the headers.
+    /// What a removal by the release of format 5 saw, until it has deleted the headers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     premise: Option<Premise>,
     /// Whether no lost record can have chosen another current run. The release of format 4 made no copies, and leaves this out.
@@ -63,13 +65,19 @@ pub struct Runs {
     is_outdated: bool,
 }
 
-/// A run that another has replaced.
+/// A run that has been removed, or that another has replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetiredRun {
     /// Its identity.
     pub id: RunId,
     /// How much of it the store has.
     pub kept: Kept,
+    /// Whether the user has removed it. Only `restore` then brings it back, and no launch does.
+    #[serde(default, rename = "removed", skip_serializing_if = "std::ops::Not::not")]
+    pub is_removed: bool,
+    /// The number of the record that has retired it, which changes if it is restored and retired again. Earlier releases leave it out.
+    #[serde(default)]
+    since: u64,
 }
 
 /// How much a store has of a retired run.
@@ -107,6 +115,16 @@ impl Runs {
         self.retired.iter().find(|it| it.id == run).map(|it| it.kept)
     }
 
+    /// The retired runs that a launch with `--overwrite` may bring back.
+    pub fn replaced(&self) -> impl Iterator<Item = &RetiredRun> {
+        self.retired.iter().filter(|run| !run.is_removed)
+    }
+
+    /// Whether any objects that the run still has are garbage.
+    pub fn is_deleted(&self, run: RunId) -> bool {
+        self.deleted.contains(&run)
+    }
+
     /// Whether the run is current, retired, deleted or a draft.
     pub(crate) fn knows(&self, run: RunId) -> bool {
         self.has(run) || self.deleted.contains(&run) || self.drafts.contains(&run)
@@ -118,7 +136,7 @@ impl Runs {
     }
 
     /// Whether it is a draft that may still become current.
-    pub(crate) fn awaits(&self, run: RunId) -> bool {
+    pub fn awaits(&self, run: RunId) -> bool {
         self.drafts.contains(&run) && !self.deleted.contains(&run)
     }
 }
@@ -146,22 +164,11 @@ impl Store {
     /// The same for a caller that will [believe](Store::believe) them beside its next read.
     pub(crate) async fn glance_at_runs(&self) -> Result<Runs> {
         for _ in 0..MOST_READINGS {
-            match self.read_runs().await? {
-                Some(runs) if self.has_lost_its_record(&runs).await? => _ = self.record_runs(runs).await?,
-                Some(runs) => return Ok(runs),
-                None => {}
+            if let Some(runs) = self.read_runs().await? {
+                return Ok(runs);
             }
         }
         Err(self.vanished("the last record of the run log"))
-    }
-
-    /// Whether a late deletion has taken the record of this launch's run, while nothing else shows others that it has begun. They
-    /// would begin another run.
-    async fn has_lost_its_record(&self, runs: &Runs) -> Result<bool> {
-        let Runs { current, tip, .. } = self.seen().runs;
-        let is_lost = self.is_of_a_launch && tip != Tip::default() && runs.tip == Tip::default();
-        let Some(run) = current.filter(|_| is_lost && runs.current == current) else { return Ok(false) };
-        Ok(try_join(self.exists(&header_key(run)), self.exists(&record_key(run, 1))).await? == (true, false))
     }
 
     /// `None` if the run log has grown meanwhile, and may explain what else was found.
@@ -170,7 +177,7 @@ impl Store {
         let (mut runs, names, old) = try_join3(self.recorded_runs(), listing, self.old_run()).await?;
         let headers = names.iter().filter(|name| is_header(name)).filter_map(|name| owner_of(name));
         let found: BTreeSet<_> = headers.chain(old).collect();
-        self.undo_outdated_removal(&mut runs, &found).await?;
+        self.undo_void_removal(&mut runs, &found).await?;
         // A store that was too full for a record has deleted retired runs without one.
         for RetiredRun { id, .. } in runs.retired.clone() {
             if !found.contains(&id) && self.lacks_its_start(id).await? {

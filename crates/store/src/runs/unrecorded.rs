@@ -53,7 +53,9 @@ impl Store {
         } else if runs.current.is_none() {
             runs.current = found.pop().map(|run| run.id);
         }
-        runs.retired.extend(found.iter().map(|run| RetiredRun { id: run.id, kept: Kept::Unchecked }));
+        for run in found {
+            runs.retired.push(RetiredRun { kept: Kept::Unchecked, ..runs.newly_retired(run.id) });
+        }
         Ok(Some(runs))
     }
 
@@ -82,8 +84,7 @@ impl Store {
             // Late calls can add a header and a record. And the header that was listed may have been deleted since.
             records == 2 && (self.exists(&header_key(id)).await? || self.old_run().await? == Some(id))
         } else {
-            // A late deletion by an earlier removal may have taken the record by which this handle knows its run.
-            records > 0 || [old, self.seen().runs.current].contains(&Some(id))
+            records > 0 || old == Some(id)
         };
         // A draft has records before it is current, but no launch is recorded for it until then.
         if !has_begun || runs.drafts.contains(&id) && self.names_of(id, PROVENANCE).await?.is_empty() {

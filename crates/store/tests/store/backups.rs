@@ -7,7 +7,7 @@ use ranvier_store::*;
 use tempfile::TempDir;
 
 use crate::fixture::*;
-use crate::replacing::{Gate, Place, directory, objects, put_all, put_back, remove};
+use crate::replacing::{Gate, Place, directory, keys_of_runs, objects, put_all, put_back, remove, wipe};
 
 #[tokio::test]
 async fn a_launch_writes_nothing_to_a_backup_that_has_replaced_its_directory() {
@@ -99,6 +99,10 @@ async fn a_fork_makes_good_the_copy_that_was_deleted_before_it_had_a_header() {
     }
     other.create_run(RunHeader { id: RunId::new(0xb2), ..script.header() }).await.unwrap();
     remove(&other).await;
+    // The run log knows that this identity is spent, until somebody deletes that too.
+    let spent = store.create_fork(script.header(), &copy).await;
+    assert_eq!(spent.err(), Some(StoreError::RunGone(store.to_string())));
+    wipe(&place, "run-log/").await;
     store.create_fork(script.header(), &copy).await.unwrap();
     assert_eq!(store.verify().await.unwrap().damage, []);
 }
@@ -111,8 +115,7 @@ async fn a_paused_removal_stops_when_its_run_is_put_back() {
         let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
         script.run(&store, 2).await;
         let (backup, gated) = (objects(&*place()).await, Store::new(gate.clone(), 2));
-        let removal = store.plan_removal(Scope::All).await.unwrap();
-        let mut removing = Box::pin(gated.remove(&removal));
+        let mut removing = Box::pin(crate::replacing::remove_runs(&gated, Some(RUN)));
         tokio::select! {
             _ = &mut removing => panic!("it was never paused between the headers and the rest"),
             () = gate.paused.notified() => {}
@@ -134,7 +137,8 @@ async fn a_removal_that_wakes_late_spares_a_fork_that_was_paused_too_or_that_for
     let ((_folder, parent), script) = (temporary(), Script::new(&[20], 6, 0.002));
     let lineage = Script { id: RunId::new(0xc3), ..Script::new(&[20], 6, 0.002) }.run(&parent, 1).await;
     let other = RunHeader { id: RunId::new(0xb2), ..script.header() };
-    for takes_only_leftovers in [false, true] {
+    for (takes_only_leftovers, loses_run_log) in [(false, false), (true, false), (false, true), (true, true)]
+    {
         let mut forks_begun = 0;
         for calls in 0.. {
             let place = directory();
@@ -155,6 +159,9 @@ async fn a_removal_that_wakes_late_spares_a_fork_that_was_paused_too_or_that_for
                 () = gate.paused.notified() => {}
             }
             remove(&Store::new(place(), 4)).await;
+            if loses_run_log {
+                wipe(&place, "run-log/").await;
+            }
             let forked = store.create_fork(script.header(), &copy).await;
             gate.woken.notify_one();
             removing.await;
@@ -164,9 +171,9 @@ async fn a_removal_that_wakes_late_spares_a_fork_that_was_paused_too_or_that_for
             }
             forks_begun += u32::from(forked.is_ok());
             remove(&store).await;
-            assert_eq!(objects(&*place()).await.len(), 0, "after {calls} calls");
+            assert_eq!(keys_of_runs(&place).await, [""; 0], "after {calls} calls");
         }
-        assert!(forks_begun > 10);
+        assert!(forks_begun > 10 || !loses_run_log);
     }
 }
 

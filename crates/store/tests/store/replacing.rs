@@ -125,6 +125,11 @@ impl Backend for Gate {
         self.medium.list(folder).await
     }
 
+    async fn sizes(&self, folder: &str) -> Result<Vec<(String, u64)>, BackendError> {
+        let _turn = self.pass().await;
+        self.medium.sizes(folder).await
+    }
+
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         let _turn = self.pass().await;
         self.medium.delete(key).await
@@ -159,22 +164,39 @@ pub async fn objects(medium: &dyn Backend) -> BTreeMap<String, Bytes> {
     found
 }
 
-/// Deletes all runs, provided that the `current` one is still that.
-pub async fn remove_runs(store: &Store, current: Option<RunId>) -> Result<bool> {
-    let removal = store.plan_removal(Scope::All).await?;
-    if removal.current() == current {
-        store.remove(&removal).await
-    } else {
-        Err(StoreError::RunGone(store.to_string()))
+/// Removes all runs and then deletes them, provided that the `current` one is still that.
+pub async fn remove_runs(store: &Store, current: Option<RunId>) -> Result<()> {
+    let (sizes, seen) = (store.bytes_by_run().await?, store.runs().await?);
+    if seen.current != current {
+        return Err(StoreError::RunGone(store.to_string()));
     }
+    let removed = store.remove(&seen).await?;
+    store.delete_runs(&removed, &seen.all().chain(sizes.into_keys()).collect(), Consent::Named).await
 }
 
 pub async fn remove(store: &Store) {
-    store.remove(&store.plan_removal(Scope::All).await.unwrap()).await.unwrap();
+    let current = store.run_id().await.unwrap();
+    match remove_runs(store, current).await {
+        // Another removal has retired the run in between.
+        Err(StoreError::RunGone(_)) => remove_runs(store, None).await.unwrap(),
+        outcome => outcome.unwrap(),
+    }
+}
+
+/// The keys of all objects but those of the run log, which is never deleted.
+pub async fn keys_of_runs(place: &Place) -> Vec<String> {
+    objects(&*place()).await.into_keys().filter(|key| !key.starts_with("run-log/")).collect()
+}
+
+/// Deletes the objects whose keys begin with `prefix`, as a user would by hand.
+pub async fn wipe(place: &Place, prefix: &str) {
+    for key in objects(&*place()).await.keys().filter(|key| key.starts_with(prefix)) {
+        place().delete(key).await.unwrap();
+    }
 }
 
 pub async fn put_back(place: &Place, backup: BTreeMap<String, Bytes>) {
-    remove(&Store::new(place(), 9)).await;
+    wipe(place, "").await;
     put_all(place, backup).await;
 }
 
@@ -230,7 +252,7 @@ async fn act(
             store.repair(&mut history, 2 * WINDOW, script.ranks(2 * WINDOW, 1)).await?;
             store.collect(&history).await.map(drop)
         }
-        Process::Removal => remove_runs(store, Some(run)).await.map(drop),
+        Process::Removal => remove_runs(store, Some(run)).await,
         Process::Reader => {
             let log = store.existing_summary().await?;
             ours(log.run())?;
@@ -273,6 +295,7 @@ async fn pause_and_replace(
         gate.woken.notify_one();
         match acting.await {
             Ok(()) | Err(StoreError::RunGone(_) | StoreError::RunRetired(_) | StoreError::NoRun(_)) => {}
+            Err(StoreError::UsedMeanwhile(_)) if process == Process::Removal => {}
             // A folder was taken away. The process would try again, or look at the log.
             Err(error) if error.is_transient() => {
                 assert!(matches!(first.confirm(run).await, Err(StoreError::RunGone(_))), "{case}")
@@ -283,9 +306,7 @@ async fn pause_and_replace(
 
     let replaced = first.run_id().await.unwrap().filter(|_| fate == Fate::Retired);
     if fate == Fate::Wiped {
-        for key in objects(&*place()).await.keys() {
-            place().delete(key).await.unwrap();
-        }
+        wipe(&place, "").await;
     } else if fate != Fate::Retired {
         remove(&Store::new(place(), 4)).await;
     }
@@ -325,7 +346,7 @@ async fn pause_and_replace(
     assert_eq!(spikes(&store).await.expect(&case), new.recorded(2 * WINDOW), "{case}");
     assert_eq!(store.stores_below().await.unwrap().locations.len(), 1, "{case}");
     remove(&store).await;
-    assert_eq!(Vec::from_iter(objects(&*place()).await.into_keys()), [""; 0], "{case}");
+    assert_eq!(keys_of_runs(&place).await, [""; 0], "{case}");
     true
 }
 
@@ -376,12 +397,14 @@ async fn a_removal_that_is_cut_short_leaves_the_whole_run_or_none() {
             () = remove(&gated) => break,
             () = gate.paused.notified() => {}
         }
-        match spikes(&store).await {
-            Err(StoreError::NoRun(_)) => {}
-            found => assert_eq!(found, Ok(script.recorded(2 * WINDOW))),
+        if store.runs().await.unwrap().has(RUN) {
+            store.restore(RUN, None).await.unwrap();
+            assert_eq!(spikes(&store).await, Ok(script.recorded(2 * WINDOW)));
+        } else {
+            assert_eq!(spikes(&store).await, Err(StoreError::NoRun(store.to_string())));
         }
         remove(&store).await;
-        assert_eq!(objects(&*place()).await, BTreeMap::new());
+        assert_eq!(keys_of_runs(&place).await, [""; 0]);
     }
 }
 
@@ -391,8 +414,9 @@ async fn a_follower_ends_when_its_run_is_removed() {
     let history = script.run(&store, 1).await;
     let mut reader = store.read::<Spike>(history, &Query { follow: true, ..Query::default() });
     assert_eq!(reader.next_batch().await.unwrap().unwrap().through, WINDOW);
-    let (end, ()) = tokio::join!(reader.next_batch(), remove(&store));
-    assert_eq!(end.err(), Some(StoreError::RunGone(store.to_string())));
+    let seen = store.runs().await.unwrap();
+    let (end, _) = tokio::join!(reader.next_batch(), store.remove(&seen));
+    assert_eq!(end.err(), Some(StoreError::RunRetired(store.to_string())));
 }
 
 #[tokio::test]
@@ -438,9 +462,7 @@ async fn a_probe_that_is_deleted_in_its_race_does_not_condemn_the_store() {
             outcome = &mut probing => return outcome.unwrap(),
             () = gate.paused.notified() => {}
         }
-        for key in objects(&*place()).await.keys() {
-            place().delete(key).await.unwrap();
-        }
+        wipe(&place, "").await;
         gate.woken.notify_one();
         assert_eq!(probing.await, Ok(()));
     }

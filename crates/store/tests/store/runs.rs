@@ -7,7 +7,7 @@ use ranvier_model::Spike;
 use ranvier_store::*;
 
 use crate::fixture::*;
-use crate::replacing::{Gate, Place, directory, objects, put_all, put_back};
+use crate::replacing::{Gate, Place, directory, objects, put_all, put_back, wipe};
 
 fn script(number: u64) -> Script {
     Script { id: RunId::new(number), ..Script::new(&[20], 40, 0.001 * number as f64) }
@@ -32,8 +32,10 @@ async fn order(store: &Store) -> Vec<RunId> {
 }
 
 async fn remove_retired_runs(store: &Store) -> Result<usize> {
-    let removal = store.plan_removal(Scope::Retired).await?;
-    store.remove(&removal).await.map(|_| removal.runs.len())
+    let (sizes, seen) = (store.bytes_by_run().await?, store.runs().await?);
+    let rests = sizes.into_keys().filter(|&run| seen.is_deleted(run));
+    let listed = seen.retired.iter().map(|run| run.id).chain(rests).collect();
+    store.delete_runs(&seen, &listed, Consent::Listed).await.map(|()| seen.retired.len())
 }
 
 fn ids<const N: usize>(numbers: [u64; N]) -> [RunId; N] {
@@ -132,6 +134,46 @@ async fn a_removal_of_the_retired_runs_that_is_cut_short_leaves_them_whole_or_on
 }
 
 #[tokio::test]
+async fn a_removal_that_is_paused_at_any_call_loses_no_run() {
+    for calls in 0.. {
+        let place = directory();
+        let (store, gate) = (with_runs(&place, 1).await, Gate::new(place(), calls));
+        let gated = Store::new(gate.clone(), 2);
+        let mut removing = Box::pin(async { gated.remove(&gated.runs().await?).await });
+        tokio::select! {
+            outcome = &mut removing => return assert_eq!(outcome.unwrap().current, None),
+            () = gate.paused.notified() => {}
+        }
+        overwrite(&store, &script(2)).await;
+        gate.woken.notify_one();
+        _ = removing.await;
+        for script in [1, 2].map(script) {
+            let current = store.run_id().await.unwrap();
+            assert_eq!(store.restore(script.id, current).await, Ok(Some(script.id)), "after {calls} calls");
+            assert_eq!(spikes(&store).await, Ok(script.recorded(2 * WINDOW)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_takes_only_what_was_retired_when_the_user_looked() {
+    let place = directory();
+    let (store, [first, second]) = (with_runs(&place, 2).await, ids([1, 2]));
+    let (seen, location) = (store.runs().await.unwrap(), store.to_string());
+    let delete = async |run| store.delete_runs(&seen, &[run].into(), Consent::Named).await;
+    assert_eq!(delete(second).await, Err(StoreError::NotRetired { location: location.clone(), run: second }));
+    for (run, replacing) in [(first, second), (second, first)] {
+        store.restore(run, Some(replacing)).await.unwrap();
+        assert_eq!(delete(first).await, Err(StoreError::UsedMeanwhile(location.clone())));
+    }
+    let seen = store.runs().await.unwrap();
+    overwrite(&store, &script(3)).await;
+    store.delete_runs(&seen, &[first].into(), Consent::Listed).await.unwrap();
+    assert_eq!(order(&store).await, ids([3, 2]));
+    assert_eq!(spikes(&store.of_run(second)).await, Ok(script(2).recorded(2 * WINDOW)));
+}
+
+#[tokio::test]
 async fn a_launch_whose_copies_were_collected_does_not_begin() {
     let ((_folder, parent), place) = (temporary(), directory());
     let lineage = script(5).run(&parent, 1).await;
@@ -148,7 +190,7 @@ async fn a_launch_whose_copies_were_collected_does_not_begin() {
 async fn a_draft_is_not_current_before_it_is_restored_even_in_a_copy_without_a_run_log() {
     let (place, draft) = (directory(), script(2));
     let store = with_runs(&place, 1).await;
-    store.remove_run_log().await.unwrap();
+    wipe(&place, "run-log/").await;
     let (its_own, mut history) = store.draft_run(draft.header()).await.unwrap();
     begin(&its_own, &mut history, 1).await;
     draft.commit(&its_own, &mut history, 3, 1).await;
@@ -197,7 +239,7 @@ async fn a_mirror_of_a_run_log_that_has_gone_two_ways_is_refused_until_a_run_is_
     put_all(&mirror, objects(&*source()).await).await;
 
     assert!(matches!(copy.summary().await, Err(StoreError::DamagedRunLog { .. })));
-    copy.remove_run_log().await.unwrap();
+    wipe(&mirror, "run-log/").await;
     assert!(copy.summary().await.unwrap_err().to_string().contains("ranvier restore"));
     copy.restore(RunId::new(4), None).await.unwrap();
     assert_eq!(spikes(&copy).await, Ok(script(4).recorded(2 * WINDOW)));

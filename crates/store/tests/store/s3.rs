@@ -14,7 +14,7 @@ use tokio::sync::RwLock;
 use crate::backups::wake_in_a_copy_that_has_gone_another_way;
 use crate::fixture::*;
 use crate::late_requests::{Request, arrive_in_a_backup};
-use crate::replacing::{Fate, Place, Process, pause_at_each_call, remove_runs};
+use crate::replacing::{Fate, Place, Process, keys_of_runs, pause_at_each_call, remove_runs};
 
 /// A test that harms the cluster has it to itself.
 static CLUSTER: RwLock<()> = RwLock::const_new(());
@@ -59,14 +59,15 @@ async fn versioning_that_is_turned_on_under_a_writer_ends_it_at_its_next_creatio
 
 #[tokio::test]
 #[ignore = "needs Ceph"]
-async fn a_run_stays_whole_if_a_policy_protects_it() {
+async fn a_deletion_names_what_a_policy_protects_and_deletes_the_rest() {
     let _shared = CLUSTER.read().await;
     // The other gateways may hear of a policy a moment later.
     let gateway = variable("AWS_ENDPOINT_URL").split(',').next().unwrap().to_owned();
     for (pattern, is_protected) in [("run/*", true), ("*.json*", true), ("other/*", false)] {
         let name = format!("policy-{}", fastrand::u32(..));
         ask(&name, &["--request", "PUT"]);
-        let store = Store::new(Arc::new(S3::at(&format!("{name}/run"), &gateway).unwrap().with_retries()), 1);
+        let bucket = Arc::new(S3::at(&format!("{name}/run"), &gateway).unwrap().with_retries());
+        let store = Store::new(bucket.clone(), 1);
         let script = Script::small();
         script.run(&store, 2).await;
         let run = store.run_id().await.unwrap().unwrap();
@@ -81,8 +82,15 @@ async fn a_run_stays_whole_if_a_policy_protects_it() {
         ask(&format!("{name}?policy="), &["--request", "PUT", "--data", &policy]);
 
         let removed = remove_runs(&store, Some(RUN)).await;
-        assert_eq!(removed.is_err(), is_protected, "{pattern}: {removed:?}");
-        assert_eq!(spikes(&store).await.ok(), is_protected.then(|| script.recorded(2 * WINDOW)), "{pattern}");
+        let mut named = match removed {
+            Err(StoreError::Undeleted { keys, .. }) => keys,
+            outcome => outcome.map(|()| Vec::new()).unwrap(),
+        };
+        named.sort();
+        let place: Place = Box::new(move || bucket.clone());
+        assert_eq!((named.is_empty(), &named), (!is_protected, &keys_of_runs(&place).await), "{pattern}");
+        assert!(named.iter().all(|key| pattern == "run/*" || key.contains(".json")), "{named:?}");
+        assert_eq!(store.summary().await, Ok(None), "{pattern}");
     }
 }
 

@@ -8,26 +8,16 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use nix::dir::{Dir, Type};
 use nix::errno::Errno;
 use nix::fcntl::{AT_FDCWD, AtFlags, OFlag, openat, renameat};
 use nix::sys::stat::{Mode, SFlag, fstatat, mkdirat};
-use nix::sys::statfs::{
-    BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, FsType, NFS_SUPER_MAGIC, OCFS2_SUPER_MAGIC,
-    OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, fstatfs,
-};
+use nix::sys::statfs::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OCFS2_SUPER_MAGIC, fstatfs};
 use nix::sys::statvfs::FsFlags;
-use nix::unistd::{AccessFlags, UnlinkatFlags, faccessat, geteuid, linkat, unlinkat};
-use rustix::fs::{StatxAttributes, StatxFlags, statx};
-
-use super::container::ANYBODY;
-use super::sharing::STICKY;
-
-const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
-const ZFS_SUPER_MAGIC: FsType = FsType(0x2fc1_2fc1);
+use nix::unistd::{UnlinkatFlags, linkat, unlinkat};
 
 #[derive(Debug)]
 pub struct Folder(File);
@@ -101,34 +91,6 @@ impl Folder {
         Ok(unlinkat(&self.0, name, UnlinkatFlags::NoRemoveDir)?)
     }
 
-    /// Fails if this user's rights, or the files' attributes, do not allow deleting the files with these `names`.
-    pub fn check_right_to_delete(&self, names: &[String]) -> io::Result<()> {
-        // Some containers refuse the call that asks about the effective user.
-        let may_write = |flags| faccessat(&self.0, ".", AccessFlags::W_OK | AccessFlags::X_OK, flags);
-        may_write(AtFlags::AT_EACCESS).or_else(|_| may_write(AtFlags::empty()))?;
-        if let Some(name) = names.iter().map(String::as_str).chain(["."]).find(|it| self.is_protected(it)) {
-            let why = format!("`{name}` is immutable or append-only there, as `lsattr` shows");
-            return Err(io::Error::new(ErrorKind::InvalidData, why));
-        }
-        let (folder, user) = (self.0.metadata()?, geteuid());
-        // The root of a container has no power over users whom that does not know.
-        let has_power_over = |owner| owner == user.as_raw() || user.is_root() && *ANYBODY != Some(owner);
-        let is_anothers = |name: &String| {
-            fstatat(&self.0, name.as_str(), AtFlags::AT_SYMLINK_NOFOLLOW)
-                .is_ok_and(|it| !has_power_over(it.st_uid))
-        };
-        let is_restricted = folder.mode() & STICKY != 0 && folder.uid() != user.as_raw();
-        if is_restricted && names.iter().any(is_anothers) { Err(Errno::EPERM.into()) } else { Ok(()) }
-    }
-
-    /// Whether `chattr` keeps even root from deleting a file, or what is in a folder. No file server is asked for news.
-    fn is_protected(&self, name: &str) -> bool {
-        let flags = rustix::fs::AtFlags::SYMLINK_NOFOLLOW | rustix::fs::AtFlags::STATX_DONT_SYNC;
-        statx(&self.0, name, flags, StatxFlags::empty()).is_ok_and(|it| {
-            it.stx_attributes.intersects(StatxAttributes::IMMUTABLE | StatxAttributes::APPEND)
-        })
-    }
-
     /// The names in it, with the length of each file.
     pub fn sizes(&self) -> io::Result<Vec<(String, u64)>> {
         let size =
@@ -176,14 +138,6 @@ impl Folder {
                 && ![EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, OCFS2_SUPER_MAGIC]
                     .contains(&it.filesystem_type())
         })
-    }
-
-    /// Whether it is on a disk of this host, or on a server that dates all files itself. The clients of Lustre, GPFS and
-    /// CephFS date their own, and so may those of a file system that is not known here.
-    pub fn has_one_clock(&self) -> bool {
-        let local = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, ZFS_SUPER_MAGIC, F2FS_SUPER_MAGIC];
-        let others = [TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC, NFS_SUPER_MAGIC];
-        fstatfs(&self.0).is_ok_and(|it| local.iter().chain(&others).any(|&kind| kind == it.filesystem_type()))
     }
 
     fn open_entry(&self, name: &str, flags: OFlag, mode: u32) -> io::Result<File> {

@@ -380,13 +380,3 @@ async fn a_patient_caller_outlasts_an_outage_of_an_hour_and_is_told_once() {
     assert_eq!(patient.set_note(crate::RunId::new(1), "a").await, Ok(()));
     assert_eq!(*told.lock().unwrap(), 1);
 }
-
-#[tokio::test(start_paused = true)]
-async fn silence_in_a_full_bucket_is_no_sign_of_death() {
-    let (_, s3) = Service::with(
-        1,
-        |_, request| if request.starts_with("PUT") { (0.0, 403, "QuotaExceeded") } else { OK },
-    );
-    let error = crate::Store::new(Arc::new(s3), 1).check_signs_of_life_pass().await.unwrap_err();
-    assert!(error.to_string().contains("is full"), "{error}");
-}
