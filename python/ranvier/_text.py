@@ -24,4 +24,4 @@ def say_once(text: str, subject: str) -> None:
 
 def warn(message: str, stacklevel: int, category: type[Warning] = UserWarning) -> None:
     """Give a warning. The `stacklevel` counts from the caller, as that of `warnings.warn` does."""
-    warnings.warn(printable(message), category, stacklevel=stacklevel + 1)
+    warnings.warn(printable(message), category, stacklevel=stacklevel + 1)  # noqa: TID251

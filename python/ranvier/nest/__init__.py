@@ -5,10 +5,10 @@ a `ranvier.Simulation`, and later changes reach that as edits. `docs/from-nest.m
 """
 
 import sys
-import warnings
 from types import ModuleType
 from typing import Any
 
+from ranvier import _text
 from ranvier.nest import logic, math, random, raster_plot, spatial, spatial_distributions, voltage_trace
 from ranvier.nest._building import *
 from ranvier.nest._connecting import CollocatedSynapses
@@ -65,4 +65,4 @@ if sys.modules.setdefault("nest", sys.modules[__name__]) is sys.modules[__name__
     for _it in logic, math, random, raster_plot, spatial, spatial_distributions, voltage_trace:
         sys.modules[_it.__name__.removeprefix("ranvier.")] = _it
 else:
-    warnings.warn("NEST itself was imported before, so `import nest` does not give Ranvier", stacklevel=2)
+    _text.warn("NEST itself was imported before, so `import nest` does not give Ranvier", stacklevel=2)

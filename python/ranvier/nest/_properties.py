@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import os
-import warnings
 from collections.abc import Iterable, Mapping
 from itertools import groupby
 from typing import Any
 
 import numpy as np
 
+from ranvier import _text
 from ranvier.nest import _devices, _difference_checks
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role, facts_of
@@ -200,7 +200,7 @@ def _for_part(part: Part, size: int, name: str, value: Any) -> tuple[bool, Any] 
         return False, _converted(model, name, value)
     elif len(value := value if isinstance(value, np.ndarray) else list(value)) >= size:
         if len(value) > size:
-            warnings.warn(
+            _text.warn(
                 f"as in NEST, only the first {size} of {len(value)} values of {name} are used", stacklevel=5
             )
         value = value[span]
