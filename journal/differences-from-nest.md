@@ -1,6 +1,6 @@
 # No known difference from NEST is silent
 
-`ranvier.nest` gives NEST's answer, or refuses the call. `nest/_differences.py` has one table of the twelve known differences, and a test holds it to the manual. `strict=False` turns the refusals into warnings.
+`ranvier.nest` gives NEST's answer, or refuses the call. `nest/_differences.py` has one table of the fourteen known differences, and a test holds it to the manual. `strict=False` turns the refusals into warnings.
 Where NEST's own answer is an error of rounding, there is only a warning.
 
 ## The problem
@@ -37,6 +37,10 @@ So `A_plus` may change at the end of an interval, and a long interval is refused
 A script that has read the targets or weights is trusted to have used them. That cannot be checked, since the values come back as plain numbers.
 
 **The edges of masks.** We took grids with exact binary numbers to be safe. Random masks showed that NEST takes a node twice where the two edges of a mask meet on a torus, so that warns too. Of about 450 more, none differed without a warning.
+
+**Weights by distance.** The ranks round those to one part in 16,000, which the comparison on both sides of the size of a rule showed. With random pairs that changes no statistic. With fixed pairs the synapses are now listed, and exact, and a rule of over 4 million is refused.
+
+**Parts of a layer.** The test of that advice showed a fault of NEST 3.10. It caches the positions that it has last looked up by their layer, so a second spatial `Connect` from another slice of that layer connects the first slice again. All pairs of eleven kinds of call were tried in NEST, to see which of them fill, use and clear that cache. In 500 random series of three calls, the check then refused just the 256 in which NEST went wrong.
 
 **Text files** now begin anew with each `Simulate`, as NEST's do. A refusal would have stopped NEST's `hpc_benchmark`.
 

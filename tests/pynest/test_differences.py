@@ -243,6 +243,25 @@ def delays_of_plastic_synapses(nest: Any, differs: bool) -> Any:
     return nest.min_delay, nest.max_delay
 
 
+@case("PART_OF_A_LAYER")
+def two_parts_of_a_layer(nest: Any, differs: bool) -> Any:
+    layer = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([4, 4]))
+    rule = {"rule": "pairwise_bernoulli", "p": 1.0, "mask": {"circular": {"radius": 0.6}}}
+    for sources in layer[:12], layer[12:]:
+        nest.Connect(sources, layer, rule | {"use_on_source": differs})
+    return synapses(nest.GetConnections())
+
+
+@case("ROUNDED_WEIGHTS")
+def weights_by_distance(nest: Any, differs: bool) -> Any:
+    cells = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([9, 9]))
+    for targets in [cells] if differs else [cells[it : it + 9] for it in range(0, 81, 9)]:
+        nest.Connect(
+            cells, targets, {"rule": "pairwise_bernoulli", "p": 1.0}, {"weight": 3 - nest.spatial.distance}
+        )
+    return synapses(nest.GetConnections())
+
+
 def masked(nest: Any, extent: float, radius: float) -> Any:
     layer = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([21, 21], extent=[extent, extent]))
     mask = {"circular": {"radius": radius}}

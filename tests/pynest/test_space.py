@@ -105,6 +105,20 @@ def test_a_sheet_gives_the_same_spikes(both: Both) -> None:
     assert_same(*both(script))
 
 
+@pytest.mark.parametrize("has_mask", [True, False])
+def test_weights_by_distance_between_fixed_pairs_are_exact(both: Both, has_mask: bool) -> None:
+    def script(nest: Any) -> Any:
+        layer, distance = (
+            nest.Create("iaf_psc_exp", positions=nest.spatial.grid([15, 12])),
+            nest.spatial.distance,
+        )
+        pairs = {"p": 1.0, "mask": {"circular": {"radius": 0.31}}} if has_mask else {"p": distance < 0.31}
+        nest.Connect(layer, layer, {"rule": "pairwise_bernoulli", **pairs}, {"weight": 3 - distance})
+        return synapses(nest.GetConnections())
+
+    assert_same(*both(script))
+
+
 def test_questions_about_layers(both: Both) -> None:
     def script(nest: Any) -> Any:
         layer = nest.Create(

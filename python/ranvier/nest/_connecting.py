@@ -38,8 +38,6 @@ _MOST_PAIRS_TRIED = 100_000_000
 _SAMPLED_NODES, _SAMPLED_PAIRS = 8, 20_000
 # Up to so many synapses of a network's rules are drawn to find `min_delay` and `max_delay`.
 _MOST_MEASURED = 4_000_000
-# Nothing is drawn for these rules, so their `min_delay` and `max_delay` must be NEST's at any size.
-_ALL_PAIRS = "all_to_all", {"pairwise_bernoulli": 1.0}
 # The offsets of about so many pairs are searched for one on the edge of a mask.
 _PAIRS_SEARCHED = 1_000_000
 
@@ -102,6 +100,8 @@ def connect(
     is_spatial = any(isinstance(it, Parameter) and it.is_spatial() for it in values)
     is_spatial |= spec.mask is not None or spec.p is not None or spec.use_on_source
     ends = _spatial_ends(spec, pre, post) if is_spatial else (End(_ids(pre)), End(_ids(post)))
+    if is_spatial:
+        _difference_checks.check_spatial_rule(spec, *ends)
     if spec.mask is not None:
         _warn_of_edges(spec, *ends)
     expected, sample = _estimate(spec, *ends)
@@ -285,6 +285,12 @@ def _add_rules(
     if not all(are_neurons) or any(it.block.model.role != Role.NEURON for it in post):
         raise ModelError("an end has devices or the targets are parrots")
     keys, rules = _rule_keys(spec, *ends), []
+    has_fixed_pairs = _has_fixed_pairs(spec, sample)
+    if has_fixed_pairs and any(_is_formula(it.values["weight"]) for it in synapses):
+        # The ranks round such weights, and a script without randomness is to give NEST's very numbers.
+        if expected <= _MOST_MEASURED and len(ends[0].ids) * len(ends[1].ids) <= _MOST_PAIRS_TRIED:
+            raise ModelError("the weights follow a formula")
+        Difference.ROUNDED_WEIGHTS.report()
     drawn = [{name: it for name, it in one.values.items() if isinstance(it, Parameter)} for one in synapses]
     stream_of = network.streams_of((keys, [len(it.ids) for it in ends], drawn))
     stream = stream_of()
@@ -332,8 +338,21 @@ def _add_rules(
             if is_by_distance
             else _likely_extremes(rule.keys["delay"], max(expected, 2))
         )
-        _note_delays(network, rule, np.maximum(network.nearest_steps(np.asarray(typical)), 1), is_by_distance)
+        steps = np.maximum(network.nearest_steps(np.asarray(typical)), 1)
+        _note_delays(network, rule, steps, is_by_distance, is_fixed=has_fixed_pairs and _is_formula(delay))
     network.rules += rules
+
+
+def _has_fixed_pairs(spec: ConnSpec, sample: Sites) -> bool:
+    """Tell whether a rule that the ranks can draw leaves none of its pairs to chance."""
+    if spec.rule != "pairwise_bernoulli":
+        return spec.rule == "all_to_all"
+    return bool(np.all(evaluate(spec.argument, sample) >= 1) and sample.size)
+
+
+def _is_formula(value: Any) -> bool:
+    """Tell whether it is a formula of distance without a random term."""
+    return isinstance(value, Parameter) and isinstance(native_value(value), str)
 
 
 def _twin_of(network: Network, rule: Rule) -> Rule | None:
@@ -357,8 +376,8 @@ def _check_half_steps(
             raise ModelError("delays lie halfway between two steps")
 
 
-def _note_delays(network: Network, rule: Rule, typical: Any, is_by_distance: bool) -> None:
-    """Note the delays of a rule. If its synapses are random and too many to draw, `typical` ones count."""
+def _note_delays(network: Network, rule: Rule, typical: Any, is_by_distance: bool, *, is_fixed: bool) -> None:
+    """Note the delays of a rule. If they are too many to draw, `typical` ones count, unless it `is_fixed`."""
     if isinstance(rule.keys["delay"], float):
         rule.longest = rule.shortest
         return
@@ -366,7 +385,6 @@ def _note_delays(network: Network, rule: Rule, typical: Any, is_by_distance: boo
         network.measured_synapses += rule.expected
         typical = rule.delay_extremes()
     elif not network.delay_limits:
-        is_fixed = isinstance(rule.keys["delay"], str) and rule.keys["rule"] in _ALL_PAIRS
         typical = rule.delay_extremes() if is_fixed else typical
         if learns(rule.kind.base):
             # The ranks need a `min_delay` no longer than any that the formula could give.

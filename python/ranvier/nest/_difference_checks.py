@@ -13,8 +13,10 @@ from ranvier.nest import _dopamine, _signals
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role
 from ranvier.nest._differences import Difference
+from ranvier.nest._geometry import Layer
 from ranvier.nest._kernel import kernel
 from ranvier.nest._nodes import Block, Part
+from ranvier.nest._pairs import ConnSpec, End
 from ranvier.nest._synapses import Kind, ends_of
 
 # By patterns of models, the properties that NEST reads in each step. It works the others into constants at
@@ -58,6 +60,27 @@ def check_connect(ends: list[tuple[Model, Model]]) -> None:
             has_spikes_on_their_way = runner.may_have_undelivered_spikes()
         if has_spikes_on_their_way:
             Difference.LATE_CONNECT.report()
+
+
+def check_spatial_rule(spec: ConnSpec, pre: End, post: End) -> None:
+    """Check the ends of a spatial `Connect`, in the order in which NEST looks up their positions."""
+    assert pre.layer
+    assert post.layer
+    if spec.rule == "pairwise_bernoulli" and spec.mask is not None and not spec.use_on_source:
+        kernel.network.cached_layers.pop(len(pre.layer.extent), None)
+        return
+    if spec.rule == "fixed_outdegree":
+        check_look_up(post.layer, post.ids)
+    check_look_up(pre.layer, pre.ids)
+
+
+def check_look_up(layer: Layer, ids: Ints) -> None:
+    """NEST caches the last positions that it has looked up by their layer, whatever part of it they were."""
+    cache, dimensions = kernel.network.cached_layers, len(layer.extent)
+    if dimensions not in cache or cache[dimensions][0] is not layer:
+        cache[dimensions] = layer, ids
+    elif not np.array_equal(cache[dimensions][1], ids):
+        Difference.PART_OF_A_LAYER.report()
 
 
 def check_nodes(part: Part, copies: Block, names: Collection[str]) -> None:

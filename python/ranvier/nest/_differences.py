@@ -83,6 +83,16 @@ class Difference(Enum):
         "min_delay and max_delay would be estimates, since rules with delays by distance are so large",
         "set both before the first Connect",
     )
+    PART_OF_A_LAYER = (
+        "a spatial `Connect` or `SelectNodesByMask` with another part of the last layer",
+        "NEST would take the part of this layer that it has last looked up in the place of these nodes",
+        "create each part as a layer of its own, or use pairwise_bernoulli with a mask and no use_on_source",
+    )
+    ROUNDED_WEIGHTS = (
+        "a large `Connect` with fixed pairs and weights by distance",
+        "the weights of so large a rule would be rounded to one part in 16,000",
+        "connect a slice of the targets at a time, with up to 4 million synapses among 100 million pairs",
+    )
     MASK_EDGE = (
         "a mask with nodes on its edge",
         "nodes lie on the edge of this mask, and NEST loses some of those to rounding or takes them twice",

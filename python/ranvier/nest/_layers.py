@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.nest import random, spatial, spatial_distributions
+from ranvier.nest import _difference_checks, random, spatial, spatial_distributions
 from ranvier.nest._arrays import Floats
 from ranvier.nest._building import GetConnections
 from ranvier.nest._differences import Difference
@@ -95,6 +95,7 @@ def FindCenterElement(layer: NodeCollection) -> Any:
 def SelectNodesByMask(layer: NodeCollection, anchor: Any, mask_obj: Mask) -> NodeCollection:
     """Return the nodes within a mask that lies around `anchor`."""
     (geometry, positions), mask_obj = layer._geometry(), mask_of(mask_obj)
+    _difference_checks.check_look_up(geometry, layer._ids)
     offsets = mask_obj.offsets(np.asarray(anchor), positions, geometry)
     if mask_obj.has_on_its_edge(offsets) and not mask_obj.is_exact_between(geometry):
         Difference.MASK_EDGE.report()

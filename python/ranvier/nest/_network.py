@@ -18,6 +18,7 @@ from ranvier.nest import _parameters
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Catalog
 from ranvier.nest._errors import NESTErrors
+from ranvier.nest._geometry import Layer
 from ranvier.nest._nodes import Block, Nodes
 from ranvier.nest._synapses import Kind, Rule, Table
 
@@ -45,6 +46,7 @@ class Network:
         may_follow_draws: Whether it has set any value since, which it may have worked out from those.
         measured_synapses: How many have been drawn only to find their shortest and their longest delay.
         are_delays_estimated: Whether a rule's delays by distance were only sampled, since it is too large.
+        cached_layers: By their dimensions, the layer whose positions NEST would have cached, and its nodes.
         seeds_of_laws: For each distribution that ranks draw for a list, the `rng_seed` of its `Connect`.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
     """
@@ -61,6 +63,7 @@ class Network:
         self._streams = Counter[int]()
         self._known_streams: dict[tuple[bytes, int], int] = {}
         self.measured_synapses, self.are_delays_estimated = 0.0, False
+        self.cached_layers: dict[int, tuple[Layer, Ints]] = {}
         self.seeds_of_laws: dict[str, int] = {}
         self.rng_seed, self._drawn_since_seed, self._has_drawn = _NESTS_SEED, b"", False
         _parameters.reseed(_NESTS_SEED)
@@ -196,12 +199,12 @@ class Network:
 
     @contextmanager
     def connecting(self) -> Iterator[None]:
-        """Forget the delays that are noted within a block, if it fails."""
-        before = self._delays
+        """Forget the delays and the layers that are noted within a block, if it fails."""
+        before = self._delays, dict(self.cached_layers)
         try:
             yield
         except BaseException:
-            self._delays = before
+            self._delays, self.cached_layers = before
             raise
 
     def note_delays(self, least: float, most: float) -> None:
