@@ -156,6 +156,8 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A change between runs is a record with the whole new model](changes-between-runs.md)
 - [An input is an edit of the model, and no part of the state](editing-in-place.md)
 - [A script steers ranks that stay alive, and keeps what is not yet committed](staying-alive.md)
+- [All that a script gives after its last step is stored](after-the-last-step.md)
+- [A machine says that it was stopped, and a long wait says what it is for](stops-and-stalls.md)
 - [The PyNN backend](pynn-backend.md)
 - [NEST's scripts run through a front that keeps NEST's picture of the network](nest-scripts.md)
 - [NEST's synapses and neurons, key by key](nests-synapses-and-neurons.md)
@@ -170,6 +172,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Machines in lock step](lock-step.md)
 - [The whole learning target, on real machines](the-whole-target.md)
 - [The rate limit looks back over short windows](rate-limit.md)
+- [A script's rate limit is judged only where a stretch ends](verdicts-at-stretch-ends.md)
 
 **A lab's many runs**
 

@@ -1,5 +1,7 @@
 # A new rate limit missed spikes of its first window
 
+*Replaced: see [where a rate limit is judged](../verdicts-at-stretch-ends.md).*
+
 **How it showed.** A launch added a limit, or changed `--window`. A burst in its first window went unnoticed, if it lay in a commit that had begun before that window.
 
 **Found by.** The author of [another fix](the-rate-limit-followed-the-clock.md).

@@ -1,5 +1,7 @@
 # A script could not get past a runaway
 
+*Partly replaced: see [where a rate limit is judged](../verdicts-at-stretch-ends.md).*
+
 **How it showed.** A script that caught a `RunawayError` and calmed its network was refused when it was run again. So was its next call after a second runaway at the same time.
 With `advance`, the error came in some later call, or only from `close`. The steps since the runaway could then never be committed, whatever the script changed.
 

@@ -17,4 +17,4 @@ and one that extends the store's own model becomes such a launch. So they enter 
 
 **Found later,** by a tester of this fix. A repeat that failed before it gave them erased them. Now only a script that is closed without an error takes them back.
 
-**What is left.** [Extensions and copies](last-weights-missed-extensions-and-copies.md) were mended later. Variables and parameters that are set after the last step stay with the script's model only.
+**What is left.** [Extensions and copies](last-weights-missed-extensions-and-copies.md) were mended later. So were [variables and parameters](../after-the-last-step.md).

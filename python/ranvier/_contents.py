@@ -104,7 +104,7 @@ class Contents:
     def _note_change(self) -> None:
         """Note a change that its simulation has not been told of."""
         if feed := self._live_feed():
-            feed.is_current = False
+            feed.backlog.is_current = False
 
     def _is_as_in_its_run(self) -> bool:
         """Return whether this is the model of a run, or a copy of one, under whatever name and limit."""

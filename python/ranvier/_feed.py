@@ -9,8 +9,8 @@ from ranvier import _native
 from ranvier._assignments import Assignment, Point
 
 
-class Feed(Protocol):
-    """The controller gets a change as an edit if there is one, or else the whole model when next needed.
+class Backlog(Protocol):
+    """What a controller has yet to get.
 
     Attributes:
         is_current: Whether it has all that is in the model.
@@ -19,6 +19,14 @@ class Feed(Protocol):
 
     is_current: bool
     unsent: list[Assignment]
+
+
+class Feed(Protocol):
+    """The controller gets a change as an edit if there is one, or else the whole model when next needed."""
+
+    @property
+    def backlog(self) -> Backlog:
+        """What the controller has yet to get."""
 
     @property
     def is_inherited(self) -> bool:

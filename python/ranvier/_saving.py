@@ -6,18 +6,15 @@ import stat
 import tempfile
 from pathlib import Path
 
-from ranvier._native import Log, follow_links_to, keep_last_inputs
+from ranvier._native import Log, follow_links_to
 from ranvier.errors import StoreError, UsageError
 
 # As many as Linux follows.
 MOST_LINKS = 40
 
 
-def save_copy(log: Log, target: Path, end: int, inputs: str | None) -> None:
-    """Copy a run to a new or empty directory. It appears whole or not at all, and is durable on return.
-
-    It also gets the `inputs` that an open simulation has been given at this `end`.
-    """
+def save_copy(log: Log, target: Path) -> None:
+    """Copy a run to a new or empty directory. It appears whole or not at all, and is durable on return."""
     try:
         named_anew = [target, *(folder for folder in target.parents if not folder.exists())]
         # Only a new or empty directory is replaced, so the name that counts is that of the draft.
@@ -31,8 +28,6 @@ def save_copy(log: Log, target: Path, end: int, inputs: str | None) -> None:
             draft.mkdir()
             if not log.copy_to(str(draft)):
                 raise UsageError("the run changed while it was copied; wait for it, or stop it first")
-            if inputs:
-                keep_last_inputs(str(draft), end, inputs)
             if target.exists():
                 # The empty directory that the copy replaces may have been closed to others.
                 draft.chmod(draft.stat().st_mode & (target.stat().st_mode | ~0o077))

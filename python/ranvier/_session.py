@@ -20,14 +20,13 @@ from numpy.typing import NDArray
 
 import ranvier.launch as launch
 from ranvier import _command, _holders, _native, _process, _progress, _request
-from ranvier._assignments import Assignment, Point
+from ranvier._assignments import Point
+from ranvier._backlog import Backlog, edit_and_note
 from ranvier._clock import Clock
-from ranvier._initial import with_initial_values_of_run
 from ranvier._output import Output
-from ranvier._setting import edit_of, part_of
 from ranvier._stopping import passing_on_stops, stopped
 from ranvier._temporary import TemporaryStore
-from ranvier.errors import RanvierError, StoreUnavailableError
+from ranvier.errors import ModelError, RanvierError, StoppedError, StoreUnavailableError
 from ranvier.launch import Options, Place
 from ranvier.model import Model
 from ranvier.reading import Run
@@ -86,6 +85,7 @@ class Session:
     It is the `Feed` of its simulation's model.
 
     Attributes:
+        backlog: What the controller has yet to get.
         changes: How often the model has been changed or the run given input since the last step.
     """
 
@@ -97,8 +97,9 @@ class Session:
 
     def turn_to(self, destination: Destination) -> None:
         """Have the next model begin another run."""
-        self.destination, self.is_current, self.changes = destination, False, 0
-        self.unsent: list[Assignment] = []
+        self.destination, self.backlog, self.changes = destination, Backlog(), 0
+        if self._machines:
+            self._machines.backlog = None
         # Set once it has a model of this run, and until it is closed.
         self._controller: _native.Controller | None = None
         # The store has nothing of this run before its first step.
@@ -135,39 +136,27 @@ class Session:
         """Return the weights and the spikes that the store cannot pass on to a fork."""
         return self._running().controller.latest_inputs()
 
-    def catch_up(self, model: Model) -> None:
-        """Simulate this whole model from now on."""
+    def catch_up(self) -> None:
+        """Simulate the whole model as it is now, from the next step on."""
         to = self.destination
         if self._machines and self._machines.launcher != to.launcher:
             self.close()
         machines = self._machines = self._machines or _Machines(to.launcher)
         if not self._controller:
             machines.make_folder(to.store)
-        of_run = model if to.start else with_initial_values_of_run(model, to.seeds(model))
-        path = str(launch._write_model(of_run, machines.folder / "model.json"))
+        path = self.backlog.write_model(machines.folder)
         self.changes += 1
         if self._controller:
             self._controller.use_model(path)
         else:
-            self._begin(machines, model, path)
-        parts = ((part_of(model, it), it) for it in self.unsent)
-        self.edit(
-            [edit_of(model, part, {it.variable: it.value}) for part, it in parts if part], self.unsent.clear
-        )
-        self.is_current = True
+            self._begin(machines, self.backlog.model, path)
+        self.backlog.send_variables(machines.controller)
+        self.backlog.is_current = True
 
     def edit(self, edits: list[_native.Edit], note: Callable[[], None]) -> None:
         """Make all edits and `note` them in the model, or else do neither. `note` may be called twice."""
-        controller = self._running().controller
-        before = controller.edits
         self.changes += 1
-        try:
-            controller.edit(edits)
-            note()
-        except BaseException:
-            if controller.edits != before:
-                note()
-            raise
+        edit_and_note(self._running().controller, edits, note)
 
     def get(self, query: _native.Query) -> _native.Answer:
         """Read the network as it is now."""
@@ -203,6 +192,8 @@ class Session:
     def let_go(self, *, leaves: bool) -> None:
         """Commit. If it `leaves`, also end its launch and say in the store that the run has an end here."""
         if self._controller and self._machines:
+            if leaves:
+                self._machines.send_backlog()
             self._machines.call(self._controller.close if leaves else self._controller.commit)
 
     def give_up(self) -> None:
@@ -248,7 +239,7 @@ class Session:
             "inputs": to.unsaved and to.unsaved.inputs,
         }
         machines.begin(options, path, to.temporary)
-        self._controller = machines.controller
+        self._controller, machines.backlog = machines.controller, self.backlog
 
     def _running(self) -> _Machines:
         assert self._controller, "a model is given first"
@@ -257,7 +248,7 @@ class Session:
 
 
 class _Machines:
-    """The command `serve` on each machine, and its files. The controller calls the last three methods."""
+    """The command `serve` on each machine, and its files. The controller calls its last public methods."""
 
     controller: _native.Controller
     folder: Path
@@ -270,7 +261,10 @@ class _Machines:
         self._process: Popen[str] | None = None
         self._readers: list[threading.Thread] = []
         self._is_stopping = self._are_several = False
+        # Whether the script has had a `StoppedError` since the machines were last at work.
+        self._has_heard_of_stop = False
         self._temporary: TemporaryStore | None = None
+        self.backlog: Backlog | None = None
 
     def make_folder(self, store: str) -> None:
         """Under a launcher it lies in the store, and that of an earlier run may be deleted at any time."""
@@ -288,6 +282,13 @@ class _Machines:
 
     def call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         """Call a method of the controller, and raise what the machines have said if it fails."""
+        try:
+            return self._call(method, *arguments)
+        except StoppedError:
+            self._has_heard_of_stop = True
+            raise
+
+    def _call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         self.output, self._is_stopping = Output(), False
         with passing_on_stops(self._pass_on) if self._can_raise else contextlib.nullcontext():
             try:
@@ -299,10 +300,19 @@ class _Machines:
                     code = self._process.returncode
                 raise self.output.failure(code) from None
 
+    def send_backlog(self) -> None:
+        """Give the run what has been set since the last call, before the script leaves it."""
+        # A model with which this run cannot go on is meant for another.
+        with contextlib.suppress(ModelError):
+            if self.backlog and not self.backlog.is_current:
+                self.controller.use_last_model(self.backlog.write_model(self.folder))
+                self.backlog.send_variables(self.controller)
+
     def finish_run(self) -> None:
         """Commit the run, and say in its store that it has ended. A script that failed has meant to go on."""
         # An error that has ended the script is no longer on its way when the finalizers run.
         has_failed = sys.exception() is not None or (not self._can_raise and hasattr(sys, "last_value"))
+        self.send_backlog()
         self.call(
             self.controller.finish, "failed" if has_failed else "closed" if self._can_raise else "dropped"
         )
@@ -351,7 +361,7 @@ class _Machines:
 
     def start_machines(self, invitation: str, controller: int) -> None:
         """Start the command. It has a session of its own, so that Ctrl-C only reaches the script."""
-        path = self.folder / "invitation.json"
+        path, self._has_heard_of_stop = self.folder / "invitation.json", False
         with launch._writing():
             path.write_text(invitation, encoding="utf-8")
         # A launcher may start a machine with this path at any time, so the folder outlasts its run.
@@ -368,9 +378,14 @@ class _Machines:
         """Tell whether the command, or its launcher, is still there."""
         return bool(self._process and self._process.poll() is None)
 
+    def heed_stop(self) -> None:
+        """Stop the script, since its last machine has left for a signal. Each stop is raised once."""
+        if not self._has_heard_of_stop:
+            raise stopped()
+
     def show(self, line: str) -> None:
         """Take in a line that a machine has printed for the present launch."""
-        earlier = self.output.progress
+        earlier, self._has_heard_of_stop = self.output.progress, False
         if event := self.output.take(line):
             self.display.show(event)
         self.display.stand(self.output.progress)

@@ -49,7 +49,12 @@ def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) 
         model._waiting = waiting
         note_limits(model._entries, neurons, members)
 
-    if feed and feed.is_current and len(of_run) == len(variables) and all(it.is_edit() for it in changes):
+    if (
+        feed
+        and feed.backlog.is_current
+        and len(of_run) == len(variables)
+        and all(it.is_edit() for it in changes)
+    ):
         # The simulation checks an edit at a cost in proportion to it, which a check here could not match.
         of_parameters = [edit_of(model, it.part, it.given) for it in changes if it.given and it.part.size]
         of_variables = [
@@ -60,11 +65,11 @@ def set_values(model: Contents, neurons: Neurons, values: Mapping[str, object]) 
         return feed.edit(of_parameters + of_variables, note)
     for change in changes:
         change.check()
-    unsent = feed.unsent + of_run if feed else []
+    unsent = feed.backlog.unsent + of_run if feed else []
 
     def note_for_later() -> None:
         if feed:
-            feed.is_current, feed.unsent = False, unsent
+            feed.backlog.is_current, feed.backlog.unsent = False, unsent
         note()
 
     return complete(note_for_later)

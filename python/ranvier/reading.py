@@ -370,7 +370,7 @@ class Run(LearningRun, ReplayableRun):
         _holders.release(self.store)
         if self.status()["state"] in ("running", "waiting"):
             raise UsageError("the run is live, so its copy would not be whole; wait for it, or stop it first")
-        save_copy(self._log, Path(_command.location(path)), self._step_limit, self._last_inputs)
+        save_copy(self._log, Path(_command.location(path)))
         saved = Run(path, self._log.identity)._ending_at(self._end)
         saved.summary, saved._unsaved = self.summary, self._unsaved
         return saved

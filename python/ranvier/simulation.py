@@ -92,7 +92,7 @@ class Simulation:
             self._check_is_alive()
             self._results = self._session.commit()
         inputs = self._session.latest_inputs()
-        if self._session.is_current and not self._session.changes and not inputs:
+        if self._session.backlog.is_current and not self._session.changes and not inputs:
             return self._results
         present = copy.copy(self._results)
         present._unsaved = Unsaved(self._model.copy(), inputs)
@@ -231,8 +231,8 @@ class Simulation:
         self._results = self._why_ended = None
         self._recorded: list[Population] = []
         unsaved = self._session.destination.unsaved
-        self._session.unsent = list(unsaved.model._waiting) if unsaved else []
-        self._take(self._model, self._session.unsent, is_under_way=self.start > 0)
+        self._session.backlog.unsent = list(unsaved.model._waiting) if unsaved else []
+        self._take(self._model, self._session.backlog.unsent, is_under_way=self.start > 0)
 
     def _take(self, model: Model, ours: list[Assignment], *, is_under_way: bool) -> None:
         """Become the one simulation of a model. `ours` are the variables set since the last step."""
@@ -248,9 +248,9 @@ class Simulation:
             if store != session.destination.place and not TemporaryStore.is_gone(store)
         }
         waiting = joined(ours, joined(left_at(here[1], model._left, model.dt), theirs))
-        session.is_current = False
+        session.backlog.is_current = False
         if is_under_way:
-            session.unsent = session.unsent + waiting[len(ours) :]
+            session.backlog.unsent = session.backlog.unsent + waiting[len(ours) :]
             model._waiting = [
                 it._replace(is_initial=False) if it.is_initial and self.time else it for it in waiting
             ]
@@ -261,6 +261,7 @@ class Simulation:
             make_initial(model)
             model._waiting = kept
         model._is_under_way, model._simulated_seeds = is_under_way, session.destination.seeds(model)
+        session.backlog.model, session.backlog.seeds = model, None if self.start else model._simulated_seeds
         self._model, model._simulation, model._feed = model, weakref.ref(self), weakref.ref(session)
 
     def _end(self, why: str) -> None:
@@ -291,13 +292,13 @@ class Simulation:
     def _current(self) -> Session:
         """Return the session, once it has all that is in the model."""
         self._check_is_alive()
-        if not self._session.is_current:
+        if not self._session.backlog.is_current:
             self._recorded = [
                 whole[neurons]
                 for whole in self._model._populations.values()
                 if (neurons := recorded_neurons(self._model._entries[whole.name])) is not None
             ]
-            self._session.catch_up(self._model)
+            self._session.catch_up()
         return self._session
 
     def _call(self, work: Callable[[Session], _Result]) -> _Result:

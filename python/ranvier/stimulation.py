@@ -118,7 +118,7 @@ def put_stimuli(
             model._entries[name].setdefault(key, [])[place : place + 1] = [entry]
         then()
 
-    if (feed := model._live_feed()) and feed.is_current:
+    if (feed := model._live_feed()) and feed.backlog.is_current:
         edit = _native.Edit.stimulus
         edits = [
             edit(model._places[name], key == "poisson", at, to_json(it)) for name, key, at, it in stimuli

@@ -104,8 +104,14 @@ class Machine:
         return float(next(reports, 0))
 
     def last_words(self) -> list[str]:
+        """Among them are any reports of a stall."""
         others = [event["text"] for event in self.events if event["event"] != "progress"]
-        return others[-3:] + [event["text"] for event in self.events if event["event"] == "progress"][-1:]
+        stalls = [it for it in others[:-3] if "has seen no progress" in it]
+        return (
+            stalls
+            + others[-3:]
+            + [event["text"] for event in self.events if event["event"] == "progress"][-1:]
+        )
 
     def ranks(self) -> list[int]:
         return children_of(self.pid)
@@ -151,6 +157,9 @@ class Lab:
         self._models: dict[str, Path] = {}
 
     def close(self) -> None:
+        if any(machine.is_alive() for machine in self._machines):
+            # Pytest shows this if the test has failed.
+            subprocess.run(["timeout", "20", RANVIER, "status", self.store], check=False)
         for machine in self._machines:
             machine.kill()
         # Some of these stores hold gigabytes.

@@ -1,8 +1,10 @@
-"""Weights and spikes that a script gives its run after the last step."""
+"""The weights, spikes, variables and changes of the model that a script gives its run after the last step."""
 
+import re
 import shutil
 import subprocess
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -149,3 +151,118 @@ def test_their_file_is_verified_and_repaired(is_lost: bool) -> None:
     rv.open("store").verify(repair=True)
     rv.remove("store", retired=rv.remove("store"))
     assert [it.name for it in Path("store").iterdir()] == ["run-log"]
+
+
+def give_all_kinds(simulation: rv.Simulation) -> None:
+    simulation.set("E", V_m=-56)
+    simulation.scale_weights(3, projection=0)
+    simulation.model.set("populations.E.params.V_th", -57)
+    simulation.model.populations["E"][::2].set(V_m=rv.Uniform(-70, -56))
+
+
+LAST_CALLS: dict[str, Callable[[rv.Simulation], object]] = {
+    "a variable": lambda it: it.set("E", V_m=rv.Uniform(-60, -55)),
+    "a parameter": lambda it: it.model.populations["E"][:7].set(I_e=rv.Uniform(100, 200)),
+    "a stimulus": lambda it: it.model.stimulate("E", rv.Current(90)),
+    "a whole model": lambda it: it.model.set("projections.1.weight", 900).set("populations.E.params.I_e", 70),
+    "all kinds": give_all_kinds,
+}
+
+
+def ended_with(call: str, store: str, step: str = "advance") -> rv.Simulation:
+    simulation = rv.Simulation(learning(), store, **QUIET)
+    getattr(simulation, step)(30)
+    LAST_CALLS[call](simulation)
+    return simulation
+
+
+@pytest.mark.parametrize("step", ["run", "advance"])
+@pytest.mark.parametrize("call", LAST_CALLS)
+def test_extending_a_run_by_its_store_gives_what_the_script_would_have_got(call: str, step: str) -> None:
+    with ended_with(call, "live", step) as live:
+        expected = live.run(30).digest
+    assert expected != rv.run(learning(), 60, **QUIET).digest
+    ended_with(call, "dropped", step)
+    ended_with(call, "reset", step).reset()
+    ended_with(call, "changed", step).close()
+    with ended_with(call, "open", step) as simulation:
+        simulation.results.save("saved")
+        assert rv.run("open", "open", 60, **QUIET).digest == expected
+    for _ in range(2):
+        for store in "dropped", "reset", "saved":
+            assert rv.run(store, store, 60, **QUIET).digest == expected
+        assert rv.run("changed", "changed", 60, change_at=30, **QUIET).digest == expected
+    rv.open("changed").verify()
+    (simulation := ended_with(call, "by its model", step)).close()
+    assert rv.run(simulation.model, "by its model", 60, change_at=30, **QUIET).digest == expected
+
+
+def test_overrides_come_on_top_of_the_last_model_which_a_warning_names() -> None:
+    ended_with("a whole model", "store").close()
+    command = [
+        sys.executable,
+        "-m",
+        "ranvier",
+        "run",
+        "store",
+        "--out=store",
+        "--duration=60",
+        "--change-at=30",
+    ]
+    for threshold, more in (-57, []), (-57, []), (-58, ["--overwrite"]):
+        words = [*command, "--threads=1", f"--set=populations.E.params.V_th={threshold}", *more]
+        said = subprocess.run(words, capture_output=True, text=True, check=True).stderr
+        assert re.search("the changes that its script made after its last step.*I_e", said)
+        with ended_with("a whole model", f"live{threshold}") as live:
+            live.set("E", V_th=threshold)
+            assert rv.open("store").digest == live.run(30).digest
+
+
+def test_a_launch_that_names_the_model_of_the_last_step_goes_on_with_that() -> None:
+    ended_with("a parameter", "store").close()
+    expected = rv.run(learning(), 60, **QUIET).digest
+    assert rv.run(rv.open("store").model, "store", 60, **QUIET).digest == expected
+    assert rv.run("store", "store", 60, change_at=30, **QUIET).digest == expected
+
+
+def test_a_model_that_was_prepared_for_another_run_is_left_out() -> None:
+    with rv.Simulation(model := learning(), "store", **QUIET) as simulation:
+        simulation.run(30)
+        model.set("populations.E.size", 30)
+    assert rv.run("store", "store", 60, **QUIET).digest == rv.run(learning(), 60, **QUIET).digest
+
+
+def test_the_store_has_the_lists_of_the_last_model() -> None:
+    def listed(weight: float) -> rv.Model:
+        model = learning()
+        model.connect("E", "E", rv.FromArrays(np.arange(19), np.arange(1, 20), np.full(19, weight)), delay=1)
+        return model
+
+    for store in "store", "live":
+        with rv.Simulation(listed(1), store, **QUIET) as simulation:
+            simulation.run(30)
+            simulation.model = listed(900)
+            if store == "live":
+                simulation.run(30)
+    rv.open("store").verify()
+    assert rv.run("store", "store", 60, **QUIET).digest == rv.open("live").digest
+
+
+@pytest.mark.parametrize("call", ["a variable", "a parameter"])
+def test_a_fork_of_the_store_needs_no_time_for_variables_and_parameters(call: str) -> None:
+    ended_with(call, "store").close()
+    assert rv.run(learning(), 60, start_from="store", **QUIET).start == 30
+
+
+def test_the_run_of_an_edited_stage_has_them_before_it_is_current() -> None:
+    """So a kill at that moment cannot lose them."""
+    edited("store", "run").close()
+    rv.run("store", "store", 60, **QUIET)
+    words = ["run", "store", "--out=store", "--duration=60", "--change-at=30", "--overwrite", "--threads=1"]
+    trace = ["strace", "-f", "-y", "-o", "calls", "-e", "trace=link,linkat,rename,renameat,renameat2"]
+    subprocess.run(
+        [*trace, sys.executable, "-m", "ranvier", *words, "--set=populations.E.params.I_e=9"], check=True
+    )
+    calls = Path("calls").read_text()
+    assert "before-inputs" in calls
+    assert calls.rindex("before-inputs") < calls.rindex("run-log")

@@ -124,6 +124,22 @@ def test_so_do_several_machines() -> None:
     assert script(4, "machines", **TWO_MACHINES) == script(4, "here")
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_loop_that_ends_with_changes_is_extended_by_its_store_as_if_it_had_gone_on(seed: int) -> None:
+    for store in "longer", "ended":
+        random = np.random.default_rng(seed)
+        with rv.Simulation(network(), store, threads=1, progress=False) as simulation:
+            possible = changes(simulation, random)
+            for _ in range(3):
+                simulation.advance(3)
+                for choice in random.integers(0, len(possible), 5):
+                    possible[choice]()
+            if store == "longer":
+                simulation.advance(20)
+    runs = rv.run("ended", "ended", 29, threads=1, progress=False), rv.open("longer")
+    assert len({(it.digest, it.weights().weight.tobytes()) for it in runs}) == 1
+
+
 def trials(place: str, **options: Any) -> list[list[int]]:
     """Return the spikes of three trials with other lesions, each in a store of its own below this place."""
     model, fired = network(), []

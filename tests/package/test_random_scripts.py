@@ -179,8 +179,10 @@ class Ways:
     def with_last_inputs_that_another_launch_goes_on_with(self) -> None:
         body = self._body[: self._draw.choice(self._steps) + 1]
         body += ["s.scale_weights(0.5, source=P + C)", "s.fire(C, s.time + 1)"]
+        body += [self._script.edit() for _ in range(4)]
         expected = self._play("longer", [*body, "stage(5)"])[-3:]
-        self._play("ended", [*body, "s.results.save('saved')"])
+        self._play("ended", body)
+        self._play("open", [*body, "s.results.save('saved')"])
         for store in "ended", "saved":
             assert contents(rv.run(store, store, rv.open("longer").committed, **QUIET)) == expected
 
@@ -196,6 +198,28 @@ class Ways:
 
         for _ in range(2):
             self._check("calmed", before=run_away, window=10)
+
+    def with_a_runaway_that_it_hears_of_in_the_same_call_wherever_commits_end(self) -> None:
+        point, wild = self._draw.choice(self._steps), {"rate_limit": 100, "populations.X.params.tau": 0.5}
+
+        def heard_at(out: str, reads: str, **options: Any) -> list[float]:
+            times: list[float] = []
+
+            def run_away(at: int, names: Names) -> None:
+                if at == point:
+                    names["m"].set(wild)
+                    with contextlib.suppress(rv.RunawayError):
+                        while len(times) < 40:
+                            exec(f"advance(50); {reads}", names)
+                            times.append(names["s"].time)
+                    names["m"].set({"rate_limit": None, "populations.X.params.tau": 10})
+
+            self._play(out, [*self._body[:point], "advance(1)"], run_away, **options)
+            return times
+
+        times = heard_at("heard", "pass")
+        assert 0 < len(times) < 40
+        assert times == heard_at("heard", "pass") == heard_at("heard with commits", "s.results", ranks=2)
 
     def in_a_fork_whose_state_is_computed_again_in_lots(self) -> None:
         run = rv.open("reference")

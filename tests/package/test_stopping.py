@@ -1,15 +1,21 @@
 """A script that is told to stop while it waits has its run commit, and gets a `StoppedError`."""
 
+import contextlib
+import itertools
+import os
 import signal
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import pytest
+from known_issues.lab import children_of, within
 
 import ranvier as rv
 
 from .test_edits import QUIET
+from .test_random_loops import TWO_MACHINES
 
 # It signals itself once its run has committed something.
 SCRIPT = """
@@ -114,3 +120,48 @@ def test_a_script_runs_where_the_kernel_lists_no_signal_handlers(monkeypatch: py
     model = rv.Model()
     model.add_spike_source("cue", [[1.0, 2.5]])
     assert rv.run(model, duration=5, **QUIET).spikes().times.tolist() == [1.0, 2.5]
+
+
+def stop_the_machines(number: int) -> None:
+    """Signal the machines of this process's simulation, and wait until they have left."""
+    machines = [it for it in descendants_of(os.getpid()) if is_machine(it)]
+    assert machines
+    for machine in machines:
+        os.kill(machine, number)
+    assert within(300, lambda: not any(map(is_machine, machines)))
+
+
+def descendants_of(pid: int) -> list[int]:
+    return [it for child in children_of(pid) for it in (child, *descendants_of(child))]
+
+
+def is_machine(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        return (
+            "serve" in words and words[0] != "sh" and str(Path.cwd()) in os.path.realpath(f"/proc/{pid}/cwd")
+        )
+    return False
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "number", "options"),
+    [
+        *((*it, signal.SIGTERM, {}) for it in itertools.product(["run", "advance"], repeat=2)),
+        ("run", "run", signal.SIGINT, {}),
+        ("run", "advance", signal.SIGUSR1, TWO_MACHINES),
+        ("advance", "run", signal.SIGTERM, TWO_MACHINES),
+    ],
+)
+def test_a_signal_to_the_machines_between_two_calls_stops_the_script_once(
+    model: rv.Model, before: str, after: str, number: int, options: dict[str, Any]
+) -> None:
+    with rv.Simulation(model, "store", **QUIET | options) as simulation:
+        for _ in range(2):
+            getattr(simulation, before)(1)
+            time = simulation.results.committed
+            stop_the_machines(number)
+            with pytest.raises(rv.StoppedError):
+                getattr(simulation, after)(1)
+            assert simulation.time == time
+        assert simulation.run_until(9).digest == rv.run(model, 9, **QUIET).digest

@@ -259,7 +259,7 @@ def test_a_loop_hears_of_a_runaway_at_once_and_can_calm_it(commits_early: bool) 
             while simulation.time < 250 and (calms or not times):
                 try:
                     if commits_early and simulation.time == 50 and not times:
-                        assert simulation.results.committed == 50
+                        assert simulation.results.spikes().stop == 50
                     simulation.advance(10)
                 except rv.RunawayError:
                     assert not times
@@ -268,7 +268,4 @@ def test_a_loop_hears_of_a_runaway_at_once_and_can_calm_it(commits_early: bool) 
         assert simulation.results.spikes().times.max() > simulation.time - 40
         return times
 
-    if commits_early:
-        assert 50 <= script()[0] <= 90
-    else:
-        assert script(calms=False) == script() == script() == [90]
+    assert script(calms=False) == script() == script() == [90]

@@ -70,6 +70,19 @@ pub enum Event {
     Notice(String),
     /// Something went wrong that the run deals with by itself.
     Warning(String),
+    /// Where this machine stands. It says so every few seconds.
+    Standing(Standing),
+}
+
+/// A machine's account of itself, which is shown if it or its script stalls.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether the run has come nearer to its end since the last account, as far as this machine knows.
+    pub has_progressed: bool,
+    /// Whether it only takes the steps that a script asks for. Standing still is then no stall of its own.
+    pub awaits_script: bool,
+    /// The state of its protocol, in lines for people.
+    pub state: String,
 }
 
 impl Event {

@@ -61,6 +61,10 @@ pub struct Settings {
     pub replan: bool,
     /// Stop when a population fires faster than this over a window.
     pub max_rate_hz: Option<f64>,
+    /// Which commits are judged by that limit.
+    pub verdicts: crate::Verdicts,
+    /// Whether a script changes the model because one of its calls has passed that limit. The count then begins anew.
+    pub follows_runaway: bool,
     /// How many records a leader lets pass between two checkpoints of the log.
     pub log_checkpoint_interval: u64,
 }
@@ -93,6 +97,8 @@ impl Settings {
             carrier: ranvier_plan::Carrier::default(),
             replan: true,
             max_rate_hz: None,
+            verdicts: crate::Verdicts::AtAnyCommit,
+            follows_runaway: false,
             log_checkpoint_interval: LOG_CHECKPOINT_INTERVAL,
         }
     }

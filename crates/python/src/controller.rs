@@ -1,6 +1,7 @@
 //! The controller of a simulation that stays alive. `python/ranvier/_session.py` starts its machines.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, TryLockError};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use numpy::{IntoPyArray, PyArray1};
 use pyo3::prelude::*;
 use ranvier_model::{Model, NeuronId, Step};
-use ranvier_run::{self as run, ControlError, ControllerOptions, Invitation, Script};
+use ranvier_run::{self as run, ControlError, ControllerOptions, Invitation, Script, StallWatch};
 use serde::de::DeserializeOwned;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -35,6 +36,7 @@ pub struct Controller {
     /// A process that is forked from this one has a copy of the sockets, but must leave them alone.
     pid: u32,
     edits: AtomicU64,
+    watch: StallWatch,
 }
 
 /// What a [`run::Controller`] is made from. Its paths are texts, since Ctrl-C in the conversion of a `Path` would come out
@@ -74,12 +76,15 @@ impl Controller {
         let options = options.read()?;
         py.detach(|| {
             let runtime = Builder::new_current_thread().enable_all().build().map_err(PyErr::from)?;
-            let controller = interruptibly(&runtime, run::Controller::new(options, model.as_ref()))?;
+            let watch = StallWatch::new("this script", warn);
+            let _wait = watch.wait("for its model and its store to be read");
+            let controller =
+                interruptibly(&runtime, run::Controller::new(options, model.as_ref(), watch.clone()))?;
             let inner = Arc::new(Mutex::new(Some((controller, runtime))));
             let attended = Arc::clone(&inner);
             let thread = std::thread::Builder::new().name("attendant".to_owned());
             thread.spawn(move || attend(&attended)).map_err(PyErr::from)?;
-            Ok(Self { inner, calling: Mutex::default(), pid: std::process::id(), edits: 0.into() })
+            Ok(Self { inner, calling: Mutex::default(), pid: std::process::id(), edits: 0.into(), watch })
         })
     }
 
@@ -120,6 +125,10 @@ impl Controller {
 
     fn use_model(&self, py: Python, model: OsString) -> Result<()> {
         self.with(py, |controller, runtime| interruptibly(runtime, controller.use_model(model.as_ref())))
+    }
+
+    fn use_last_model(&self, py: Python, model: OsString) -> Result<()> {
+        self.with(py, |controller, runtime| interruptibly(runtime, controller.use_last_model(model.as_ref())))
     }
 
     fn edit(&self, py: Python, edits: Vec<Bound<Edit>>) -> Result<()> {
@@ -196,6 +205,7 @@ impl Controller {
             let _calling = self.calling.try_lock().map_err(|_| {
                 PythonError::usage("the simulation is busy with another call; make one at a time")
             })?;
+            let _wait = self.watch.wait("in a call on its simulation");
             let mut inner = self.inner.lock().unwrap_or_else(PoisonError::into_inner);
             let (controller, runtime) =
                 inner.as_mut().ok_or_else(|| PythonError::usage("the simulation has been closed"))?;
@@ -233,6 +243,12 @@ impl Controller {
             })
         })
     }
+}
+
+/// Prints the report of a stall. It needs no GIL, since the thread that stalls may hold that.
+fn warn(report: String) {
+    let lines = report.lines().map(|line| line.replace(char::is_control, " ") + "\n");
+    _ = std::io::stderr().write_all(format!("warning: {}", String::from_iter(lines)).as_bytes());
 }
 
 /// Attends to the machines between the script's calls, until the controller is dismissed.
@@ -287,6 +303,10 @@ impl Script for PythonScript {
 
     fn are_machines_running(&mut self) -> std::result::Result<bool, ControlError> {
         self.ask(|script| script.call_method0("are_machines_running")?.extract())
+    }
+
+    fn heed_stop(&mut self) -> std::result::Result<(), ControlError> {
+        self.ask(|script| script.call_method0("heed_stop").map(drop))
     }
 
     fn show(&mut self, line: &str) -> std::result::Result<(), ControlError> {

@@ -56,7 +56,7 @@ mod native {
     #[pymodule_export]
     use crate::request::{parse_name, retire, start_ms};
     #[pymodule_export]
-    use crate::scripts::{AwaitedScripts, keep_last_inputs};
+    use crate::scripts::AwaitedScripts;
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};
     #[pymodule_export]

@@ -106,8 +106,10 @@ impl Experiment {
         }
         let mut warnings = Vec::from_iter(self.recognise(store, log, until).await?);
         if self.minds_last_inputs
-            && let Some((step, _)) =
-                last_inputs_within(store, log, self.steps_without_inputs(log, until)).await?.first()
+            && let Some((step, _)) = last_inputs_within(store, log, self.steps_without_inputs(log, until))
+                .await?
+                .iter()
+                .find(|(_, last)| !last.inputs.is_empty())
         {
             return Err(Error::Different(vec![self.inputs_of_a_script(*step)]));
         }

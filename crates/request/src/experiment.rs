@@ -40,6 +40,8 @@ pub struct Experiment {
     pub inherited: Inherited,
     /// Whether a run counts as another if our model lacks what a script gave it after its last step.
     pub minds_last_inputs: bool,
+    /// The [`ModelChange::last_model`] of the change at `change_at`.
+    pub last_model: Option<Digest>,
 }
 
 impl Experiment {
@@ -60,6 +62,7 @@ impl Experiment {
             unwanted: None,
             inherited: Inherited::Needless,
             minds_last_inputs: false,
+            last_model: None,
         }
     }
 

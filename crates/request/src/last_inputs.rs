@@ -1,12 +1,13 @@
-//! The weights and the spikes that a script has given its run after the last step.
+//! The variables, weights, spikes and changes of the model that a script has given its run after the last step.
 //!
 //! They belong to that run, so any launch that takes it further makes them a change of the model. Only a script's own
-//! launches do not, since it gives the run all its inputs anew.
+//! launches do not, since it gives the run all its inputs anew. A launch that names another model than the store's own
+//! takes all but the script's model.
 
 use std::ops::Range;
 
 use ranvier_model::{RunInputs, Step};
-use ranvier_store::{LogSummary, Store};
+use ranvier_store::{LastInputs, LogSummary, Store};
 
 use crate::Error;
 use crate::experiment::stored_model;
@@ -16,23 +17,38 @@ pub async fn last_inputs_within(
     store: &Store,
     log: &LogSummary,
     steps: Range<Step>,
-) -> Result<Vec<(Step, RunInputs)>, Error> {
+) -> Result<Vec<(Step, LastInputs)>, Error> {
     let mut found = Vec::new();
     for end in store.ends_with_inputs(log.run()).await? {
         if !steps.contains(&end) || end > log.committed() {
             continue;
         }
-        let inputs = store.last_inputs(log.run(), end).await?;
-        if !inputs.is_empty() && (end == log.committed() || went_on_with(store, log, end, &inputs).await?) {
-            found.push((end, inputs));
+        let mut last = store.all_last_inputs(log.run(), end).await?;
+        if end < log.committed() && !last.is_empty() {
+            last = gone_on_with(store, log, end, last).await?;
+        }
+        if !last.is_empty() {
+            found.push((end, last));
         }
     }
     Ok(found)
 }
 
-async fn went_on_with(store: &Store, log: &LogSummary, end: Step, inputs: &RunInputs) -> Result<bool, Error> {
-    let change = store.change_in_force(log, end + 1).await?;
-    let model = stored_model(log.header(), change.as_ref())?;
-    Ok(change.is_some_and(|it| it.step == end)
-        && model.clone().with_inputs(inputs).differences(&model).is_empty())
+/// As much of the `last` inputs at an `end` as the run has gone on with.
+async fn gone_on_with(
+    store: &Store,
+    log: &LogSummary,
+    end: Step,
+    last: LastInputs,
+) -> Result<LastInputs, Error> {
+    let Some(change) = store.change_in_force(log, end + 1).await?.filter(|it| it.step == end) else {
+        return Ok(LastInputs::default());
+    };
+    let model = stored_model(log.header(), Some(&change))?;
+    let has_inputs = model.clone().with_inputs(&last.inputs).differences(&model).is_empty();
+    let has_model = change.last_model == last.model_digest();
+    Ok(LastInputs {
+        inputs: if has_inputs { last.inputs } else { RunInputs::default() },
+        model: last.model.filter(|_| has_model),
+    })
 }

@@ -83,13 +83,14 @@ impl RunRequest {
 
     /// Adds to a model what a script has given to the run that it goes on from, as far as that still acts.
     pub async fn inheriting(&self, model: Model) -> Result<Model, Error> {
-        let (inputs, _) = self.inherited_inputs(self.parent()?.as_ref()).await?;
+        let (inputs, _) = self.inherited_inputs(&model, self.parent()?.as_ref()).await?;
         Ok(model.with_inputs(&inputs))
     }
 
     /// Where the store has not come to `change_at`, there are none, and the choice of a run says so.
     pub(crate) async fn inherited_inputs(
         &self,
+        model: &Model,
         parent: Option<&Parent>,
     ) -> Result<(RunInputs, Inherited), Error> {
         let mut last = RunInputs::default();
@@ -103,7 +104,9 @@ impl RunRequest {
                             .await?
                             .pop()
                             .unwrap_or_default()
-                            .1;
+                            .1
+                            .inputs
+                            .without_variables_that_come_with(model);
                         Some(Origin::read(&store, log, step).await?)
                     }
                     _ => None,

@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_model::{Digest, Seeds, Step};
-use ranvier_store::{BatchJob, Downloads, GitState, RunHeader, RunId, Store, StoreError};
+use ranvier_model::{Digest, Model, Seeds, Step};
+use ranvier_store::{BatchJob, Downloads, GitState, LastInputs, RunHeader, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::experiment::stored_model;
+use crate::experiment::{differences_after, stored_model};
 use crate::source::step_at;
 use crate::{
     Error, Experiment, Inherited, ModelSource, Parent, RunName, is_same_place, last_inputs_within, read_copy,
@@ -44,6 +44,9 @@ pub struct RunRequest {
     /// Whether a `Simulation` asks. That gives the run all its inputs anew, and inherits none from an earlier script.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_of_script: bool,
+    /// Whether that script changes the model because one of its calls has passed the rate limit.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub follows_runaway: bool,
     /// The end time, which is rounded up to the grid. Without one, the run has no end.
     pub duration_ms: Option<f64>,
     /// Whether it may end where it begins. Then a fork only holds its parent's state, as a reader of old weights needs it,
@@ -101,7 +104,8 @@ impl RunRequest {
         {
             parent.store = origin.clone();
         }
-        let (inputs, inherited) = self.inherited_inputs(parent.as_ref()).await?;
+        let last_model = self.take_last_model(&mut source, &out, &mut warnings).await?;
+        let (inputs, inherited) = self.inherited_inputs(&source.model, parent.as_ref()).await?;
         source.model = source.model.with_inputs(&inputs);
         let (network, downloads) = source.network().await?;
         let seeds = self.seeds(&source, parent.as_ref()).await?;
@@ -140,6 +144,7 @@ impl RunRequest {
             unwanted: self.replaces,
             inherited,
             minds_last_inputs: !self.is_of_script,
+            last_model,
             ..Experiment::new(source.model, Arc::new(network), seeds, NUMERICS_VERSION)
         };
         let store = own.filter(|_| !may_retire_own).unwrap_or(out);
@@ -173,20 +178,32 @@ impl RunRequest {
         if let Some(ms) = self.model.at_ms.filter(|_| is_own) {
             steps.start = step_at(log.header(), ms);
         }
-        for (end, inputs) in last_inputs_within(store, &log, steps).await? {
+        for (end, last) in last_inputs_within(store, &log, steps).await? {
+            let last = LastInputs { model: last.model.filter(|_| is_own), ..last };
+            if last.is_empty() {
+                continue;
+            }
             match experiment.recognise(store, &log, end).await {
                 _ if is_own && self.keeps_model(store).await? => {}
                 Err(Error::Different(_)) => break,
                 recognised => {
                     recognised?;
                     warnings.push(format!(
-                        "this run keeps the weights or spikes that a script gave it at {} ms; for one of the model alone, give \
+                        "this run keeps the variables, weights or spikes that a script gave it at {} ms; for one of the model alone, give \
                          --overwrite",
                         log.header().time_grid().ms(end)
                     ));
                 }
             }
-            let model = experiment.model.clone().as_of(end)?.with_inputs(&inputs);
+            // A launch that was killed may have logged that model already, with overrides of its own.
+            experiment.last_model = last.model_digest();
+            let is_logged = log.change().is_some_and(|it| {
+                (it.step, it.last_model) == (log.committed(), experiment.last_model) && it.step == end
+            });
+            if !is_logged {
+                warnings.extend(self.use_last_model(&mut experiment.model, &last, log.header(), end)?);
+            }
+            let model = experiment.model.clone().as_of(end)?.with_inputs(&last.inputs);
             let (source, network);
             source = ModelSource::of_file(model, lists_in.clone());
             (network, *downloads) = source.network().await?;
@@ -196,6 +213,46 @@ impl RunRequest {
             experiment.inherited = Inherited::Needless;
         }
         Ok(())
+    }
+
+    /// If the `source` is the run in `out` as it is at `change_at_ms`, gives it any model that a script has left that run with
+    /// there. The result is the digest of that model.
+    async fn take_last_model(
+        &self,
+        source: &mut ModelSource,
+        out: &Store,
+        warnings: &mut Vec<String>,
+    ) -> Result<Option<Digest>, Error> {
+        let is_of_that_time = |ms: &f64| source.is_run_in(out) && self.model.at_ms.is_none_or(|at| at == *ms);
+        let Some(ms) = self.change_at_ms.filter(is_of_that_time) else { return Ok(None) };
+        let log = out.existing_summary().await?;
+        let step = step_at(log.header(), ms);
+        let (_, last) = last_inputs_within(out, &log, step..step + 1).await?.pop().unwrap_or_default();
+        warnings.extend(self.use_last_model(&mut source.model, &last, log.header(), step)?);
+        Ok(last.model_digest())
+    }
+
+    /// Puts any model among the `last` inputs of a `run`, with our overrides, in the place of the `model` that has computed its
+    /// step `end`. A script may have changed its model for its next run, so this gives a warning that names what differs.
+    fn use_last_model(
+        &self,
+        model: &mut Model,
+        last: &LastInputs,
+        run: &RunHeader,
+        end: Step,
+    ) -> Result<Option<String>, Error> {
+        let Some(tree) = last.model.clone() else { return Ok(None) };
+        let left = ModelSource::of_file(Model::from_tree(tree)?, None).edited(&self.set, self.scale)?.model;
+        let earlier = std::mem::replace(model, left).with_inputs(&last.inputs);
+        let differences = differences_after(run, &earlier, model, end);
+        Ok((!differences.is_empty()).then(|| {
+            format!(
+                "this run goes on with the changes that its script made after its last step, at {} ms: {}; to go on without \
+                 them, give its model in the place of its store",
+                run.time_grid().ms(end),
+                differences.join("; ")
+            )
+        }))
     }
 
     /// Whether the overrides change no result of the store's own run, as with a new `rate_limit`.

@@ -12,6 +12,7 @@
 //! rank         one rank's threads, and its loop
 //! control      what a process and its parent say to each other
 //! resources    how a machine's cores and memory are shared among its ranks
+//! stall        what a script or a machine says when it has waited for a minute
 //! host         what the operating system says of this machine
 //! ```
 
@@ -27,6 +28,7 @@ mod mpi;
 mod rank;
 mod resources;
 mod results;
+mod stall;
 
 pub use control::{Invitation, WORKER_COMMAND};
 pub use error::Error;
@@ -43,3 +45,4 @@ pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;
 pub use resources::LayoutRequest;
 pub use results::*;
+pub use stall::{StallWatch, Wait};

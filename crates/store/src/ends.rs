@@ -5,18 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join;
-use ranvier_model::{RunInputs, Step};
+use ranvier_model::Step;
 
-use crate::layout::{INPUTS, PROVENANCE, bare};
-use crate::mending::Twins;
+use crate::layout::{PROVENANCE, bare};
 use crate::seal::{seal, unseal};
-use crate::{BackendError, History, LogSummary, Result, RunId, Store};
+use crate::{History, LogSummary, Result, RunId, Store};
 
 /// Begins the name of a mark, which ends with the step.
-const MARK: &str = "end-";
+pub(crate) const MARK: &str = "end-";
 /// Follows that in the name of the inputs that a script has given at that end.
-const OF_INPUTS: &str = "-before-inputs";
+pub(crate) const OF_INPUTS: &str = "-before-inputs";
 /// The name of the mark of the latest launch.
 const LATEST: &str = "end-latest";
 
@@ -42,50 +40,6 @@ impl Store {
     /// Notes that a launch has asked for an end that the run had reached already.
     pub async fn note_asked_end(&self, run: RunId, end: Step) -> Result<()> {
         Ok(self.backend.put(&mark_key(run, end), vec!["\n".into()]).await?)
-    }
-
-    /// Keeps the weights and the spikes that a script has given the run at this `end`, without taking a step that would
-    /// commit them. They replace those of an earlier script, unless they are only the first of those, and the script is
-    /// not known to be `complete`.
-    pub async fn keep_last_inputs(
-        &self,
-        run: RunId,
-        end: Step,
-        inputs: RunInputs,
-        complete: bool,
-    ) -> Result<()> {
-        let inputs = inputs.inherited();
-        let is_kept = self
-            .last_inputs(run, end)
-            .await
-            .is_ok_and(|kept| kept.starts_with(&inputs) && (!complete || kept == inputs));
-        if !is_kept && self.run_id().await? == Some(run) {
-            for key in last_inputs_twins(run, end).keys {
-                self.backend.put(&key, vec![seal(&inputs)]).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// What has been kept so.
-    pub async fn last_inputs(&self, run: RunId, end: Step) -> Result<RunInputs> {
-        let kept = self.best_of(&last_inputs_twins(run, end)).await?;
-        let Some((key, bytes)) = kept else { return Ok(RunInputs::default()) };
-        unseal(&bytes).map_err(|why| {
-            BackendError::Permanent(format!("{key} {why}; run the script again, which writes it anew")).into()
-        })
-    }
-
-    /// The ends for which any have been kept so.
-    pub async fn ends_with_inputs(&self, run: RunId) -> Result<BTreeSet<Step>> {
-        let (names, copies) = try_join(self.names_of(run, PROVENANCE), self.names_of(run, INPUTS)).await?;
-        let end_in = |name: &String| bare(name).strip_suffix(OF_INPUTS)?.strip_prefix(MARK)?.parse().ok();
-        Ok(names.iter().chain(&copies).filter_map(end_in).collect())
-    }
-
-    /// The files of all those.
-    pub(crate) async fn all_last_inputs_twins(&self, run: RunId) -> Result<Vec<Twins>> {
-        Ok(self.ends_with_inputs(run).await?.into_iter().map(|end| last_inputs_twins(run, end)).collect())
     }
 
     /// Whether a launch has asked for this end, which the run has reached.
@@ -123,12 +77,6 @@ fn latest_key(run: RunId) -> String {
 
 fn mark_key(run: RunId, end: Step) -> String {
     run.key(PROVENANCE, &format!("{MARK}{end}"))
-}
-
-/// The two files with the inputs at this `end`. No record names them, so only the second shows a loss of the first.
-fn last_inputs_twins(run: RunId, end: Step) -> Twins {
-    let name = format!("{MARK}{end}{OF_INPUTS}");
-    Twins { keys: vec![run.key(PROVENANCE, &name), run.key(INPUTS, &name)], needed: 1 }
 }
 
 /// Whether this is the bare name of any of these marks.

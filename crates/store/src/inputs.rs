@@ -158,6 +158,7 @@ impl Store {
             fingerprint: Digest::default(),
             dead_through: None,
             calmed_at: None,
+            last_model: None,
         });
         let unfit =
             |error: ModelError| damaged(INPUTS, format!("are for a model that cannot be read: {error}"));

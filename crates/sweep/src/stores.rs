@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{Event, check_rate_limit};
+use ranvier_epoch::{Event, Verdicts, check_rate_limit};
 use ranvier_model::Step;
 use ranvier_request::{Choice, Experiment, Resumption};
 use ranvier_run::{Error, LayoutRequest, RecomputeLimits, recompute};
@@ -113,7 +113,7 @@ impl Sweep {
         let Some((experiment, end)) = run.experiment()? else { return Ok(None) };
         experiment.recognise(store, log, end).await?;
         if log.committed() <= end {
-            check_rate_limit(store, log, &experiment.network, end).await?;
+            check_rate_limit(store, log, &experiment.network, end, Verdicts::AtAnyCommit).await?;
             return Ok(log.last_commit().filter(|commit| commit.end() == end).cloned());
         }
         match store.commits(log, end - 1..end).await?.pop().filter(|commit| commit.end() == end) {

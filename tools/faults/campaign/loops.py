@@ -53,7 +53,7 @@ class Script:
         return self.process.poll() is not None and not self._reader.is_alive()
 
     def complaint(self) -> str:
-        return f"the script ends with {self.process.poll()}: {self._said.read_text()[-600:]}"
+        return f"the script ends with {self.process.poll()}: {self._said.read_text()[-6000:]}"
 
 
 def run_closed_loop(lab: Lab, seed: int, seconds: float) -> None:
@@ -94,16 +94,23 @@ class Loop:
         known = len(script.answers)
         wait_for(lambda: len(script.answers) > known + 5 or script.has_ended(), 90)
         if len(script.answers) <= known + 5:
-            self.lab.complain("L2", f"no progress {when}, and {script.complaint()}")
+            self._complain_of_stall("L2", f"no progress {when}")
             self._restart(SIGKILL)
         return now() - began
+
+    def _complain_of_stall(self, promise: str, text: str) -> None:
+        """Keep the script's report of its stall, and `status`, before anything is killed."""
+        script, began = self.scripts[-1], now()
+        wait_for(lambda: "has seen no progress" in script.complaint() or script.has_ended(), 70, 1)
+        status = ranvier("status", self.lab.store)
+        self.lab.complain(promise, f"{text}, and {script.complaint()}\n{status.stdout}{status.stderr}", began)
 
     def _restart(self, signal: int) -> None:
         script = self.scripts[-1]
         script.was_struck = True
         script.process.send_signal(signal)
         if not wait_for(lambda: script.has_ended() and not any(map(processes_on, HOSTS)), 45, 0.2):
-            self.lab.complain("L3", f"the script or its ranks outlive the signal {signal}")
+            self._complain_of_stall("L3", f"the script or its ranks outlive the signal {signal}")
             send([script.process.pid, *(pid for host in HOSTS for pid in processes_on(host))], SIGKILL)
         self._start()
 

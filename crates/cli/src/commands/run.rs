@@ -181,9 +181,12 @@ async fn prepare(
     // A script hears each machine apart, and has to hear of the run even if the first is lost.
     let style = if is_reporter || resident.is_some() { args.progress } else { ProgressStyle::None };
     let on_wait = move |error| RunProgress::wait_early(style, &format!("for the store: {error}"));
+    let watch = RunProgress::watch(style);
+    let checking = watch.wait("for its model and its store to be read");
     let launch = aside(async move || launch.check(node, on_wait).await).await;
+    drop(checking);
     let launch = launch.inspect_err(|error| RunProgress::fail_early(style, error))?;
-    let progress = RunProgress::new(style, launch.network(), duration_ms);
+    let progress = RunProgress::new(style, launch.network(), duration_ms, watch);
     let (until, json) = (launch.network().ceil_to_steps(duration_ms), args.json);
     Ok(Machine { launch, store, is_reporter, is_watched, progress, how_to_resume, until, json, _new_store })
 }

@@ -100,6 +100,9 @@ async fn serve_launches(
             printer.end(exit as u8, ended.run);
         }
     }
+    if signal.is_some() {
+        server.announce_stop();
+    }
     server.leave().await;
     Ok(signal.map_or(Exit::Done, exit_after))
 }

@@ -9,9 +9,9 @@ use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
-use ranvier_epoch::{Error as RunError, Event};
+use ranvier_epoch::{Error as RunError, Event, Standing};
 use ranvier_model::Network;
-use ranvier_run::Error;
+use ranvier_run::{Error, StallWatch, Wait};
 use ranvier_store::RunId;
 use serde::Serialize;
 
@@ -27,6 +27,8 @@ const BAR_LENGTH: u64 = 1000;
 pub struct RunProgress {
     tracker: ProgressTracker,
     display: RunDisplay,
+    watch: StallWatch,
+    launch: Wait,
 }
 
 struct RunDisplay {
@@ -90,13 +92,25 @@ impl<N: Serialize> fmt::Display for JsonLine<'_, N> {
 }
 
 impl RunProgress {
-    pub fn new(style: ProgressStyle, network: &Network, duration_ms: f64) -> Self {
+    /// The `watch` is the one that [`watch`](Self::watch) has given.
+    pub fn new(style: ProgressStyle, network: &Network, duration_ms: f64, watch: StallWatch) -> Self {
         let display = RunDisplay { printer: Printer::new(), style: Display::new(style) };
-        Self { tracker: ProgressTracker::new(network, duration_ms), display }
+        let launch = watch.wait("for its launch to end");
+        Self { tracker: ProgressTracker::new(network, duration_ms), display, watch, launch }
+    }
+
+    /// Reports this machine's stalls as warnings.
+    pub fn watch(style: ProgressStyle) -> StallWatch {
+        StallWatch::new("this machine", move |report| {
+            RunDisplay::early(style).show(ProgressEvent::Warning { message: &report })
+        })
     }
 
     pub fn show(&mut self, event: Event) {
-        let Self { tracker, display } = self;
+        let Self { tracker, display, watch, launch } = self;
+        if matches!(event, Event::Opened(_) | Event::Committed { .. }) {
+            watch.note_progress();
+        }
         match event {
             Event::Epoch {
                 run,
@@ -135,6 +149,12 @@ impl RunProgress {
                 }
             }
             Event::Opened(_) => return,
+            Event::Standing(Standing { has_progressed, awaits_script, state }) => {
+                if has_progressed || awaits_script {
+                    watch.note_progress();
+                }
+                return launch.describe(|| state);
+            }
             Event::Loading { share } => tracker.report.loaded_share = Some(share),
             Event::Progress { step, waiting_for } => {
                 tracker.reach(step, Instant::now());

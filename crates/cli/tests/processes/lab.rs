@@ -104,7 +104,10 @@ impl Lab {
     /// Starts a command in a process group of its own, with its stdout in the file `output`.
     pub fn start(&self, line: &str, output: &str) -> Job {
         let output = File::create(self.path(output)).unwrap();
-        Job::of(self.command(line).stdout(output))
+        let mut job = Job::of(self.command(line).stdout(output));
+        let store = line.split_whitespace().skip_while(|&word| word != "--out").nth(1);
+        job.1 = store.map(|store| self.wrapped("timeout 20", &format!("status {store}")));
+        job
     }
 
     /// Starts a run into `store` that does not end by itself.
@@ -185,11 +188,14 @@ pub fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
 }
 
 /// A command in the background. Dropping it kills whatever is left of it.
-pub struct Job(Child);
+///
+/// If its test has failed, that first prints the `status` of its store, with the command that it holds beside its process.
+/// The job's own report of a stall is on stderr by then, since [`eventually`] waits for longer than that takes.
+pub struct Job(Child, Option<Command>);
 
 impl Job {
     pub fn of(command: &mut Command) -> Self {
-        Self(command.process_group(0).spawn().unwrap())
+        Self(command.process_group(0).spawn().unwrap(), None)
     }
 
     pub fn pid(&self) -> Pid {
@@ -254,6 +260,9 @@ impl Drop for Job {
             && let Ok(Some(status)) = self.0.try_wait()
         {
             eprintln!("the job with pid {} had ended with {status}", self.pid());
+        }
+        if let Some(status) = self.1.as_mut().filter(|_| thread::panicking()) {
+            _ = status.status();
         }
         // Once the job has been waited for, a process with its pid is someone else's.
         let is_reused = matches!(self.0.try_wait(), Ok(Some(_))) && Process::new(self.pid().as_raw()).is_ok();

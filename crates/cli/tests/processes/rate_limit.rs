@@ -29,20 +29,3 @@ fn later_changes_do_not_bring_back_the_spikes_that_stopped_a_run() {
     lab.run("store", 450.0, &change(400, 1));
     lab.run("store", 460.0, &change(450, 2));
 }
-
-#[test]
-fn a_new_limit_counts_just_the_spikes_of_its_first_window() {
-    let lab = Lab::with_model(
-        r#"{"populations": [{"name": "A", "size": 3, "model": "iaf_psc_exp",
-            "currents": [{"amplitude": 900, "start": 200, "stop": 300}]}]}"#,
-    );
-    // The burst is in a commit that began before the window from 200 to 400 ms.
-    lab.run("within", 350.0, "--window 300");
-    for _ in 0..2 {
-        let line = "run model --out within --duration 400 --window 200 --set rate_limit=60";
-        assert!(lab.refusal(line).contains("over the 200 ms ending at 400 ms"));
-    }
-    // And in one that reaches into the window from 310 to 620 ms.
-    lab.run("before", 350.0, "--window 350");
-    lab.run("before", 620.0, "--window 310 --set rate_limit=40");
-}

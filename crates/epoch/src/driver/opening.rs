@@ -281,7 +281,7 @@ impl<'a, S> Opening<'a, S> {
         let network = &experiment.network;
         let mut warnings = [self.warnings.borrow().clone(), resumption.warnings].concat();
         if log.committed() <= settings.until {
-            check_rate_limit(store, &log, network, settings.until).await?;
+            check_rate_limit(store, &log, network, settings.until, settings.verdicts).await?;
         }
         if log.committed() >= settings.until {
             // Whoever may only read a store still gets its results.
@@ -334,7 +334,11 @@ impl<'a, S> Opening<'a, S> {
         self.test_store(log).await?;
         self.patient_store.keep_lists(log.run(), network).await?;
         let change = store.next_change(log, self.experiment.header(log.run()).model, network).await?;
-        let change = ModelChange { calmed_at: calmed_at(store, log, network).await?, ..change };
+        let change = ModelChange {
+            calmed_at: calmed_at(store, log, network, self.settings).await?,
+            last_model: self.experiment.last_model,
+            ..change
+        };
         Ok(store.append(log, Record::Change(change)).await.map(drop)?)
     }
 

@@ -17,6 +17,7 @@ mod own_heartbeat;
 mod planner;
 mod probing;
 mod saver;
+mod standing;
 mod stopping;
 mod trials;
 mod upload_limit;
@@ -33,6 +34,7 @@ pub(crate) use self::knowledge::{Action, Knowledge};
 use self::leadership::Leadership;
 pub(crate) use self::maintenance::Maintenance;
 use self::membership::Membership;
+use self::standing::LastAccount;
 use self::stopping::ClosingProgress;
 pub use self::upload_limit::PARTS_IN_FLIGHT;
 use crate::intervals::SHORTEST_POLL;
@@ -51,6 +53,7 @@ pub(crate) struct Protocol<'a> {
     /// When to leave, once it has been asked to stop, unless the last commit comes nearer by then.
     pub stop_deadline: Option<Instant>,
     closing_progress: ClosingProgress,
+    last_account: LastAccount,
     /// In which epoch it first heard of a dead end, and when.
     dead_end_heard: Option<(u64, Instant)>,
 }
@@ -65,6 +68,7 @@ impl<'a> Protocol<'a> {
             stop_deadline: None,
             dead_end_heard: None,
             closing_progress: ClosingProgress::default(),
+            last_account: LastAccount::new(),
             known,
         }
     }
@@ -194,6 +198,7 @@ impl<'a> Protocol<'a> {
         self.known.set_waiting(store_trouble, self.leadership.held_up.as_deref());
         self.known.publish_links();
         self.known.knock_at_the_silent();
+        self.give_account();
         false
     }
 

@@ -1,7 +1,7 @@
 //! The controller's side of the steering.
 
 use std::collections::VecDeque;
-use std::mem;
+use std::{fmt, mem};
 
 use bytes::Bytes;
 use ranvier_model::{Spike, Step};
@@ -53,6 +53,29 @@ pub struct Replies {
     pub answers: Vec<Vec<Bytes>>,
 }
 
+/// How far a [`Steering`] has come, for the report of a stall.
+#[derive(Clone, Copy, Debug)]
+pub struct SteeringState {
+    step: Step,
+    committed: Step,
+    epoch: Option<Joined>,
+    machines: usize,
+    /// How many have come, if any are awaited.
+    replies: Option<usize>,
+}
+
+impl fmt::Display for SteeringState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { step, committed, epoch, machines, replies } = self;
+        write!(f, "its instructions lead to step {step}, and step {committed} is committed; ")?;
+        let Some(Joined { epoch, start, working_ranks, .. }) = epoch else {
+            return write!(f, "no machine has joined an epoch");
+        };
+        write!(f, "{machines} machines work in epoch {epoch}, from step {start}")?;
+        replies.map_or(Ok(()), |replies| write!(f, "; {replies} of {working_ranks} ranks have replied"))
+    }
+}
+
 impl<M: EditedModel> Steering<M> {
     /// For a run that has committed `step`, and has this `model` there.
     pub fn new(step: Step, model: M) -> Self {
@@ -73,6 +96,13 @@ impl<M: EditedModel> Steering<M> {
     /// The last step that is known to be committed.
     pub fn committed(&self) -> Step {
         self.committed
+    }
+
+    /// How far it has come.
+    pub fn state(&self) -> SteeringState {
+        let replies = self.uncommitted.back().and_then(|last| last.reply).map(|_| self.replies.len());
+        let &Self { step, committed, epoch, .. } = self;
+        SteeringState { step, committed, epoch, machines: self.machines.len(), replies }
     }
 
     /// Has all ranks carry out an instruction, and reply if it leads anywhere or asks anything. This replaces its `reply`,

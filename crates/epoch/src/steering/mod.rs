@@ -23,7 +23,7 @@ use ranvier_model::{Spike, Step};
 use ranvier_store::{Appended, Input, LogSummary, RunId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-pub use self::controller::{EditedModel, Replies, Steering};
+pub use self::controller::{EditedModel, Replies, Steering, SteeringState};
 pub use self::invitation::invitations;
 pub use self::queue::InstructionQueue;
 use crate::{Assignment, Epoch, EpochMetadata};

@@ -76,6 +76,11 @@ impl Editor {
         self.inputs.weights_and_spikes_at(self.network.time_ms(now), earlier_spikes)
     }
 
+    /// The variables, the weights and the spikes that the run has been given since it came to the step `now`.
+    pub fn inputs_at(&self, now: Step) -> RunInputs {
+        self.inputs.given_at(self.network.time_ms(now))
+    }
+
     /// Whether an edit is valid, and can be made in place.
     pub fn takes_in_place(&self, edit: &Edit, now: Step) -> bool {
         self.network.check_reaches_all(edit).is_ok() && self.read(edit, now).is_ok_and(|reading| reading.fits)

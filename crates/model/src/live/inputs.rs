@@ -106,6 +106,31 @@ impl RunInputs {
         Self(self.0.iter().filter(is_wanted).cloned().collect())
     }
 
+    /// All that were given at this time, but for initial values.
+    pub(super) fn given_at(&self, time_ms: f64) -> Self {
+        let is_wanted =
+            |it: &&RunInput| it.time_ms == time_ms && !matches!(it.given, Given::InitialValues { .. });
+        Self(self.0.iter().filter(is_wanted).cloned().collect())
+    }
+
+    /// Only the weights and the spikes.
+    pub fn without_variables(mut self) -> Self {
+        self.0.retain(|it| !matches!(it.given, Given::Variable { .. }));
+        self
+    }
+
+    /// Without the variables of a time for which a `model` sets its run's own. A script's model carries all that the script
+    /// has set, also after its simulation has ended, and so knows at least as much as the store.
+    pub fn without_variables_that_come_with(mut self, model: &Model) -> Self {
+        let entries = || {
+            let populations = model.tree["populations"].as_array().into_iter().flatten();
+            populations.filter_map(|it| it["assignments"].as_array()).flatten()
+        };
+        let has_own = |ms: f64| entries().any(|it| it["this_run_only"] == true && it["time"] == ms);
+        self.0.retain(|it| !(matches!(it.given, Given::Variable { .. }) && has_own(it.time_ms)));
+        self
+    }
+
     pub(super) fn initial_values(mut self) -> Self {
         self.0.retain(|it| matches!(it.given, Given::InitialValues { .. }));
         self

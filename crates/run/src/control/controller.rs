@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ranvier_epoch::{Command, Interrupt, Joined, Reply};
+use ranvier_epoch::{Command, Interrupt, Joined, Reply, Standing};
 use ranvier_model::Step;
 use ranvier_store::{ExpectedRun, RunId};
 use serde::de::DeserializeOwned;
@@ -77,6 +77,9 @@ pub enum ToController {
     Back,
     /// The answer to [`FromController::Ping`].
     Pong,
+    Standing(Standing),
+    /// It leaves because it has got a signal.
+    Stopped,
 }
 
 impl StreamMessage for FromController {}

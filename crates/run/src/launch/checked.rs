@@ -72,8 +72,10 @@ impl CheckedLaunch {
             resident.as_ref().map_or((0, None), |it| (it.launch, Some(it.controller.clone())));
         let tell_controller = |message| drop(controller.as_ref().map(|controller| controller.send(message)));
         let on_event = |event| {
-            if let Event::Opened(run) = event {
-                tell_controller(ToController::Opened(launch, run));
+            match &event {
+                Event::Opened(run) => tell_controller(ToController::Opened(launch, *run)),
+                Event::Standing(standing) => tell_controller(ToController::Standing(standing.clone())),
+                _ => {}
             }
             on_event(event);
         };

@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ranvier_epoch::{OPEN_END, Settings, Timeouts, WindowLength};
+use ranvier_epoch::{OPEN_END, Settings, Timeouts, Verdicts, WindowLength};
 use ranvier_model::{Network, Step};
 use ranvier_plan::Carrier;
 use ranvier_request::{ResolvedRequest, RunRequest};
@@ -167,6 +167,8 @@ impl Launch {
             plan: self.layout.plan,
             replan: self.replan,
             max_rate_hz: network.rate_limit_hz,
+            verdicts: if self.request.is_of_script { Verdicts::AtStretchEnds } else { Verdicts::AtAnyCommit },
+            follows_runaway: self.request.follows_runaway,
             ..defaults
         })
     }

@@ -10,6 +10,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use super::ControlError;
 use super::machines::{Machines, News, Script};
 use super::port::Port;
+use crate::StallWatch;
 use crate::control::Invitation;
 use crate::host::own_command;
 
@@ -31,7 +32,11 @@ struct Launching<'a, F> {
 impl KeptMachine {
     /// It starts the `command` at its first launch.
     pub async fn new(command: Vec<OsString>) -> io::Result<Self> {
-        Ok(Self { machines: Machines::new(Port::local().await?), command, process: None })
+        Ok(Self {
+            machines: Machines::new(Port::local().await?, StallWatch::default()),
+            command,
+            process: None,
+        })
     }
 
     /// Carries out a command line, without the program's name, and tells `on_line` what that prints. It gives the exit code,
@@ -94,6 +99,11 @@ impl<F: FnMut(&str)> Script for Launching<'_, F> {
 
     fn are_machines_running(&mut self) -> Result<bool, ControlError> {
         Ok(self.process.as_mut().map(Child::try_wait).transpose()?.is_some_and(|ended| ended.is_none()))
+    }
+
+    /// A signal to the machine stops only the run that it is computing.
+    fn heed_stop(&mut self) -> Result<(), ControlError> {
+        Ok(())
     }
 
     fn show(&mut self, line: &str) -> Result<(), ControlError> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ranvier_epoch::{Command, Interrupt, Joined, Reply};
+use ranvier_epoch::{Command, Interrupt, Joined, Reply, SteeringState};
 use ranvier_model::Step;
 use ranvier_store::{ExpectedRun, RunId};
 use tokio::sync::mpsc::UnboundedSender;
@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ControlError;
 use super::port::{ConnectionEvent, Port};
+use crate::StallWatch;
 use crate::control::{FromController, Invitation, LaunchOrder, ToController};
 
 /// While no machine is connected, the script is asked this often whether any is on its way.
@@ -22,6 +23,9 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// Machines that die this often without a commit will not do better next time.
 const MOST_STARTS: u32 = 5;
 
+/// The report of a stall describes at most so many machines.
+const MOST_DESCRIBED: usize = 8;
+
 /// What a controller needs of the program that it is a part of.
 pub trait Script {
     /// Starts the command `serve` with this invitation on each machine. It must end when the script does.
@@ -29,6 +33,9 @@ pub trait Script {
 
     /// Whether what was last started is still running.
     fn are_machines_running(&mut self) -> Result<bool, ControlError>;
+
+    /// The last machine has left because it got a signal, and others are about to be started. An error prevents that.
+    fn heed_stop(&mut self) -> Result<(), ControlError>;
 
     /// A machine has printed this line.
     fn show(&mut self, line: &str) -> Result<(), ControlError>;
@@ -56,6 +63,10 @@ pub struct Machines {
     pub run: Option<ExpectedRun>,
     /// The last that any launch has opened, even if that has failed.
     pub opened: Option<RunId>,
+    /// It hears of all progress that they make.
+    pub watch: StallWatch,
+    /// That of an open-ended launch, for the report of a stall in the next wait.
+    pub steering: Option<SteeringState>,
     pub port: Port,
     /// What has come between two calls of the script, and waits for the next.
     put_off: VecDeque<(usize, ConnectionEvent)>,
@@ -68,6 +79,8 @@ pub struct Machines {
     most_machines: usize,
     /// Whether any machine has been admitted since the last were started.
     has_called: bool,
+    /// Whether the last of those that has gone left because it got a signal.
+    is_stopped: bool,
     /// Since the last commit.
     starts: u32,
 }
@@ -95,11 +108,15 @@ struct MachineState {
     /// Whether it waits for a launch.
     is_ready: bool,
     is_guest: bool,
+    /// Whether it has said that it leaves because of a signal.
+    is_stopped: bool,
     /// The numbers of the last launch that it was given, and of the last that it has ended.
     given: u64,
     ended: u64,
     /// How long it has been awaited since its last word. Time passes for this only while the controller listens.
     silence: Duration,
+    /// What it has last said of its protocol.
+    state: String,
 }
 
 impl MachineState {
@@ -110,10 +127,34 @@ impl MachineState {
 
 impl Machines {
     /// For those that call at this `port`.
-    pub fn new(port: Port) -> Self {
-        let (put_off, connections, number, launch, most_machines, has_called, starts, run, opened) =
-            Default::default();
-        Self { port, put_off, connections, number, launch, most_machines, has_called, starts, run, opened }
+    pub fn new(port: Port, watch: StallWatch) -> Self {
+        let (
+            put_off,
+            connections,
+            number,
+            launch,
+            most_machines,
+            has_called,
+            is_stopped,
+            starts,
+            run,
+            opened,
+        ) = Default::default();
+        Self {
+            watch,
+            steering: None,
+            port,
+            put_off,
+            connections,
+            number,
+            launch,
+            most_machines,
+            has_called,
+            is_stopped,
+            starts,
+            run,
+            opened,
+        }
     }
 
     /// Takes note of the latest word on the run.
@@ -158,7 +199,9 @@ impl Machines {
 
     /// Waits for news of the present launch, and starts the machines if none is running. Dropping the future loses nothing.
     pub async fn next(&mut self, script: &mut dyn Script) -> Result<News, ControlError> {
+        let (wait, steering) = (self.watch.wait("for its machines"), self.steering.take());
         loop {
+            wait.describe(|| self.describe(steering));
             let (id, event) = if let Some(event) = self.put_off.pop_front() {
                 event
             } else if self.able_machines().next().is_none() && self.port.inbox.is_empty() {
@@ -186,6 +229,8 @@ impl Machines {
                 }
                 ConnectionEvent::Message(ToController::Joined(number, joined))
                     if number == self.number && self.is_launched() && join(id, joined) => {}
+                // These would pile up for as long as the script does something else.
+                ConnectionEvent::Message(ToController::Standing(_)) => {}
                 other => self.put_off.push_back((id, other)),
             }
         }
@@ -227,8 +272,12 @@ impl Machines {
         &mut self,
         script: &mut dyn Script,
     ) -> Result<(usize, ConnectionEvent), ControlError> {
+        let _wait = self.watch.wait("for the first to call, while the command that starts them is running");
         loop {
             if !script.are_machines_running()? {
+                if std::mem::take(&mut self.is_stopped) {
+                    script.heed_stop()?;
+                }
                 let has_never_called = self.starts > 0 && !self.has_called;
                 if has_never_called || self.starts >= MOST_STARTS {
                     (self.launch, self.starts) = (None, 0);
@@ -262,6 +311,9 @@ impl Machines {
             }
             ConnectionEvent::Closed => {
                 let machine = self.connections.remove(&id).and_then(|connection| connection.machine);
+                if let Some(machine) = machine.as_ref().filter(|it| !it.is_guest) {
+                    self.is_stopped = machine.is_stopped;
+                }
                 let Some(machine) = machine.filter(|it| it.given == self.number) else { return Ok(None) };
                 if let Some(launch) = self.launch.as_mut().filter(|_| machine.ended < self.number) {
                     (launch.exit, launch.has_lost_a_machine) = (None, true);
@@ -273,7 +325,16 @@ impl Machines {
         let (latest, is_launched) = (self.number, self.is_launched());
         let machine = &mut self.connections.get_mut(&id).expect("it has been opened").machine;
         machine.iter_mut().for_each(|it| it.silence = Duration::ZERO);
+        if let ToController::Reply(_) | ToController::Committed(..) | ToController::Ended(_, 0, _) = message {
+            self.watch.note_progress();
+        }
         match message {
+            ToController::Standing(standing) => {
+                machine.get_or_insert_default().state = standing.state;
+                if standing.has_progressed {
+                    self.watch.note_progress();
+                }
+            }
             ToController::Ready { is_guest } => {
                 let machine = machine.get_or_insert_default();
                 (machine.is_ready, machine.is_guest) = (true, is_guest);
@@ -309,11 +370,36 @@ impl Machines {
             ToController::Overtaken(number) if number == latest && is_launched => {
                 return Ok(Some(News::Overtaken));
             }
+            ToController::Stopped => machine.get_or_insert_default().is_stopped = true,
             ToController::Back => _ = self.connections[&id].sender.send(FromController::Welcome),
             ToController::Reply(reply) if is_launched => return Ok(Some(News::Reply(reply))),
             _ => {}
         }
         Ok(None)
+    }
+
+    /// The state of the present launch and of its machines, with any `steering`, in lines for people.
+    fn describe(&self, steering: Option<SteeringState>) -> String {
+        let launch = match &self.launch {
+            Some(Launch { run: Some(run), .. }) => format!("has opened run {run}"),
+            Some(_) => "has opened no run".into(),
+            None => "has ended".into(),
+        };
+        let mut lines = vec![format!(
+            "launch {} {launch}; {} machines are connected",
+            self.number,
+            self.machines().count()
+        )];
+        lines.extend(steering.map(|it| it.to_string()));
+        for machine @ MachineState { given, ended, state, .. } in self.machines().take(MOST_DESCRIBED) {
+            let kind = if machine.is_guest { "a guest" } else { "a machine" };
+            let answers = if machine.is_frozen() { "does not answer" } else { "answers" };
+            lines.push(format!(
+                "{kind} that {answers} was given launch {given}, and has ended launch {ended}"
+            ));
+            lines.extend(state.lines().map(|line| format!("  {line}")));
+        }
+        lines.join("\n")
     }
 
     fn machines(&self) -> impl Iterator<Item = &MachineState> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ranvier_epoch::Verdicts;
 use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
 use ranvier_request::{Experiment, differences_after, other_numerics, returned_as_it_is, whose_states};
 use ranvier_store::{EditSummary, ExpectedRun, History, Input, RunId, Store};
@@ -195,7 +196,13 @@ impl Past {
             records += 1;
             self.store.read_through(&mut then, records).await?;
         }
-        Ok(ranvier_epoch::check_rate_limit(&self.store, &then, stage.network(), end).await?)
+        Ok(ranvier_epoch::check_rate_limit(&self.store, &then, stage.network(), end, Verdicts::AtStretchEnds)
+            .await?)
+    }
+
+    /// Whether the run's model was changed at this `step` because a call had run away.
+    pub fn was_calmed_at(&self, step: Step) -> bool {
+        self.history.changes().iter().any(|change| change.calmed_at == Some(step))
     }
 
     /// The first step from `start` on at which the run took on a whole model.

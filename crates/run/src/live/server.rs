@@ -96,6 +96,11 @@ impl Server {
         }))
     }
 
+    /// Tells the controller that this machine leaves because of a signal, so that it is not started again as a lost one is.
+    pub fn announce_stop(&self) {
+        self.link.sender.send(ToController::Stopped).ok();
+    }
+
     /// Ends the ranks, and sends what is left to say.
     pub async fn leave(self) {
         let Self { link: ControllerLink { sender, task, .. }, ranks, .. } = self;

@@ -114,6 +114,11 @@ fn make(editor: &mut Editor, edit: &Edit, step: Step) -> Result<Option<Change>, 
     })
 }
 
+/// Whether an edit changes the model itself. Any other only gives the run an input of its own.
+pub fn changes_model(edit: &Edit, network: &Network) -> bool {
+    matches!(edit, Edit::Set { .. } | Edit::Stimulus { .. }) && subject(edit, network).is_some()
+}
+
 /// What an edit changes that decides whether another is valid.
 #[derive(PartialEq, Eq, Hash)]
 enum Subject {

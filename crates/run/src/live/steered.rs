@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ranvier_epoch::{EditedModel, Instruction, Replies, Steering};
 use ranvier_model::{Change, Model, Network, Step};
-use ranvier_request::RunRequest;
 use ranvier_store::Store;
 
 use super::ControlError;
@@ -34,7 +33,6 @@ impl EditedModel for EditedNetwork {
 
 /// An open-ended launch, which is made again whenever its machines are lost.
 pub struct SteeredLaunch {
-    pub request: RunRequest,
     pub command: CommandLine,
     /// The first of its stage.
     pub model: Arc<Model>,
@@ -114,6 +112,7 @@ impl SteeredLaunch {
             } else if !machines.is_launched() {
                 machines.launch(self.command.words.clone());
             }
+            machines.steering = Some(self.steering.state());
             match machines.next(script).await? {
                 News::Joined(connection, joined) => {
                     if !self.steering.handle_joined(connection, joined) {

@@ -46,6 +46,7 @@ impl Store {
             fingerprint: earlier.as_ref().map(|it| it.fingerprint).unwrap_or_default() + own,
             dead_through: ended.map(|it| it.dead_through).max(earlier.and_then(|it| it.dead_through)),
             calmed_at: None,
+            last_model: None,
         })
     }
 

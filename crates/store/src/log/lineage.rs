@@ -58,6 +58,11 @@ pub(super) fn digest_of_text(text: &str) -> Digest {
     text.bytes().zip(0..).map(|(byte, position)| Digest::of(&[position, byte.into()])).sum()
 }
 
+/// Tells a `model` from any other, wherever the files of its lists were.
+pub(crate) fn digest_of_model(model: &Value) -> Digest {
+    digest_of_text(&without_list_files(model.clone()).to_string())
+}
+
 /// Removes the paths of connection lists from a model, since the digests in a list's summary already say what it holds.
 /// The Python package passes each launch its lists in another temporary folder.
 pub(super) fn without_list_files(mut model: Value) -> Value {

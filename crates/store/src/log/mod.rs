@@ -19,6 +19,7 @@ mod reuse;
 mod search;
 mod summary;
 
+pub(crate) use self::lineage::digest_of_model;
 pub use access::Appended;
 pub use carried::CarriedOutput;
 pub use checkpoint::LOG_CHECKPOINT_INTERVAL;

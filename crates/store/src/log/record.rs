@@ -214,9 +214,12 @@ pub struct ModelChange {
     /// The last step in which a spike of the run's earlier models can keep a neuron of a `refractory_source` dead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dead_through: Option<Step>,
-    /// The step of the latest earlier change at which the run had passed its rate limit. No spike before that counts.
+    /// The step of the latest change, up to this one, that followed a runaway. The rate limit counts no spike before that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calmed_at: Option<Step>,
+    /// If it was made of the model that a script has left the run with, the [digest](crate::LastInputs::model_digest) of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_model: Option<Digest>,
     /// The step of the latest change, up to this one, that records other things than the model before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recorded_since: Option<Step>,

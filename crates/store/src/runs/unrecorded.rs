@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use futures::future::{try_join, try_join_all};
 
 use super::{Kept, RetiredRun, Runs};
+use crate::ends::OF_INPUTS;
 use crate::layout::{PROVENANCE, header_key, record_copy_key, record_key};
 use crate::{Result, RunId, Store};
 
@@ -87,7 +88,7 @@ impl Store {
             records > 0 || old == Some(id)
         };
         // A draft has records before it is current, but no launch is recorded for it until then.
-        if !has_begun || runs.drafts.contains(&id) && self.names_of(id, PROVENANCE).await?.is_empty() {
+        if !has_begun || runs.drafts.contains(&id) && !self.was_launched(id).await? {
             return Ok(None);
         }
         Ok(Some(Unrecorded { id, records, has_old_format: self.has_old_format(id).await? }))
@@ -101,7 +102,7 @@ impl Store {
                 continue;
             }
             // The release of format 4 did not record its drafts.
-            if self.names_of(run.id, PROVENANCE).await?.is_empty() && !runs.is_confirmed {
+            if !self.was_launched(run.id).await? && !runs.is_confirmed {
                 continue;
             }
             match try_join(self.launched_unix_ms(run.id), self.launched_unix_ms(current)).await? {
@@ -111,6 +112,11 @@ impl Store {
             }
         }
         Ok(false)
+    }
+
+    /// Whether a launch has left any trace beside the log. A draft gets a script's last inputs before it is current.
+    async fn was_launched(&self, run: RunId) -> Result<bool> {
+        Ok(self.names_of(run, PROVENANCE).await?.iter().any(|name| !name.contains(OF_INPUTS)))
     }
 
     async fn launched_unix_ms(&self, run: RunId) -> Result<Option<u64>> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ranvier_epoch::Experiment;
-use ranvier_model::Step;
+use ranvier_model::{Model, Step};
 use ranvier_request::{ModelSource, last_inputs_within, other_numerics};
 use ranvier_store::{
     Author, Commit, EpochRecord, LogFold, LogSummary, ModelChange, PART_BYTES, ParentRun, Parts, Piece,
@@ -128,12 +128,18 @@ impl NewRun {
         for record in records {
             _ = draft.append(&mut log, record).await?;
         }
-        store.restore(*run, self.replaces).await?;
-        for (end, inputs) in
+        // These come first, since nothing would copy them to a run that is current already.
+        for (end, last) in
             last_inputs_within(old, history, 0..step + Step::from(experiment.minds_last_inputs)).await?
         {
-            store.keep_last_inputs(*run, end, inputs, true).await?;
+            if let Some(model) = last.model.clone() {
+                let source = ModelSource::of_file(Model::from_tree(model)?, Some(old.clone()));
+                let (network, _downloads) = source.network().await?;
+                store.keep_lists(*run, &network).await?;
+            }
+            store.keep_last_inputs(*run, end, last, true).await?;
         }
+        store.restore(*run, self.replaces).await?;
         Ok(())
     }
 

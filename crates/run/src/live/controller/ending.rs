@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Interrupt, close_open_run};
 use ranvier_request::RunRequest;
-use ranvier_store::Store;
+use ranvier_store::{LastInputs, Store};
 
 use super::Controller;
 use crate::Error;
@@ -92,11 +93,29 @@ impl Controller {
         self.launch(request, &model, script).await
     }
 
-    /// No window has those that came after the last step.
+    /// Stores what has come after the last step, since no window has that.
     async fn keep_last_inputs(&self, is_complete: bool) -> Result<(), Error> {
+        let (store, editor, step) = (&self.asked.store, &self.stage.editor, self.step());
         let Some(run) = self.run_id() else { return Ok(()) };
-        let inputs = self.stage.editor.weights_and_spikes_at(self.step(), false);
-        Ok(self.asked.store.keep_last_inputs(run, self.step(), inputs, is_complete).await?)
+        if store.run_id().await? != Some(run) {
+            return Ok(());
+        }
+        let mut last = LastInputs { inputs: editor.inputs_at(step), model: None };
+        let is_changed = self.course.changed_at == Some(step);
+        if (is_changed || !last.is_empty())
+            && store.of_run(run).header().await?.is_some_and(|it| it.numerics != NUMERICS_VERSION)
+        {
+            // The run of another release is never extended, and only its readers have a use for these.
+            last.inputs = last.inputs.without_variables();
+        } else if is_changed {
+            let network = self.asked.network(&self.stage).await?;
+            if !store.has_lists(run, &network).await? {
+                store.keep_lists(run, &network).await?;
+            }
+            last.model =
+                Some(serde_json::from_str(&editor.model().to_json()).expect("a model's JSON is valid"));
+        }
+        Ok(store.keep_last_inputs(run, step, last, is_complete).await?)
     }
 
     /// Ends the launch after a call that has failed or was dropped. No step that an earlier call has taken is lost.

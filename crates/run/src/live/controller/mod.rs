@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ranvier_epoch::{Instruction, Interrupt, Replies, Steering};
-use ranvier_model::{Answer, Edit, Editor, Model, Query, RunInputs, Spike, Step};
+use ranvier_model::{Answer, Continuation, Edit, Editor, Model, Query, RunInputs, Spike, Step};
 use ranvier_request::{RunName, RunRequest, other_numerics};
 use ranvier_store::{ExpectedRun, RunId, digest_of_bytes};
 
@@ -25,11 +25,11 @@ use super::asking::AskedRun;
 use super::machines::{Machines, News, Script};
 use super::past::{Past, editor_of, end_of_old_run};
 use super::port::Port;
-use super::stage::Stage;
+use super::stage::{Stage, changes_model};
 use super::steered::{Awaited, EditedNetwork, SteeredLaunch};
 use super::{ControlError, ControllerOptions};
 use crate::control::{decode, encode};
-use crate::{Error, Replay};
+use crate::{Error, Replay, StallWatch};
 
 /// A larger answer is not saved, and a script that is run again has it computed.
 const LARGEST_SAVED_ANSWER: usize = 256 << 10;
@@ -67,8 +67,14 @@ struct Course {
     has_followed: bool,
     /// Whether the log's last epoch may be an open-ended one of ours.
     is_open: bool,
-    /// Whether a call has met the rate limit, and none has computed a step since.
+    /// The step at which the script has last changed the model itself, and not only given its run input.
+    changed_at: Option<Step>,
+    /// Whether a call has passed the rate limit, and the model has not been changed since.
     has_run_away: bool,
+    /// The step of the latest change that followed such a call.
+    calmed_at: Option<Step>,
+    /// Where the latest call was to end, if it was a [`run`](Controller::run). The rate limit is judged there too.
+    stage_end: Option<Step>,
     /// Whether any call has taken the run further.
     has_computed: bool,
     /// Has the last state of a run of other numerics, once the script has read from that.
@@ -79,12 +85,16 @@ struct Course {
 }
 
 impl Controller {
-    /// For a run of the model in this file. It starts nothing yet.
-    pub async fn new(options: ControllerOptions, model: &Path) -> Result<Self, ControlError> {
+    /// For a run of the model in this file. It starts nothing yet. The `watch` hears of its waits and its progress.
+    pub async fn new(
+        options: ControllerOptions,
+        model: &Path,
+        watch: StallWatch,
+    ) -> Result<Self, ControlError> {
         let (asked, stage) = AskedRun::begin(options, model).await?;
         let ControllerOptions { is_remote, address, ref ports, .. } = asked.options;
         let port = if is_remote { Port::remote(address, ports.clone()).await } else { Port::local().await };
-        let mut machines = Machines::new(port?);
+        let mut machines = Machines::new(port?, watch);
         machines.port.turn_to(&asked);
         Ok(Self { machines, asked, stage, course: Course::default() })
     }
@@ -116,17 +126,33 @@ impl Controller {
 
     /// The model in this file holds from the next step on. The run keeps its own inputs.
     pub async fn use_model(&mut self, model: &Path) -> Result<(), ControlError> {
-        self.stage = self.asked.next_stage(&self.stage, model).await?;
-        self.course.answers.clear();
+        let stage = self.asked.next_stage(&self.stage, model).await?;
+        self.begin_stage(stage);
         Ok(())
+    }
+
+    /// The same for a script that is about to leave its run, and may have prepared the model for another. It is refused at once
+    /// if this run cannot go on with it.
+    pub async fn use_last_model(&mut self, model: &Path) -> Result<(), ControlError> {
+        let stage = self.asked.next_stage(&self.stage, model).await?;
+        _ = stage.first.may_continue(&self.stage.editor.model(), Continuation::Change)?;
+        self.begin_stage(stage);
+        Ok(())
+    }
+
+    fn begin_stage(&mut self, stage: Stage) {
+        (self.course.changed_at, self.stage) = (Some(stage.step), stage);
+        self.note_any_calming();
+        self.course.answers.clear();
     }
 
     /// Edits the model from the next step on. After an error none of the `edits` is made.
     pub fn edit(&mut self, edits: &[Edit]) -> Result<(), ControlError> {
         self.stage.edit(edits)?;
-        if self.course.has_run_away {
-            self.stage.begin_again();
+        if edits.iter().any(|edit| changes_model(edit, self.stage.network())) {
+            self.course.changed_at = Some(self.step());
         }
+        self.note_any_calming();
         self.course.answers.clear();
         Ok(())
     }
@@ -184,6 +210,7 @@ impl Controller {
         until: Step,
         script: &mut dyn Script,
     ) -> Result<Vec<Spike>, ControlError> {
+        self.course.stage_end = None;
         let (mut spikes, queries) = (Vec::new(), mem::take(&mut self.course.usual_queries));
         while let step = self.step()
             && step < until
@@ -209,6 +236,7 @@ impl Controller {
 
     /// Takes the steps through `until` in an ordinary launch, which commits them.
     pub async fn run(&mut self, until: Step, script: &mut dyn Script) -> Result<(), ControlError> {
+        self.course.stage_end = Some(until);
         if self.step() + 1 < until && !self.stage.input.edits.is_empty() && self.stage.has_long_past() {
             self.store_edits_as_such(script).await?;
         }
@@ -245,7 +273,6 @@ impl Controller {
         self.launch(request, &self.stage.first.clone(), script).await?;
         self.stage.arrive_at(until);
         self.stage.begin_again();
-        self.course.has_run_away &= self.course.has_followed;
         self.course.has_computed |= self.course.past.as_ref().is_none_or(|it| it.history.committed() < until);
         self.course.answers.clear();
         self.course
@@ -326,11 +353,10 @@ impl Controller {
                 self.stage.begin_again_with(stored)?;
             }
             let request = RunRequest { replaces: unwanted, ..self.request() };
-            let command = self.asked.command_line(request.clone(), &self.stage.first)?;
+            let command = self.asked.command_line(request, &self.stage.first)?;
             let steering =
                 Steering::new(step, EditedNetwork(Arc::new(self.asked.network(&self.stage).await?)));
             self.course.steered = Some(SteeredLaunch {
-                request,
                 command,
                 model: self.stage.first.clone(),
                 steering,
@@ -356,7 +382,7 @@ impl Controller {
         self.asked.hold(self.run_id()).await;
         if until > step {
             self.await_verdict(until, script).await?;
-            (self.course.has_run_away, self.course.has_computed) = (false, true);
+            self.course.has_computed = true;
             self.stage.arrive_at(until);
             (self.course.answers, self.course.abandoned) = (Vec::new(), None);
         }
@@ -420,6 +446,7 @@ impl Controller {
         if step < until {
             self.course.before_call.get_or_insert_with(|| self.stage.clone());
         }
+        self.machines.watch.note_progress();
         self.stage.arrive_at(step);
         (self.course.answers, self.course.has_followed, self.course.is_open) = (Vec::new(), true, true);
     }
@@ -453,6 +480,7 @@ impl Controller {
             let (ms, run) = (self.asked.ms(self.step()), self.machines.run.map(|run| run.to_string()));
             // The store has its own copy of a parent's state, so the parent may be gone by now.
             (request.change_at_ms, request.run_id, request.parent) = (Some(ms), run, None);
+            request.follows_runaway = self.course.calmed_at == Some(self.step());
         } else if !request.overwrite {
             // A run that was begun only to read its first state gives way too.
             let only_read =

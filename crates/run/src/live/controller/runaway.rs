@@ -1,12 +1,9 @@
 //! A network that runs away under a script. The call that takes the steps fails, the script can go on with a change, and that
 //! call fails again when the script is run again.
 
-use std::sync::Arc;
-
-use ranvier_epoch::check_rate_limit;
-use ranvier_model::{Model, Step};
-use ranvier_request::RunRequest;
-use ranvier_store::ExpectedRun;
+use ranvier_epoch::{Verdicts, check_rate_limit};
+use ranvier_model::Step;
+use ranvier_store::{ExpectedRun, RunId};
 
 use super::Controller;
 use crate::Error;
@@ -30,36 +27,49 @@ impl Controller {
         }
         if launch.window_steps.is_some_and(|steps| step / steps < until / steps) {
             launch.commit(&mut self.machines, script, until).await?;
-            check_rate_limit(&store, &store.existing_summary().await?, self.stage.network(), Step::MAX)
-                .await?;
+            self.judge_last_commit(run, Step::MAX).await?;
         }
         Ok(())
     }
 
-    /// After a call that has failed. The steps of earlier calls have to be committed even if they are past a runaway, and the
-    /// count begins anew only with a whole model.
-    pub(super) async fn note_any_runaway(&mut self) -> Result<(), Error> {
-        let Some(run) = self.machines.opened.filter(|_| self.stage.network().rate_limit_hz.is_some()) else {
-            return Ok(());
-        };
+    /// Fails if the last commit of a `run` has failed a launch with this `end`.
+    async fn judge_last_commit(&self, run: RunId, end: Step) -> Result<(), Error> {
         let store = self.asked.store.of_run(run);
-        let verdict =
-            check_rate_limit(&store, &store.existing_summary().await?, self.stage.network(), Step::MAX).await;
-        if matches!(verdict, Err(ranvier_epoch::Error::Runaway { .. })) {
-            self.course.has_run_away = true;
-            if let Some(launch) = &mut self.course.steered {
-                let request = RunRequest { set: vec!["rate_limit=null".into()], ..launch.request.clone() };
-                // As the model of another stage, this launch takes no further step.
-                launch.model = Arc::new(Model::clone(&launch.model));
-                launch.command = self.asked.command_line(request, &launch.model)?;
+        let log = store.existing_summary().await?;
+        Ok(check_rate_limit(&store, &log, self.stage.network(), end, Verdicts::AtStretchEnds).await?)
+    }
+
+    /// Finds out whether the call that has just failed ran away. Its machines have given only an exit code.
+    pub(super) async fn note_any_runaway(&mut self) {
+        if let Some(run) = self.machines.opened.filter(|_| self.stage.network().rate_limit_hz.is_some()) {
+            let verdict = self.judge_last_commit(run, self.course.stage_end.unwrap_or(Step::MAX)).await;
+            if is_runaway(&verdict) {
+                // That commit has the steps of all earlier calls, although the machines may have left without saying so.
+                (self.course.has_run_away, self.course.steered) = (true, None);
             }
         }
-        Ok(())
+    }
+
+    /// Call this after each change of the model. The first after a runaway begins the count of the rate limit anew. Only a
+    /// whole model can say so in the log, so all edits at that step become one.
+    pub(super) fn note_any_calming(&mut self) {
+        if std::mem::take(&mut self.course.has_run_away) {
+            self.course.calmed_at = Some(self.step());
+        }
+        if self.course.calmed_at == Some(self.step()) {
+            self.stage.begin_again();
+        }
     }
 
     /// Fails if the store has other steps than those through `until` because these have run away. They are then in the
     /// current run before the script's next change, or in a run which that change has retired. Their launch had this `end`.
     pub(super) async fn repeat_any_runaway(&mut self, until: Step, end: Step) -> Result<(), Error> {
+        let verdict = self.earlier_verdict(until, end).await;
+        self.course.has_run_away |= is_runaway(&verdict);
+        verdict
+    }
+
+    async fn earlier_verdict(&mut self, until: Step, end: Step) -> Result<(), Error> {
         let Self { asked, stage, course, machines } = self;
         let has_limit = course.abandoned.is_none() && stage.network().rate_limit_hz.is_some();
         let Some(past) = course.past.as_mut().filter(|_| has_limit) else { return Ok(()) };
@@ -70,6 +80,9 @@ impl Controller {
                 // The script has come no further last time, so those steps give way as they would have then.
                 (course.abandoned, machines.opened) = (Some(past.history.run()), Some(past.history.run()));
                 return Err(error);
+            } else if past.was_calmed_at(until) && !course.has_run_away {
+                // The script may have caught the error of this call, and kept its steps by repeating it.
+                past.check_rate_limit(stage, until, end).await?;
             }
             return Ok(());
         } else if asked.options.request.overwrite {
@@ -91,10 +104,15 @@ impl Controller {
                 }
             };
             // Whatever else is wrong with a retired run does not concern the script.
-            if let runaway @ Err(Error::Run(ranvier_epoch::Error::Runaway { .. })) = check.await {
-                return runaway;
+            let verdict = check.await;
+            if is_runaway(&verdict) {
+                return verdict;
             }
         }
         Ok(())
     }
+}
+
+fn is_runaway(verdict: &Result<(), Error>) -> bool {
+    matches!(verdict, Err(Error::Run(ranvier_epoch::Error::Runaway { .. })))
 }

@@ -1,0 +1,24 @@
+# A script's rate limit is judged only where a stretch ends
+
+**Decision.** A launch of a `Simulation` is judged only at a multiple of the window and at its own end. The count of spikes begins anew where the fixed length of the windows changes,
+and at a change of the model that follows a runaway. That change says so in the log. This replaces [the reading of spikes](bugs/a-new-rate-limit-missed-spikes.md),
+and the launch without a limit in [the fix for scripts](bugs/a-script-could-not-get-past-a-runaway.md).
+
+**The problem.** Any commit could bring a verdict forward, and commits follow the clock. One script heard of its runaway at 100, 235 or 495 ms, depending on how long it slept between calls.
+If it then calmed its network, it got other spikes each time, and was refused when it was run again.
+
+**The options.**
+
+1. *No early verdict for any launch.* It is the simplest. But a large network that has run away can take hours for the rest of 500 ms, and a command that fails has no use for the exact step.
+2. *None for closed loops only.* A stage of a script fails in the same call either way. But what it leaves committed would follow the clock, and a script may keep those steps.
+3. *None for any launch of a script.* Chosen. The error comes up to one stretch later than it did.
+
+**A wrong guess.** Skipping the early verdicts looked like the whole fix. But the count also began anew at any change of the model at which the rate was too high, since that was taken as a sign that the run had been stopped.
+Without early verdicts, a loop that gives a whole model in each round would never have failed. The same guess missed a network that passed its limit only within the failed call: it was calmed, and failed again.
+Now the controller says whether a call has failed. For other launches the rate at the change still decides, and the result is stored in that change.
+
+**A new limit.** A commit has one count for each population, so nothing says on which side of a stretch's border its unrecorded spikes fell. The state from which they could be computed again is usually gone.
+Counts for each step would add to every commit, for a limit that most runs never get. Reading the recorded spikes made the verdict depend on what is recorded, and on a cap of 16 million spikes.
+So a limit judges the time from the launch that gave it. A new *value* of the limit does not begin the count anew, since the commits still fit the stretches. Otherwise each small rise would take a run one stretch further.
+
+**Tests.** `tests/package/test_runaways.py`, and one of the ways in `test_random_scripts.py`.
