@@ -73,7 +73,9 @@ impl Replay {
         start: Step,
         saved: Option<(&Store, Parts)>,
     ) -> Result<Self, Error> {
-        Self::focused(layout, store, history, start, saved, None).await
+        Self::focused(layout, store, history, start, saved, None)
+            .await
+            .map_err(|error| unconfirmed(history, error))
     }
 
     async fn focused(
@@ -89,17 +91,6 @@ impl Replay {
                 "{difference}; only a release of its own numerics can compute it again"
             )));
         }
-        Self::built(layout, store, history, start, saved, focus).await.map_err(|it| unconfirmed(history, it))
-    }
-
-    async fn built(
-        layout: &LayoutRequest,
-        store: &Store,
-        history: &History,
-        start: Step,
-        saved: Option<(&Store, Parts)>,
-        focus: Option<Focus>,
-    ) -> Result<Self, Error> {
         // As in a replay that has come from further back, a change at `start` is made only before the next step.
         let is_made = |change: &&ModelChange| change.step < start || change.step == history.header().start();
         let change = history.changes().iter().rfind(is_made);

@@ -141,7 +141,8 @@ impl PartialReplay {
                 unit = focus.sample(&network, &chosen, name, interval_steps)?;
             }
         }
-        let replay = Replay::focused(layout, store, history, start, None, Some(focus.clone())).await?;
+        let replay = Replay::focused(layout, store, history, start, None, Some(focus.clone())).await;
+        let replay = replay.map_err(|error| unconfirmed(history, error))?;
         let known = KnownSpikes::open(store, history, start, &replay.stage.network, &focus).await?;
         Ok(Self { replay, known, recordings, request, query, interval_steps, is_fresh: true, unit })
     }
