@@ -41,7 +41,7 @@ fn joined(rng: &mut Rng, joins: impl Fn(&mut Rng, bool) -> bool) -> Experiment {
     let file = json!({"name": "hashes", "dt": 0.1, "populations": populations, "projections": projections});
     let model = Model::from_json(&file.to_string()).unwrap();
     let network = Arc::new(model.check().unwrap());
-    Experiment::new(model, network, 1.into(), 1)
+    Experiment::new(model, network, 1.into(), ranvier_request::NUMERICS_VERSION)
 }
 
 /// The same network with other weights from the step after `change_at` on.
