@@ -15,14 +15,14 @@ It takes three times the memory and saves four times as much, so a short run as 
 
 These were weighed on paper. So a weight can be read as Brian reads it, with all events so far. A target forgets its events every 2 s, whatever the rule does with old ones, where the built-in rules rely on a trace's lifetime.
 Catching up must not move the clock past the last event, or a save would change the rounding. A weight with a derivative is therefore saved twice: as it is read, and as its last event left it.
-While it does not learn, the second is what it would have had to be, so that a later run which learns again does not drift from before its start.
+While it did not learn, the second was at first what it would have had to be. [An event at the switch](switching-learning.md) has replaced that.
 
 NEST shows a weight as it was last passed on. Its rules here keep what is pending in a variable. That was not enough after a weight had been set, since NEST takes the pending spikes with the new weight. Hence `lazy`.
 
 ## Solving between events
 
 The matrix exponential of the neurons' `exact` method is for one fixed step. For any time it would take hundreds of operations an event, and it cannot solve `dw/dt = c*(n - b)`, which is not linear.
-So equations are solved one after the other, as sums of exponentials. The last link of a chain uses `exprel`, and may have equal or drawn time constants. Earlier links may not. Circles are refused.
+So equations are solved one after the other, as sums of exponentials. The last link of a chain uses `exprel`, and may have equal or drawn time constants. Earlier links could not, until they got [a second form](chains-of-equations.md). Circles are refused.
 
 ## The modulator
 

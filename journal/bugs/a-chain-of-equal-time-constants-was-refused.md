@@ -1,5 +1,7 @@
 # A synapse with three traces of one time constant was refused
 
+*What this left is now [solved in a second form](../chains-of-equations.md).*
+
 **How it showed.** An alpha-shaped trace that drives a third variable, as in rules with an eligibility trace, got "follows a variable that follows another".
 
 **Found by.** An independent search with published models.

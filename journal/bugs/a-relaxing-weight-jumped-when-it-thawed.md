@@ -1,5 +1,7 @@
 # A weight that decays jumped when learning was switched on
 
+*Replaced by [a switch that is an event](../switching-learning.md).*
+
 **How it showed.** With `dw/dt = -w/second`, a weight of 10 that had not learnt for 2 s was 2.53 one step after `learning = true`.
 
 **Found by.** An independent search for siblings of the last release's bugs.

@@ -1,5 +1,7 @@
 # A stray weight was committed
 
+*Replaced by [a synapse's one invariant](../a-synapses-invariant.md).*
+
 **How it showed.** A `w` that `on_post` made negative, 10⁴⁰ or NaN was committed, and the run ended with 0, unless its source fired again.
 
 **Found by.** An independent search of the engine, the wiring and the equations at dba2d284.

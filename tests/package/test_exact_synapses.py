@@ -133,17 +133,6 @@ def test_a_replay_of_lazy_weights_equals_their_recording() -> None:
     assert recorded.ravel()[-1] == run.weights().weight[0] == 3
 
 
-@pytest.mark.parametrize("on_post", ["w -= 5", "w *= 1e40", "w = sqrt(w - 5)", "w = -w"])
-@pytest.mark.parametrize(("window", "pre"), [(5, [10]), (100, [10]), (100, [10, 50])])
-def test_a_stray_weight_ends_the_run_before_it_is_committed(
-    on_post: str, window: int, pre: list[int]
-) -> None:
-    model = pair([[], pre], [20, 30], 2, synapse_model=rv.SynapseModel("own", "w : 1", on_post=on_post))
-    with pytest.raises(rv.RanvierError, match=r'neuron 0 of "cell" .* at 22 ms: .* from neuron 3 '):
-        rv.run(model, "store", 100, window=window, **QUIET)
-    assert rv.open("store").committed < 22
-
-
 @pytest.mark.parametrize("scale", [1e-3, 1e-10, 1e-40])
 def test_a_drawn_parameter_has_its_distribution_however_small_it_is(scale: float) -> None:
     own = rv.SynapseModel("own", "w : 1; x : 1", initial="x = a", params={"a": 0})
@@ -171,18 +160,23 @@ def chain(taus: Sequence[float]) -> rv.SynapseModel:
     return rv.SynapseModel("own", "\n".join(lines), on_pre="x0 += 1; weight = w")
 
 
-@pytest.mark.parametrize("taus", [(20.004, 20, 20, 20, 20), (21, 21, 20, 20, 21, 21)])
-def test_a_chain_that_would_lose_its_digits_is_refused(taus: tuple[float, ...]) -> None:
-    with pytest.raises(rv.ModelError, match="nearly equal"):
-        pair([[5]], synapse_model=chain(taus))
-
-
 @pytest.mark.parametrize(
-    "taus", [(10, 10, 10), (10, 10, 10, 10, 10), (10, 10, 4), (4, 10, 10, 10), (10, 10, 10, 3, 3)]
+    "taus",
+    [
+        (10, 10, 10),
+        (10, 10, 10, 10, 10),
+        (10, 10, 4),
+        (4, 10, 10, 10),
+        (10, 10, 10, 3, 3),
+        (20.004, 20, 20, 20, 20),
+        (21, 21, 20, 20, 21, 21),
+        (20, 20 + 1e-9, 0.3, 20.1, 7),
+    ],
 )
-def test_a_chain_of_traces_may_repeat_its_time_constants(taus: tuple[int, ...]) -> None:
+def test_a_chain_of_traces_may_have_any_time_constants(taus: tuple[float, ...]) -> None:
     slopes = np.diag([*(-1 / np.array(taus)), 0]) + np.diag([*(1 / np.array(taus[1:])), 1], -1)
-    gain = sum(expm(slopes * (49 - time))[-1, 0] for time in (5, 15))
+    # Over a longer time, `expm` divides by the gaps between the rates, and so loses digits itself.
+    gain = sum(np.linalg.matrix_power(expm(slopes / 20), 20 * (49 - time))[-1, 0] for time in (5, 15))
     assert final_weights(pair([[5, 15]], synapse_model=chain(taus)), 50) == [
         pytest.approx(1 + gain, rel=1e-11)
     ]

@@ -293,9 +293,9 @@ def test_what_cannot_be_honoured_is_refused(keys: dict[str, Any], message: str) 
         feedforward(synapse_model=synapse(**keys))
 
 
-@pytest.mark.parametrize(("on_pre", "verb"), [("w *= 2", "became"), ("weight = w*2000", "passes on")])
-def test_a_weight_that_runs_away_ends_the_run(on_pre: str, verb: str) -> None:
-    with pytest.raises(rv.RanvierError, match=f"{verb} .* which is not between 0 and 100000"):
+@pytest.mark.parametrize("on_pre", ["w *= 2", "weight = w*2000"])
+def test_a_weight_that_runs_away_ends_the_run(on_pre: str) -> None:
+    with pytest.raises(rv.RanvierError, match=r"passes on .* which is not between 0 and 100000"):
         rv.run(feedforward(synapse_model=synapse(on_pre=on_pre)), duration=1000)
 
 

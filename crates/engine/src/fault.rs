@@ -37,7 +37,7 @@ pub fn first_fault(
     faults.into_iter().min_by_key(|(step, neuron, kind)| match *kind {
         FaultKind::RunawayWeight { presynaptic, .. }
         | FaultKind::WeightOutOfBounds { presynaptic, .. }
-        | FaultKind::StrayWeight { presynaptic, .. } => (*step, *neuron, presynaptic),
+        | FaultKind::InvalidSynapse { presynaptic, .. } => (*step, *neuron, presynaptic),
         _ => (*step, *neuron, NeuronId::MAX),
     })
 }
@@ -83,11 +83,15 @@ pub enum FaultKind {
     )]
     WeightOutOfBounds { projection: usize, presynaptic: NeuronId, weight: f64, least: f64, greatest: f64 },
     #[error(
-        "the weight of its synapse from neuron {presynaptic} (projections[{projection}]) became {weight:.4e}, which is not between {least} \
-         and {greatest}; check its equations and their parameters, or give the synapse model a min and a max in \"weights\". Numerics version 7 \
-         overlooked this, so a run that it has taken further can be computed again only with its release"
+        "{variable} of its synapse from neuron {presynaptic} (projections[{projection}]) became {value}; look in the synapse model \
+         and its parameters for 0/0, for the root or the logarithm of a negative number, or for growth without a bound"
     )]
-    StrayWeight { projection: usize, presynaptic: NeuronId, weight: f64, least: f64, greatest: f64 },
+    InvalidSynapse { projection: usize, presynaptic: NeuronId, variable: String, value: f64 },
+    #[error(
+        "{name} of its synapses (projections[{projection}]) became NaN; look in the synapse model for 0/0, \
+         or for the root or the logarithm of a negative number"
+    )]
+    InvalidTargetValue { projection: usize, name: String },
     #[error(
         "projections[{projection}].assignments gives it {} weights for {} synapses; give one for each", .counts.weights, .counts.synapses
     )]

@@ -53,8 +53,6 @@ pub struct Graph {
     pub samples: Vec<f64>,
     /// Matrices that differ by neuron. Each [`Slot::MatrixEntry`] is one of the integrals of their exponentials.
     pub matrices: Vec<Vec<Id>>,
-    /// See [`CompiledSynapse::would_relax`](crate::CompiledSynapse::would_relax).
-    pub would_relax: bool,
 }
 
 macro_rules! builders {

@@ -208,9 +208,19 @@ impl Stdp {
         if self.bounds.1 < -self.bounds.0 { self.bounds.0 } else { self.bounds.1 }
     }
 
-    /// The least and the greatest weight.
+    /// The least and the greatest weight that a synapse can begin with or be set to. Where the rule has no bound, this has
+    /// the limit beyond which a weight counts as having run away.
     pub fn weight_bounds(&self) -> (f64, f64) {
         self.bounds
+    }
+
+    /// The bounds that the rule or the user has stated, which are the only ones that clip a weight. The others are infinite.
+    pub fn clipping_bounds(&self) -> (f64, f64) {
+        let [min, max] = match &self.rule {
+            StdpRule::Traces(rule) => [Some(self.bounds.0), rule.kind().is_bounded.then_some(self.bounds.1)],
+            StdpRule::Equations(equations) => equations.compiled.bounds,
+        };
+        (min.unwrap_or(f64::NEG_INFINITY), max.unwrap_or(f64::INFINITY))
     }
 
     /// The least and the greatest that a synapse may pass on, which can be any share of its weight.

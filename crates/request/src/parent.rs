@@ -131,6 +131,7 @@ impl Parent {
             && let Some(origin) = header.parent.clone().filter(|it| it.state.end == step)
             && origin.fingerprint == Some(self.store.fingerprint(log, step).await?)
         {
+            let origin = ParentRun { frozen: self.store.frozen_in_old_state(log, step).await?, ..origin };
             return kept(sibling, LogSummary::new(header), None, Some(origin));
         }
         Ok(None)

@@ -4,13 +4,14 @@
 //! format 3 keeps a copy where format 4 has its header. In formats 1 and 2 no name begins with an identity. In format 1 a
 //! share has one part at most, which has no name, and its state has no columns.
 
+use ranvier_model::Step;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 
 use crate::layout::{FIRST_RECORD, record_key};
 use crate::part::SectionKind;
 use crate::seal::{corrected, unseal};
-use crate::{FORMAT_VERSION, Part, Parts, Result, RunHeader, RunId, Store};
+use crate::{FORMAT_VERSION, LogSummary, Part, Parts, Result, RunHeader, RunId, Store};
 
 /// How the names of the marks begin that format 3 has left among the probes.
 pub const MARKS: [&str; 3] = ["being-removed", "discarded-by-", "run-removed"];
@@ -97,6 +98,23 @@ impl RunHeader {
     /// The numerics version whose synapses its run has, down to the last bits of their weights.
     pub fn numerics_of_synapses(&self) -> u32 {
         if self.parent.as_ref().is_some_and(|parent| parent.has_coarse_sums) { 7 } else { self.numerics }
+    }
+}
+
+impl Store {
+    /// The numbers of the projections that did not learn in a committed `step` of the run that has this `log`. `None` if the state
+    /// after that step says so itself, as it does from numerics 9 on, or if nobody knows any more.
+    pub async fn frozen_in_old_state(&self, log: &LogSummary, step: Step) -> Result<Option<Vec<usize>>> {
+        let header = log.header();
+        if step == header.start() {
+            return Ok(header.parent.as_ref().and_then(|parent| parent.frozen.clone()));
+        } else if header.numerics > 8 {
+            return Ok(None);
+        }
+        let change = self.change_in_force(log, step).await?;
+        let projections = change.as_ref().map_or(&header.model, |it| &it.model)["projections"].as_array();
+        let numbered = projections.into_iter().flatten().enumerate();
+        Ok(Some(numbered.filter(|(_, it)| it["learning"] == false).map(|(number, _)| number).collect()))
     }
 }
 

@@ -159,9 +159,9 @@ impl BlockState {
         first_fault(of_inputs.chain(self.neurons.fault()))
     }
 
-    /// The same, once its synapses have taken the events that they had put off.
-    pub fn settle(&mut self) -> Option<(Step, NeuronId, FaultKind)> {
-        self.ordered.iter_mut().for_each(|input| input.settle());
+    /// The same, once its synapses have taken the events that they had put off until after the step `now`.
+    pub fn settle(&mut self, now: Step) -> Option<(Step, NeuronId, FaultKind)> {
+        self.ordered.iter_mut().for_each(|input| input.settle(now));
         self.fault()
     }
 

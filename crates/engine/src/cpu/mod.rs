@@ -368,8 +368,10 @@ impl Engine for CpuEngine {
         }
         let threads = self.threads_for(self.measure_state(std::slice::from_ref(&(0..NeuronId::MAX))));
         let shared = self.scheduler.read();
-        let faults =
-            self.builder.pool.map(threads, Vec::from_iter(&shared.blocks), |block| block.state().settle());
+        let faults = self
+            .builder
+            .pool
+            .map(threads, Vec::from_iter(&shared.blocks), |block| block.state().settle(block.step()));
         first_fault(faults.into_iter().flatten())
             .map_or(Ok(()), |first| Err(NeuronFault::new(&self.network, first)))
     }

@@ -88,8 +88,8 @@ pub trait OrderedInput: Send {
     /// Moves what it has recorded to the lists of `samples`, each of which has the number of its variable.
     fn take_samples(&mut self, _samples: &mut [Vec<Sample>]) {}
 
-    /// Takes the events that it has put off. That changes no later bit.
-    fn settle(&mut self) {}
+    /// Takes the events that it has put off, and checks its variables as they are after the step `now`. That changes no later bit.
+    fn settle(&mut self, _now: Step) {}
 
     /// The first step that had no valid result, and for which neuron.
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {

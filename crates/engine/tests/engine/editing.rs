@@ -372,13 +372,14 @@ fn a_network_that_takes_no_step_hands_the_state_on_as_it_got_it() {
     seen.assert_same(&expected, "after the detour");
 }
 
-/// The first engine takes the target's spike only as it saves, which a handover does without a look at its faults.
+/// The first engine takes the target's spikes only as it saves, which a handover does without a look at its faults. The second
+/// of those spikes replaces the NaN that the first has left.
 #[test]
-fn a_stray_weight_is_a_fault_of_the_engine_that_takes_it_over() {
+fn an_invalid_value_is_a_fault_of_the_engine_that_takes_it_over() {
     let network = network(json!({
-        "synapse_models": {"own": {"equations": "w : 1", "on_post": "w -= 5"}},
+        "synapse_models": {"own": {"equations": "w : 1; x : 1", "on_post": "x = sqrt(t/ms - 2)"}},
         "populations": [
-            {"name": "cell", "size": 1, "model": "iaf_psc_delta", "initial": {"V_m": 0}},
+            {"name": "cell", "size": 1, "model": "iaf_psc_delta", "initial": {"V_m": 0}, "params": {"I_e": 1e5}},
             {"name": "pre", "size": 1, "model": "spike_source", "params": {"times": [[]]}},
         ],
         "projections": [{"source": "pre", "target": "cell", "rule": "all_to_all", "weight": 1, "delay": 1,
@@ -387,5 +388,5 @@ fn a_stray_weight_is_a_fault_of_the_engine_that_takes_it_over() {
     let mut first = run_alone(&network, 1, 50);
     let mut second = first.saved().restarted(&network, 1, &sole(&network));
     let [expected, seen] = [&mut first, &mut second].map(|it| it.engines[0].0.settle().unwrap_err());
-    assert_eq!((seen.step, &seen), (21, &expected));
+    assert_eq!((seen.step, seen.to_string()), (21, expected.to_string()));
 }

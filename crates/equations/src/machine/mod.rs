@@ -54,6 +54,8 @@ pub enum Slot {
     OfTarget(usize),
     /// What a routine gives back.
     Result,
+    /// NaN if an event has found or left a variable of a synapse without a valid value, and any other number if not.
+    Validity,
     /// Whether a neuron needs more substeps: 1 or 0.
     Unfinished,
     /// Whether a neuron has spikes left to take in this step: 1 or 0.

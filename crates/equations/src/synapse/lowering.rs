@@ -1,10 +1,13 @@
 //! From a synapse's statements to routines.
 
-use super::{OF_TARGET, addition_to_target, between};
+use std::collections::BTreeSet;
+
+use super::between::{self, Elapsed};
+use super::{OF_TARGET, addition_to_target};
 use crate::codegen::{self, SlotUpdates};
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::{GraphNode, Id, Substitution};
-use crate::machine::{Routine, Slot};
+use crate::machine::{Operation, Routine, Slot};
 use crate::syntax::{self, ExpressionKind};
 use crate::system::{Scope, StateVariable};
 
@@ -21,49 +24,50 @@ pub struct Lowering<'a, 'b> {
 }
 
 impl<'a> Lowering<'a, '_> {
-    /// The variables just before an event, and what they would be with learning and without bounds.
-    pub fn advanced(&mut self) -> Result<[Vec<Id>; 2]> {
-        let (graph, first_item) = (&mut *self.scope.graph, self.first_item);
+    /// The variables just before an event, if the synapse `is_learning` since its last one or is not.
+    pub fn advanced(&mut self, is_learning: bool) -> Result<Vec<Id>> {
+        let (steps, first_item) = (self.elapsed_steps(), self.first_item);
+        let elapsed = Elapsed { ms: self.scope.graph.multiply(steps, self.dt_ms), dt_ms: self.dt_ms };
+        let is_of_target = |slot| matches!(slot, Slot::Parameter(item) if item >= first_item);
+        let slope = self.variables[self.weight].derivative;
+        self.variables[self.weight].derivative = slope.filter(|_| is_learning);
+        let solved = between::solve(self.scope.graph, &self.variables, elapsed, is_of_target);
+        self.variables[self.weight].derivative = slope;
+        let mut values = solved?;
+        if is_learning && slope.is_some() {
+            values[self.weight] = self.bounded(values[self.weight]);
+        }
+        Ok(values)
+    }
+
+    /// The `advanced` variables as they are shown. An infinite slope gives no number in the very step of the last event, so
+    /// they are then as that has left them. A variable that is not valid in one step thus stays so until the next event.
+    pub fn shown(&mut self, advanced: &[Id]) -> Vec<Id> {
+        let steps = self.elapsed_steps();
+        let graph = &mut *self.scope.graph;
+        let is_later = graph.less(0.0, steps);
+        let shown = self.variables.iter().zip(advanced).map(|(variable, &value)| {
+            let is_finite = graph.is_finite(value);
+            let at_once = graph.select(is_finite, value, variable.value);
+            graph.select(is_later, value, at_once)
+        });
+        shown.collect()
+    }
+
+    /// Whether the derivative of another variable reads `w`.
+    pub fn is_weight_followed(&self) -> bool {
+        let others = self.variables.iter().enumerate().filter(|&(nth, _)| nth != self.weight);
+        let mut slopes = others.filter_map(|(_, it)| it.derivative);
+        slopes.any(|slope| self.scope.graph.reads(slope, |slot| slot == Slot::State(self.weight)))
+    }
+
+    fn elapsed_steps(&mut self) -> Id {
+        let graph = &mut *self.scope.graph;
         let [now, last] = [Slot::EventStep, Slot::State(self.variables.len())].map(|slot| {
             let step = graph.slot(slot);
             graph.floor(step)
         });
-        let steps = graph.subtract(now, last);
-        let elapsed_ms = graph.multiply(steps, self.dt_ms);
-        let is_of_target = |slot| matches!(slot, Slot::Parameter(item) if item >= first_item);
-        let free = between::solve(graph, &self.variables, elapsed_ms, is_of_target)?;
-        let mut values = free.clone();
-        if !self.is_learning
-            && let Some(slope) = self.variables[self.weight].derivative.take()
-        {
-            let mut others = self.variables.iter().filter_map(|it| it.derivative);
-            if others.any(|other| graph.reads(other, |slot| slot == Slot::State(self.weight))) {
-                graph.would_relax = true;
-                values = between::solve(graph, &self.variables, elapsed_ms, is_of_target)?;
-            }
-            self.variables[self.weight].derivative = Some(slope);
-        }
-        values[self.weight] = if self.is_learning && self.variables[self.weight].derivative.is_some() {
-            self.bounded(free[self.weight])
-        } else {
-            self.variables[self.weight].value
-        };
-        Ok([values, free])
-    }
-
-    /// The weight from which one with this `slope` would have drifted to `w`, if from `w` it comes to `drifted`.
-    pub fn before_drift(&mut self, slope: Id, drifted: Id) -> Id {
-        /// If less is left of a weight, the one that it came from would be out of range.
-        const LEAST_LEFT: f64 = 1e-280;
-        let (graph, w) = (&mut *self.scope.graph, self.variables[self.weight].value);
-        if !graph.reachable([slope]).contains(&w) {
-            let gain = graph.subtract(drifted, w);
-            return graph.subtract(w, gain);
-        }
-        graph.would_relax = true;
-        let (left, added) = graph.linear(drifted, w).expect("a solution is linear in its start");
-        let (own, left) = (graph.subtract(w, added), graph.max(left, LEAST_LEFT));
-        graph.divide_roughly(own, left)
+        graph.subtract(now, last)
     }
 
     /// The variables after the statements at an `origin`, if they have these `values` before, and what those pass on.
@@ -156,10 +160,42 @@ impl<'a> Lowering<'a, '_> {
             .transpose()
     }
 
-    /// Gives the variables these `values`, and sets the clock.
-    pub fn updates(&mut self, values: &[Id]) -> SlotUpdates {
+    /// An event that finds the variables as they are `before`. It leaves them as they are `after`, and sets the clock.
+    pub fn event(&mut self, before: &[Id], after: &[Id]) -> SlotUpdates {
         let now = self.scope.graph.slot(Slot::EventStep);
-        (0..).map(Slot::State).zip(values.iter().copied().chain([now])).collect()
+        let validity = self.validity(before, after).map(|it| (Slot::Validity, it));
+        (0..).map(Slot::State).zip(after.iter().copied().chain([now])).chain(validity).collect()
+    }
+
+    /// A number that is NaN just if a variable is NaN or `w` is infinite, `before` an event or `after` it. Stored values have
+    /// been checked already, so it is `None` if the event only keeps those or sets constants.
+    fn validity(&mut self, before: &[Id], after: &[Id]) -> Option<Id> {
+        use Operation::{Abs, Add, Divide, Max, Min, Multiply, Negate, Subtract};
+        let (graph, mut checked) = (&mut *self.scope.graph, BTreeSet::new());
+        let can_be_infinite = self.bounds.contains(&None);
+        for (nth, variable) in self.variables.iter().enumerate() {
+            for value in [before[nth], after[nth]].into_iter().filter(|&it| it != variable.value) {
+                checked.insert(if nth == self.weight && can_be_infinite {
+                    graph.subtract(value, value)
+                } else {
+                    value
+                });
+            }
+        }
+        checked.retain(|&id| graph.value(id).is_none_or(f64::is_nan));
+        // These operations pass a NaN on, so their operands need no check of their own.
+        let mut implied = BTreeSet::new();
+        for id in graph.reachable(checked.iter().copied()).into_iter().rev() {
+            if let GraphNode::Apply(Abs | Add | Divide | Max | Min | Multiply | Negate | Subtract, operands) =
+                graph.node(id)
+                && (checked.contains(&id) || implied.contains(&id))
+            {
+                implied.extend(operands);
+            }
+        }
+        // Infinities of opposite signs would add up to NaN.
+        let sizes = Vec::from_iter(checked.difference(&implied).map(|&id| graph.abs(id)));
+        (!sizes.is_empty()).then(|| graph.sum(sizes))
     }
 
     /// The routine that makes some `updates`, which come from the text at an `origin`.

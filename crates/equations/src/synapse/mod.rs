@@ -59,7 +59,8 @@ pub struct SynapseDefinition {
 /// A synapse model for one projection, with the parameters that all its synapses share built in.
 ///
 /// A synapse's [`Slot::State`]s are its variables, and then its *clock*: the step of its last event. [`Slot::EventStep`]
-/// is that of the present event. Only their whole parts count as time.
+/// is that of the present event. Only their whole parts count as time. An event that could find or leave a variable
+/// without a valid value has a [`Slot::Validity`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CompiledSynapse {
     /// The names of its variables.
@@ -92,8 +93,8 @@ pub struct CompiledSynapse {
     pub idle: Routine,
     /// `None` unless `w` has a derivative.
     pub drifting: Option<DriftingWeight>,
-    /// Whether it does not learn, and its weight has a derivative and is read by one.
-    pub would_relax: bool,
+    /// Whether the derivative of another variable reads `w`.
+    pub is_weight_followed: bool,
 }
 
 impl CompiledSynapse {
@@ -122,8 +123,8 @@ pub struct TargetVariable {
 pub struct DriftingWeight {
     /// Its [`Slot::Result`] is the weight at the [`Slot::EventStep`]. It changes nothing.
     pub show: Routine,
-    /// Its result is the `w` from which that weight would follow if the synapse had been learning. That is `w` itself if it has.
-    pub as_if_learning: Routine,
+    /// The [`idle`](CompiledSynapse::idle) event of a synapse whose `learning` has had the opposite setting since its last event.
+    pub idle_before_switch: Routine,
 }
 
 impl SynapseDefinition {
@@ -207,25 +208,28 @@ impl SynapseDefinition {
             Lowering { scope, variables, weight, bounds, is_learning, first_item, dt_ms: usage.dt_ms };
 
         let start = Vec::from_iter(model.variables.iter().map(|it| it.value));
-        let ([advanced, learnt], mut added_to) = (model.advanced()?, None);
+        let (advanced, mut added_to) = (model.advanced(is_learning)?, None);
         let mut event = |nth: usize| {
             let (name, text) = self.events()[nth];
             let origin = TextLocation::field(name, text);
             let (values, passed) = model.statements(origin, advanced.clone(), &mut added_to)?;
             let passed = (nth == 0).then(|| (Slot::Result, passed.unwrap_or(values[weight])));
-            let updates = model.updates(&values).into_iter().chain(passed).collect();
+            let updates = model.event(&advanced, &values).into_iter().chain(passed).collect();
             let is_needed = nth == 0 || !syntax::statements(origin)?.is_empty();
             is_needed.then(|| model.routine(origin, updates)).transpose()
         };
         let (on_pre, on_post, on_modulator) = (event(0)?.expect("it is always needed"), event(1)?, event(2)?);
 
         let of_initial = TextLocation::field("initial", &self.initial);
-        let (initial, _) = model.statements(of_initial, start.clone(), &mut None)?;
-        let drifting = model.variables[weight].derivative.map(|slope| {
-            let earlier = if is_learning { start[weight] } else { model.before_drift(slope, learnt[weight]) };
+        let (initial, _) = model.statements(of_initial, start, &mut None)?;
+        let shown = model.shown(&advanced);
+        let drifting = model.variables[weight].derivative.map(|_| {
+            let otherwise = model.advanced(!is_learning)?;
+            let otherwise = model.shown(&otherwise);
+            let idle = model.event(&otherwise, &otherwise);
             Ok(DriftingWeight {
-                show: model.routine(origin, vec![(Slot::Result, advanced[weight])])?,
-                as_if_learning: model.routine(origin, vec![(Slot::Result, earlier)])?,
+                show: model.routine(origin, vec![(Slot::Result, shown[weight])])?,
+                idle_before_switch: model.routine(origin, idle)?,
             })
         });
         let fixed =
@@ -234,7 +238,7 @@ impl SynapseDefinition {
             fixed.contains(&place.part)
                 && !(place.part == DefinitionPart::Field("post_update") && name.ends_with(OF_TARGET))
         });
-        let idle = model.updates(&advanced);
+        let idle = model.event(&shown, &shown);
         Ok(CompiledSynapse {
             idle: model.routine(origin, idle)?,
             drifting: drifting.transpose()?,
@@ -252,7 +256,7 @@ impl SynapseDefinition {
             on_pre,
             on_post,
             on_modulator,
-            would_relax: model.scope.graph.would_relax,
+            is_weight_followed: model.is_weight_followed(),
         })
     }
 

@@ -9,8 +9,8 @@ use serde_json::{Value as Json, json};
 use crate::Model;
 
 /// The synapse models that are made of equations.
-pub(super) const OF_EQUATIONS: [&str; 4] =
-    ["stdp_dopamine_synapse", "stdp_nn_restr_synapse", "depressing", "by_voltage"];
+pub(super) const OF_EQUATIONS: [&str; 5] =
+    ["stdp_dopamine_synapse", "stdp_nn_restr_synapse", "depressing", "by_voltage", "relaxing"];
 
 /// How one projection learns. The time constants are short and the steps large, so that a short run has both
 /// forgotten traces and weights at their bounds.
@@ -55,7 +55,7 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
         (projection["synapse_model"], projection["params"]) = (learning.rule.into(), params);
         projection["learning"] = learning.is_on.into();
         if learning.is_recorded {
-            let other = OF_EQUATIONS.into_iter().zip(["c", "pre", "x", "a"]).find(|it| it.0 == learning.rule);
+            let other = OF_EQUATIONS.into_iter().zip(["c", "pre", "x", "a", "y"]).find(|it| it.0 == learning.rule);
             let record = |variable| json!({"variable": variable, "targets": {"step": 7}, "interval": 20});
             let records = Vec::from_iter(["w"].into_iter().chain(other.map(|it| it.1)).map(record));
             projection["record"] = json!({"weights": records, "histogram": {"interval": 30, "bins": 5}});
@@ -84,7 +84,8 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
     }
 }
 
-/// One that also depresses, with a drawn parameter, and one that reads its target's voltage.
+/// One that also depresses, with a drawn parameter, one that reads its target's voltage, and one whose weight relaxes and is
+/// followed by another variable.
 fn own_models() -> Json {
     let weights = json!({"min": "min(Wmax, 0)", "max": "max(Wmax, 0)"});
     json!({
@@ -93,6 +94,10 @@ fn own_models() -> Json {
             "on_pre": "weight = w*min(x, 1); x *= 0.6; a += 1; w *= 0.98",
             "on_post": "w += Wmax*a/20",
             "initial": "x = 1", "weights": weights, "params": {"tau": 1, "Wmax": 1}},
+        "relaxing": {
+            "equations": "dw/dt = (Wmax/2 - w)/tau : 1; dy/dt = (w - y)/(9*ms) : 1",
+            "on_pre": "w += y/20", "on_post": "w *= 0.9",
+            "weights": weights, "params": {"tau": 1, "Wmax": 1}},
         "by_voltage": {
             "equations": "w : 1; da/dt = -a/tau : 1",
             "on_pre": "w += Wmax*sin(V_m_post/mV)/20; a += 1",
@@ -109,7 +114,7 @@ impl Learning {
             "stdp_dopamine_synapse" => {
                 json!({"Wmin": w_max.min(0.0), "Wmax": w_max.max(0.0), "tau_plus": tau_ms, "tau_n": 5, "A_plus": step, "A_minus": step, "b": exponent / 50.0})
             }
-            "depressing" => json!({"Wmax": w_max, "tau": {"uniform": {"min": tau_ms, "max": 30}}}),
+            "depressing" | "relaxing" => json!({"Wmax": w_max, "tau": {"uniform": {"min": tau_ms, "max": 30}}}),
             "by_voltage" => json!({"Wmax": w_max, "tau": tau_ms}),
             "stdp_synapse" | "stdp_nn_restr_synapse" => {
                 json!({"Wmax": w_max, "tau_plus": tau_ms, "lambda": 0.1, "mu_plus": exponent, "mu_minus": exponent})

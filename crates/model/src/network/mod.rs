@@ -58,6 +58,8 @@ pub struct RunPast {
     /// Whether it goes back to numerics 7 or earlier, whose sums did not heed the light weights of a list. Its failures go by
     /// the stream of the weights too.
     pub has_coarse_sums: bool,
+    /// The numbers of the projections that did not learn in its parent's last step, if the parent's state does not say that.
+    pub frozen_in_old_parent: Option<Vec<usize>>,
 }
 
 /// The index of a population, and some consecutive neurons of it.

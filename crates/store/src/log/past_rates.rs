@@ -36,7 +36,11 @@ impl Store {
     /// What still acts of the run's history after a committed `step`.
     pub async fn run_past(&self, log: &LogSummary, step: Step) -> Result<RunPast> {
         let sources = self.past_rates(log, step).await?.into_iter().filter_map(PastRates::stages).flatten();
-        Ok(RunPast { sources: sources.collect(), has_coarse_sums: log.header().has_coarse_sums() })
+        Ok(RunPast {
+            sources: sources.collect(),
+            has_coarse_sums: log.header().has_coarse_sums(),
+            frozen_in_old_parent: log.header().parent.as_ref().and_then(|it| it.frozen.clone()),
+        })
     }
 
     /// How the sources have fired, as it is saved. Some may be the parent's. The latest is always there, since it says where

@@ -18,7 +18,12 @@ impl WeightAssignments {
     pub fn new(network: &Network, projection: &Projection, stdp: &Stdp) -> Self {
         let [first_source, first_target] =
             [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
-        Self { all: projection.assignments.clone(), first_source, first_target, bounds: stdp.weight_bounds() }
+        Self {
+            all: projection.assignments.clone(),
+            first_source,
+            first_target,
+            bounds: stdp.clipping_bounds(),
+        }
     }
 
     /// Takes one more, and forgets those that are earlier.

@@ -57,21 +57,7 @@ impl StdpInput {
             _ if self.projections[0].rule.equations().is_none()
                 || step == 0
                 || !step.is_multiple_of(interval) => {}
-            true => {
-                // What is saved of such a weight grows exponentially with the time since its last event.
-                let is_due =
-                    |it: &&mut PlasticProjection| it.rule.equations().is_some_and(|rule| rule.would_relax);
-                for projection in self.projections.iter_mut().filter(is_due) {
-                    projection.visit(
-                        Event::Idle,
-                        step,
-                        None,
-                        &self.targets.before(step + 1),
-                        &mut Box::default(),
-                    );
-                }
-                self.catch_up();
-            }
+            true => self.catch_up(),
             // Only a lazy synapse whose source has been silent for so long takes any event early.
             false => self.catch_up_with(step - interval),
         }
@@ -82,9 +68,6 @@ impl StdpInput {
         let Self { projections, targets, .. } = self;
         let scratch = &mut Box::default();
         for projection in projections.iter_mut() {
-            if projection.rule.equations().is_some_and(|rule| rule.as_if_learning.is_some()) {
-                projection.visit(Event::ReadAsIfLearning, now, None, &targets.before(now + 1), scratch);
-            }
             projection.visit(Event::Read, now, None, &targets.before(now + 1), scratch);
         }
         let reach = projections.iter().map(|it| it.synapses.reach()).max().unwrap_or(0);

@@ -176,6 +176,10 @@ impl OrderedInput for StdpInput {
                 projection.steps_done -= 1;
                 continue;
             }
+            if let Rule::Equations(rule) = &mut projection.rule {
+                projection.synapses.switch_learning(rule, step - 1, 0..projection.synapses.len());
+                rule.end_switch();
+            }
             projection.make_assignments(step - 1, &targets, scratch);
             if projection.synapses.is_empty() {
                 continue;
@@ -231,7 +235,7 @@ impl OrderedInput for StdpInput {
     fn clear(&mut self, network: &Network) {
         for projection in &mut self.projections {
             projection.assignments.all.clone_from(&network.projections[projection.index].assignments);
-            (projection.steps_done, projection.synapses.fault) = (0, None);
+            (projection.steps_done, projection.synapses.fault, projection.synapses.invalid) = (0, None, None);
         }
         self.pending.iter_mut().for_each(PendingEvents::clear);
         self.behind = None;
@@ -254,13 +258,18 @@ impl OrderedInput for StdpInput {
         let (TargetHistory { archives, decay, variables }, scratch) = (&mut self.targets, scratch.stdp());
         scratch.places.clear();
         scratch.places.extend(fired.iter().map(|spike| (spike.neuron - self.neurons.start) as usize));
-        variables.follow(step, read, &mut scratch.places);
+        variables.follow(step, read, &mut scratch.places, &mut |place, name| {
+            self.projections.iter_mut().for_each(|it| it.synapses.note_invalid_target(step, place, name));
+        });
         for &place in &scratch.places {
             archives.push(place, decay.next(archives.all[place].last().expect("there is a sentinel"), step));
         }
         self.behind = self.projections[0].is_up_to_date_when_read().then_some(step);
         self.catch_up_to_forget(step);
         for projection in &mut self.projections {
+            if let (0, Some(rule)) = (step, projection.rule.equations()) {
+                projection.synapses.check_stored(rule, 0..self.neurons.len());
+            }
             projection.sample(step, &self.targets.before(step + 1), scratch);
         }
     }
@@ -304,8 +313,11 @@ impl OrderedInput for StdpInput {
         filled.for_each(|probe| samples[probe.number].append(&mut std::mem::take(&mut probe.samples)));
     }
 
-    fn settle(&mut self) {
+    fn settle(&mut self, now: Step) {
         self.catch_up();
+        for PlasticProjection { rule, synapses, .. } in &mut self.projections {
+            rule.equations().into_iter().for_each(|rule| synapses.check_drift(rule, now));
+        }
     }
 
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {

@@ -18,6 +18,7 @@ pub struct BoundProgram {
     pub of_target: Vec<(usize, usize)>,
     pub event_step: Option<usize>,
     pub result: Option<usize>,
+    pub validity: Option<usize>,
 }
 
 /// The synapses that a program is run on together. There is at least one.
@@ -35,6 +36,20 @@ impl Lanes {
         let last = numbers[len - 1];
         numbers[len..len + 3].fill(last);
         Self { numbers, len }
+    }
+
+    /// Any number of `synapses`, as many at a time as a program takes.
+    pub fn all(mut synapses: impl Iterator<Item = usize>) -> impl Iterator<Item = Self> {
+        let mut some = Vec::new();
+        std::iter::from_fn(move || {
+            some.splice(.., synapses.by_ref().take(LANES).map(|synapse| synapse as u32));
+            (!some.is_empty()).then(|| Self::new(some.iter().copied()))
+        })
+    }
+
+    /// The number of the synapse in a `lane`.
+    pub fn synapse(&self, lane: usize) -> usize {
+        self.numbers[lane] as usize
     }
 
     #[inline(always)]
@@ -86,6 +101,7 @@ impl BoundProgram {
             of_target: bound(&|slot| if let Slot::OfTarget(nth) = slot { Some(nth) } else { None }),
             event_step: routine.register_of(Slot::EventStep),
             result: routine.register_of(Slot::Result),
+            validity: routine.register_of(Slot::Validity),
         }
     }
 
@@ -115,6 +131,20 @@ impl BoundProgram {
         for &(register, number) in &self.written.singles {
             records.scatter(number, &synapses.numbers[..synapses.len], &registers[register].0);
         }
+    }
+
+    /// Leaves in the `registers` what its event in the step `at` would make of some `synapses`. It must read nothing of their targets.
+    pub fn try_at(&self, at: f64, records: &SynapseRecords, synapses: &Lanes, registers: &mut Vec<Register>) {
+        self.make_room(registers);
+        self.read(records, synapses, registers);
+        registers[self.event_step.expect("an event sets the clock")].0.fill(at);
+        self.run(registers, synapses.len);
+    }
+
+    /// Whether any of some `values` of a register is NaN.
+    #[inline(always)]
+    pub fn has_nan(&self, values: &[f64]) -> bool {
+        dispatch!(self.level, _ => values.iter().fold(false, |any, value| any | value.is_nan()))
     }
 
     #[inline]

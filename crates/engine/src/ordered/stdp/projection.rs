@@ -166,7 +166,10 @@ impl PlasticProjection {
             || rows.iter().cloned().flatten().flat_map(|synapse| (0..count).map(move |nth| (synapse, nth)));
         let before =
             Vec::from_iter(values().map(|(synapse, nth)| self.synapses.table.records.value(synapse, nth)));
-        let fault = self.synapses.fault.clone();
+        let noted = (self.synapses.fault.clone(), self.synapses.invalid);
+        if let Some(rule) = self.rule.equations() {
+            self.synapses.switch_learning(rule, targets.coming - 1, rows.iter().cloned().flatten());
+        }
         if let spikes @ 1.. = self.due_modulations(sources, targets.coming) {
             self.visit(Event::Modulator(spikes), targets.coming, Some(&rows), targets, scratch);
         }
@@ -174,6 +177,6 @@ impl PlasticProjection {
         values()
             .zip(before)
             .for_each(|((synapse, nth), value)| self.synapses.table.records.set_value(synapse, nth, value));
-        self.synapses.fault = fault;
+        (self.synapses.fault, self.synapses.invalid) = noted;
     }
 }

@@ -11,7 +11,7 @@ use ranvier_wiring::{Listing, SynapseTable};
 use super::StdpInput;
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
-use super::projection::PlasticProjection;
+use super::projection::{PlasticProjection, Rule};
 use super::synapses::WEIGHT;
 use crate::ordered::columns::{ColumnNames, list_column, missing, projection_of, read_lists};
 use crate::{BuildError, StateError};
@@ -60,6 +60,12 @@ impl StdpInput {
             list_column(&names[2], ElementType::F64, archives(), |it| it.slow.to_le_bytes()),
         ];
         for projection in &mut self.projections {
+            if let Some(rule) = projection.rule.equations() {
+                projection.synapses.restore_invalid_value(rule);
+                columns.extend(
+                    rule.drifting.as_ref().map(|it| it.setting_column(projection.index, places.len())),
+                );
+            }
             for (number, name) in projection.saved_names() {
                 let table = &mut projection.synapses.table;
                 columns.push(
@@ -98,16 +104,25 @@ impl PlasticProjection {
 
     /// Takes over its synapses' values in the saved `states`, all of whose neurons must be its targets.
     fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
-        let frozen = self.rule.equations().filter(|rule| rule.as_if_learning.is_some());
-        let frozen = frozen.map(|rule| (rule.w, ColumnNames(self.index).of(WEIGHTS)));
-        self.saved_names().into_iter().chain(frozen).try_for_each(|(number, name)| {
+        let mut columns = self.saved_names();
+        if let Rule::Equations(rule) = &mut self.rule
+            && let Some(drifting) = &mut rule.drifting
+            && !drifting.load_setting(self.index, states)?
+        {
+            // A weight that has not learnt is as it is read. Numerics 7 and 8 have saved another number as `w`.
+            columns
+                .iter_mut()
+                .filter(|it| it.0 == rule.w)
+                .for_each(|it| it.1 = ColumnNames(self.index).of(WEIGHTS));
+        }
+        columns.into_iter().try_for_each(|(number, name)| {
             let table = &mut self.synapses.table;
             let loaded = table
                 .load(&name, states, |records, synapse, value| records.set_value(synapse, number, value));
             loaded.ok_or_else(|| missing(states, &name))
         })?;
         if let Some(rule) = self.rule.equations() {
-            self.synapses.check_loaded(rule, self.synapses.table.places_of(&states.neurons));
+            self.synapses.check_stored(rule, self.synapses.table.places_of(&states.neurons));
         }
         Ok(())
     }

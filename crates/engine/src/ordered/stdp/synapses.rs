@@ -4,6 +4,7 @@ use fearless_simd::Level;
 use ranvier_model::{ModelError, NeuronId, Stdp, Step, Value};
 use ranvier_wiring::{Listing, SynapseTable};
 
+use super::equations::InvalidValue;
 use crate::FaultKind;
 use crate::fault::first_fault;
 
@@ -28,6 +29,8 @@ pub struct PlasticSynapses {
     pub passed_bounds: (f64, f64),
     pub table: SynapseTable,
     pub fault: Option<(Step, NeuronId, FaultKind)>,
+    /// The value that is behind that fault, if it is one of a synapse's variables.
+    pub invalid: Option<InvalidValue>,
 }
 
 impl PlasticSynapses {
@@ -56,6 +59,7 @@ impl PlasticSynapses {
             passed_bounds: stdp.passed_bounds(),
             table,
             fault: None,
+            invalid: None,
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_equations::{LANES, Register};
+use ranvier_equations::{LANES, OF_TARGET, Register};
 use ranvier_model::{ElementType, Network, NeuronStates, Projection, StateColumn, Step};
 use ranvier_wiring::Listing;
 
@@ -27,6 +27,8 @@ pub struct TargetVariables {
 
 /// A ring buffer with a column for each step.
 struct RecentValues {
+    /// As the synapse model writes it.
+    name: String,
     /// `None` if the synapse model itself keeps it.
     recordable: Option<usize>,
     delay_steps: Step,
@@ -43,6 +45,7 @@ impl TargetVariables {
             listings.iter().map(|it| Self::reach(network, &network.projections[it.index])).max().unwrap_or(0);
         let recordables = network.populations[first.target].dynamics.recordables();
         let variables = Vec::from_iter(compiled.target_variables.iter().map(|variable| RecentValues {
+            name: format!("{}{OF_TARGET}", variable.name),
             recordable: recordables.iter().position(|it| it.0 == variable.name),
             delay_steps: variable.delay_steps,
             steps: reach + variable.delay_steps,
@@ -82,7 +85,14 @@ impl TargetVariables {
     }
 
     /// Takes in the variables after a `step`. If a condition decides which neurons have an event, it replaces those `places`.
-    pub fn follow(&mut self, step: Step, read: &ReadVariable, places: &mut Vec<usize>) {
+    /// It calls `on_nan` with the place of a neuron and the name of what has become NaN for it.
+    pub fn follow(
+        &mut self,
+        step: Step,
+        read: &ReadVariable,
+        places: &mut Vec<usize>,
+        on_nan: &mut dyn FnMut(usize, &str),
+    ) {
         let Self { neurons, variables, carried, update, condition, registers } = self;
         for variable in variables.iter_mut() {
             let [last, now] =
@@ -107,14 +117,24 @@ impl TargetVariables {
                 }
                 program.event_step.into_iter().for_each(|register| registers[register].0.fill(step.into()));
                 program.run(registers, len);
+                let mut check = |register: usize, name: &str| {
+                    let values = &registers[register].0[..len];
+                    if program.has_nan(values) {
+                        (first..).zip(values).filter(|it| it.1.is_nan()).for_each(|it| on_nan(it.0, name));
+                    }
+                };
                 if let Some(result) = program.result {
+                    check(result, "the post_event");
                     let holds =
                         (first..).zip(&registers[result].0[..len]).filter(|(_, holds)| **holds == 1.0);
                     places.extend(holds.map(|(place, _)| place));
                     continue;
                 }
                 for &(register, variable) in &program.of_target {
-                    if let RecentValues { recordable: None, steps, values, .. } = &mut variables[variable] {
+                    if let RecentValues { recordable: None, name, steps, values, .. } =
+                        &mut variables[variable]
+                    {
+                        check(register, name);
                         values[(step % *steps) as usize * *neurons + first..][..len]
                             .copy_from_slice(&registers[register].0[..len]);
                     }

@@ -1,6 +1,5 @@
 //! Reading, setting and recording the variables of a projection's synapses, between two steps.
 
-use ranvier_equations::LANES;
 use ranvier_model::{ChosenPair, Step, Synapse, SynapseVariable};
 
 use super::batch::Targets;
@@ -20,26 +19,20 @@ impl PlasticProjection {
         now: Step,
         numbers: impl Iterator<Item = usize>,
     ) -> Vec<f64> {
-        let (records, mut numbers) = (&self.synapses.table.records, numbers.peekable());
+        let records = &self.synapses.table.records;
         let (SynapseVariable::Other(nth), Some(rule)) = (variable, self.rule.equations()) else {
             return numbers.map(|synapse| records.value(synapse, WEIGHT)).collect();
         };
         // CPUs differ in the bits that they give a NaN.
         let shown = |value: f64| if value.is_nan() { f64::NAN } else { value };
-        let wanted = rule.variables[nth];
-        let Some(&(result, _)) = rule.idle.changed.iter().find(|it| it.1 == wanted && !rule.is_lazy) else {
+        let (wanted, idle) = (rule.variables[nth].0, rule.idle_since_last_event());
+        let Some(&(result, _)) = idle.changed.iter().find(|it| it.1 == wanted && !rule.is_lazy) else {
             return numbers.map(|synapse| shown(records.value(synapse, wanted))).collect();
         };
-        let (mut values, mut registers, mut some) = (Vec::new(), Vec::new(), Vec::new());
-        rule.idle.make_room(&mut registers);
-        while numbers.peek().is_some() {
-            some.splice(.., numbers.by_ref().take(LANES).map(|synapse| synapse as u32));
-            rule.idle.read(records, &Lanes::new(some.iter().copied()), &mut registers);
-            registers[rule.idle.event_step.expect("an event sets the clock")]
-                .0
-                .fill(self.synapses.clock_after(now).into());
-            rule.idle.run(&mut registers, some.len());
-            values.extend(registers[result].0[..some.len()].iter().copied().map(shown));
+        let (mut values, mut registers) = (Vec::new(), Vec::new());
+        for synapses in Lanes::all(numbers) {
+            idle.try_at(self.synapses.clock_after(now).into(), records, &synapses, &mut registers);
+            values.extend(registers[result].0[..synapses.len].iter().copied().map(shown));
         }
         values
     }
@@ -47,16 +40,16 @@ impl PlasticProjection {
     /// Makes the assignments that come after the step `now`.
     pub(super) fn make_assignments(&mut self, now: Step, targets: &Targets, scratch: &mut StdpScratch) {
         for nth in 0..self.assignments.due(now).len() {
-            let number = match (self.assignments.due(now)[nth].variable, self.rule.equations()) {
-                (_, None) => WEIGHT,
-                (SynapseVariable::Weight, Some(rule)) => rule.w,
-                (SynapseVariable::Other(nth), Some(rule)) => rule.variables[nth],
+            let (number, name) = match (self.assignments.due(now)[nth].variable, self.rule.equations()) {
+                (SynapseVariable::Other(nth), Some(rule)) => rule.variables[nth].clone(),
+                (_, rule) => (rule.map_or(WEIGHT, |rule| rule.w), SynapseVariable::WEIGHT.to_owned()),
             };
             let numbers = self.assignments.numbers(&self.synapses.table, &self.assignments.due(now)[nth]);
             if self.is_up_to_date_when_read() && !numbers.is_empty() {
-                // A value that may change between events holds from now on, so the clocks have to be set. That is an
-                // event, at which a weight is clipped, and the other synapses must not have it.
-                let event = if number == WEIGHT { Event::Read } else { Event::Idle };
+                // A value that changes between events, or that another follows, holds from now on. So the clocks have to
+                // be set. That is an event, at which a weight is clipped, and the other synapses must not have it.
+                let is_followed = self.rule.equations().is_some_and(|rule| rule.is_weight_followed);
+                let event = if number == WEIGHT && !is_followed { Event::Read } else { Event::Idle };
                 let runs = numbers.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len());
                 self.visit(event, now, Some(&Vec::from_iter(runs)), targets, scratch);
             }
@@ -73,10 +66,10 @@ impl PlasticProjection {
                     FaultKind::MiscountedWeights { projection: synapses.number, counts },
                 ));
             }
-            numbers
-                .into_iter()
-                .zip(values)
-                .for_each(|(synapse, value)| synapses.table.records.set_value(synapse, number, value));
+            for (synapse, value) in numbers.into_iter().zip(values) {
+                synapses.table.records.set_value(synapse, number, value);
+                synapses.check_value(now + 1, synapse, (number, &name), value);
+            }
         }
     }
 

@@ -27,8 +27,6 @@ pub enum Event {
     Modulator(usize),
     /// Nothing, but the projection's weights come to be those of that step.
     Read,
-    /// They work out what `w` would have to be if the synapses had been learning.
-    ReadAsIfLearning,
     /// The variables and the clocks are brought to that step.
     Idle,
 }
@@ -57,13 +55,11 @@ impl PlasticSynapses {
         (RowScratch { spikes, rows, batch }, own): (&mut RowScratch, &mut EquationBatch),
         pass_on: &mut PassOn,
     ) {
-        let drifting = |nth: usize| rule.drifting.as_ref().map(|programs| &programs[nth]);
         let (program, times) = match event {
             Event::Start => (Some(&rule.initialize).filter(|it| !it.changed.is_empty()), 1),
             Event::Pre => (Some(&rule.on_pre), 1),
             Event::Modulator(spikes) => (rule.on_modulator.as_ref(), spikes),
-            Event::Read => (drifting(0), 1),
-            Event::ReadAsIfLearning => (drifting(1), 1),
+            Event::Read => (rule.drifting.as_ref().map(|it| &it.show), 1),
             Event::Idle => (Some(&rule.idle), 1),
         };
         let on_post = rule.on_post.as_ref().filter(|_| event != Event::Start);
@@ -82,21 +78,13 @@ impl PlasticSynapses {
             for (program, first) in
                 program.into_iter().flat_map(|it| (0..len).step_by(LANES).map(move |first| (it, first)))
             {
-                let slots = first..len.min(first + LANES);
-                self.run_on_slots((program, times), slots.clone(), batch, own, targets);
-                // A read leaves `w` as it was, and after a pause of learning that is no weight which the synapse has had.
-                if !matches!(event, Event::Read | Event::ReadAsIfLearning) {
-                    let events = slots.map(|at| (batch.slots.number(at), batch.fired[at]));
-                    self.check_events((rule, program), &own.registers, events, targets);
-                }
+                self.run_on_slots((rule, program, times), first..len.min(first + LANES), batch, own, targets);
             }
 
-            if matches!(event, Event::Read | Event::ReadAsIfLearning) && program.is_some() {
+            if event == Event::Read && program.is_some() {
                 // CPUs differ in the bits that they give a NaN.
                 batch.weights[..len].iter_mut().filter(|it| it.is_nan()).for_each(|it| *it = f64::NAN);
-                let number =
-                    rule.as_if_learning.filter(|_| event == Event::ReadAsIfLearning).unwrap_or(WEIGHT);
-                self.table.records.scatter(number, batch.slots.numbers(), &batch.weights[..]);
+                self.table.records.scatter(WEIGHT, batch.slots.numbers(), &batch.weights[..]);
             } else if event == Event::Pre {
                 let (projection, (least, greatest)) = (self.number, self.passed_bounds);
                 self.check_weights(batch, spikes, |presynaptic, weight| FaultKind::WeightOutOfBounds {
@@ -212,19 +200,18 @@ impl PlasticSynapses {
             let synapses = Lanes::new(keys.iter().map(|&key| slots.number(place_and_slot(key).1)));
             on_post.read(&self.table.records, &synapses, registers);
             on_post.run(registers, synapses.len);
-            on_post.write(&mut self.table.records, &synapses, registers);
-            let events = keys.iter().zip(lags).map(|(&key, &lag)| {
-                let slot = place_and_slot(key).1;
-                (slots.number(slot), if rule.is_lazy { fired[slot] } else { seen[slot].ceil() as Step + lag })
+            self.check_event((rule, on_post), registers, &synapses, targets.coming, |lane| {
+                let slot = place_and_slot(keys[lane]).1;
+                if rule.is_lazy { fired[slot] } else { seen[slot].ceil() as Step + lags[lane] }
             });
-            self.check_events((rule, on_post), registers, events, targets);
+            on_post.write(&mut self.table.records, &synapses, registers);
         }
     }
 
     /// Runs a `program` so many `times` on some `slots` of a batch. Its results become the batch's weights.
     fn run_on_slots(
         &mut self,
-        (program, times): (&BoundProgram, usize),
+        (rule, program, times): (&EquationRule, &BoundProgram, usize),
         slots: Range<usize>,
         batch: &mut Batch,
         EquationBatch { registers, .. }: &mut EquationBatch,
@@ -243,7 +230,12 @@ impl PlasticSynapses {
         }
         let synapses = Lanes::new(batch.slots.numbers()[slots.clone()].iter().copied());
         program.read(&self.table.records, &synapses, registers);
-        (0..times).for_each(|_| program.run(registers, synapses.len));
+        for _ in 0..times {
+            program.run(registers, synapses.len);
+            self.check_event((rule, program), registers, &synapses, targets.coming, |lane| {
+                batch.fired[slots.start + lane]
+            });
+        }
         program.write(&mut self.table.records, &synapses, registers);
         if let Some(register) = program.result {
             batch.weights[whole()].copy_from_slice(&registers[register].0);

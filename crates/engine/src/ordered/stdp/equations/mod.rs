@@ -6,8 +6,9 @@
 //! To *catch up* is to take the events of the target that have arrived. A synapse takes the same events in the same order
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
-mod bounds;
 mod events;
+mod switching;
+mod validity;
 
 use std::cmp::Ordering;
 
@@ -16,6 +17,7 @@ use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
 use ranvier_wiring::Listing;
 
 pub use self::events::{EquationBatch, Event};
+pub use self::validity::InvalidValue;
 use super::program::BoundProgram;
 use super::synapses::{PlasticSynapses, WEIGHT, stdp_of};
 use crate::ordered::RecentSpikes;
@@ -26,29 +28,35 @@ use crate::ordered::drawn::draw_parameter;
 /// A synapse's values are numbered: its weight as that is read, its variables, its clock, and then the parameters that are
 /// drawn for it. `w` is among the variables only if it drifts, since the weight otherwise serves for it.
 pub struct EquationRule {
-    /// The number of each variable of the model.
-    pub variables: Vec<usize>,
+    /// The number and the name of each variable of the model.
+    pub variables: Vec<(usize, String)>,
     /// Those of `w` and of the clock.
     pub w: usize,
     pub clock: usize,
-    /// While a weight that drifts does not learn, that of one more value, which is saved in the place of `w`. A later run
-    /// that learns would else drift from each synapse's last event on, and not from its own start.
-    pub as_if_learning: Option<usize>,
-    /// Whether it has that value, and its drift depends on the weight itself.
-    pub would_relax: bool,
     /// The number and the name of each value that is saved, beside the weight.
     pub saved: Vec<(usize, String)>,
     pub is_lazy: bool,
-    /// An event that leaves `w` outside these is a fault.
-    weight_bounds: (f64, f64),
+    /// Whether the derivative of another variable reads `w`.
+    pub is_weight_followed: bool,
     initialize: BoundProgram,
     on_pre: BoundProgram,
     on_post: Option<BoundProgram>,
     on_modulator: Option<BoundProgram>,
-    pub idle: BoundProgram,
-    /// Those of a [weight that drifts](ranvier_equations::DriftingWeight), in the order of its fields.
-    drifting: Option<[BoundProgram; 2]>,
+    idle: BoundProgram,
+    pub drifting: Option<DriftingWeight>,
     modulators: Vec<Modulator>,
+}
+
+/// What synapses have more if `w` has a derivative.
+pub struct DriftingWeight {
+    /// The programs of [`ranvier_equations::DriftingWeight`].
+    show: BoundProgram,
+    idle_before_switch: BoundProgram,
+    is_learning: bool,
+    /// Whether they have learnt since their last events. It differs only while a [switch](switching) waits for the next step.
+    was_learning: bool,
+    /// The same for a loaded state that does not say, since numerics 8 or earlier has saved it.
+    was_learning_of_old: bool,
 }
 
 /// Neurons of one population whose spikes reach all synapses.
@@ -91,11 +99,8 @@ impl EquationRule {
             Slot::Parameter(item) => drawn.iter().position(|&it| it == item).map(|nth| clock + 1 + nth),
             _ => None,
         };
-        let as_if_learning = (drifts && !stdp_of(listing).is_learning).then_some(clock + 1 + drawn.len());
         let names = compiled.variables.iter().map(|name| format!("variables.{name}")).chain(["clock".into()]);
-        let saved = (0..)
-            .map(|nth| as_if_learning.filter(|_| nth == compiled.weight).unwrap_or(of_state(nth)))
-            .zip(names);
+        let (saved, is_learning) = ((0..).map(of_state).zip(names), stdp_of(listing).is_learning);
         let bind = |routine| BoundProgram::new(listing.level, routine, number_of);
         let same_number =
             network.projections[listing.index..].iter().take_while(|it| it.number == projection.number);
@@ -110,24 +115,28 @@ impl EquationRule {
                 }
             });
         let rule = Self {
-            variables: (0..compiled.variables.len()).map(of_state).collect(),
+            variables: (0..).map(of_state).zip(compiled.variables.iter().cloned()).collect(),
             w: of_state(compiled.weight),
             clock,
-            as_if_learning,
-            would_relax: compiled.would_relax,
             saved: saved.filter(|&(number, _)| number != WEIGHT).collect(),
             is_lazy: equations.definition.is_lazy,
-            weight_bounds: stdp_of(listing).weight_bounds(),
+            is_weight_followed: compiled.is_weight_followed,
             initialize: bind(&compiled.initialize),
             on_pre: bind(&compiled.on_pre),
             on_post: compiled.on_post.as_ref().map(bind),
             on_modulator: compiled.on_modulator.as_ref().map(bind),
             idle: bind(&compiled.idle),
-            drifting: compiled.drifting.as_ref().map(|it| [&it.show, &it.as_if_learning].map(bind)),
+            drifting: compiled.drifting.as_ref().map(|it| DriftingWeight {
+                show: bind(&it.show),
+                idle_before_switch: bind(&it.idle_before_switch),
+                is_learning,
+                was_learning: is_learning,
+                was_learning_of_old: (network.past.frozen_in_old_parent.as_ref())
+                    .map_or(is_learning, |frozen| !frozen.contains(&projection.number)),
+            }),
             modulators: modulators.collect(),
         };
-        let mut synapses =
-            PlasticSynapses::new(listing, clock + 1 + drawn.len() + usize::from(as_if_learning.is_some()))?;
+        let mut synapses = PlasticSynapses::new(listing, clock + 1 + drawn.len())?;
         let table = &mut synapses.table;
         for synapse in (0..table.records.len()).take_while(|_| drifts) {
             table.records.set_value(synapse, rule.w, table.records.value(synapse, WEIGHT));

@@ -1,0 +1,82 @@
+//! Switching `learning` on or off, for synapses whose weight has a derivative.
+//!
+//! The switch is an event. It takes the synapses to its step under the old setting and sets their clocks, so the new setting holds
+//! from then on, and not from each synapse's last event.
+//!
+//! A saved state says which setting it was computed with. If it is loaded into a network with the other, the switch waits for the
+//! next step, as an assignment does. Until then the state is read and saved as it came, so a setting that is changed and
+//! changed back without a step between leaves no trace.
+
+use ranvier_model::{ElementType, NeuronStates, StateColumn, Step};
+
+use super::{DriftingWeight, EquationRule};
+use crate::StateError;
+use crate::ordered::columns::{ColumnNames, read_values};
+use crate::ordered::stdp::program::{BoundProgram, Lanes};
+use crate::ordered::stdp::synapses::{PlasticSynapses, WEIGHT};
+
+/// The column that has 1 for each target if its synapses were learning, and else 0.
+const LEARNING: &str = "learning";
+
+impl DriftingWeight {
+    /// The column of the projection with this `index`, for so many `targets`.
+    pub fn setting_column(&self, index: usize, targets: usize) -> StateColumn {
+        let values = u32::from(self.was_learning).to_le_bytes().repeat(targets);
+        StateColumn::of_values(&ColumnNames(index).of(LEARNING), ElementType::U32, values)
+    }
+
+    /// Takes the setting over from some `states`, and says whether the synapses were learning. All states of one step agree in it.
+    pub fn load_setting(&mut self, index: usize, states: &NeuronStates) -> Result<bool, StateError> {
+        let name = ColumnNames(index).of(LEARNING);
+        self.was_learning = match states.column(&name) {
+            Some(_) => read_values(states, &name, u32::from_le_bytes)?.next() == Some(1),
+            None => self.was_learning_of_old,
+        };
+        Ok(self.was_learning)
+    }
+}
+
+impl EquationRule {
+    fn waiting_switch(&self) -> Option<&DriftingWeight> {
+        self.drifting.as_ref().filter(|it| it.was_learning != it.is_learning)
+    }
+
+    /// The event at which nothing happens, under the setting that has held since the synapses' last events.
+    pub fn idle_since_last_event(&self) -> &BoundProgram {
+        self.waiting_switch().map_or(&self.idle, |it| &it.idle_before_switch)
+    }
+
+    /// Call when all synapses have been [switched](PlasticSynapses::switch_learning).
+    pub fn end_switch(&mut self) {
+        self.drifting.iter_mut().for_each(|it| it.was_learning = it.is_learning);
+    }
+}
+
+impl PlasticSynapses {
+    /// If a switch waits, takes the synapses with some `numbers` through it. They must be as they were loaded, after the step `now`.
+    #[inline]
+    pub(in crate::ordered::stdp) fn switch_learning(
+        &mut self,
+        rule: &EquationRule,
+        now: Step,
+        numbers: impl Iterator<Item = usize>,
+    ) {
+        let Some(DriftingWeight { idle_before_switch: idle, is_learning, .. }) = rule.waiting_switch() else {
+            return;
+        };
+        let (at, records, mut due) = (f64::from(self.clock_after(now)), &mut self.table.records, Vec::new());
+        // Once the weight stands still, the clock matters only to the other variables. Unless they follow the weight, it can stay.
+        let sets_clocks = *is_learning || rule.is_weight_followed;
+        let mut registers = Vec::new();
+        for synapses in Lanes::all(numbers) {
+            let all = (0..synapses.len).map(|lane| synapses.synapse(lane));
+            // The end of a `deliver_interval` may have taken a synapse beyond this step.
+            due.splice(.., all.clone().filter(|&it| sets_clocks && records.value(it, rule.clock) <= at));
+            for due in Lanes::all(due.iter().copied()) {
+                idle.try_at(at, records, &due, &mut registers);
+                idle.write(records, &due, &registers);
+            }
+            all.for_each(|synapse| records.set_value(synapse, rule.w, records.value(synapse, WEIGHT)));
+        }
+    }
+}
