@@ -55,7 +55,8 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
         (projection["synapse_model"], projection["params"]) = (learning.rule.into(), params);
         projection["learning"] = learning.is_on.into();
         if learning.is_recorded {
-            let other = OF_EQUATIONS.into_iter().zip(["c", "pre", "x", "a", "y"]).find(|it| it.0 == learning.rule);
+            let other =
+                OF_EQUATIONS.into_iter().zip(["c", "pre", "x", "a", "y"]).find(|it| it.0 == learning.rule);
             let record = |variable| json!({"variable": variable, "targets": {"step": 7}, "interval": 20});
             let records = Vec::from_iter(["w"].into_iter().chain(other.map(|it| it.1)).map(record));
             projection["record"] = json!({"weights": records, "histogram": {"interval": 30, "bins": 5}});
@@ -114,7 +115,9 @@ impl Learning {
             "stdp_dopamine_synapse" => {
                 json!({"Wmin": w_max.min(0.0), "Wmax": w_max.max(0.0), "tau_plus": tau_ms, "tau_n": 5, "A_plus": step, "A_minus": step, "b": exponent / 50.0})
             }
-            "depressing" | "relaxing" => json!({"Wmax": w_max, "tau": {"uniform": {"min": tau_ms, "max": 30}}}),
+            "depressing" | "relaxing" => {
+                json!({"Wmax": w_max, "tau": {"uniform": {"min": tau_ms, "max": 30}}})
+            }
             "by_voltage" => json!({"Wmax": w_max, "tau": tau_ms}),
             "stdp_synapse" | "stdp_nn_restr_synapse" => {
                 json!({"Wmax": w_max, "tau_plus": tau_ms, "lambda": 0.1, "mu_plus": exponent, "mu_minus": exponent})

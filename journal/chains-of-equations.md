@@ -1,0 +1,40 @@
+# A chain of equations has a second form, which keeps its digits
+
+**Decision.** A variable at the end of a chain of three or more equations is solved in two forms. The check of the model runs both. If they agree, the synapse gets the quick form that it had before, and otherwise the careful one. No chain is refused for its time constants.
+
+## The problem
+
+The quick form is a sum of exponentials whose factors are divided by gaps between rates. Its terms cancel until those gaps have had time to tell. An estimate of that refused some chains and missed others.
+The relative error after 100 ms, for three integrators with a slow leak:
+
+| time constant of the leak | quick form | now |
+|---|--:|--:|
+| 36 s | 9 × 10⁻¹¹ | 2 × 10⁻¹⁶ |
+| 1 hour | 1 × 10⁻⁶ | 3 × 10⁻¹⁶ |
+| 100 hours | 0.008 | 0 |
+| 1,000 hours | 0.5 | 0 |
+
+## The options
+
+| option | why not, or why |
+|---|---|
+| A better estimate | One had refused ordinary slow relaxation, and the next missed this |
+| Compare with a numerical integration, and refuse | A tolerance would decide who may run. Stiff chains need many steps, and drawn parameters have no one value to test |
+| The careful form for all chains | It has no tolerance at all, but changes the last bits of sound models, and takes longer |
+| **The careful form where the quick one differs from it** | Chosen. The tolerance only chooses between two formulas for one function |
+
+## The careful form
+
+A term is a factor times the convolution of some exponentials, which is the divided difference of `exp(r t)` over their rates. Solving one more equation appends its rate. The product of two such terms is the sum over all ways to interleave their rates.
+So no factor is ever divided by a gap. The rates are sorted by a network of `min` and `max`, since they may be drawn. While the time, times their spread, is below 4, a series of 33 positive terms gives the value, and later the recurrence of divided differences does.
+
+## The comparison
+
+Both forms are one program, with a lane for each of 1, 2, 4 and so on to 2³² steps. They must agree within 10⁻¹⁰ of the largest value so far, or of that within 100 ms. Each term is tested with the other variables at 0, which could hide its error.
+Drawn parameters get arbitrary values: the quick form divides only by gaps that all synapses share, and is not built otherwise. The parameters of equations cannot change in a run. The interpreter gives the same bits on every CPU, and so the same verdict.
+
+The check of such a projection takes 8 ms for 3 with a chain of four, and 43 for 6 with a chain of seven, in the `dev` profile. The cube of a chain's end takes 210 ms. Models without a chain, which are all of the library, build only the quick form.
+
+## A wrong guess
+
+One test differed from SciPy's `expm` by 2 × 10⁻⁶, with two time constants 10⁻⁹ ms apart. The error was `expm`'s, which also divides by such gaps for a triangular matrix. The test now takes a power of the exponential of a short step.
