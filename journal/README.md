@@ -38,6 +38,9 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Thin plastic rows](thin-plastic-rows.md)
 - [Reading billions of weights](reading-weights.md)
 - [Synapses as equations](synapse-equations.md)
+- [A synapse has one invariant](a-synapses-invariant.md)
+- [Switching `learning` is an event](switching-learning.md)
+- [A chain of equations has a second form, which keeps its digits](chains-of-equations.md)
 - [An engine that follows what it measures](following-the-run.md)
 - [One kind of delay buffer, and where the engine stands against its aims](one-delay-buffer.md)
 - [A spike's factor is worked out at its source, and saved as that neuron's state](payloads.md)

@@ -4,7 +4,7 @@ from typing import Any
 
 import ranvier as rv
 
-from .expecting import fails_with, refusal, require, require_no
+from .expecting import fails_with, refusal, require_no
 from .lab import QUIET
 from .models import Tree, cells, fast, network
 

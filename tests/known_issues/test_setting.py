@@ -98,12 +98,3 @@ def test_a_lesion_outlasts_another_spelling_of_its_list_s_delay(keys: dict[str, 
         simulation.run(1)
         changes = {f"projections.0.{key}": value for key, value in keys.items()}
         require_weight_or_refusal(simulation, lambda: model.set(changes), 0)
-
-
-@fails_with("factor", 2000, control=500)
-def test_a_weight_without_bounds_is_not_clipped_in_silence(factor: int) -> None:
-    """The limit that ends a runaway acts as a bound on assignments."""
-    model = one_row(synapse_model=rv.SynapseModel("own", "w : 1", on_pre="w += 1"))
-    with rv.Simulation(model, **QUIET) as simulation:
-        simulation.run(1)
-        require_weight_or_refusal(simulation, lambda: simulation.scale_weights(factor), 30 * factor)
