@@ -113,7 +113,10 @@ def chmod(run: Scenario) -> None:
     lab = run.lab
     run.await_commit(20)
     secret = Path(lab.store, f"{lab.log[0]['id']}-secret")
-    if secret.stat().st_mode & S_IROTH:
+    was_opened = any(
+        it["name"] == "store_opened_to_readers" and it["place"] == lab.store for it in lab.faults
+    )
+    if not was_opened and secret.stat().st_mode & S_IROTH:
         lab.complain("X3", "all may read the secret")
     fault = lab.begin("store_opened_to_readers")
     shell(f"chmod -R a+rX {lab.store}", check=False)
