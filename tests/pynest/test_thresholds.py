@@ -49,7 +49,10 @@ def some_of(random: Random, nodes: Any) -> Any:
 
 
 @pytest.mark.parametrize("seed", range(SCRIPTS // 4))
-def test_a_sheet_has_nests_synapses_and_files(both: Both, seed: int) -> None:
+@pytest.mark.filterwarnings("ignore:the weights of so large a rule")
+def test_a_sheet_has_nests_synapses_and_files(nest: Any, both: Both, seed: int) -> None:
+    nest.setup(strict=False, ranks=2, threads=1)
+
     def script(nest: Any) -> Any:
         random = Random(seed)
         shape = [random.randint(4, 9), random.randint(4, 9)]
