@@ -158,6 +158,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Python starts the command, and only reads natively](python-starts-the-command.md)
 - [A change between runs is a record with the whole new model](changes-between-runs.md)
 - [An input is an edit of the model, and no part of the state](editing-in-place.md)
+- [The weights of a list are state, once anything has set them](weights-of-lists-are-state.md)
 - [A script steers ranks that stay alive, and keeps what is not yet committed](staying-alive.md)
 - [All that a script gives after its last step is stored](after-the-last-step.md)
 - [A machine says that it was stopped, and a long wait says what it is for](stops-and-stalls.md)

@@ -17,9 +17,7 @@ The whole check of that model defines what an edit means. The `Editor` takes a s
 **Equations.** Parameters that all neurons share are folded into the programs, which can change last bits. So an edit compiles again exactly when the whole check would fold other constants.
 To mark edited parameters as differing by neuron would have saved that, but two models without differences could then have given different bits.
 
-**Weights of lists** follow from the list and all of its assignments so far, so no checkpoint holds them. The scale of the sums has to allow for the heaviest. Each target is followed by itself for that,
-or the greatest factors of repeated normalisations would multiply. The bound is rounded up to a power of two, so that growing weights seldom need a restart.
-A block keeps 24 bytes more for each synapse of a list once that is read or set. The plan does not count those.
+**Weights of lists** first followed from the list and all of its assignments so far. [They are state now](weights-of-lists-are-state.md).
 
 **What it costs.** `cargo run --example edits`, in the profile of the tests, on 4 threads of a shared AMD EPYC. Medians, with the check, of an edit of 100 neurons unless it says otherwise:
 

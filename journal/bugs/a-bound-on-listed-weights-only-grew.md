@@ -1,5 +1,7 @@
 # A bound on a list's weights only grew
 
+This fix has been replaced: [the weights of a list are state](../weights-of-lists-are-state.md).
+
 **How it showed.** Scaling some sources of a list up and down rounded all its weights, to 0 after 48 cycles, while `weights` still showed them.
 
 **Found by.** An independent search of the engine, the wiring and the equations at dba2d284.

@@ -1,5 +1,7 @@
 # Each stage stored all earlier weights of a list again
 
+This fix has been replaced: [the weights of a list are state](../weights-of-lists-are-state.md).
+
 **How it showed.** 40 stages that each set the weights of 5,000 listed synapses took 76 MB.
 
 **Found by.** A developer of the fix for the other inputs of a stage.

@@ -1,5 +1,7 @@
 # Each scaling of a list went through all earlier ones
 
+This fix has been replaced: [the weights of a list are state](../weights-of-lists-are-state.md).
+
 **How it showed.** 100 rounds of `scale_weights` on changing sources took 8 s, and 0.07 s in the last release. That build had debug assertions for part of the search.
 
 **Found by.** An independent search for siblings of the last release's bugs.

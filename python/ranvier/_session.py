@@ -158,6 +158,15 @@ class Session:
         self.changes += 1
         edit_and_note(self._running().controller, edits, note)
 
+    def with_known_ranges(self, edit: _native.Edit) -> _native.Edit | None:
+        """Add to an edit of weights the range in which it leaves each list, unless only the ranks know."""
+        return self._running().controller.with_known_ranges(edit)
+
+    def with_asked_ranges(self, edit: _native.Edit) -> _native.Edit:
+        """Ask the ranks for those ranges, and add them."""
+        machines = self._running()
+        return machines.call(machines.controller.with_asked_ranges, edit)
+
     def get(self, query: _native.Query) -> _native.Answer:
         """Read the network as it is now."""
         machines = self._running()

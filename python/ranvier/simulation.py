@@ -178,7 +178,7 @@ class Simulation:
             plain_weights(weights),
         )
         if numbers.ndim == 0:
-            return self._give([_native.Edit.set_weights(chosen, float(numbers))])
+            return self._give_weights(_native.Edit.set_weights(chosen, float(numbers)))
         return self._list_weights(chosen, numbers)
 
     def scale_weights(
@@ -195,7 +195,7 @@ class Simulation:
         One factor is refused where one weight is. An array is for the synapses that `weights` would list.
         """
         chosen = chosen_synapses(self._model, source, target, projection, variable)
-        self._give([_native.Edit.scale_weights(chosen, factors_by_target(self._model, target, factor))])
+        self._give_weights(_native.Edit.scale_weights(chosen, factors_by_target(self._model, target, factor)))
 
     def reset(self, out: Place | None = None, **options: Unpack[Options]) -> None:
         """Begin another run, as a new `Simulation` of the model would, but on the network that is built.
@@ -325,6 +325,10 @@ class Simulation:
         """Give the run input of its own."""
         self._current().edit(edits, lambda: setattr(self._model, "_is_under_way", True))
 
+    def _give_weights(self, edit: _native.Edit) -> None:
+        whole = self._current().with_known_ranges(edit)
+        self._give([whole or self._call(lambda session: session.with_asked_ranges(edit))])
+
     def _fire(self, batches: list[tuple[int, NDArray[np.uint32], NDArray[np.uint32]]]) -> None:
         self._give([_native.Edit.spikes(*it) for it in batches])
 
@@ -335,7 +339,7 @@ class Simulation:
                 f"there are {numbers.size} weights for {count} synapses; give one for all, or a flat array "
                 "in the order in which `weights` lists them"
             )
-        self._give([_native.Edit.list_weights(chosen, present, numbers)])
+        self._give_weights(_native.Edit.list_weights(chosen, present, numbers))
 
     def _get(self, part: Population, name: str) -> NDArray[np.float64]:
         model, is_variable = self._model, name in names_of(self._model, part.name).variables

@@ -3,13 +3,11 @@
 import cProfile
 from pathlib import Path
 
-import numpy as np
-
 import ranvier as rv
 
 from .counting import instructions, system_calls
 from .expecting import fails_with, require
-from .lab import QUIET, RANVIER, Lab, output, python
+from .lab import RANVIER, Lab, output, python
 from .models import fast, firing, network
 
 
@@ -130,23 +128,3 @@ def test_setting_each_neuron_in_turn_takes_work_in_proportion(is_drawn: bool) ->
 
     growth = work(800) / work(200)
     require(growth < 8, f"4 times the neurons take {growth} times the calls")
-
-
-@fails_with("by_path", True, control=False)
-def test_whole_models_after_the_weights_of_a_list_take_room_in_proportion(by_path: bool) -> None:
-    """Each whole model is logged with all earlier assignments to the list."""
-
-    def room(stages: int) -> int:
-        model, places = rv.Model(), np.arange(1000)
-        neurons = model.add_population("E", 100)
-        model.connect(neurons, neurons, rv.FromArrays(places % 100, places // 10), weight=2, delay=1)
-        with rv.Simulation(model, store := Path(f"store{stages}"), window=1000, **QUIET) as simulation:
-            for stage in range(stages):
-                simulation.set_weights(np.random.default_rng(stage).uniform(1, 2, 1000))
-                if by_path:
-                    model.set("populations.E.params.I_e", stage)
-                simulation.run(1)
-        return sum(file.stat().st_size for file in store.rglob("*") if file.is_file())
-
-    growth = room(20) / room(5)
-    require(growth < 8, f"4 times the stages take {growth} times the room")

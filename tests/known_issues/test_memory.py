@@ -40,7 +40,7 @@ def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rar
 
 @fails_with("sets_weights", True, control=False)
 def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) -> None:
-    """A block then keeps 24 bytes more for each synapse."""
+    """A block then keeps each synapse with its weights, and a commit copies those."""
     model, places = rv.Model(), np.arange(8_000_000)
     neurons = model.add_population("E", 4000)
     model.connect(neurons, neurons, rv.FromArrays(places % 4000, places // 2000, 1 + places % 7), delay=1)

@@ -85,8 +85,8 @@ class Script:
                 f"s.scale_weights({draw.choice([0.5, [number(0.5, 1.5) for _ in range(count)]])}, {chosen})",
                 f"s.set_weights({draw.choice([0, number(0, 20 * scale)])}, {chosen})",
                 f"s.set_weights(s.weights({chosen}).weight[::-1], {chosen})",
-                # Enough of them make the next stages store their edits as a loop does.
                 "[s.set_weights(s.weights(projection=1).weight[::-1], projection=1) for _ in range(45)]",
+                f"m.set('projections.1.assignments', [{{'time': {later}, 'factor': {number(0.5, 3)}}}])",
                 f"m.set('populations.{draw.choice('B1')}.poisson.0.rate', rv.Uniform(1500, 2500))",
                 f"m.set('populations.B.poisson.0', rv.Poisson(rv.Uniform(1500, 2500), {self._scale('B')}))",
                 f"light.set(amplitude={self._value(SIZE // 2, -9, 9)})",

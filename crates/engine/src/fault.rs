@@ -96,4 +96,9 @@ pub enum FaultKind {
         "projections[{projection}].assignments gives it {} weights for {} synapses; give one for each", .counts.weights, .counts.synapses
     )]
     MiscountedWeights { projection: usize, counts: MiscountedWeights },
+    #[error(
+        "projections[{projection}] gives it the weight {weight}, which is beyond the range that the model has stored for that \
+         list; remove any `range` and `history_of_run` from a model file. An older run needs its own release to be computed again"
+    )]
+    UnforeseenWeight { projection: usize, weight: f64 },
 }

@@ -157,8 +157,9 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
             .filter_map(|it| receptor_name(&network.populations[it.target].dynamics, it.receptor));
         wiring.circuit("receptor", joined(receptors.map(str::to_owned), ", "));
         wiring.synapses(pairs, modulators, &network);
-        let assignments =
-            pairs.iter().flat_map(|pair| pair.assignments.iter().map(|it| it.text(pair, &network)));
+        let assignments = pairs.iter().flat_map(|pair| {
+            pair.assignments.iter().filter(|it| !it.is_range()).map(|it| it.text(pair, &network))
+        });
         wiring.experiment("assignments", joined(assignments, " and "));
         projections.push(wiring.facts);
     }

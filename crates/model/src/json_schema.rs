@@ -82,6 +82,7 @@ fn shape(name: &str, key: &str) -> Json {
         ("signal" | "value", "all") | ("exception", "value") => reference("value"),
         ("signal" | "value", "except") => list_of(table("exception", schema::EXCEPTION)),
         ("projection", "assignments") => list_of(table("weight_assignment", schema::WEIGHT_ASSIGNMENT)),
+        ("projection", "history_of_run") => json!({ "type": "object" }),
         ("projection", "source" | "target" | "modulator") | ("weight_assignment", "sources" | "targets") => {
             reference("end")
         }

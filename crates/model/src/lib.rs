@@ -47,7 +47,7 @@ mod time_grid;
 mod units;
 mod view;
 mod weight_assignment;
-mod weight_bounds;
+mod weight_range;
 
 pub use activity::{NeuronId, Payload, Sample, Spike, Step};
 pub use continuation::{Continuation, GivenSpike, Relisted};
@@ -85,4 +85,5 @@ pub use synapse::{
 pub use time_grid::TimeGrid;
 pub use units::{in_held_unit, si_unit};
 pub use view::View;
-pub use weight_assignment::{AssignedWeights, MiscountedWeights, WeightAssignment};
+pub use weight_assignment::{AssignedWeights, ListHistory, MiscountedWeights, WeightAssignment, chosen_rows};
+pub use weight_range::{Extremes, hull};

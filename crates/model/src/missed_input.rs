@@ -22,11 +22,8 @@ impl Network {
             })?;
             Some(format!("populations.{}.{what}", ours.name))
         });
-        // What a list was given in the past holds from now on, but what plastic synapses were given would be state.
-        let mut plastic =
-            self.projections.iter().zip(&earlier.projections).filter(|it| it.0.stdp().is_some());
         let of_projections = || {
-            plastic.find_map(|(ours, theirs)| {
+            self.projections.iter().zip(&earlier.projections).find_map(|(ours, theirs)| {
                 let missed =
                     ours.assignments.iter().find(|it| it.step < now && !theirs.assignments.contains(it))?;
                 Some(format!(

@@ -76,7 +76,7 @@ pub(crate) const INITIAL: Keys = &["V_m"];
 pub(crate) const DRIVE: Keys = &["rate", "weight", "receptor", "start", "stop", "neurons"];
 pub(crate) const ASSIGNMENT: Keys = &["time", "variable", "value", "neurons", "this_run_only"];
 pub(crate) const WEIGHT_ASSIGNMENT: Keys =
-    &["time", "sources", "targets", "variable", "weight", "factor", "weights", "this_run_only"];
+    &["time", "sources", "targets", "variable", "weight", "factor", "weights", "range", "this_run_only"];
 /// A value of neurons, and others for some of them.
 pub(crate) const EXCEPTIONS: Keys = &["all", "except"];
 pub(crate) const EXCEPTION: Keys = &["neurons", "value"];
@@ -115,7 +115,10 @@ pub(crate) const PROJECTION: Keys = &[
     "deliver_interval",
     "record",
     "assignments",
+    "history_of_run",
 ];
+/// What a run has done to a list.
+pub(crate) const LIST_HISTORY: Keys = &["step", "assignments"];
 /// What can have a random stream of its own in a projection.
 pub(crate) const STREAMS: Keys =
     &["pairs", "seed", "weight", "delay", "U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u", "p_transmit"];

@@ -1,16 +1,17 @@
 //! Weights that synapses are given in the course of a run.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::check::LARGEST;
 use crate::error::{ModelError, Result};
-use crate::{Digest, Network, NeuronValue, Projection, Step, SynapseVariable, View};
+use crate::{Digest, Extremes, Network, NeuronValue, Projection, Step, SynapseVariable, View};
 
 /// New weights for some synapses of one [`Projection`], which learns or is a list.
 ///
-/// Those of plastic synapses are state, like a variable. Those of a list follow from all of its assignments so far.
+/// It acts once, at its time. From then on the weights are a part of the state, like a variable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WeightAssignment {
     /// It is made between this step and the next.
@@ -34,6 +35,18 @@ pub enum AssignedWeights {
     Scaled(NeuronValue),
     /// A list for each target, with a weight for each of its synapses by source, delay and initial weight.
     Each(Arc<[Vec<f64>]>),
+    /// None changes. It says that all weights of a list lie in this range at this point of its run.
+    Within(Extremes),
+}
+
+/// What a run has done to a list before some step. It stands in for the list's earlier assignments, which a changed
+/// model may spell otherwise or leave out. It bounds the weights that are in the state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ListHistory {
+    /// The list's assignments count from this step on.
+    pub step: Step,
+    /// Those that have acted on its present initial weights, from the last [`AssignedWeights::Within`] on.
+    pub acted: Vec<WeightAssignment>,
 }
 
 /// A target whose list of weights is not as long as its synapses are many.
@@ -52,7 +65,7 @@ impl WeightAssignment {
     /// index of its target and its weight. Those of one target come in the order of [`AssignedWeights::Each`].
     pub fn apply(
         &self,
-        indices: &std::ops::Range<u32>,
+        indices: &Range<u32>,
         visit: impl FnOnce(&mut dyn FnMut(u32, &mut f64)),
     ) -> Result<(), MiscountedWeights> {
         let positions = self.targets.positions(indices);
@@ -66,6 +79,7 @@ impl WeightAssignment {
                 AssignedWeights::Each(lists) => {
                     lists[position as usize].get(*count).map_or(*weight, |it| *it)
                 }
+                AssignedWeights::Within(_) => *weight,
             };
             *count += 1;
         });
@@ -78,11 +92,37 @@ impl WeightAssignment {
         all.into_iter().find(|it| it.weights != it.synapses).map_or(Ok(()), Err)
     }
 
+    /// Whether it only says what range the weights have.
+    pub fn is_range(&self) -> bool {
+        matches!(self.weights, AssignedWeights::Within(_))
+    }
+
+    /// The factor of each of its targets, or the one for all.
+    pub(crate) fn factors(&self) -> impl Iterator<Item = f64> {
+        let factors = if let AssignedWeights::Scaled(factors) = &self.weights { Some(factors) } else { None };
+        factors.into_iter().flat_map(|factors| {
+            let count = if factors.as_constant().is_some() { 1 } else { self.targets.size() };
+            (0..count).map(|position| factors.of(position).quantile(0.5))
+        })
+    }
+
+    /// The weights that it gives as numbers.
+    pub(crate) fn named_weights(&self) -> impl Iterator<Item = f64> {
+        let (few, lists) = match &self.weights {
+            AssignedWeights::Same(weight) => (vec![*weight], &[][..]),
+            AssignedWeights::Within((least, greatest)) => (vec![*least, *greatest], &[][..]),
+            AssignedWeights::Each(lists) => (Vec::new(), &lists[..]),
+            AssignedWeights::Scaled(_) => (Vec::new(), &[][..]),
+        };
+        few.into_iter().chain(lists.iter().flatten().copied())
+    }
+
     /// Exact: assignments of a `projection` that read the same are the same.
     pub(crate) fn text(&self, projection: &Projection, network: &Network) -> String {
         let weights = match &self.weights {
             AssignedWeights::Same(weight) => format!("the weight {weight}"),
             AssignedWeights::Scaled(factors) => format!("the factor {factors}"),
+            AssignedWeights::Within((least, greatest)) => format!("the range from {least} to {greatest}"),
             AssignedWeights::Each(lists) => {
                 let each = (0..).zip(&**lists).flat_map(|(target, list)| {
                     (0..).zip(list).map(move |(nth, weight)| Digest::of(&[target, nth, weight.to_bits()]))
@@ -112,23 +152,12 @@ impl WeightAssignment {
                  choose such a projection, or change the weight of this one as a whole",
             ));
         }
+        if let Some(factor) = self.factors().find(|it| !(0.0..=LARGEST).contains(it)) {
+            let problem = format!("weights cannot be multiplied by {factor}");
+            return Err(ModelError::invalid(problem, "give a factor of 0 or more"));
+        }
         let (min, max) = projection.bounds_of(self.variable);
-        let stray = match &self.weights {
-            AssignedWeights::Same(weight) => Some(*weight).filter(|it| !(min..=max).contains(it)),
-            AssignedWeights::Each(lists) => {
-                lists.iter().flatten().copied().find(|it| !(min..=max).contains(it))
-            }
-            AssignedWeights::Scaled(factors) => {
-                let factors = (0..self.targets.size()).map(|position| factors.of(position).quantile(0.5));
-                return match factors.into_iter().find(|it| !(0.0..=LARGEST).contains(it)) {
-                    Some(factor) => Err(ModelError::invalid(
-                        format!("weights cannot be multiplied by {factor}"),
-                        "give a factor of 0 or more",
-                    )),
-                    None => Ok(()),
-                };
-            }
-        };
+        let stray = self.named_weights().find(|it| !(min..=max).contains(it));
         stray.map_or(Ok(()), |weight| {
             let (number, what) = (
                 projection.number,
@@ -152,8 +181,66 @@ impl Projection {
         bounding.map_or((-LARGEST, LARGEST), |stdp| stdp.weight_bounds())
     }
 
-    /// Its assignments through those that come just after the step `now`.
-    pub fn assignments_through(&self, now: Step) -> &[WeightAssignment] {
-        &self.assignments[..self.assignments.partition_point(|it| it.step <= now)]
+    /// Whether it is a list whose weights change only when they are set.
+    pub fn is_static_list(&self) -> bool {
+        self.has_own_weights() && self.stdp().is_none()
     }
+
+    /// Whether it is such a list, and has been given weights or will be. From the first of those on, they are state.
+    pub fn is_set_list(&self) -> bool {
+        self.is_static_list() && self.acting_assignments().next().is_some()
+    }
+
+    /// The assignments that have acted in its run or are still to come, in order.
+    pub fn acting_assignments(&self) -> impl Iterator<Item = &WeightAssignment> + Clone {
+        let (since, acted) = self.history.as_ref().map_or((0, &[][..]), |it| (it.step, &it.acted));
+        acted.iter().chain(self.assignments_within(since..Step::MAX))
+    }
+
+    /// Those of its written assignments that come after one of these `steps`.
+    pub fn assignments_within(&self, steps: Range<Step>) -> &[WeightAssignment] {
+        let [first, end] =
+            [steps.start, steps.end].map(|step| self.assignments.partition_point(|it| it.step < step));
+        &self.assignments[first..end.max(first)]
+    }
+}
+
+impl Network {
+    /// Moves the history of each list on to this `step`, so that its earlier assignments are no longer needed.
+    pub(crate) fn extend_histories(&mut self, step: Step) {
+        let new_steps = |pair: &Projection| pair.history.as_ref().map_or(0, |it| it.step)..step;
+        for pairs in self.projections.chunk_by_mut(|a, b| a.number == b.number) {
+            if pairs.iter().all(|it| !it.is_static_list() || it.assignments_within(new_steps(it)).is_empty())
+            {
+                continue;
+            }
+            for pair in pairs {
+                let new = pair.assignments_within(new_steps(pair)).to_vec();
+                let history = pair.history.get_or_insert_default();
+                history.step = step;
+                for assignment in new {
+                    if assignment.is_range() {
+                        history.acted.clear();
+                    }
+                    history.acted.push(assignment);
+                }
+            }
+        }
+    }
+}
+
+/// The places of those `rows` that go from some `sources` onto some `targets`, in order. `ends` gives the indices of a row's
+/// source and target in their populations. The rows must be ordered by source.
+pub fn chosen_rows<'a, T>(
+    rows: &'a [T],
+    ends: impl Fn(&T) -> [u32; 2] + 'a,
+    sources: &View,
+    targets: &'a View,
+) -> impl Iterator<Item = usize> + 'a {
+    let from = |source: u32| rows.partition_point(|it| ends(it)[0] < source);
+    let runs: Vec<_> = match sources.is_contiguous() {
+        true => Vec::from_iter(Some(from(sources.span().start)..from(sources.span().end))),
+        false => sources.indices().map(|source| from(source)..from(source + 1)).collect(),
+    };
+    runs.into_iter().flatten().filter(move |&at| targets.position(ends(&rows[at])[1]).is_some())
 }

@@ -138,6 +138,17 @@ impl Controller {
         Ok(())
     }
 
+    fn with_known_ranges(&self, py: Python, edit: &Edit) -> Result<Option<Edit>> {
+        self.with(py, |controller, _| Ok(controller.with_known_ranges(&edit.0)?.map(Edit)))
+    }
+
+    fn with_asked_ranges(&self, py: Python, script: Py<PyAny>, edit: &Edit) -> Result<Edit> {
+        self.call(py, script, async |controller, script| {
+            controller.with_asked_ranges(edit.0.clone(), script).await
+        })
+        .map(Edit)
+    }
+
     fn get(&self, py: Python, script: Py<PyAny>, query: &Query) -> Result<Answer> {
         self.call(py, script, async |controller, script| controller.get(&query.0, script).await).map(Answer)
     }

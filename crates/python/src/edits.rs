@@ -104,7 +104,7 @@ impl Answer {
     fn listed(&self) -> &[(u32, Synapse)] {
         match &self.0 {
             model::Answer::Weights(synapses) => synapses,
-            model::Answer::Values(_) => &[],
+            model::Answer::Values(_) | model::Answer::Ranges(_) => &[],
         }
     }
 }
@@ -115,9 +115,7 @@ impl Answer {
     fn values<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<f64>> {
         match &self.0 {
             model::Answer::Values(values) => PyArray1::from_iter(py, values.iter().map(|it| it.1)),
-            model::Answer::Weights(synapses) => {
-                PyArray1::from_iter(py, synapses.iter().map(|it| it.1.weight))
-            }
+            _ => PyArray1::from_iter(py, self.listed().iter().map(|it| it.1.weight)),
         }
     }
 

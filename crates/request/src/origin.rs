@@ -1,7 +1,7 @@
 //! The run that a request goes on from, and those of its own inputs that still act.
 
 use ranvier_model::{Digest, Model, RunInputs, Step};
-use ranvier_store::{LogSummary, Store};
+use ranvier_store::{Downloads, LogSummary, Store};
 
 use crate::experiment::stored_model;
 use crate::source::step_at;
@@ -32,7 +32,12 @@ pub struct Origin {
 impl Origin {
     async fn read(store: &Store, log: LogSummary, step: Step) -> Result<Self, Error> {
         let store = store.of_run(log.run());
-        let model = stored_model(log.header(), store.model_in_force(&log, step).await?.as_ref())?;
+        let mut model = stored_model(log.header(), store.model_in_force(&log, step).await?.as_ref())?;
+        if model.has_old_summaries() {
+            let (mut network, downloads) = (model.check_for_reading()?, Downloads::default());
+            store.fetch_lists(&mut network, &downloads).await?;
+            model.complete_summaries(&network)?;
+        }
         Ok(Self { fingerprint: store.fingerprint(&log, step).await?, log, step, model })
     }
 

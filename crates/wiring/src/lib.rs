@@ -38,7 +38,9 @@ pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synaps
 pub use old::{KNOWN_WIRINGS, wire_as_in};
 use ranvier_model::{ConnectionList, Network, Projection, Rule, SpatialRule};
 pub use row_index::RowIndex;
-pub use scale::{HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, incoming, rough_scale};
+pub use scale::{
+    HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, heaviest_weight, incoming, rough_scale,
+};
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
 pub use table::{SynapseRecords, SynapseTable};
 pub use tails::{share_lost_in_tails, weight_inverse_cdf};

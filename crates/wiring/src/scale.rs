@@ -25,7 +25,7 @@ pub fn incoming(network: &Network) -> Vec<Vec<usize>> {
 }
 
 /// The scale for the target of these projections. It is the [rough](rough_scale) one, unless that would cost a weight
-/// its digits. Then it follows from the synapses that a neuron really has.
+/// its digits, or a list is set, and so can be given any light weight. Then it follows from the synapses that a neuron really has.
 pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedPointScale, ModelError> {
     let (rough, mut wanted) = (rough_scale(network, incoming), f64::INFINITY);
     let projections = || incoming.iter().map(|&index| &network.projections[index]);
@@ -38,12 +38,17 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedP
             wanted = wanted.min(lightest / QUANTA_FOR_SEVEN_DIGITS);
         }
     }
-    if rough.quantum() <= wanted {
+    if rough.quantum() <= wanted && !projections().any(Projection::is_set_list) {
         return Ok(rough);
     }
     let (mut sum, mut heaviest) = (0.0, 0.0);
     for projection in projections() {
-        let (events, weight) = input(network, projection, indegree::close_bound(network, projection)?);
+        let (events, weight) = input(
+            network,
+            projection,
+            indegree::close_bound(network, projection)?,
+            heaviest_weight(network, projection)?,
+        );
         (sum, heaviest) = (sum + events * weight, weight.max(heaviest));
     }
     Ok(FixedPointScale::for_sums_up_to(f64::max(sum, FEWEST_EVENTS * heaviest)))
@@ -52,13 +57,16 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedP
 /// The scale that follows from the sizes of the projections alone, as if one neuron might have a whole list.
 pub fn rough_scale(network: &Network, incoming: &[usize]) -> FixedPointScale {
     let projections = incoming.iter().map(|&index| &network.projections[index]);
-    FixedPointScale::new(projections.map(|it| input(network, it, indegree::rough_bound(network, it))))
+    FixedPointScale::new(projections.map(|it| {
+        input(network, it, indegree::rough_bound(network, it), heaviest(it, it.heaviest_possible()))
+    }))
 }
 
-/// The most events that a target with this `indegree` gets in a step, and the greatest weight of each.
-fn input(network: &Network, projection: &Projection, indegree: f64) -> (f64, f64) {
+/// The most events that a target with this `indegree` gets in a step, and the greatest weight of each, if `heaviest` is
+/// that of the synapses unless they learn.
+fn input(network: &Network, projection: &Projection, indegree: f64, heaviest: f64) -> (f64, f64) {
     let most_spikes = network.populations[projection.source].most_spikes_a_step();
-    let heaviest = projection.stdp().map_or_else(|| heaviest(projection), |stdp| stdp.w_max().abs());
+    let heaviest = projection.stdp().map_or(heaviest, |stdp| stdp.w_max().abs());
     let greatest_factor = if projection.slots.is_empty() { 1.0 } else { SpikeFactor::GREATEST };
     (indegree * f64::from(most_spikes), heaviest * greatest_factor)
 }
@@ -72,11 +80,12 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
         0.0 => f64::INFINITY,
         weight => (weight / QUANTA_FOR_SEVEN_DIGITS).max(HARMLESS_QUANTUM),
     };
-    let for_constant = for_initial.min(heaviest(projection) / QUANTA_FOR_SEVEN_DIGITS);
+    let heaviest = heaviest(projection, projection.heaviest_named());
+    let for_constant = for_initial.min(heaviest / QUANTA_FOR_SEVEN_DIGITS);
     let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
     match weight {
         // Weights that are learnt from 0 are taken to come to 1 (mV, pA or nS), unless their bound is lower.
-        _ if heaviest(projection) == 0.0 => projection
+        _ if heaviest == 0.0 => projection
             .stdp()
             .map_or(f64::INFINITY, |stdp| stdp.w_max().abs().min(1.0) / QUANTA_FOR_SEVEN_DIGITS),
         _ if projection.rule.list().is_some_and(|list| list.has_weights) => for_constant,
@@ -95,11 +104,14 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
     }
 }
 
-/// The greatest magnitude that a weight can have.
-fn heaviest(projection: &Projection) -> f64 {
-    projection
-        .heaviest_assigned()
-        .map_or_else(|| heaviest_at_start(projection), |assigned| LIST_MARGIN * assigned)
+/// The greatest magnitude of a weight for which the sums of a static projection's targets have room.
+pub fn heaviest_weight(network: &Network, projection: &Projection) -> Result<f64, ModelError> {
+    Ok(heaviest(projection, projection.heaviest_assigned(network)?))
+}
+
+/// The greatest magnitude of its weights, with this bound on those that are `assigned`.
+fn heaviest(projection: &Projection, assigned: Option<f64>) -> f64 {
+    assigned.map_or_else(|| heaviest_at_start(projection), |assigned| LIST_MARGIN * assigned)
 }
 
 fn heaviest_at_start(projection: &Projection) -> f64 {

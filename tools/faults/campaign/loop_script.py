@@ -29,6 +29,8 @@ def main(model_file: str, store: str, seed: str, end_file: str, *launcher: str) 
     areas = [it for name, it in model.populations.items() if name.endswith("/E")]
     for area in areas:
         model.connect(cue, area, rv.FixedIndegree(2), weight=20, delay=1.5, synapse_model="stdp_synapse")
+    listed = own + len(areas) + 1
+    model.connect(cue, areas[0], rv.FromArrays(np.arange(200) % 20, np.arange(200)), weight=5, delay=1.5)
     light = model.stimulate(areas[0], rv.Current(0))
     options: rv.launch.Options = {"seed": int(seed), "threads": 1}
     if launcher:
@@ -54,6 +56,9 @@ def main(model_file: str, store: str, seed: str, end_file: str, *launcher: str) 
                     cells = model.populations[f"A{answer % 4}/I"][answer % 9 :: 3]
                     got.append(left := loop.weights(target=cells, projection=own, variable="x").weight)
                     loop.set_weights(left[::-1].copy(), target=cells, projection=own, variable="x")
+                case 3:
+                    loop.scale_weights([0.8, 1.25][answer % 2], source=cue[answer % 20], projection=listed)
+                    got.append(loop.weights(projection=listed).weight)
                 case kind if kind < 10:
                     loop.set(area[::7], V_m=voltages[::-1].copy())
                 case kind if kind < 20:

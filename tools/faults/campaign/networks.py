@@ -147,7 +147,14 @@ def with_signals(network: Network) -> Network:
 
 def with_lists(network: Network, folder: Path) -> Network:
     draw, count = np.random.default_rng(1), 8000
-    kinds: list[Entry] = [{}, {"synapse_model": "stdp_synapse", "params": {"Wmax": 20}}]
+    some = {"population": "A2/E", "neurons": {"step": 3}}
+    # These make the weights of the third list a part of the state.
+    assignments = [{"time": 333 * n, "sources": some, "factor": [0.5, 2][n % 2]} for n in range(1, 400)]
+    kinds: list[Entry] = [
+        {},
+        {"synapse_model": "stdp_synapse", "params": {"Wmax": 20}},
+        {"assignments": assignments},
+    ]
     for area, kind in enumerate(kinds):
         rows = {
             "source": draw.integers(0, 400, count),
@@ -157,7 +164,7 @@ def with_lists(network: Network, folder: Path) -> Network:
         }
         name = f"list{area}.parquet"
         pyarrow.parquet.write_table(pyarrow.table(rows), folder / name, row_group_size=1000)
-        ends = {"source": f"A{area}/E", "target": f"A{area + 2}/E"}
+        ends = {"source": f"A{area}/E", "target": f"A{(area + 2) % 4}/E"}
         network.tree["projections"].append({**ends, "rule": {"list": name}, **kind})
     return network
 

@@ -14,7 +14,8 @@ use ranvier_wiring::FixedPointScale;
 use super::output::BlockOutput;
 use super::progress::Progress;
 use crate::delivery::{
-    self, BlockProjection, Inputs, InputsContext, PartialInput, Preparation, STEPS_AHEAD, SpikeHistory,
+    self, BlockProjection, Inputs, InputsContext, ListStates, PartialInput, Preparation, STEPS_AHEAD,
+    SpikeHistory,
 };
 use crate::fault::first_fault;
 use crate::lock::lock;
@@ -64,6 +65,7 @@ pub struct Block {
 pub struct BlockState {
     pub neurons: Neurons,
     pub ordered: Vec<Box<dyn OrderedInput>>,
+    pub lists: ListStates,
     pub factors: Option<SourceFactors>,
     /// Those of its spikes, while it advances.
     payloads: Vec<Payload>,
@@ -132,16 +134,18 @@ impl BlockState {
     pub fn new(
         neurons: Neurons,
         ordered: Vec<Box<dyn OrderedInput>>,
+        lists: ListStates,
         factors: Option<SourceFactors>,
     ) -> Self {
         let (payloads, work, owes_samples, advances, sampled) = Default::default();
-        Self { neurons, ordered, factors, payloads, work, owes_samples, advances, sampled }
+        Self { neurons, ordered, lists, factors, payloads, work, owes_samples, advances, sampled }
     }
 
     /// The state of those of its neurons that are `wanted`.
     pub fn save(&mut self, wanted: &Range<NeuronId>) -> Option<NeuronStates> {
         let mut states = self.neurons.save(wanted)?;
         self.ordered.iter_mut().for_each(|input| states.columns.extend(input.save(&states.neurons)));
+        states.columns.extend(self.lists.save(&states.neurons));
         self.factors.iter().for_each(|factors| states.columns.extend(factors.save(&states.neurons)));
         Some(states)
     }
@@ -150,6 +154,7 @@ impl BlockState {
     pub fn state_bytes(&self, wanted: &Range<NeuronId>) -> usize {
         self.neurons.state_bytes(wanted)
             + self.ordered.iter().map(|input| input.state_bytes(wanted)).sum::<usize>()
+            + self.lists.state_bytes(wanted)
             + self.factors.as_ref().map_or(0, |factors| factors.state_bytes(wanted))
     }
 
@@ -167,6 +172,7 @@ impl BlockState {
 
     pub fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
         self.neurons.load(states)?;
+        self.lists.load(states)?;
         self.factors.iter_mut().try_for_each(|factors| factors.load(states))?;
         self.ordered.iter_mut().try_for_each(|input| input.load(states))
     }
@@ -228,6 +234,11 @@ impl Block {
         lock(&self.state)
     }
 
+    /// Its projections and its state, for a caller that has the block to itself.
+    pub fn parts_mut(&mut self) -> (&mut [BlockProjection], MutexGuard<'_, BlockState>) {
+        (&mut self.projections, lock(&self.state))
+    }
+
     pub fn fired(&self) -> MutexGuard<'_, BlockOutput> {
         lock(&self.fired)
     }
@@ -269,6 +280,7 @@ impl Block {
         if first <= last {
             let meeting = meeting();
             let (began, mut state) = (Instant::now(), self.state());
+            state.lists.take_step();
             if scratch.state_exceeds_cache {
                 scratch.delivery.weights.prefetcher = state.neurons.prefetcher();
             }

@@ -15,7 +15,7 @@ use super::scheduler::Shared;
 use super::sources::SourcePopulations;
 use super::thread_pool::ThreadPool;
 use crate::BuildError;
-use crate::delivery::{BlockProjection, InputSpec, InputsContext, SynapseBuilder, TileRun};
+use crate::delivery::{BlockProjection, InputSpec, InputsContext, ListStates, SynapseBuilder, TileRun};
 use crate::layout::{BlockLayout, EngineLayout};
 use crate::lock::lock;
 use crate::neurons::Neurons;
@@ -224,7 +224,7 @@ impl Builder {
                 Entry::Occupied(known) => *known.get(),
                 Entry::Vacant(room) => *room.insert(wiring::fixed_point_scale(network, &incoming())?),
             };
-            target.inputs.iter().for_each(|spec| self.synapses.add_projection(network, spec, scale));
+            target.inputs.iter().try_for_each(|spec| self.synapses.add_projection(network, spec, scale))?;
         }
         Ok(())
     }
@@ -279,7 +279,9 @@ impl Builder {
             |(planned, neurons)| {
                 let inputs = self.ordered_inputs(network, layout.inputs(planned), neurons.ids(), spare)?;
                 let factors = SourceFactors::new(network, planned.population, neurons.ids());
-                let mut block = BlockState::new(neurons, inputs, factors);
+                let lists = layout.inputs(planned).iter().filter(|spec| spec.is_list() && !spec.is_ordered);
+                let lists = ListStates::new(lists.map(|spec| spec.projection), neurons.ids().clone());
+                let mut block = BlockState::new(neurons, inputs, lists, factors);
                 if step > 0 {
                     block.neurons.await_state();
                     holding(states, block.neurons.ids()).iter().try_for_each(|states| block.load(states))?;
@@ -331,6 +333,12 @@ impl Builder {
         layout.inputs(block).iter().zip(&block.is_stored).map(wire).collect()
     }
 
+    /// Whether the synapses of a `block` are not those of the `network` after `step`.
+    pub fn is_outdated(&self, network: &Network, block: &Block, step: Step) -> bool {
+        let state = block.state();
+        block.projections.iter().any(|wired| self.synapses.is_outdated(network, wired, &state.lists, step))
+    }
+
     /// Makes the synapses of the `blocks` those of the `network` after `step`, and marks the blocks in which any change.
     fn renew(
         &self,
@@ -340,15 +348,25 @@ impl Builder {
         is_stale: &mut [bool],
         step: Step,
     ) -> Result<(), BuildError> {
-        let is_outdated = |wired: &BlockProjection| self.synapses.is_outdated(network, wired, step);
         let tasks =
-            blocks.iter_mut().zip(is_stale).filter(|(block, _)| block.projections.iter().any(is_outdated));
+            blocks.iter_mut().zip(is_stale).filter(|(block, _)| self.is_outdated(network, block, step));
         let outcomes = self.pool.map(threads, tasks.collect(), |(block, is_stale)| {
-            for at in 0..block.projections.len() {
-                let (scale, wired) = (self.scales[&block.population], &mut block.projections[at]);
-                match self.synapses.renew(network, &block.ids, scale, wired, step)? {
-                    Ok(has_changed) => *is_stale |= has_changed,
-                    Err(fault) => block.state().neurons.fail(fault),
+            let (ids, scale) = (block.ids.clone(), self.scales[&block.population]);
+            let (projections, mut state) = block.parts_mut();
+            for wired in projections {
+                *is_stale |= self.synapses.renew(network, &ids, scale, wired, &mut state.lists)?;
+                if state.neurons.check_loaded().is_ok() {
+                    match self.synapses.follow_assignments(
+                        network,
+                        &ids,
+                        scale,
+                        wired,
+                        &mut state.lists,
+                        step,
+                    ) {
+                        Ok(has_changed) => *is_stale |= has_changed,
+                        Err(fault) => state.neurons.fail(fault),
+                    }
                 }
             }
             Ok(())

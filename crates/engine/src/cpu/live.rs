@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ranvier_model::{Answer, Change, ChosenPair, Query, Step, SynapseChoice, View, WeightAssignment};
+use ranvier_model::{Answer, Change, ChosenPair, Query, Step, SynapseChoice, View, WeightAssignment, hull};
 
 use super::block::{Block, BlockState};
 use super::builder::Keep;
@@ -89,6 +89,7 @@ impl CpuEngine {
                 Ok(self.values(*population, name, neurons.as_deref()))
             }
             Query::Weights(choice) => self.weights(choice),
+            Query::Ranges(assignments) => self.ranges(assignments),
         }
     }
 
@@ -138,24 +139,45 @@ impl CpuEngine {
         Answer::Values(answer)
     }
 
-    fn weights(&mut self, choice: &SynapseChoice) -> Result<Answer, BuildError> {
-        let (chosen, mut has_to_read) = (self.network.chosen_synapses(choice)?, false);
-        for pair in &chosen {
-            let inputs = self.layout.targets.get(&self.network.projections[pair.projection].target);
-            let spec = inputs.and_then(|it| it.inputs.iter().find(|spec| spec.projection == pair.projection));
+    /// Has the blocks keep the synapses of any lists among the projections with these `indices`, so that they can be read.
+    fn open_lists(&mut self, indices: impl Iterator<Item = usize>) -> Result<(), BuildError> {
+        let mut has_to_read = false;
+        for index in indices {
+            let inputs = self.layout.targets.get(&self.network.projections[index].target);
+            let spec = inputs.and_then(|it| it.inputs.iter().find(|spec| spec.projection == index));
             has_to_read |= spec.is_some_and(|spec| self.builder.synapses.open_list(spec));
         }
-        if has_to_read {
-            self.rebuild(Keep::EventsInFlight)?;
+        if has_to_read { self.rebuild(Keep::EventsInFlight) } else { Ok(()) }
+    }
+
+    fn ranges(&mut self, assignments: &[(usize, WeightAssignment)]) -> Result<Answer, BuildError> {
+        self.open_lists(assignments.iter().map(|it| it.0))?;
+        let (shared, mut ranges) = (self.scheduler.read(), Vec::new());
+        for (index, new) in assignments {
+            let targets = &self.network.populations[self.network.projections[*index].target].neurons;
+            let of_block = |block: &Block| {
+                let state = block.state();
+                block.projections.iter().find_map(|wired| wired.range_after(*index, &state.lists, new))
+            };
+            let range = holding(&shared.blocks, targets).iter().filter_map(of_block).reduce(hull);
+            ranges.extend(range.map(|range| (*index, range)));
         }
+        Ok(Answer::Ranges(ranges))
+    }
+
+    fn weights(&mut self, choice: &SynapseChoice) -> Result<Answer, BuildError> {
+        let chosen = self.network.chosen_synapses(choice)?;
+        self.open_lists(chosen.iter().map(|it| it.projection))?;
         let (shared, mut answer) = (self.scheduler.read(), Vec::new());
         for pair @ ChosenPair { projection: index, sources, targets, .. } in &chosen {
             let projection = &self.network.projections[*index];
             let (first, span) = (self.network.populations[projection.target].neurons.start, targets.span());
             for block in holding(&shared.blocks, &(first + span.start..first + span.end)) {
                 let mut state = block.state();
-                let plastic = state.ordered.iter_mut().flat_map(|input| input.list(pair, self.step));
-                let listed = block.projections.iter().flat_map(|wired| wired.list(*index, sources, targets));
+                let BlockState { ordered, lists, .. } = &mut *state;
+                let plastic = ordered.iter_mut().flat_map(|input| input.list(pair, self.step));
+                let listed =
+                    block.projections.iter().flat_map(|wired| wired.list(*index, lists, sources, targets));
                 answer.extend(plastic.chain(listed).map(|synapse| (projection.number as u32, synapse)));
             }
         }

@@ -390,11 +390,22 @@ impl Engine for CpuEngine {
 
     fn load(&mut self, states: &[NeuronStates]) -> Result<(), StateError> {
         assert_eq!(self.step, self.start, "state is loaded before the first step");
-        self.take_state(states)
+        self.take_state(states)?;
+        let lags = |block: &Block| {
+            let is_loaded = block.state().neurons.check_loaded().is_ok();
+            is_loaded && self.builder.is_outdated(&self.network, block, self.step)
+        };
+        if self.scheduler.read().blocks.iter().any(lags) {
+            self.rebuild(Keep::EventsInFlight).expect("a list that is set has been read already");
+        }
+        Ok(())
     }
 
     fn check_loaded(&self) -> Result<(), StateError> {
-        self.scheduler.read().blocks.iter().try_for_each(|block| block.state().neurons.check_loaded())
+        self.scheduler.read().blocks.iter().try_for_each(|block| {
+            let state = block.state();
+            state.neurons.check_loaded().and_then(|()| state.lists.check_loaded())
+        })
     }
 
     fn take_samples(&mut self) -> Vec<Vec<Sample>> {

@@ -1,19 +1,20 @@
 //! Wiring up blocks: their tiles, which are quick to draw, and their stored rows, which are not.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::Level;
-use ranvier_model::{ConnectionList, Ends, Network, NeuronId, Projection, Seeds};
+use ranvier_model::{ConnectionList, Ends, ModelError, Network, NeuronId, Projection, Seeds};
 use ranvier_wiring::{
     self as wiring, ComputedWeights, Executor, FixedPointScale, SpatialScratch, SpatialWiring, TargetRule,
     Tile, TileSynapse,
 };
 
 use super::input::{BlockTiles, Rows};
-use super::listed::ListedWeights;
+use super::listed::ListedSynapses;
 use super::near::{FarSources, NearSources};
 use super::positions::SourcePositions;
 use super::scaling::Scaling;
@@ -37,7 +38,7 @@ pub struct BlockProjection {
     pub(super) weights: Arc<Weights>,
     pub(super) scaling: Option<Arc<Scaling>>,
     /// Of a list whose weights are read or assigned.
-    pub(super) listed: Option<Box<ListedWeights>>,
+    pub(super) listed: Option<Box<ListedSynapses>>,
     /// Of a list whose synapses can fail: for each line, how many before it join the same pair of neurons.
     repeats: Option<Arc<[u32]>>,
     /// How many of the block's neurons are its targets.
@@ -55,8 +56,8 @@ pub struct ProjectionCommon {
     pub(super) weights: Arc<Weights>,
     /// It is handed on to the projection of another network if the blocks' rows are still right for that.
     pub(super) rows: Arc<()>,
-    /// So many of its first assignments are those of the projection that it has its `rows` from.
-    pub(super) inherited_assignments: usize,
+    /// The greatest magnitude of a weight for which the sums have room.
+    pub(super) heaviest_weight: f64,
 }
 
 /// Makes the synapses of an engine's blocks.
@@ -65,9 +66,9 @@ pub struct SynapseBuilder {
     pub(super) seeds: Seeds,
     /// By projection.
     pub(super) commons: BTreeMap<usize, Arc<ProjectionCommon>>,
-    /// Those of the network before, whose rows are still right, each with its `inherited_assignments`.
-    pub(super) inherited: BTreeMap<usize, (Arc<ProjectionCommon>, usize)>,
-    /// The lists whose blocks have [`ListedWeights`].
+    /// Those of the network before, whose rows are still right.
+    pub(super) inherited: BTreeMap<usize, Arc<ProjectionCommon>>,
+    /// The lists whose blocks have [`ListedSynapses`].
     pub(super) open_lists: BTreeSet<usize>,
     /// Projections with equal weights share them, which saves cache, and onto one block also share a delay buffer.
     pub(super) weights: BTreeMap<String, Arc<Weights>>,
@@ -90,12 +91,17 @@ impl SynapseBuilder {
     }
 
     /// Makes ready for a projection onto a population whose sums have this `scale`.
-    pub fn add_projection(&mut self, network: &Network, spec: &InputSpec, scale: FixedPointScale) {
+    pub fn add_projection(
+        &mut self,
+        network: &Network,
+        spec: &InputSpec,
+        scale: FixedPointScale,
+    ) -> Result<(), ModelError> {
         let projection = &network.projections[spec.projection];
-        if !projection.assignments.is_empty() {
+        if projection.is_set_list() {
             self.open_list(spec);
         }
-        self.commons.entry(spec.projection).or_insert_with(|| {
+        if let Entry::Vacant(room) = self.commons.entry(spec.projection) {
             // Floats cannot be keys, but they are printed exactly.
             let key = format!("{:?}", (projection.weight, ComputedWeights::of(projection), scale.quantum()));
             let weights =
@@ -103,7 +109,7 @@ impl SynapseBuilder {
             let (ends, mut spec) = (network.ends(projection), spec.clone());
             spec.has_one_weight &= !self.open_lists.contains(&spec.projection);
             spec.has_lines_in_rows &= !self.open_lists.contains(&spec.projection);
-            let (earlier, inherited_assignments) = self.inherited.remove(&spec.projection).unzip();
+            let earlier = self.inherited.remove(&spec.projection);
             let rows = earlier.as_ref().map_or_else(Arc::default, |earlier| Arc::clone(&earlier.rows));
             let spatial = earlier.and_then(|earlier| earlier.spatial.clone()).or_else(|| {
                 let wiring = |_| SpatialWiring::new(self.level, network, self.seeds.seed, spec.projection);
@@ -113,9 +119,18 @@ impl SynapseBuilder {
                 Some(_) => SourcePositions::Same,
                 None => SourcePositions::new(&ends.sources, network.populations[spec.source].neurons.len()),
             };
-            let inherited_assignments = inherited_assignments.unwrap_or(0);
-            Arc::new(ProjectionCommon { spec, sources, ends, spatial, weights, rows, inherited_assignments })
-        });
+            let heaviest_weight = wiring::heaviest_weight(network, projection)?;
+            room.insert(Arc::new(ProjectionCommon {
+                spec,
+                sources,
+                ends,
+                spatial,
+                weights,
+                rows,
+                heaviest_weight,
+            }));
+        }
+        Ok(())
     }
 
     /// Drops the tiles that none of these inputs of blocks needs. Gives those that it lacks, in runs of about
@@ -200,7 +215,8 @@ impl SynapseBuilder {
             targets: targets.len(),
             synapses: 0,
         };
-        if targets.is_empty() || spec.is_ordered {
+        // Each block saves a column for a list that is set, even if it has none of the list's targets.
+        if targets.is_empty() && !self.open_lists.contains(&spec.projection) || spec.is_ordered {
             return Ok(wired);
         }
         let first = network.populations[projection.target].neurons.start;
@@ -322,7 +338,7 @@ impl SynapseBuilder {
             pairs.flat_map(|pair| 0..pair.len() as u32).collect()
         });
         let firsts = [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
-        wired.listed = is_open.then(|| Box::new(ListedWeights::new(&listed, block, firsts)));
+        wired.listed = is_open.then(|| Box::new(ListedSynapses::new(&listed, block, firsts)));
         listed.iter_mut().for_each(|it| it.source = ends.sources.position(it.source - firsts[0]));
         if !listed.is_sorted_by_key(|it| it.source / GROUP) {
             listed.sort_unstable_by_key(|it| it.source / GROUP);

@@ -1,18 +1,20 @@
-//! The weights of a list onto one block, once they are read or assigned. Until then only their counts are in memory.
+//! The synapses of a list onto one block, once their weights are read or set. Until then only their counts are in memory.
+//!
+//! All that sets weights comes down to [`ListedSynapses::write`].
 
 use std::ops::Range;
 
-use ranvier_model::{MiscountedWeights, NeuronId, Step, Synapse, View, WeightAssignment};
+use ranvier_model::{MiscountedWeights, NeuronId, Synapse, View, WeightAssignment, chosen_rows};
 use ranvier_wiring::FixedPointScale;
 
+use super::list_state::WeightsByTarget;
 use super::weights::Weights;
 
-/// Its synapses are by source, target, delay and initial weight, and each has the line of its number in [`Weights::Listed`].
-pub struct ListedWeights {
+/// They are by source, target, delay and initial weight, and each has the line of its number in [`Weights::Listed`].
+pub struct ListedSynapses {
     synapses: Vec<ListedSynapse>,
-    weights: Vec<f64>,
-    /// So many of the projection's assignments are in the weights.
-    applied: usize,
+    /// The initial weights, by target.
+    pub initial: WeightsByTarget,
     /// The block's neurons, counted from the start of their population.
     block: Range<u32>,
     /// The first neurons of the populations of the sources and of the targets.
@@ -24,94 +26,85 @@ struct ListedSynapse {
     source: u32,
     place: u16,
     delay_steps: u16,
-    initial_weight: f64,
+    /// Where its weight is in a [`WeightsByTarget`].
+    position: u32,
 }
 
-impl ListedWeights {
-    pub const BYTES_EACH: usize = size_of::<ListedSynapse>() + size_of::<f64>();
+impl ListedSynapses {
+    /// With its initial weight, and with its weights before and after an assignment.
+    pub const BYTES_EACH: usize = size_of::<ListedSynapse>() + 3 * size_of::<f64>();
 
-    /// With the initial weights of these `synapses` onto a `block`, which are in order.
+    /// For these `synapses` onto a `block`, which are in order.
     pub fn new(synapses: &[Synapse], block: &Range<NeuronId>, firsts: [NeuronId; 2]) -> Self {
-        let own = |it: &Synapse| ListedSynapse {
-            source: it.source - firsts[0],
-            place: (it.target - block.start) as u16,
-            delay_steps: it.delay_steps as u16,
-            initial_weight: it.weight,
+        let mut initial =
+            WeightsByTarget { lengths: vec![0; block.len()], weights: vec![0.0; synapses.len()] };
+        synapses.iter().for_each(|it| initial.lengths[(it.target - block.start) as usize] += 1);
+        let starts =
+            initial.lengths.iter().scan(0, |end, length| Some(std::mem::replace(end, *end + length)));
+        let mut next = Vec::from_iter(starts);
+        let own = |it: &Synapse| {
+            let place = (it.target - block.start) as usize;
+            let position = next[place];
+            next[place] += 1;
+            initial.weights[position as usize] = it.weight;
+            let (source, delay_steps) = (it.source - firsts[0], it.delay_steps as u16);
+            ListedSynapse { source, place: place as u16, delay_steps, position }
         };
-        Self {
-            synapses: synapses.iter().map(own).collect(),
-            weights: synapses.iter().map(|it| it.weight).collect(),
-            applied: 0,
-            block: block.start - firsts[1]..block.end - firsts[1],
-            firsts,
-        }
+        let synapses = synapses.iter().map(own).collect();
+        Self { synapses, initial, block: block.start - firsts[1]..block.end - firsts[1], firsts }
     }
 
-    /// Whether the weights follow from another number of assignments than those that are `due`.
-    pub fn lags(&self, due: &[WeightAssignment]) -> bool {
-        self.applied != due.len()
+    /// Whether an `assignment` may change any of their weights.
+    pub fn are_reached_by(&self, assignment: &WeightAssignment) -> bool {
+        !assignment.is_range() && !assignment.targets.positions(&self.block).is_empty()
     }
 
-    /// Says that only so many of the first assignments are still those that it has applied.
-    pub fn keep_assignments(&mut self, unchanged: usize) {
-        if self.applied > unchanged {
-            self.applied = usize::MAX;
-        }
+    /// Makes an `assignment` to their `weights`.
+    pub fn write(
+        &self,
+        assignment: &WeightAssignment,
+        weights: &mut WeightsByTarget,
+    ) -> Result<(), MiscountedWeights> {
+        assignment.apply(&self.block, |visit| {
+            for it in self.chosen(&assignment.sources, &assignment.targets) {
+                visit(self.block.start + u32::from(it.place), &mut weights.weights[it.position as usize]);
+            }
+        })
     }
 
-    /// Makes the weights those that the assignments that are `due` leave. Says whether any may have changed.
-    pub fn follow(&mut self, due: &[WeightAssignment]) -> Result<bool, (Step, MiscountedWeights)> {
-        let starts_again = self.applied > due.len();
-        if starts_again {
-            self.weights.iter_mut().zip(&self.synapses).for_each(|(weight, it)| *weight = it.initial_weight);
-        }
-        let new = &due[if starts_again { 0 } else { self.applied }..];
-        self.applied = due.len();
-        let mut has_changed = starts_again;
-        for assignment in new.iter().filter(|it| !it.targets.positions(&self.block).is_empty()) {
-            let outcome = assignment.apply(&self.block, |visit| {
-                for at in chosen(&self.synapses, self.block.start, &assignment.sources, &assignment.targets) {
-                    visit(self.block.start + u32::from(self.synapses[at].place), &mut self.weights[at]);
-                    has_changed = true;
-                }
-            });
-            outcome.map_err(|counts| (assignment.step, counts))?;
-        }
-        Ok(has_changed)
+    /// The index of the first target with one of these `weights` that has grown beyond a `bound`, and that weight.
+    pub fn first_beyond(&self, bound: f64, weights: &WeightsByTarget) -> Option<(u32, f64)> {
+        let both = self
+            .block
+            .clone()
+            .zip(&weights.lengths)
+            .flat_map(|(target, &length)| std::iter::repeat_n(target, length as usize));
+        let mut both = both.zip(weights.weights.iter().zip(&self.initial.weights));
+        both.find(|(_, (weight, initial))| weight.abs() > bound.max(initial.abs()))
+            .map(|(target, it)| (target, *it.0))
     }
 
-    pub fn lines(&self, scale: FixedPointScale) -> Weights {
-        let lines = self.synapses.iter().zip(&self.weights);
-        Weights::Listed(
-            lines.map(|(it, &weight)| Weights::line(it.place.into(), scale.count(weight))).collect(),
-        )
-    }
-
-    /// Those from some `sources` onto some `targets`.
-    pub fn list(&self, sources: &View, targets: &View) -> Vec<Synapse> {
-        let synapse = |at: usize| Synapse {
-            source: self.firsts[0] + self.synapses[at].source,
-            target: self.firsts[1] + self.block.start + u32::from(self.synapses[at].place),
-            weight: self.weights[at],
-            delay_steps: self.synapses[at].delay_steps.into(),
+    /// What delivers their spikes with these `weights`.
+    pub fn lines(&self, weights: &WeightsByTarget, scale: FixedPointScale) -> Weights {
+        let line = |it: &ListedSynapse| {
+            Weights::line(it.place.into(), scale.count(weights.weights[it.position as usize]))
         };
-        chosen(&self.synapses, self.block.start, sources, targets).map(synapse).collect()
+        Weights::Listed(self.synapses.iter().map(line).collect())
     }
-}
 
-/// The numbers of the `synapses` from some `sources` onto some `targets`, in order. The block begins at the index `first`.
-fn chosen<'a>(
-    synapses: &'a [ListedSynapse],
-    first: u32,
-    sources: &'a View,
-    targets: &'a View,
-) -> impl Iterator<Item = usize> {
-    let from = |source: u32| synapses.partition_point(|it| it.source < source);
-    let runs: Vec<_> = match sources.is_contiguous() {
-        true => Vec::from_iter(Some(from(sources.span().start)..from(sources.span().end))),
-        false => sources.indices().map(|source| from(source)..from(source + 1)).collect(),
-    };
-    runs.into_iter()
-        .flatten()
-        .filter(move |&at| targets.position(first + u32::from(synapses[at].place)).is_some())
+    /// Those from some `sources` onto some `targets`, with these `weights`.
+    pub fn list(&self, weights: &WeightsByTarget, sources: &View, targets: &View) -> Vec<Synapse> {
+        let synapse = |it: &ListedSynapse| Synapse {
+            source: self.firsts[0] + it.source,
+            target: self.firsts[1] + self.block.start + u32::from(it.place),
+            weight: weights.weights[it.position as usize],
+            delay_steps: it.delay_steps.into(),
+        };
+        self.chosen(sources, targets).map(synapse).collect()
+    }
+
+    fn chosen<'a>(&'a self, sources: &'a View, targets: &'a View) -> impl Iterator<Item = &'a ListedSynapse> {
+        let ends = |it: &ListedSynapse| [it.source, self.block.start + u32::from(it.place)];
+        chosen_rows(&self.synapses, ends, sources, targets).map(|at| &self.synapses[at])
+    }
 }

@@ -3,9 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ranvier_model::{Network, NeuronId, Projection, Seeds, Step, Synapse, Value, View};
+use ranvier_model::{
+    Extremes, Network, NeuronId, Projection, Seeds, Step, Synapse, Value, View, WeightAssignment, hull,
+};
 use ranvier_wiring::FixedPointScale;
 
+use super::list_state::{ListState, ListStates, WeightsByTarget};
+use super::listed::ListedSynapses;
 use super::weights::Weights;
 use super::{BlockProjection, InputSpec, SynapseBuilder};
 use crate::{BuildError, FaultKind};
@@ -23,8 +27,7 @@ impl SynapseBuilder {
         self.weights.retain(|_, weights| Arc::strong_count(weights) > 1);
         let inherited = std::mem::take(&mut self.commons).into_iter().filter_map(|(index, common)| {
             let [old, new] = [old, new].map(|network| &network.projections[index]);
-            let alike = old.assignments.iter().zip(&new.assignments).take_while(|(old, new)| old == new);
-            keeps_rows(old, new, keeps_scale(new.target)).then(|| (index, (common, alike.count())))
+            keeps_rows(old, new, keeps_scale(new.target)).then_some((index, common))
         });
         self.inherited = inherited.collect();
         self.tiles.retain(|(projection, _), _| self.inherited.contains_key(projection));
@@ -41,59 +44,137 @@ impl SynapseBuilder {
     }
 
     /// Whether [`renew`](Self::renew) has anything to do.
-    pub fn is_outdated(&self, network: &Network, wired: &BlockProjection, now: Step) -> bool {
+    pub fn is_outdated(
+        &self,
+        network: &Network,
+        wired: &BlockProjection,
+        states: &ListStates,
+        now: Step,
+    ) -> bool {
         let index = wired.common.spec.projection;
+        let due = || network.projections[index].assignments_within(now..now + 1).len();
         !Arc::ptr_eq(&wired.common, &self.commons[&index])
-            || wired
-                .listed
-                .as_ref()
-                .is_some_and(|it| it.lags(network.projections[index].assignments_through(now)))
+            || wired.listed.is_some() && states.lists[&index].applied != Some(due())
     }
 
-    /// Makes the synapses onto a `block` those of the `network` after the step `now`. Says whether they may have changed,
-    /// and gives the fault if an assignment does not fit them.
+    /// Makes the synapses onto a `block` those of the `network`. Says whether they may have changed.
     pub fn renew(
         &self,
         network: &Network,
         block: &Range<NeuronId>,
         scale: FixedPointScale,
         wired: &mut BlockProjection,
-        now: Step,
-    ) -> Result<Result<bool, (Step, NeuronId, FaultKind)>, BuildError> {
+        states: &mut ListStates,
+    ) -> Result<bool, BuildError> {
         let common = &self.commons[&wired.common.spec.projection];
-        let (projection, mut has_changed) = (&network.projections[common.spec.projection], false);
-        if !Arc::ptr_eq(&wired.common.rows, &common.rows) {
-            (*wired, has_changed) = (self.wire(network, &common.spec, block, scale, false)?, true);
-        } else if !Arc::ptr_eq(&wired.common, common) {
-            (wired.common, has_changed) = (Arc::clone(common), true);
+        if Arc::ptr_eq(&wired.common, common) {
+            return Ok(false);
+        }
+        if Arc::ptr_eq(&wired.common.rows, &common.rows) {
+            wired.common = Arc::clone(common);
             if !matches!(*wired.weights, Weights::Listed(_) | Weights::Explicit) {
                 wired.weights = Arc::clone(&common.weights);
             }
-            wired.listed.iter_mut().for_each(|listed| listed.keep_assignments(common.inherited_assignments));
+            self.scale(network, block, wired);
+        } else {
+            *wired = self.wire(network, &common.spec, block, scale, false)?;
         }
-        if let Some(listed) = &mut wired.listed {
-            match listed.follow(projection.assignments_through(now)) {
-                Ok(false) => {}
-                Ok(true) => (wired.weights, has_changed) = (Arc::new(listed.lines(scale)), true),
-                Err((step, counts)) => {
-                    let neuron = network.populations[projection.target].neurons.start + counts.target;
-                    let kind = FaultKind::MiscountedWeights { projection: projection.number, counts };
-                    return Ok(Err((step + 1, neuron, kind)));
-                }
+        states.lists.get_mut(&common.spec.projection).into_iter().for_each(|state| state.applied = None);
+        Ok(true)
+    }
+
+    /// Gives an open list onto a `block` the weights that it has after the step `now`. Says whether they may have changed,
+    /// or gives the fault if an assignment does not fit.
+    pub fn follow_assignments(
+        &self,
+        network: &Network,
+        block: &Range<NeuronId>,
+        scale: FixedPointScale,
+        wired: &mut BlockProjection,
+        states: &mut ListStates,
+        now: Step,
+    ) -> Result<bool, (Step, NeuronId, FaultKind)> {
+        let (index, heaviest) = (wired.common.spec.projection, wired.common.heaviest_weight);
+        let Some((listed, state)) = wired.listed.as_ref().zip(states.lists.get_mut(&index)) else {
+            return Ok(false);
+        };
+        let list = &network.projections[index];
+        let (first, projection) = (network.populations[list.target].neurons.start, list.number);
+        let due = list.assignments_within(now..now + 1);
+        let mut has_changed = state.applied.is_none();
+        let new = match state.applied {
+            Some(applied) => Vec::from_iter(&due[applied..]),
+            None => {
+                let unsaved = start_from_saved(listed, list, state, now);
+                state.is_incomplete = unsaved.is_none();
+                let Some(unsaved) = unsaved else { return Ok(false) };
+                unsaved.into_iter().chain(due).collect()
+            }
+        };
+        (state.applied, states.are_ahead) = (Some(due.len()), true);
+        for assignment in new {
+            let weights = state.present.get_or_insert_with(|| listed.initial.clone().into());
+            if listed.are_reached_by(assignment) {
+                has_changed = true;
+                listed.write(assignment, Arc::make_mut(weights)).map_err(|counts| {
+                    (now + 1, first + counts.target, FaultKind::MiscountedWeights { projection, counts })
+                })?;
             }
         }
         if has_changed {
+            let weights = state.present.as_deref().unwrap_or(&listed.initial);
+            // A drawn weight is a whole number of quanta, which may be a hair heavier on another scale.
+            if let Some((target, weight)) = listed.first_beyond(heaviest * (1.0 + 1e-6), weights) {
+                return Err((now + 1, first + target, FaultKind::UnforeseenWeight { projection, weight }));
+            }
+            wired.weights = Arc::new(listed.lines(weights, scale));
             self.scale(network, block, wired);
         }
-        Ok(Ok(has_changed))
+        Ok(has_changed)
+    }
+}
+
+/// Makes the present weights of a `list` those that its `state` has saved after the step `now`, and gives the earlier
+/// assignments that those lack. `None` if the state is not all there.
+fn start_from_saved<'a>(
+    listed: &ListedSynapses,
+    list: &'a Projection,
+    state: &mut ListState,
+    now: Step,
+) -> Option<Vec<&'a WeightAssignment>> {
+    let past = Vec::from_iter(list.acting_assignments().take_while(|it| it.step < now));
+    // New initial weights have no past, and replace any that are saved.
+    state.present = state.saved.clone().filter(|_| !past.is_empty());
+    match &state.present {
+        Some(saved) => (saved.lengths == listed.initial.lengths).then(Vec::new),
+        // Numerics 8 and earlier saved no weights of lists, but kept all their assignments.
+        None => (!past.iter().any(|it| it.is_range())).then_some(past),
     }
 }
 
 impl BlockProjection {
     /// The synapses from some `sources` onto some `targets`, if its projection has this `index` and is an open list.
-    pub fn list(&self, index: usize, sources: &View, targets: &View) -> Vec<Synapse> {
-        let listed = self.listed.as_ref().filter(|_| self.common.spec.projection == index);
-        listed.map_or_else(Vec::new, |listed| listed.list(sources, targets))
+    pub fn list(&self, index: usize, states: &ListStates, sources: &View, targets: &View) -> Vec<Synapse> {
+        self.open(index, states)
+            .map_or_else(Vec::new, |(listed, weights)| listed.list(weights, sources, targets))
+    }
+
+    /// The range that the weights of such a list would have after a `new` assignment.
+    pub fn range_after(&self, index: usize, states: &ListStates, new: &WeightAssignment) -> Option<Extremes> {
+        let (listed, weights) = self.open(index, states)?;
+        let mut weights = weights.clone();
+        // A wrong number of weights is reported when the assignment is made.
+        _ = listed.write(new, &mut weights);
+        weights.weights.into_iter().map(|it| (it, it)).reduce(hull)
+    }
+
+    fn open<'a>(
+        &'a self,
+        index: usize,
+        states: &'a ListStates,
+    ) -> Option<(&'a ListedSynapses, &'a WeightsByTarget)> {
+        let listed = self.listed.as_ref().filter(|_| self.common.spec.projection == index)?;
+        Some((listed, states.lists[&index].present.as_deref().unwrap_or(&listed.initial)))
     }
 }
 

@@ -91,7 +91,7 @@ impl InputSpec {
             has_lines_in_rows: projection.rule.list().is_some()
                 && !matches!(projection.weight, Value::Constant(_))
                 && !Scaling::applies_to(projection)
-                && projection.assignments.is_empty(),
+                && !projection.is_set_list(),
             typical_weight: projection.weight.quantile(0.75),
             is_scaled: Scaling::applies_to(projection),
         }

@@ -8,7 +8,7 @@ use ranvier_wiring::{Patch, RowIndex, RowLengths, TargetRule, TileSynapse, Tilin
 
 use super::{BlockLayout, EngineLayout, Target};
 use crate::delivery::{
-    DelayBuffer, Format, InputKind, InputSpec, ListedWeights, STEPS_AHEAD, SourcePositions,
+    DelayBuffer, Format, InputKind, InputSpec, ListedSynapses, STEPS_AHEAD, SourcePositions,
 };
 use crate::neurons::Neurons;
 use crate::short_term::SourceFactors;
@@ -262,9 +262,8 @@ pub fn stored_bytes(network: &Network, spec: &InputSpec, targets: usize) -> f64 
     let rows = sources * Format::new(spec, mean_row).row_bytes(spec, mean_row);
     let table =
         if spec.is_list() && !spec.has_one_weight && !spec.has_lines_in_rows { 8.0 * synapses } else { 0.0 };
-    let is_assigned = !network.projections[spec.projection].assignments.is_empty();
-    let listed =
-        if spec.is_list() && is_assigned { ListedWeights::BYTES_EACH as f64 * synapses } else { 0.0 };
+    let is_set = network.projections[spec.projection].is_set_list();
+    let listed = if is_set { ListedSynapses::BYTES_EACH as f64 * synapses } else { 0.0 };
     rows + RowIndex::expected_bytes(sources.ceil() as u32, synapses) + table + listed
 }
 

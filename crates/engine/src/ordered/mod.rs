@@ -21,7 +21,7 @@ use ranvier_model::{
 
 use ranvier_wiring::Listing;
 
-pub use self::columns::projection_of;
+pub use self::columns::{ColumnNames, projection_of, read_lists};
 pub use self::sizes::{
     TracedSources, archive_bytes, awaited_ms_each, bytes, probe_bytes, saved_bytes_each, source_bytes,
     usual_archive_bytes_each,

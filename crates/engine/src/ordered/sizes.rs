@@ -94,6 +94,10 @@ pub fn awaited_ms_each(network: &Network, end: Step) -> Vec<f64> {
 /// About how much the ordered inputs add to a checkpoint, for each neuron of each population, beside the [`TracedSources`].
 pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
     let mut bytes = plastic_indegrees(network, |_| StdpInput::SAVED_TARGET_BYTES as f64);
+    for list in network.projections.iter().filter(|projection| projection.is_set_list()) {
+        // A weight for each synapse, and the place and the length of each target's list.
+        bytes[list.target] += (indegree(network, list) + 1.0) * size_of::<f64>() as f64;
+    }
     for projection in network.projections.iter().filter(|projection| projection.has_state()) {
         let synapses = indegree(network, projection);
         bytes[projection.target] += match projection.stdp() {

@@ -27,11 +27,30 @@ fn expect_refusal(error: &ModelError) {
         "which is past",
         "cannot continue the run",
         "cannot have the",
+        "no weights of their own",
     ];
     assert!(
         !error.place.path.is_empty() || reasons.iter().any(|it| error.to_string().contains(it)),
         "{error}"
     );
+}
+
+/// Completes an `edit` of weights as a controller does. Any other edit, and one that is refused, stays as it is.
+fn with_ranges(editor: &Editor, edit: Edit, now: Step, read: impl FnOnce(&Query) -> Answer) -> Edit {
+    let Ok(query) = editor.range_query(&edit, now) else { return edit };
+    editor.with_ranges(edit, now, query.as_ref().map(read).as_ref()).unwrap()
+}
+
+/// The network of a `model`, without the histories and the ranges of its lists, which hold for one run alone.
+fn for_another_run(model: &Model) -> Arc<Network> {
+    let mut tree = serde_json::to_value(model).unwrap();
+    for table in tree["projections"].as_array_mut().unwrap() {
+        table.as_object_mut().unwrap().remove("history_of_run");
+        if let Some(Json::Array(entries)) = table.get_mut("assignments") {
+            entries.retain(|entry| entry.get("range").is_none());
+        }
+    }
+    network(tree)
 }
 
 proptest! {
@@ -69,13 +88,17 @@ proptest! {
         for _ in 0..6 {
             let now = living.step;
             let may_follow = |it: &Model| it.may_continue(&editor.model(), Continuation::Fork).is_ok();
-            if let Some(revised) = dice.revise(&editor.model()).filter(may_follow) {
+            let mut earlier = editor.model();
+            let inherited = earlier.take_inputs_before(now).unwrap();
+            if let Some(revised) = dice.revise(&earlier).map(|it| it.with_inputs(&inherited)).filter(may_follow) {
                 let network = Arc::new(revised.check().unwrap());
                 editor = Editor::new(revised, Network::clone(&network));
                 living = living.restarted(&network, seeds, &members);
             }
             for _ in 0..dice.below(8) {
                 let edit = dice.edit(editor.network(), now, |query| living.read(query));
+                // Without its ranges an edit of a list is what numerics 8 stored.
+                let edit = if dice.one_in(4) { edit } else { with_ranges(&editor, edit, now, |query| living.read(query)) };
                 let edit = Edit::from_bytes(&edit.to_bytes()).unwrap();
                 match editor.apply(&edit, now) {
                     Ok(Edited::InPlace(change)) => {
@@ -107,9 +130,7 @@ proptest! {
         }
 
         // Another trial on the same build, of the network as it has become or as it was.
-        if dice.one_in(2) {
-            network = Arc::new(model.check().unwrap());
-        }
+        network = if dice.one_in(2) { Arc::new(model.check().unwrap()) } else { for_another_run(&editor.model()) };
         members.iter_mut().for_each(|member| member.origin = Origin::RolledBack);
         let (seeds, engines) = (Seeds { seed, trial: 2 }, living.engines);
         let again = Record { engines, ..Record::default() }.continued(&network, seeds, &members, reference.step);
@@ -133,7 +154,9 @@ impl Living {
     }
 
     fn edit(&mut self, edit: &Edit) -> Result<(), String> {
-        match self.editor.apply(edit, self.engine.step()).map_err(|error| error.to_string())? {
+        let now = self.engine.step();
+        let edit = with_ranges(&self.editor, edit.clone(), now, |query| self.engine.read(query).unwrap());
+        match self.editor.apply(&edit, now).map_err(|error| error.to_string())? {
             Edited::InPlace(change) => self.engine.edit(&change).map_err(|error| error.to_string()),
             Edited::Anew(_) => Err("not in place".into()),
         }
@@ -245,6 +268,8 @@ fn metered_list(folder: &std::path::Path, keys: Json) -> Json {
 fn listed_and_plastic_weights_are_silenced_scaled_and_replaced() {
     let folder = tempfile::tempdir().unwrap();
     for keys in [json!({}), json!({"synapse_model": "stdp_synapse", "params": {"Wmax": 8}})] {
+        // The first weights that a list is given change its scale, and so are no edit in place.
+        let keys = with(keys, json!({"assignments": [{"time": 0, "factor": 1}]}));
         let mut living = Living::new(metered_list(folder.path(), keys));
         let choice = |sources: Option<u32>| SynapseChoice {
             sources: sources.map(|it| Vec::from_iter(Some(it..it + 1))),

@@ -60,8 +60,7 @@ pub(super) fn feeds(
             synapse: network.modulator_of(onto),
             value_streams: Default::default(),
             assignments: Vec::new(),
-            assigned_extremes: None,
-            known_bounds: Default::default(),
+            history: None,
             ..onto.clone()
         }));
     }

@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::list::ListSummary;
 use crate::node::Node;
 use crate::rule::CandidatePairs;
-use crate::weight_bounds::hull;
+use crate::weight_range::hull;
 use crate::{ConnectionList, Ends, Network, Overlap, Projection, Rule, Value, schema};
 
 /// Whole numbers are exact in JSON up to here.
@@ -75,8 +75,7 @@ pub(super) fn projections(
                 synapse,
                 slots: Vec::new(),
                 assignments: Vec::new(),
-                assigned_extremes: None,
-                known_bounds: Default::default(),
+                history: None,
             };
             if let Some(equations) = projection.synapse_equations() {
                 check_receptor(node, equations, &network.populations[target].dynamics, projection.receptor)?;

@@ -49,6 +49,14 @@ impl ConnectionList {
         Ok(index.insert(contents).clone())
     }
 
+    /// The summary that this release makes of it.
+    pub(crate) fn summary(&self) -> Result<super::ListSummary> {
+        self.with_file(|_, path| {
+            let summary = Scan::recall_or_read(path)?.summary;
+            if summary.digest == self.id.digest { Ok(summary) } else { Err(changed(path)) }
+        })
+    }
+
     /// Tries the copy, and then the original. If both fail, the error is the copy's.
     fn with_file<T>(&self, read: impl Fn(&ListFile, &Path) -> Result<T>) -> Result<T> {
         let attempt = |path: &Path| {

@@ -14,7 +14,8 @@ pub use summary::ListSummary;
 pub(crate) use summary::{Summarise, are_summarised, summarise, take_files};
 pub use writer::ListColumns;
 
-use self::scan::{Recent, Scan};
+pub(crate) use self::scan::Recent;
+use self::scan::Scan;
 use crate::error::Result;
 use crate::{ConnectionList, ListId, Network, NeuronId, Projection, Rule, Synapse, Value};
 

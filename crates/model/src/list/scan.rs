@@ -142,7 +142,7 @@ impl Stamp {
 }
 
 /// The latest few results of a slow function, shared by all threads.
-pub(super) struct Recent<K, V>(Mutex<VecDeque<(K, V)>>);
+pub(crate) struct Recent<K, V>(Mutex<VecDeque<(K, V)>>);
 
 impl<K, V: Clone> Recent<K, V> {
     const MOST: usize = 256;

@@ -21,6 +21,9 @@ pub struct ListSummary {
     pub rows: u64,
     /// Of the rows, whatever their order and encoding.
     pub digest: Digest,
+    /// The summaries of store format 5 and earlier lack these.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub column_digests: Option<ColumnDigests>,
     /// See [`ListId::layout`].
     pub layout: Digest,
     /// The smallest source population that the list fits.
@@ -36,6 +39,15 @@ pub struct ListSummary {
     /// Whether a script counted the neurons in another order than the model does. It decides no result.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub renumbered: bool,
+}
+
+/// Digests of some columns of a list, which stay the same if the others are spelt otherwise.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ColumnDigests {
+    /// Of the sources and the targets.
+    pub pairs: Digest,
+    /// Of those and any weights.
+    pub weights: Digest,
 }
 
 impl ListSummary {
@@ -70,15 +82,25 @@ impl ListSummary {
     /// Takes in all but the row's digest.
     pub(super) fn include_row(&mut self, row: &ListRow) {
         self.rows += 1;
+        let [pairs, weights] =
+            [None, row.weight].map(|weight| ListRow { weight, delay_ms: None, ..*row }.digest());
+        self.add_digests(ColumnDigests { pairs, weights });
         self.sources = self.sources.max(u64::from(row.source) + 1);
         self.targets = self.targets.max(u64::from(row.target) + 1);
         self.weight = row.weight.map(|x| widened(self.weight, [x, x]));
         self.delay = row.delay_ms.map(|x| widened(self.delay, [x, x]));
     }
 
+    fn add_digests(&mut self, more: ColumnDigests) {
+        let ColumnDigests { pairs, weights } = self.column_digests.unwrap_or_default();
+        self.column_digests =
+            Some(ColumnDigests { pairs: pairs + more.pairs, weights: weights + more.weights });
+    }
+
     /// Takes in another part of the same file.
     pub(super) fn include(&mut self, part: &Self) {
         self.rows += part.rows;
+        self.add_digests(part.column_digests.unwrap_or_default());
         self.digest = self.digest + part.digest;
         self.sources = self.sources.max(part.sources);
         self.targets = self.targets.max(part.targets);

@@ -72,12 +72,8 @@ impl Network {
             }
             Change::Weights(assignments) => {
                 for (index, new) in assignments {
-                    let bounds = self.projections[*index].bounds_with(self, Some(new));
-                    let projection = &mut self.projections[*index];
-                    let all = &mut projection.assignments;
+                    let all = &mut self.projections[*index].assignments;
                     all.insert(all.partition_point(|it| it.step <= new.step), new.clone());
-                    projection.assigned_extremes = bounds.as_ref().map(|bounds| bounds.ever);
-                    projection.known_bounds.0 = bounds;
                 }
             }
         }
@@ -92,7 +88,8 @@ impl Network {
                 trains.steps.iter_mut().for_each(|train| train.retain(|&it| it > step));
             }
         }
-        for projection in self.projections.iter_mut().filter(|it| it.stdp().is_some()) {
+        self.extend_histories(step);
+        for projection in &mut self.projections {
             projection.assignments.retain(|it| it.step >= step);
         }
     }

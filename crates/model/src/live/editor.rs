@@ -6,6 +6,7 @@ use super::change::put;
 use super::inputs::Given;
 use super::tree::list_at;
 use super::values::Setting;
+use super::weights::foreign;
 use super::{Change, Edit, RunInputs, StimulusKind, respelling};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
@@ -16,7 +17,7 @@ use crate::{Continuation, Model, Network, Step, check, syntax};
 pub struct Editor {
     model: Model,
     inputs: RunInputs,
-    /// Those that the model does not take. They are kept until the next step, for a model that may follow at this one.
+    /// Those that the model does not take, and the histories of the lists, which the network has. They are kept until the next step, for a model that may follow at this one.
     unused: RunInputs,
     network: Network,
 }
@@ -50,19 +51,23 @@ impl Editor {
 
     /// Checks a `model` for a run that has these `inputs`.
     pub fn with_inputs(model: Model, inputs: RunInputs) -> Result<Self> {
+        let network = model.clone().with_inputs(&inputs).check()?;
         let (inputs, unused) = inputs.sorted_for(&model);
-        Ok(Self { network: model.clone().with_inputs(&inputs).check()?, model, inputs, unused })
+        Ok(Self { model, inputs, unused, network })
     }
 
     /// One for the same run, which goes on with another `model` after the step `now`.
     pub fn followed_by(&self, model: Model, now: Step) -> Result<Self> {
         let initial = self.model.clone().take_inputs_before(now)?.initial_values();
-        Self::with_inputs(model, initial.followed_by(self.unused.clone()).followed_by(self.inputs.clone()))
+        let past = initial.followed_by(self.network.list_histories(&self.model.tree, now));
+        Self::with_inputs(model, past.followed_by(self.unused.clone()).followed_by(self.inputs.clone()))
     }
 
     /// With all edits and inputs so far.
     pub fn model(&self) -> Model {
-        self.model.clone().with_inputs(&self.inputs)
+        let mut model = self.model.clone().with_inputs(&self.inputs);
+        self.network.write_histories(&mut model.tree);
+        model
     }
 
     /// What a check of that model gives.
@@ -111,8 +116,7 @@ impl Editor {
     /// Makes an edit that a store has kept. Engines have made it in place, so that is not decided again.
     pub fn apply_stored(&mut self, edit: &Edit, now: Step) -> Result<Change> {
         let Reading { change, fits, write } = self.read(edit, now)?;
-        let change = change
-            .ok_or_else(|| ModelError::invalid("it is for another model", "restore it from a backup"))?;
+        let change = change.ok_or_else(foreign)?;
         let unfit =
             if let (Edit::Set { population, .. }, false) = (edit, fits) { Some(*population) } else { None };
         if let Some(population) = unfit {
@@ -129,6 +133,7 @@ impl Editor {
     /// Drops the inputs of which a state that is saved at this `step` holds the whole effect. So a model does not grow with
     /// the length of a loop.
     pub fn forget_before(&mut self, step: Step) {
+        self.network.extend_histories(step);
         self.inputs.forget_before(step, &mut self.network);
         self.unused = RunInputs::default();
     }
@@ -173,12 +178,15 @@ impl Editor {
                 let change = Some(Change::Spikes { population: *population, removed: Vec::new(), added });
                 Reading { change, fits, write: Box::new(write) }
             }
-            Edit::SetWeights { .. }
-            | Edit::ScaleWeights { .. }
-            | Edit::ScaleAllWeights { .. }
-            | Edit::ListWeights { .. } => {
+            _ => {
                 let assignments = network.weight_assignments(edit, now)?;
-                let fits = assignments.iter().all(|(index, new)| network.takes_in_place(*index, new));
+                // A list without a range keeps the assignment in its history, and gets its scale from its rows.
+                let fits = assignments.iter().all(|(index, _)| {
+                    let projection = &network.projections[*index];
+                    let range = assignments.iter().find(|(other, it)| other == index && it.is_range());
+                    !projection.is_static_list()
+                        || range.is_some_and(|it| network.takes_in_place(projection, &it.1))
+                });
                 let change = Some(Change::Weights(assignments.clone()));
                 let write = move |tree: &mut Json, inputs: &mut RunInputs, network: &Network| {
                     for (index, new) in &assignments {

@@ -1,15 +1,19 @@
 //! What a script gives to one run and its forks, and not to its model: variables, weights and spikes.
 //!
 //! They are kept in one list, beside the model. A launch needs a whole model, so they are written into that with marks, by
-//! which they can be taken out again: `this_run_only` on an assignment, and a population's `fired` and `initial_of_run`.
+//! which they can be taken out again: `this_run_only` on an assignment, a population's `fired` and `initial_of_run`, and a
+//! list's `history_of_run`.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
+use super::initial_weights::InitialWeights;
 use super::tree::list_at;
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Dynamics, Model, Network, SpikeTrains, Step, check, schema};
+use crate::{Digest, Dynamics, Model, Network, SpikeTrains, Step, check, schema};
 
 /// A run's own inputs, in the order in which they were given.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,30 +35,51 @@ pub(super) enum Given {
     InitialValues { population: String, values: Json },
     /// An `entry` of the population's `assignments`.
     Variable { population: String, entry: Json },
-    /// The same for a projection. It holds for as long as that has the same [`first_weights`].
-    Weights { projection: usize, first_weights: String, learns: bool, entry: Json },
+    /// The same for a projection. It holds for as long as that keeps its `initial` weights. A range also needs the
+    /// projection's own assignments to stay, since some may come before it, and `rests_on` has their digest.
+    Weights {
+        projection: usize,
+        #[serde(flatten)]
+        initial: InitialWeights,
+        rests_on: Option<Digest>,
+        entry: Json,
+    },
+    /// What has acted on the run's `lists` before a `step`. Nothing has acted on the others.
+    Histories { step: Step, lists: Vec<ActedOnList> },
     /// Each is the index of a neuron, and a time in ms.
     Spikes { population: String, spikes: Vec<(u32, f64)> },
+}
+
+/// The entries of a list's `history_of_run`, which holds for as long as the list keeps its `initial` weights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ActedOnList {
+    projection: usize,
+    initial: InitialWeights,
+    entries: Vec<Json>,
 }
 
 impl Given {
     /// An `entry` for the `projection` at this place in a `model`.
     pub fn weights(model: &Json, projection: usize, entry: Json) -> Self {
-        let table = &model["projections"][projection];
-        let learns = table["synapse_model"].as_str().is_some_and(schema::learns);
-        Self::Weights { projection, first_weights: first_weights(table), learns, entry }
+        let rests_on = entry.get("range").map(|_| digest_of_assignments(&model["projections"][projection]));
+        Self::Weights { projection, initial: InitialWeights::of(model, projection), rests_on, entry }
     }
+}
 
+impl RunInput {
     /// Where its population or its projection is in a `model`, if that takes it.
     fn place_in(&self, model: &Json) -> Option<(&'static str, usize)> {
-        match self {
-            Self::Weights { projection, first_weights: ours, .. } => {
-                let theirs = first_weights(model["projections"].get(projection)?);
-                (theirs == *ours).then_some(("projections", *projection))
+        match &self.given {
+            Given::Weights { projection, initial, rests_on, .. } => {
+                let table = model["projections"].get(*projection)?;
+                (initial.are_kept_in(&InitialWeights::of(model, *projection), self.time_ms > 0.0)
+                    && rests_on.is_none_or(|it| it == digest_of_assignments(table)))
+                .then_some(("projections", *projection))
             }
-            Self::InitialValues { population, .. }
-            | Self::Variable { population, .. }
-            | Self::Spikes { population, .. } => {
+            Given::Histories { .. } => None,
+            Given::InitialValues { population, .. }
+            | Given::Variable { population, .. }
+            | Given::Spikes { population, .. } => {
                 let place =
                     model["populations"].as_array()?.iter().position(|it| it["name"] == *population)?;
                 Some(("populations", place))
@@ -63,10 +88,70 @@ impl Given {
     }
 }
 
-/// All that decides the first weights of a `projection`, however it is spelt.
-fn first_weights(projection: &Json) -> String {
-    let weight = Node::root(projection).optional("weight", check::value).ok().flatten();
-    format!("{} {:?}", projection["rule"]["list"]["digest"], weight.map(|it| it.to_string()))
+/// Of the assignments that the `table` of a projection has for all of its runs.
+fn digest_of_assignments(table: &Json) -> Digest {
+    let entries =
+        table["assignments"].as_array().into_iter().flatten().filter(|it| it["this_run_only"] != true);
+    let bytes = entries.flat_map(|entry| entry.to_string().into_bytes());
+    bytes.zip(0..).map(|(byte, position)| Digest::of(&[position, byte.into()])).sum()
+}
+
+impl Network {
+    /// The `entries` of the history of one projection's `pairs` of populations, as far as they come before a `step`.
+    fn acted_entries(&self, number: usize, step: Step) -> Vec<Json> {
+        let pairs =
+            self.projections.iter().enumerate().filter(|(_, it)| it.number == number && it.is_static_list());
+        let entries = pairs.flat_map(|(index, pair)| {
+            pair.acting_assignments()
+                .take_while(move |it| it.step < step)
+                .map(move |it| self.entry_of(index, it))
+        });
+        entries.collect()
+    }
+
+    /// What has acted on its lists before a `step`, for the model that follows there. `tree` is that of its own model.
+    pub(super) fn list_histories(&self, tree: &Json, step: Step) -> RunInputs {
+        let numbers =
+            BTreeSet::from_iter(self.projections.iter().filter(|it| it.is_set_list()).map(|it| it.number));
+        let lists = numbers.into_iter().map(|projection| ActedOnList {
+            projection,
+            initial: InitialWeights::of(tree, projection),
+            entries: self.acted_entries(projection, step),
+        });
+        let given = Given::Histories { step, lists: lists.collect() };
+        RunInputs(Vec::from_iter((step > 0).then(|| RunInput {
+            time_ms: self.time_ms(step),
+            is_inherited: true,
+            given,
+        })))
+    }
+
+    /// Gives the `tree` of its model the histories that its lists have by now.
+    pub(super) fn write_histories(&self, tree: &mut Json) {
+        for pairs in self.projections.chunk_by(|a, b| a.number == b.number) {
+            let (number, history) = (pairs[0].number, pairs[0].history.as_ref());
+            let history = history.map(|it| (it.step, self.acted_entries(number, it.step)));
+            write_history(&mut tree["projections"][number], history);
+        }
+    }
+}
+
+/// Replaces the history in the `table` of a projection by one with a step and its entries, or by none.
+fn write_history(table: &mut Json, history: Option<(Step, Vec<Json>)>) {
+    match history {
+        Some((step, entries)) => table[HISTORY] = json!({"step": step, "assignments": entries}),
+        None => _ = table.as_object_mut().map(|it| it.shift_remove(HISTORY)),
+    }
+}
+
+/// Whether the `table` of a projection is that of a list which does not learn, and which has been set or will be.
+pub(super) fn is_set_list(table: &Json) -> bool {
+    is_static_list(table)
+        && ["assignments", HISTORY].iter().any(|key| table.get(key).is_some_and(|it| !it.is_null()))
+}
+
+fn is_static_list(table: &Json) -> bool {
+    table["rule"]["list"].is_object() && !table["synapse_model"].as_str().is_some_and(schema::learns)
 }
 
 impl RunInputs {
@@ -101,7 +186,7 @@ impl RunInputs {
         let is_wanted = |it: &&RunInput| match it.given {
             Given::Weights { .. } => it.time_ms == time_ms,
             Given::Spikes { .. } => it.time_ms == time_ms || earlier_spikes,
-            Given::InitialValues { .. } | Given::Variable { .. } => false,
+            Given::InitialValues { .. } | Given::Variable { .. } | Given::Histories { .. } => false,
         };
         Self(self.0.iter().filter(is_wanted).cloned().collect())
     }
@@ -138,7 +223,7 @@ impl RunInputs {
 
     /// Those that a `model` takes, and the others.
     pub(super) fn sorted_for(self, model: &Model) -> (Self, Self) {
-        let (taken, others) = self.0.into_iter().partition(|it| it.given.place_in(&model.tree).is_some());
+        let (taken, others) = self.0.into_iter().partition(|it| it.place_in(&model.tree).is_some());
         (Self(taken), Self(others))
     }
 
@@ -151,7 +236,7 @@ impl RunInputs {
             };
             match given {
                 _ if given_at >= step => true,
-                Given::InitialValues { .. } | Given::Weights { learns: false, .. } => true,
+                Given::InitialValues { .. } | Given::Histories { .. } => true,
                 Given::Variable { population, .. } => {
                     let place = place(population);
                     remove_last(&mut network.populations[place].assignments, |it| it.step == given_at);
@@ -167,7 +252,6 @@ impl RunInputs {
                     for pair in projections.iter_mut().filter(|it| it.number == *projection) {
                         if is_named(pair.source, &source) && is_named(pair.target, &target) {
                             remove_last(&mut pair.assignments, |it| it.step == given_at);
-                            pair.known_bounds.0 = None;
                         }
                     }
                     false
@@ -210,12 +294,11 @@ pub(super) fn remove_last<T>(items: &mut Vec<T>, is_wanted: impl Fn(&T) -> bool)
 impl Model {
     /// With those of the `inputs` that it takes.
     pub fn with_inputs(mut self, inputs: &RunInputs) -> Self {
-        let placed =
-            Vec::from_iter(inputs.0.iter().filter_map(|it| Some((it, it.given.place_in(&self.tree)?))));
+        let placed = Vec::from_iter(inputs.0.iter().filter_map(|it| Some((it, it.place_in(&self.tree)?))));
         for &(RunInput { time_ms, given, .. }, (list, place)) in placed.iter().filter(|it| it.0.is_inherited)
         {
             let key = match given {
-                Given::InitialValues { .. } => continue,
+                Given::InitialValues { .. } | Given::Histories { .. } => continue,
                 Given::Variable { .. } | Given::Weights { .. } => "assignments",
                 Given::Spikes { .. } => "fired",
             };
@@ -233,14 +316,48 @@ impl Model {
                     list_at(table, "fired")
                         .push(json!({"time": time_ms, "neurons": neurons, "times": times}));
                 }
+                Given::Histories { .. } => unreachable!("they have no one place"),
+            }
+        }
+        for input in &inputs.0 {
+            if let Given::Histories { step, lists } = &input.given {
+                self.take_on_histories(*step, lists);
             }
         }
         self
     }
 
+    /// Tells each of its lists what has acted before a `step`. New initial weights replace all that.
+    fn take_on_histories(&mut self, step: Step, lists: &[ActedOnList]) {
+        for place in 0..self.tree["projections"].as_array().map_or(0, Vec::len) {
+            if !is_static_list(&self.tree["projections"][place]) {
+                continue;
+            }
+            let is_kept = |it: &&ActedOnList| {
+                it.projection == place && it.initial.are_kept_in(&InitialWeights::of(&self.tree, place), true)
+            };
+            let entries = lists.iter().find(is_kept).map(|it| it.entries.clone()).unwrap_or_default();
+            let table = &mut self.tree["projections"][place];
+            let is_needed =
+                !entries.is_empty() || table["assignments"].as_array().is_some_and(|it| !it.is_empty());
+            write_history(table, is_needed.then_some((step, entries)));
+        }
+    }
+
+    /// What has acted on its lists before a `step`.
+    fn list_histories(&self, step: Step) -> Result<RunInputs> {
+        if !tables(&self.tree).any(is_set_list) {
+            let given = Given::Histories { step, lists: Vec::new() };
+            return Ok(RunInputs(vec![RunInput { time_ms: 0.0, is_inherited: true, given }]));
+        }
+        let mut network = self.check_for_reading()?;
+        network.extend_histories(step);
+        Ok(network.list_histories(&self.tree, step))
+    }
+
     /// Takes out the inputs that its run was given before this `step`, and gives those that still act after it.
     pub fn take_inputs_before(&mut self, step: Step) -> Result<RunInputs> {
-        let mut inputs = RunInputs::default();
+        let mut inputs = if step == 0 { RunInputs::default() } else { self.list_histories(step)? };
         if step == 0 || !tables(&self.tree).any(has_inputs) {
             return Ok(inputs);
         }
@@ -261,9 +378,7 @@ impl Model {
             }
         }
         for place in 0..self.tree["projections"].as_array().map_or(0, Vec::len) {
-            for (ms, entry) in take_own(&mut self.tree["projections"][place], "assignments", is_before) {
-                add(ms, Given::weights(&self.tree, place, entry));
-            }
+            take_own(&mut self.tree["projections"][place], "assignments", is_before);
         }
         inputs.forget_before(step, &mut network);
         Ok(inputs)
@@ -302,7 +417,8 @@ impl Model {
     }
 }
 
-const OWN_KEYS: [&str; 2] = ["fired", "initial_of_run"];
+const HISTORY: &str = "history_of_run";
+const OWN_KEYS: [&str; 3] = ["fired", "initial_of_run", HISTORY];
 
 fn tables(model: &Json) -> impl Iterator<Item = &Json> {
     ["populations", "projections"].into_iter().filter_map(|list| model[list].as_array()).flatten()

@@ -14,8 +14,10 @@
 
 mod change;
 mod editor;
+mod initial_weights;
 mod inputs;
 mod query;
+mod ranges;
 mod respelling;
 mod trains;
 mod tree;
@@ -31,7 +33,7 @@ pub use self::editor::{Edited, Editor};
 pub use self::inputs::RunInputs;
 pub use self::query::{Answer, Query};
 pub use self::weights::ChosenPair;
-use crate::{NeuronId, Step, Synapse};
+use crate::{Extremes, NeuronId, Step, Synapse};
 
 /// Something that a script does to a model between two steps. Stores keep these, so their encoding must not change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,9 @@ pub enum Edit {
     ListWeights { synapses: SynapseChoice, list: Vec<(u32, Synapse)> },
     /// One `factor` for all of these `synapses`.
     ScaleAllWeights { synapses: SynapseChoice, factor: f64 },
+    /// An `edit` of weights, with the `ranges` in which it leaves those of its lists, by their indices in the network.
+    /// See [`Editor::with_ranges`].
+    WithRanges { edit: Box<Edit>, ranges: Vec<(usize, Extremes)> },
 }
 
 /// The value of an [`Edit::Set`].

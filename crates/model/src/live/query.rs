@@ -1,13 +1,15 @@
 //! Asking a running network for its present values. Each engine answers for its own neurons.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::SynapseChoice;
 use crate::error::{ModelError, Result};
-use crate::{Network, Population, Synapse};
+use crate::{Extremes, Network, Population, Synapse, WeightAssignment, hull};
 
 /// What a script wants to know between two steps.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants say it")]
 pub enum Query {
     /// The variable or the parameter with this `name`. It is of all neurons of the `population` with this index, or of
@@ -15,6 +17,8 @@ pub enum Query {
     Values { population: usize, name: String, neurons: Option<Vec<u32>> },
     /// The weights of those of the chosen synapses that learn or are listed.
     Weights(SynapseChoice),
+    /// The range that the weights of each of these lists, by its index, would have after one more assignment.
+    Ranges(Vec<(usize, WeightAssignment)>),
 }
 
 /// What one engine has to say to a [`Query`], or all of them together.
@@ -25,16 +29,21 @@ pub enum Answer {
     /// Each synapse with its projection's place in the model file. Merged, they are in the order of that place, the
     /// target, the source, the delay and the initial weight.
     Weights(Vec<(u32, Synapse)>),
+    /// Each with the index of its list. A list without synapses has none.
+    Ranges(Vec<(usize, Extremes)>),
 }
 
 impl Answer {
     /// Joins the `parts` that all engines have given to one `query`. Neither their order nor the plan shows in the result.
     pub fn merge(query: &Query, parts: Vec<Self>) -> Self {
-        let (mut values, mut synapses) = (Vec::new(), Vec::new());
+        let (mut values, mut synapses, mut ranges) = (Vec::new(), Vec::new(), BTreeMap::new());
         for part in parts {
             match part {
                 Self::Values(own) => values.extend(own),
                 Self::Weights(own) => synapses.extend(own),
+                Self::Ranges(own) => own.into_iter().for_each(|(index, range)| {
+                    ranges.entry(index).and_modify(|all| *all = hull(*all, range)).or_insert(range);
+                }),
             }
         }
         values.sort_by_key(|&(place, _)| place);
@@ -43,6 +52,7 @@ impl Answer {
         match query {
             Query::Values { .. } => Self::Values(values),
             Query::Weights(_) => Self::Weights(synapses),
+            Query::Ranges(_) => Self::Ranges(ranges.into_iter().collect()),
         }
     }
 }
@@ -65,6 +75,7 @@ impl Network {
                     false => Err(ModelError::unknown("variable or parameter", name, &known)),
                 }
             }
+            Query::Ranges(_) => Ok(()),
             Query::Weights(choice) => {
                 let chosen = self.chosen_synapses(choice)?;
                 let has_weights = chosen.iter().any(|it| self.projections[it.projection].has_own_weights());

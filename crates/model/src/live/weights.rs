@@ -6,11 +6,9 @@ use std::ops::Range;
 use serde_json::{Value as Json, json};
 
 use super::{Edit, SynapseChoice, tree};
-use crate::check::{LARGEST, possible_weights};
 use crate::error::{ModelError, Result};
 use crate::{
-    AssignedWeights, Dynamics, Network, NeuronId, NeuronValue, Receptor, Step, Synapse, SynapseVariable,
-    Value, View, WeightAssignment,
+    AssignedWeights, Network, NeuronId, NeuronValue, Step, Synapse, SynapseVariable, View, WeightAssignment,
 };
 
 /// The share of one pair of populations in a [`SynapseChoice`].
@@ -81,8 +79,10 @@ impl Network {
     /// Refuses one weight or one factor for a choice that includes synapses which cannot be set. Such an edit is mostly a
     /// lesion, and must not pass over any synapse in silence.
     pub(super) fn check_reaches_all(&self, edit: &Edit) -> Result<()> {
-        let (Edit::SetWeights { synapses, .. } | Edit::ScaleAllWeights { synapses, .. }) = edit else {
-            return Ok(());
+        let synapses = match edit {
+            Edit::SetWeights { synapses, .. } | Edit::ScaleAllWeights { synapses, .. } => synapses,
+            Edit::WithRanges { edit, .. } => return self.check_reaches_all(edit),
+            _ => return Ok(()),
         };
         let chosen = self.chosen_synapses(synapses)?;
         let mut pairs = chosen.iter().map(|it| &self.projections[it.projection]);
@@ -117,7 +117,17 @@ impl Network {
                 (synapses, Box::new(self.scaling(synapses, std::slice::from_ref(factor))?))
             }
             Edit::ListWeights { synapses, list } => (synapses, Box::new(self.listing(list))),
-            _ => unreachable!("only an edit of weights comes here"),
+            Edit::WithRanges { edit, ranges } => {
+                let mut assignments = self.weight_assignments(edit, step)?;
+                for &(index, range) in ranges {
+                    let list =
+                        self.projections.get(index).filter(|it| it.is_static_list()).ok_or_else(foreign)?;
+                    assignments.push((index, self.range_assignment(list, step, range)));
+                    assignments[assignments.len() - 1].1.check(list)?;
+                }
+                return Ok(assignments);
+            }
+            _ => return Err(foreign()),
         };
         let (mut assignments, mut all) = (Vec::new(), self.chosen_synapses(choice)?);
         // Those that a query lists are meant. If it lists none, the others say why.
@@ -184,30 +194,6 @@ impl Network {
         }
     }
 
-    /// Whether the projection with this `index` is sure to take a `new` assignment, and keep its receptor and its scale.
-    pub(super) fn takes_in_place(&self, index: usize, new: &WeightAssignment) -> bool {
-        let projection = &self.projections[index];
-        let Some(extremes) = projection.bounds_with(self, Some(new)).map(|bounds| bounds.ever) else {
-            return true;
-        };
-        let (least, most) =
-            possible_weights(&projection.synapse, Value::uniform(extremes.0, extremes.1)).extremes();
-        let is_taken = match &self.populations[projection.target].dynamics {
-            Dynamics::Iaf(iaf) => iaf.receptor_for((least, most)) == projection.receptor,
-            Dynamics::Equations(model) => {
-                let is_signed = model.compiled.receptors == crate::EquationModel::SIGNED_RECEPTORS;
-                model.takes_any_plain_weights()
-                    && model.weight_bounds[0] <= least
-                    && most <= model.weight_bounds[1]
-                    && (!is_signed || Receptor::by_sign((least, most)) == projection.receptor)
-            }
-            _ => false,
-        };
-        is_taken
-            && extremes.1.max(-extremes.0) <= LARGEST
-            && projection.heaviest_among(extremes) == projection.heaviest_assigned()
-    }
-
     /// An assignment of the projection with this `index`, as a model has it.
     pub(super) fn entry_of(&self, index: usize, assignment: &WeightAssignment) -> Json {
         let (projection, WeightAssignment { step, sources, targets, variable, weights }) =
@@ -230,7 +216,13 @@ impl Network {
             AssignedWeights::Scaled(NeuronValue::Each(factors)) => entry["factor"] = json!(factors[..]),
             AssignedWeights::Scaled(factor) => entry["factor"] = json!(factor.as_constant()),
             AssignedWeights::Each(lists) => entry["weights"] = json!(lists[..]),
+            AssignedWeights::Within(range) => entry["range"] = json!(range),
         }
         entry
     }
+}
+
+/// The error for a stored edit that does not fit its network.
+pub(super) fn foreign() -> ModelError {
+    ModelError::invalid("it is for another model", "restore it from a backup")
 }

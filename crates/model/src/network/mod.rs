@@ -196,11 +196,8 @@ pub struct Projection {
     pub slots: Vec<u32>,
     /// In the order in which they are made.
     pub assignments: Vec<WeightAssignment>,
-    /// The least and the greatest weight that a list has at any time, if it has assignments.
-    pub(crate) assigned_extremes: Option<(f64, f64)>,
-    /// Those after its last edit, from which the next goes on.
-    #[serde(skip)]
-    pub(crate) known_bounds: Uncompared<Option<crate::weight_bounds::ListBounds>>,
+    /// Of a list in a run that goes on from a state.
+    pub history: Option<crate::ListHistory>,
 }
 
 /// The longest delay that a synapse can hold.

@@ -4,16 +4,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ranvier_model::{AssignedWeights, Change, Edit, Edited, Editor, Model, Network, NeuronValue, Step};
+use ranvier_model::{Change, Edit, Edited, Editor, Model, Network, Step};
 use ranvier_store::{EditSummary, Input};
 
 use crate::Error;
 use crate::control::encode;
-
-/// About 80 kB of a record.
-const MOST_REPEATED_NUMBERS: usize = 4096;
-/// The keys of an assignment take about the room of so many.
-const NUMBERS_IN_AN_ENTRY: usize = 8;
 
 /// The stretch from one whole model on, as far as it has come.
 #[derive(Clone)]
@@ -60,17 +55,6 @@ impl Stage {
     /// With all edits.
     pub fn network(&self) -> &Network {
         self.editor.network()
-    }
-
-    /// Whether a whole model would have to repeat many numbers that a script has given the weights of lists at earlier steps.
-    pub fn has_long_past(&self) -> bool {
-        let assignments = self.network().projections.iter().flat_map(|it| &it.assignments);
-        let numbers = assignments.filter(|it| it.step < self.step).map(|it| match &it.weights {
-            AssignedWeights::Each(lists) => lists.iter().map(Vec::len).sum(),
-            AssignedWeights::Scaled(NeuronValue::Each(factors)) => factors.len(),
-            _ => 0,
-        });
-        numbers.map(|numbers| NUMBERS_IN_AN_ENTRY + numbers).sum::<usize>() > MOST_REPEATED_NUMBERS
     }
 
     /// Makes all of the `edits`, or none.
@@ -140,9 +124,6 @@ fn subject(edit: &Edit, network: &Network) -> Option<Subject> {
         Edit::Stimulus { population, kind, index, .. } => {
             Some(Subject::Stimulus { population, list: kind as u8, index })
         }
-        Edit::SetWeights { .. }
-        | Edit::ScaleWeights { .. }
-        | Edit::ScaleAllWeights { .. }
-        | Edit::ListWeights { .. } => Some(Subject::Weights),
+        _ => Some(Subject::Weights),
     }
 }

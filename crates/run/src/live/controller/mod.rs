@@ -6,6 +6,7 @@
 
 mod ending;
 mod idle;
+mod ranges;
 mod runaway;
 
 pub use ending::ScriptEnd;
@@ -161,7 +162,8 @@ impl Controller {
     pub async fn get(&mut self, query: &Query, script: &mut dyn Script) -> Result<Answer, ControlError> {
         self.stage.network().check_query(query)?;
         let (asked, usual) = (encode(query), &mut self.course.usual_queries);
-        if self.stage.input.edits.is_empty() && usual.iter().all(|(usual, _)| *usual != asked) {
+        let may_recur = self.stage.input.edits.is_empty() && !matches!(query, Query::Ranges(_));
+        if may_recur && usual.iter().all(|(usual, _)| *usual != asked) {
             usual.push((asked.clone(), query.clone()));
         }
         let question = |stage: &Stage| {
@@ -237,9 +239,6 @@ impl Controller {
     /// Takes the steps through `until` in an ordinary launch, which commits them.
     pub async fn run(&mut self, until: Step, script: &mut dyn Script) -> Result<(), ControlError> {
         self.course.stage_end = Some(until);
-        if self.step() + 1 < until && !self.stage.input.edits.is_empty() && self.stage.has_long_past() {
-            self.store_edits_as_such(script).await?;
-        }
         self.leave_launch(script).await?;
         let (step, mut unwanted) = (self.step(), None);
         if self.is_in_the_past(script).await? {
@@ -279,19 +278,6 @@ impl Controller {
             .abandoned
             .take_if(|_| self.course.past.as_ref().is_none_or(|it| it.history.committed() <= until));
         (self.course.before_call, self.course.is_open) = (None, self.course.has_followed);
-        Ok(())
-    }
-
-    /// Takes the first step of a new stage as [`advance`](Self::advance) does, so that its launch has no whole model to log.
-    async fn store_edits_as_such(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
-        if !self.is_in_the_past(script).await? {
-            self.commit(script).await?;
-            let before = self.stage.clone();
-            self.instruct(before.step + 1, Vec::new(), None, script).await?;
-            if self.step() > before.step {
-                (self.course.before_call, self.course.abandoned) = (Some(before), self.run_id());
-            }
-        }
         Ok(())
     }
 
