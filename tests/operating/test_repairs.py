@@ -83,6 +83,16 @@ def test_a_damaged_retired_run_is_found_and_repaired(lab: Lab, pattern: str) -> 
     assert json.loads(ranvier("verify", lab.store, "--json"))["spike_digest"] == retired["spike_digest"]
 
 
+def test_a_store_that_has_only_a_retired_run_is_verified(lab: Lab) -> None:
+    name = lab.run(pair(20), duration_ms=20)["run_id"]
+    ranvier("remove", lab.store)
+    assert f"{name} is sound" in ranvier("verify", lab.store)
+    next(lab.store.glob("spikes/*/*")).unlink()
+    assert call("verify", lab.store).returncode == 1
+    ranvier("verify", "--repair", lab.store)
+    assert json.loads(ranvier("verify", lab.store, "--json")) == {"damaged_retired_runs": []}
+
+
 def test_a_sound_copy_comes_before_a_header_that_seems_to_have_one_flipped_bit(lab: Lab) -> None:
     """In a long header two flipped bits can look so, and this one has the checksum of another seed's."""
     lab.run(pair(20), "--seed", 4, duration_ms=5)
