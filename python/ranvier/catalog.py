@@ -95,7 +95,7 @@ def remove(
         force: Whether to go ahead even if a process seems to be at work on the run. That process then stops.
 
     Returns:
-        The names of the runs that still take room after the store's run was retired. With `retired`, none.
+        The names of the runs that still take room there, the latest first. With `retired`, none.
     """
     words = ["remove", _command.location(store), *_command.flags({"force": force})]
     if retired is False:
@@ -107,7 +107,7 @@ def remove(
             "rv.remove(store) also returns such names"
         )
     if names := [retired] if isinstance(retired, str) else list(retired):
-        _command.call([*words, *(f"--retired={name}" for name in names)], StoreError)
+        _command.call([*words, "--retired", "--", *names], StoreError)
     return []
 
 

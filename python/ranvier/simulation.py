@@ -282,7 +282,7 @@ class Simulation:
                 self._results = self.results
                 self._results.summary = summary
             except NoRunError:
-                # The script has removed its store, and whoever reads these results is told so.
+                # The script has deleted its run, and whoever reads these results is told so.
                 self._results = earlier
 
     def _check_is_alive(self) -> None:

@@ -18,7 +18,7 @@ import ranvier as rv
 
 from .test_removals import files_of
 
-LISTS = [["remove", "store", "--retired"], ["prune", ".", "--retired", "--delete"]]
+LISTS = [["remove", "--retired", "store"], ["prune", ".", "--retired", "--delete"]]
 
 
 def overwrite(lab: Lab, seed: int, duration_ms: int = 5) -> str:

@@ -36,7 +36,8 @@ def test_a_removal_changes_no_file_of_the_run_and_says_what_frees_its_room(
     )
     assert name in ranvier("status", "store")
     assert [(it["state"], it["run_id"]) for it in rv.list_runs(".")] == [("retired", name)]
-    assert call("spikes", "store").returncode == 1
+    with pytest.raises(rv.NoRunError, match="ranvier restore"):
+        rv.open("store")
     ranvier("restore", "store")
     assert ranvier("spikes", "store") == spikes
 

@@ -64,7 +64,7 @@ impl CatalogEntry {
     /// The entry of a store's current run, or else of its latest retired one.
     pub(crate) async fn of_store(store: &Store) -> Result<(Self, Option<Silence>), Error> {
         match Self::at_a_glance(store).await {
-            Err(Error::Store(StoreError::NoRun(_)))
+            Err(Error::Store(StoreError::OnlyRetiredRuns(_)))
                 if let Some(run) = store.runs().await?.retired.first() =>
             {
                 Ok((Self { state: RETIRED, ..Self::at(&store.of_run(run.id)).await? }, None))

@@ -22,7 +22,7 @@ pub enum Presence {
         /// The age of its heartbeat.
         silence: Duration,
         /// Whether a run with the default timeouts would have gone on without it by now. That rests on clocks, so it is
-        /// only good for a message. Ask [`live_machine`] before anything is done to the store.
+        /// only good for a message.
         is_overdue: bool,
     },
     /// Its heartbeat cannot be read.

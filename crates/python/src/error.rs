@@ -68,9 +68,10 @@ impl From<StoreError> for PythonError {
     fn from(error: StoreError) -> Self {
         let message = error.to_string();
         Self(match error {
-            StoreError::NoRun(_) | StoreError::RunRetired(_) | StoreError::RunTrimmed { .. } => {
-                raise::NoRunError::new_err(message)
-            }
+            StoreError::NoRun(_)
+            | StoreError::OnlyRetiredRuns(_)
+            | StoreError::RunRetired(_)
+            | StoreError::RunTrimmed { .. } => raise::NoRunError::new_err(message),
             StoreError::RunGone(_) => raise::NoRunError::new_err(format!(
                 "{message}; to compare runs, give each its own store, or none"
             )),

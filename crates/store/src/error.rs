@@ -26,8 +26,13 @@ pub enum StoreError {
     /// The log is empty.
     #[error("there is no run in {0}")]
     NoRun(String),
+    /// The same, in a store that has retired runs.
+    #[error(
+        "there is no run in {0} but retired ones; `ranvier status {0}` lists them, and `ranvier restore {0}` brings back the latest"
+    )]
+    OnlyRetiredRuns(String),
     /// The run that was being read or written is no longer in its place.
-    #[error("this run is gone: it has been removed from {0} or moved away, or a copy has taken its place")]
+    #[error("this run is gone: it has been deleted from {0} or moved away, or a copy has taken its place")]
     RunGone(String),
     /// The run that was being computed or followed has been removed, or another has replaced it.
     #[error(

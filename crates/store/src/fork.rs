@@ -166,7 +166,7 @@ impl Store {
         Ok(history)
     }
 
-    /// While a launch is paused, a removal may come and go, and delete its copy.
+    /// While a launch is paused, a deletion may come and go, and delete its copy.
     async fn copy_missing_parts(&self, copy: &StateCopy) -> Result<()> {
         let present = self.backend.list(&format!("{STATE}/{}", Author::Fork(self.writer))).await?;
         for (number, part) in copy.copied.iter().enumerate() {

@@ -148,7 +148,7 @@ impl Store {
     /// Tells whether the record is known.
     async fn mend(&self, flaw: &Flaw) -> Result<bool> {
         let Some((source, record)) = &flaw.record else { return Ok(false) };
-        // A removal deletes the header first, and must not find it there again.
+        // A deletion takes the header first, and must not find it there again.
         if let Some(run) = owner_of(name_in(&flaw.key)).filter(|_| flaw.why.is_some())
             && let runs = self.runs().await?
             && runs.knows(run) != runs.has(run)

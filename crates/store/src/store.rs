@@ -165,7 +165,7 @@ impl Store {
             .min())
     }
 
-    /// A removal that deletes the probe in the midst of a race also lets two win. So it takes a second such race.
+    /// A deletion that takes the probe in the midst of a race also lets two win. So it takes a second such race.
     async fn test_creation(&self) -> Result<()> {
         if self.race_creations().await? {
             return Ok(());

@@ -150,7 +150,7 @@ impl Store {
     /// checkpoints that are wrong, and those that are unusable.
     async fn verify_log(&self) -> Result<(History, Vec<Damage>, Vec<String>)> {
         let (mut restored, mut wrong, mut unusable) = (Vec::new(), Vec::new(), Vec::new());
-        let header = self.header().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))?;
+        let header = self.header().await?.ok_or_else(|| self.no_run())?;
         let run = header.id;
         for records in self.list_checkpoints(run).await?.into_iter().rev() {
             match self.read_checkpoint(&header, records).await? {

@@ -15,7 +15,7 @@ from ranvier._fronts import segments
 from ranvier._tree import Tree
 from ranvier.activity import Events, Samples
 from ranvier.catalog import remove
-from ranvier.errors import ModelError, NoRunError, RanvierError, UsageError
+from ranvier.errors import ModelError, RanvierError, UsageError
 from ranvier.model import Model
 from ranvier.pynn.edits import Edits, edits_between
 from ranvier.reading import Run
@@ -154,9 +154,11 @@ class Segment:
         simulation, calls = self._simulations[-1], self._calls(self.time)
         # All machines have to reach it.
         store = self._store and f"{self._store}-ahead"
+        has_forked = False
         try:
             options = {**self._options, "start_from": run, "overwrite": bool(store)}
             yield segments.begin(run.model, store, options, simulation)
+            has_forked = simulation.time > simulation.start
         finally:
             options = {"overwrite": False, **self._options, "start_from": self._parent}
             segments.begin(run.model, run.store, options, simulation)
@@ -165,9 +167,9 @@ class Segment:
                 for give in inputs:
                     give(simulation)
                 simulation.advance(until - simulation.time)
-            if store:
-                with contextlib.suppress(NoRunError):
-                    remove(store)
+            if store and has_forked:
+                # The fork is the first of these. Any other run in that store is not ours to delete.
+                remove(store, retired=remove(store)[:1])
 
     def close(self) -> None:
         """Commit, and end the processes. The results can still be read, and a further run is a fork."""

@@ -25,11 +25,14 @@ pub struct RestoreArgs {
 pub struct RemoveArgs {
     /// A directory or an s3:// URL
     pub store: String,
-    /// Delete these retired runs for good. Without names, list them all and ask at the terminal
-    #[arg(long, value_name = "RUN", num_args = 0..)]
-    pub retired: Option<Vec<RunId>>,
+    /// With --retired: the retired runs to delete, by their whole names
+    #[arg(value_name = "RUN", requires = "retired")]
+    pub runs: Vec<RunId>,
+    /// Delete the retired runs that are named, for good. Without names, list them all and ask at the terminal
+    #[arg(long)]
+    pub retired: bool,
     /// Delete the current run for good, if it has this name. This is for a store that is too full to retire it
-    #[arg(long, value_name = "RUN", conflicts_with = "retired")]
+    #[arg(long, value_name = "RUN", conflicts_with_all = ["retired", "runs"])]
     pub current: Option<RunId>,
     /// Go ahead even if a process seems to be at work on the run. That process then stops
     // There is no gain to measure. It is off so that a slip does not interrupt a job. Turn it on if you mean

@@ -76,7 +76,7 @@ fn voltage(header: &RunHeader, query: &Query) -> Result<String> {
 async fn open(args: &ReadArgs) -> Result<(Store, LogSummary)> {
     let store = Store::open(&args.selection.store)?.expecting(args.selection.run_id);
     let log = match with_retries(args.follow, async || store.existing_summary().await).await {
-        Err(StoreError::NoRun(location)) if args.follow => {
+        Err(StoreError::NoRun(location) | StoreError::OnlyRetiredRuns(location)) if args.follow => {
             note(format_args!("waiting for a run in {location}"));
             with_retries(true, async || store.await_summary().await).await?
         }

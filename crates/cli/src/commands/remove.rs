@@ -12,14 +12,14 @@ use crate::args::RemoveArgs;
 use crate::exit::Exit;
 use crate::output::note;
 
-pub async fn remove(RemoveArgs { store, retired, current, force }: RemoveArgs) -> Result<Exit> {
+pub async fn remove(RemoveArgs { store, runs, retired, current, force }: RemoveArgs) -> Result<Exit> {
     let store = Store::open(&store)?;
     let activity = if force { Activity::Interrupt } else { Activity::Respect };
     match (retired, current) {
         (_, Some(run)) => delete_named(&store, [run].into(), Consent::NamedAsCurrent, activity).await?,
-        (Some(runs), _) if runs.is_empty() => delete_listed(&store, activity).await?,
-        (Some(runs), _) => delete_named(&store, runs.into_iter().collect(), Consent::Named, activity).await?,
-        (None, None) => retire(&store.pinned().await?, activity).await?,
+        (true, _) if runs.is_empty() => delete_listed(&store, activity).await?,
+        (true, _) => delete_named(&store, runs.into_iter().collect(), Consent::Named, activity).await?,
+        (false, None) => retire(&store.pinned().await?, activity).await?,
     }
     Ok(Exit::Done)
 }

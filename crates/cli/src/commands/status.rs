@@ -14,13 +14,8 @@ const MOST_RETIRED_SHOWN: usize = 20;
 pub async fn status(args: args::StatusArgs) -> Result<Exit> {
     let store = Store::open(&args.store)?;
     let status = match StatusReport::of(&store).await {
-        Err(error @ Error::Store(StoreError::NoRun(_))) => {
-            let retired = retired_runs(&store).await?;
-            return if retired.is_empty() {
-                Err(error.into())
-            } else {
-                show_only_retired(&retired, args.json)
-            };
+        Err(Error::Store(StoreError::OnlyRetiredRuns(_))) => {
+            return show_only_retired(&retired_runs(&store).await?, args.json);
         }
         status => status?,
     };

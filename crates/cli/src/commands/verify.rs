@@ -57,12 +57,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     };
     // The current run comes first, since its repair also mends the run log.
     let current = match check_run(&store, args.repair, Kept::Whole).await {
-        Err(error)
-            if matches!(error.downcast_ref(), Some(StoreError::NoRun(_)))
-                && !retired_runs().await?.is_empty() =>
-        {
-            None
-        }
+        Err(error) if matches!(error.downcast_ref(), Some(StoreError::OnlyRetiredRuns(_))) => None,
         outcome => {
             let (mut findings, history) = outcome?;
             tell_shortfall(&history, None);

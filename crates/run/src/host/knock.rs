@@ -19,7 +19,7 @@ const KNOCK: &[u8] = b"ranvier?";
 const ANSWER: &[u8] = b"ranvier!";
 
 /// So long an answer is waited for, and so long a heartbeat may take before its machine counts as cut off.
-pub const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE: Duration = Duration::from_millis(250);
 const KNOCKS: usize = 4;
 const MACHINES_AT_ONCE: usize = 32;
 

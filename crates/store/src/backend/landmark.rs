@@ -9,7 +9,7 @@ use crate::layout::{name_in, record_key};
 use crate::seal::{checksum_of, is_sound};
 use crate::{Bookmark, RunId};
 
-/// A durable record that a launch, a repair or a removal has seen. No record is deleted or changed while it is needed, so a place
+/// A durable record that a launch, a repair or a deletion has seen. No record is deleted or changed while it is needed, so a place
 /// without it is not the one that they have been working in, and they change nothing there.
 #[derive(Debug)]
 pub struct Landmark {

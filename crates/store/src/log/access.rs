@@ -48,14 +48,14 @@ impl Store {
         let mut history = History::new(header);
         let listed = self.listed_records(history.run(), 1).await?;
         self.read_through(&mut history, listed).await?;
-        // The listing is too short if a removal was under way.
+        // The listing is too short if a deletion was under way.
         self.confirm_opened(&mut history).await?;
         Ok(Some(history))
     }
 
     /// Reads the whole log of a run that must exist.
     pub async fn existing_history(&self) -> Result<History> {
-        self.history().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))
+        self.history().await?.ok_or_else(|| self.no_run())
     }
 
     /// Applies any new records to `log`, and returns whether there were any. This is cheap enough to poll. It

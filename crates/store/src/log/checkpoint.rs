@@ -78,13 +78,13 @@ impl Store {
         // Only a listing shows records that lie beyond a wide gap.
         let listed = self.listed_records(log.run(), log.records()).await?;
         self.read_through(log, listed).await?;
-        // The log seems shorter than it was if a removal is under way.
+        // The log seems shorter than it was if a deletion is under way.
         self.confirm_opened(log).await
     }
 
     /// Like [`Store::summary`], but it is an error if there is no run.
     pub async fn existing_summary(&self) -> Result<LogSummary> {
-        self.summary().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))
+        self.summary().await?.ok_or_else(|| self.no_run())
     }
 
     /// Writes a checkpoint of `log`, and deletes old ones. A log of an earlier format gets none, since it is always read whole.

@@ -165,14 +165,14 @@ impl Store {
             Some((owner_of(name).filter(|&it| !runs.knows(it) && Some(it) != self.replaced)?, name))
         });
         // A paused leader may add one record to a run that has been removed, so it takes two. And since the runs were
-        // read, that one may have begun, or its removal may have ended.
+        // read, that one may have begun, or its deletion may have ended.
         if let Some((run, name)) = unknown.find(|&(run, _)| !seen.insert(run))
             && !self.runs().await?.knows(run)
             && self.exists(&format!("{LOG}/{name}")).await?
         {
             return Err(self.lost_header(run, &format!("{LOG}/{name}")));
         }
-        // A removal deletes the copy of a header first, so such a run has been put back.
+        // A deletion takes the copy of a header first, so such a run has been put back.
         for name in &names {
             if let Some(run) = owner_of(name)
                 && runs.has_lost_its_headers(run)

@@ -130,7 +130,7 @@ impl Runs {
         self.has(run) || self.deleted.contains(&run) || self.drafts.contains(&run)
     }
 
-    /// Whether its removal has got past its header and the copy of that. If either is there now, it has been put back.
+    /// Whether its deletion has got past its header and the copy of that. If either is there now, it has been put back.
     pub(crate) fn has_lost_its_headers(&self, run: RunId) -> bool {
         self.deleted.contains(&run) && !self.deleting.contains(&run) && !self.drafts.contains(&run)
     }
@@ -247,6 +247,14 @@ impl Store {
             Ok(()) => error,
             Err(other) if error.is_transient() && !other.has_lost_its_run() => error,
             Err(other) => other,
+        }
+    }
+
+    /// The error for a store in which this handle has just found no current run.
+    pub(crate) fn no_run(&self) -> StoreError {
+        match self.seen().runs.retired.is_empty() {
+            true => StoreError::NoRun(self.to_string()),
+            false => StoreError::OnlyRetiredRuns(self.to_string()),
         }
     }
 

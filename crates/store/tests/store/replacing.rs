@@ -294,7 +294,13 @@ async fn pause_and_replace(
     let wake = async || {
         gate.woken.notify_one();
         match acting.await {
-            Ok(()) | Err(StoreError::RunGone(_) | StoreError::RunRetired(_) | StoreError::NoRun(_)) => {}
+            Ok(())
+            | Err(
+                StoreError::RunGone(_)
+                | StoreError::RunRetired(_)
+                | StoreError::NoRun(_)
+                | StoreError::OnlyRetiredRuns(_),
+            ) => {}
             Err(StoreError::UsedMeanwhile(_)) if process == Process::Removal => {}
             // A folder was taken away. The process would try again, or look at the log.
             Err(error) if error.is_transient() => {

@@ -207,7 +207,7 @@ impl Directory {
                 .open_folder(name)
                 .inspect(|it| _ = share(it.as_file(), root.as_file(), Readers::Usual))?,
             Err(error) if error.kind() == ErrorKind::AlreadyExists => parent.open_folder(name)?,
-            // A removal has taken the parent since we opened it.
+            // A deletion has taken the parent since we opened it.
             Err(error) if parent.as_file().metadata()?.nlink() == 0 => return Err(error),
             Err(error) => if_found(parent.open_folder(name))?.ok_or_else(|| as_refusal_of_names(error))?,
         };
