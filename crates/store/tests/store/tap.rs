@@ -165,6 +165,10 @@ impl Backend for Tap {
         Ok(names)
     }
 
+    async fn sizes(&self, folder: &str) -> Result<Vec<(String, u64)>, BackendError> {
+        self.directory.sizes(folder).await
+    }
+
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         self.directory.delete(key).await
     }
