@@ -31,7 +31,8 @@ def staged(*stages: tuple[float, float], **options: object) -> Any:
 
 
 def stores() -> list[str]:
-    return sorted(Path(it["store"]).name for it in rv.list_runs("store"))
+    """Those that have a current run."""
+    return sorted(Path(it["store"]).name for it in rv.list_runs("store") if it["state"] != "retired")
 
 
 @pytest.mark.parametrize(
