@@ -33,7 +33,7 @@ So no factor is ever divided by a gap. The rates are sorted by a network of `min
 Both forms are one program, with a lane for each of 1, 2, 4 and so on to 2³² steps. They must agree within 10⁻¹⁰ of the largest value so far, or of that within 100 ms. Each term is tested with the other variables at 0, which could hide its error.
 Drawn parameters get arbitrary values: the quick form divides only by gaps that all synapses share, and is not built otherwise. The parameters of equations cannot change in a run. The interpreter gives the same bits on every CPU, and so the same verdict.
 
-The check of such a projection takes 8 ms for 3 with a chain of four, and 43 for 6 with a chain of seven, in the `dev` profile. The cube of a chain's end takes 210 ms. Models without a chain, which are all of the library, build only the quick form.
+In the `dev` profile, the check of a projection with a chain of four equations now takes 8 ms in the place of 3. A chain of seven takes 43 in the place of 6, and the cube of a chain's end 210. Models without a chain, which are all of the library, build only the quick form.
 
 ## A wrong guess
 

@@ -1,7 +1,9 @@
 """Switching `learning` on and off, for a weight that changes between events."""
 
 import math
+import os
 import shutil
+import signal
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,6 +16,7 @@ import ranvier as rv
 
 from .test_drifting_synapses import QUIET, one_synapse
 from .test_exact_synapses import pair
+from .test_staying_alive import THREE_MACHINES, below
 
 END = 300
 LEARNING = "projections.0.learning"
@@ -119,6 +122,30 @@ def test_random_switches_give_the_values_of_a_plain_event_loop(seed: int) -> Non
     # States that were not kept are computed again, through the switches.
     for time in (*list(experiment.settings)[2:], END - 1):
         experiment.check(rv.open("stages").at(time), time)
+
+
+@pytest.mark.parametrize("ms_after_switch", [0, 1])
+def test_a_rank_that_is_lost_at_a_switch_changes_no_bit(ms_after_switch: int) -> None:
+    experiment, earlier = Experiment.drawn(1), below(os.getpid())
+
+    def last_values(*, kills: bool, **layout: Any) -> Any:
+        model = experiment.model(experiment.settings[0])
+        with rv.Simulation(model, "store" if kills else None, progress=False, **layout) as simulation:
+            for start, end, is_learning in experiment.stages():
+                model.set(LEARNING, is_learning)
+                if ms_after_switch:
+                    simulation.advance(ms_after_switch)
+                variables(simulation)
+                if kills and start > 0:
+                    ranks = [pid for pid in below(os.getpid(), "worker") if pid not in earlier]
+                    os.kill(ranks[start % len(ranks)], signal.SIGKILL)
+                simulation.advance(end - start - ms_after_switch)
+            experiment.check(simulation, END)
+            return variables(simulation)
+
+    np.testing.assert_array_equal(
+        last_values(kills=True, address="127.0.0.1", **THREE_MACHINES), last_values(kills=False, threads=1)
+    )
 
 
 def test_a_switch_that_is_taken_back_before_a_step_leaves_no_trace() -> None:
