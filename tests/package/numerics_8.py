@@ -105,6 +105,16 @@ def retired(out: str | None, **options: Any) -> rv.Run:
     return static(out, seed=2, overwrite=True, **options)
 
 
+def thawed(out: str | None) -> rv.Run:
+    """Numerics 8 let `x` jump when learning began, so no later release computes its voltages again."""
+    model = network(synapse_model=DECAYING, learning=False)
+    with rv.Simulation(model, out, **QUIET) as simulation:
+        simulation.run(20)
+        model.set("projections.0.learning", True)
+        return simulation.run(20)
+
+
+# The runs that no later fix touches.
 SCRIPTS: dict[str, Callable[..., rv.Run]] = {
     it.__name__: it
     for it in (
@@ -142,6 +152,9 @@ if __name__ == "__main__":
         for command in ["spikes", "voltages"] + ["weights"] * bool(forks[name]["weights"]):
             read = subprocess.check_output([sys.executable, "-m", "ranvier", command, name], text=True)
             expected += f"$ {command} {name}\n{read}"
+    shutil.rmtree("thawed", ignore_errors=True)
+    thawed("thawed")
+    for name in [*SCRIPTS, "thawed"]:
         shutil.rmtree(Path(name, "provenance"))
         for secret in Path(name).glob("*secret"):
             secret.unlink()

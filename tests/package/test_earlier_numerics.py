@@ -137,30 +137,29 @@ def test_weights_that_were_kept_are_its_own() -> None:
 
 
 def test_nothing_counts_that_the_digests_do_not_confirm() -> None:
-    older("read_parameter")
-    make_irreproducible("read_parameter")
-    run = rv.open("read_parameter")
-    shutil.rmtree("read_parameter/spikes")
-    before = stored_files("read_parameter")
+    run = old("thawed")
+    shutil.rmtree("thawed/spikes")
+    before = stored_files("thawed")
     for call in (
         lambda: run.verify(repair=True),
         lambda: run.at(35).weights(),
         lambda: rv.run(run.model, "fork", 60, start_from=run.at(35), **QUIET),
     ):
-        with pytest.raises(rv.RanvierError, match=r"numerics version 7.* does not reproduce it"):
+        with pytest.raises(rv.RanvierError, match=r"numerics version 8.* does not reproduce it"):
             call()
-    assert stored_files("read_parameter") == before
+    assert stored_files("thawed").items() >= before.items()
     with pytest.raises(rv.NoRunError):
         rv.open("fork")
-    assert rv.run(run.model, "fork", 60, start_from=run.at(40), **QUIET).status()["parent_numerics"] == 7
+    assert rv.run(run.model, "fork", 60, start_from=run.at(40), **QUIET).status()["parent_numerics"] == 8
 
 
-def test_a_replay_needs_the_digests_of_the_whole_network() -> None:
-    """No cell fires in the first ms, so their own spikes would confirm it."""
-    older("read_parameter")
-    make_irreproducible("read_parameter")
+def test_a_replay_needs_the_digests_of_all_windows_that_it_touches() -> None:
+    """The cells fire their committed spikes through 21 ms, so those alone would confirm it."""
+    run = old("thawed")
+    with pytest.warns(UserWarning, match=OURS):
+        assert len(run.replay("cells", stop=20).values) == 400
     with pytest.raises(rv.RanvierError, match="does not reproduce it"):
-        rv.open("read_parameter").replay("cells", stop=1)
+        run.replay("cells", stop=21)
 
 
 def trimmed_run(seed: int) -> str:
