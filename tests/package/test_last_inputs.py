@@ -266,3 +266,11 @@ def test_the_run_of_an_edited_stage_has_them_before_it_is_current() -> None:
     calls = Path("calls").read_text()
     assert "before-inputs" in calls
     assert calls.rindex("before-inputs") < calls.rindex("run-log")
+
+
+def test_an_initial_value_that_comes_after_a_read_and_before_any_step_is_not_passed_over() -> None:
+    with rv.Simulation(learning(), "store", **QUIET) as simulation:
+        simulation.weights()
+        simulation.set("E", V_m=-57)
+    with pytest.raises(rv.RanvierError, match="initial"):
+        rv.run("store", "store", 20, **QUIET)

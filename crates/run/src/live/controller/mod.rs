@@ -136,7 +136,10 @@ impl Controller {
     /// if this run cannot go on with it.
     pub async fn use_last_model(&mut self, model: &Path) -> Result<(), ControlError> {
         let stage = self.asked.next_stage(&self.stage, model).await?;
-        _ = stage.first.may_continue(&self.stage.editor.model(), Continuation::Change)?;
+        // Before its first step a script can go on with any model, such as one with other initial values.
+        if stage.step > 0 {
+            _ = stage.first.may_continue(&self.stage.editor.model(), Continuation::Change)?;
+        }
         self.begin_stage(stage);
         Ok(())
     }
