@@ -75,5 +75,5 @@ impl Model {
 
 fn has_old_summary(table: &Json) -> bool {
     let list = &table["rule"]["list"];
-    super::inputs::is_set_list(table) && list["weight"].is_array() && list.get("column_digests").is_none()
+    super::histories::is_set_list(table) && list["weight"].is_array() && list.get("column_digests").is_none()
 }

@@ -4,16 +4,15 @@
 //! which they can be taken out again: `this_run_only` on an assignment, a population's `fired` and `initial_of_run`, and a
 //! list's `history_of_run`.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
+use super::histories::{ActedOnList, HISTORY};
 use super::initial_weights::InitialWeights;
 use super::tree::list_at;
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Digest, Dynamics, Model, Network, SpikeTrains, Step, check, schema};
+use crate::{Digest, Dynamics, Model, Network, SpikeTrains, Step, check};
 
 /// A run's own inputs, in the order in which they were given.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,14 +47,6 @@ pub(super) enum Given {
     Histories { step: Step, lists: Vec<ActedOnList> },
     /// Each is the index of a neuron, and a time in ms.
     Spikes { population: String, spikes: Vec<(u32, f64)> },
-}
-
-/// The entries of a list's `history_of_run`, which holds for as long as the list keeps its `initial` weights.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct ActedOnList {
-    projection: usize,
-    initial: InitialWeights,
-    entries: Vec<Json>,
 }
 
 impl Given {
@@ -96,64 +87,6 @@ fn digest_of_assignments(table: &Json) -> Digest {
     bytes.zip(0..).map(|(byte, position)| Digest::of(&[position, byte.into()])).sum()
 }
 
-impl Network {
-    /// The `entries` of the history of one projection's `pairs` of populations, as far as they come before a `step`.
-    fn acted_entries(&self, number: usize, step: Step) -> Vec<Json> {
-        let pairs =
-            self.projections.iter().enumerate().filter(|(_, it)| it.number == number && it.is_static_list());
-        let entries = pairs.flat_map(|(index, pair)| {
-            pair.acting_assignments()
-                .take_while(move |it| it.step < step)
-                .map(move |it| self.entry_of(index, it))
-        });
-        entries.collect()
-    }
-
-    /// What has acted on its lists before a `step`, for the model that follows there. `tree` is that of its own model.
-    pub(super) fn list_histories(&self, tree: &Json, step: Step) -> RunInputs {
-        let numbers =
-            BTreeSet::from_iter(self.projections.iter().filter(|it| it.is_set_list()).map(|it| it.number));
-        let lists = numbers.into_iter().map(|projection| ActedOnList {
-            projection,
-            initial: InitialWeights::of(tree, projection),
-            entries: self.acted_entries(projection, step),
-        });
-        let given = Given::Histories { step, lists: lists.collect() };
-        RunInputs(Vec::from_iter((step > 0).then(|| RunInput {
-            time_ms: self.time_ms(step),
-            is_inherited: true,
-            given,
-        })))
-    }
-
-    /// Gives the `tree` of its model the histories that its lists have by now.
-    pub(super) fn write_histories(&self, tree: &mut Json) {
-        for pairs in self.projections.chunk_by(|a, b| a.number == b.number) {
-            let (number, history) = (pairs[0].number, pairs[0].history.as_ref());
-            let history = history.map(|it| (it.step, self.acted_entries(number, it.step)));
-            write_history(&mut tree["projections"][number], history);
-        }
-    }
-}
-
-/// Replaces the history in the `table` of a projection by one with a step and its entries, or by none.
-fn write_history(table: &mut Json, history: Option<(Step, Vec<Json>)>) {
-    match history {
-        Some((step, entries)) => table[HISTORY] = json!({"step": step, "assignments": entries}),
-        None => _ = table.as_object_mut().map(|it| it.shift_remove(HISTORY)),
-    }
-}
-
-/// Whether the `table` of a projection is that of a list which does not learn, and which has been set or will be.
-pub(super) fn is_set_list(table: &Json) -> bool {
-    is_static_list(table)
-        && ["assignments", HISTORY].iter().any(|key| table.get(key).is_some_and(|it| !it.is_null()))
-}
-
-fn is_static_list(table: &Json) -> bool {
-    table["rule"]["list"].is_object() && !table["synapse_model"].as_str().is_some_and(schema::learns)
-}
-
 impl RunInputs {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
@@ -175,6 +108,13 @@ impl RunInputs {
     pub fn followed_by(mut self, later: Self) -> Self {
         self.0.extend(later.0);
         self
+    }
+
+    /// Only what has acted on these `lists` before a `step`.
+    pub(super) fn of_histories(step: Step, lists: Vec<ActedOnList>) -> Self {
+        // No model has a place for it, so nothing reads its time.
+        let input = RunInput { time_ms: 0.0, is_inherited: true, given: Given::Histories { step, lists } };
+        Self(Vec::from_iter((step > 0).then_some(input)))
     }
 
     pub(super) fn push(&mut self, time_ms: f64, given: Given) {
@@ -327,37 +267,9 @@ impl Model {
         self
     }
 
-    /// Tells each of its lists what has acted before a `step`. New initial weights replace all that.
-    fn take_on_histories(&mut self, step: Step, lists: &[ActedOnList]) {
-        for place in 0..self.tree["projections"].as_array().map_or(0, Vec::len) {
-            if !is_static_list(&self.tree["projections"][place]) {
-                continue;
-            }
-            let is_kept = |it: &&ActedOnList| {
-                it.projection == place && it.initial.are_kept_in(&InitialWeights::of(&self.tree, place), true)
-            };
-            let entries = lists.iter().find(is_kept).map(|it| it.entries.clone()).unwrap_or_default();
-            let table = &mut self.tree["projections"][place];
-            let is_needed =
-                !entries.is_empty() || table["assignments"].as_array().is_some_and(|it| !it.is_empty());
-            write_history(table, is_needed.then_some((step, entries)));
-        }
-    }
-
-    /// What has acted on its lists before a `step`.
-    fn list_histories(&self, step: Step) -> Result<RunInputs> {
-        if !tables(&self.tree).any(is_set_list) {
-            let given = Given::Histories { step, lists: Vec::new() };
-            return Ok(RunInputs(vec![RunInput { time_ms: 0.0, is_inherited: true, given }]));
-        }
-        let mut network = self.check_for_reading()?;
-        network.extend_histories(step);
-        Ok(network.list_histories(&self.tree, step))
-    }
-
     /// Takes out the inputs that its run was given before this `step`, and gives those that still act after it.
     pub fn take_inputs_before(&mut self, step: Step) -> Result<RunInputs> {
-        let mut inputs = if step == 0 { RunInputs::default() } else { self.list_histories(step)? };
+        let mut inputs = self.list_histories(step)?;
         if step == 0 || !tables(&self.tree).any(has_inputs) {
             return Ok(inputs);
         }
@@ -417,7 +329,6 @@ impl Model {
     }
 }
 
-const HISTORY: &str = "history_of_run";
 const OWN_KEYS: [&str; 3] = ["fired", "initial_of_run", HISTORY];
 
 fn tables(model: &Json) -> impl Iterator<Item = &Json> {

@@ -14,6 +14,7 @@
 
 mod change;
 mod editor;
+mod histories;
 mod initial_weights;
 mod inputs;
 mod query;
