@@ -4,6 +4,9 @@
 """
 
 import os
+import signal
+from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -13,6 +16,9 @@ import ranvier as rv
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "1-8").split("-"))
 SOURCES, TARGETS, ROWS = 6, 10, 40
+# It writes down the process of each machine, and starts that again once if it fails.
+RESTARTING = '("$@" & echo $! >> machine; wait $! || exec "$@")'
+TWO_MACHINES = ["sh", "-c", f"{RESTARTING} & {RESTARTING}; wait", "launcher"]
 METER = rv.NeuronModel("meter", "x : 1", receptors={"input": "x += weight"})
 
 
@@ -39,12 +45,13 @@ class Script:
         )
         self.simulation = rv.Simulation(model, store, progress=False, **{"threads": 1, **layout})
 
-    def play(self, rounds: int) -> list[list[float]]:
+    def play(self, rounds: int, before: Callable[[int], object] = lambda _: None) -> list[list[float]]:
         seen = []
         edits = [self.lesion, self.scale, self.normalise, self.give_each, self.respell, self.fork]
         edits += [self.schedule, self.schedule]
         with self.simulation:
-            for _ in range(rounds):
+            for number in range(rounds):
+                before(number)
                 if self.draw.random() < 0.15:
                     self.renew()
                 self.make_assignments(self.simulation.time)
@@ -137,3 +144,13 @@ def test_a_list_has_the_weights_that_were_set_last_in_any_layout_and_when_it_is_
     Script(seed, "resumed").play(5)
     assert Script(seed, "resumed", ranks=2).play(10) == seen
     assert Script(seed, "one").play(10) == seen
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1, 4))
+def test_so_it_has_if_machines_are_killed(seed: int) -> None:
+    def kill(number: int) -> None:
+        if number in (4, 7):
+            os.kill(int(Path("machine").read_text().split()[number // 7]), signal.SIGKILL)
+
+    script = Script(seed, "killed", machines=2, launcher=TWO_MACHINES, window=10)
+    assert script.play(10, kill) == Script(seed, "one").play(10)
