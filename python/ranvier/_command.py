@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import sys
 from collections.abc import Mapping
@@ -21,6 +22,8 @@ COMMAND = [sys.executable, "-P", "-m", "ranvier"]
 BAD_USAGE = 2
 UNFINISHED = 75
 INTERRUPTED = 130
+# How a command ends after a signal. One that has yet to install its handlers dies of it.
+STOPPED = UNFINISHED, INTERRUPTED, -signal.SIGTERM, -signal.SIGUSR1, -signal.SIGINT
 _IN_MS = ("duration", "window", "keep_state_every", "keep_state_at", "from", "to", "statistics_from")
 _WARNING = re.compile(r"^warning: .*\n", re.MULTILINE)
 _TIME = re.compile(r"[-+.\deE]+ *[* ] *[a-z]+")

@@ -38,6 +38,8 @@ class Output:
     def __init__(self) -> None:
         self.progress: dict[str, Any] | None = None
         self.summary: dict[str, Any] = {}
+        # What was committed when the latest machine left unfinished.
+        self._stopped_at_ms: float | None = None
         self._failure: dict[str, Any] | None = None
         self._other_lines: deque[str] = deque(maxlen=20)
 
@@ -59,6 +61,8 @@ class Output:
                 # A stage that follows `advance` first ends the launch of that, which has a summary too.
                 is_later = told["finished"] and told["committed_ms"] > self.summary.get("committed_ms", 0)
                 self.summary = told if is_later or not self.summary.get("finished") else self.summary
+                if not told["finished"]:
+                    self._stopped_at_ms = told["committed_ms"]
             case _ if line.startswith("warning: ") or ": warning: " in line:
                 return {"event": "warning", "text": line[line.index("warning: ") :].rstrip()}
             case _:
@@ -70,10 +74,10 @@ class Output:
         if self._failure:
             kind = _FAILURES.get(self._failure["kind"], RunError)
             return kind(_command.as_keywords(self._failure["message"]))
-        if self.summary:
+        if self._stopped_at_ms is not None:
             return StoppedError(
-                f"stopped with {self.summary['committed_ms']:g} ms committed; the same call resumes"
+                f"stopped with {self._stopped_at_ms:.12g} ms committed; the same call resumes"
             )
-        if code in (_command.UNFINISHED, _command.INTERRUPTED):
+        if code in _command.STOPPED:
             return StoppedError("stopped before the store could be read; the same call resumes")
         return _command.complaint(code, "".join(self._other_lines), RunError)

@@ -26,7 +26,7 @@ from ranvier._clock import Clock
 from ranvier._output import Output
 from ranvier._stopping import passing_on_stops, stopped
 from ranvier._temporary import TemporaryStore
-from ranvier.errors import ModelError, RanvierError, StoppedError, StoreUnavailableError
+from ranvier.errors import ModelError, RanvierError, RunawayError, StoppedError, StoreUnavailableError
 from ranvier.launch import Options, Place
 from ranvier.model import Model
 from ranvier.reading import Run
@@ -296,6 +296,9 @@ class _Machines:
         except StoppedError:
             self._has_heard_of_stop = True
             raise
+        except RunawayError:
+            self.controller.confirm_runaway()
+            raise
 
     def _call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         self.output, self._is_stopping = Output(), False
@@ -346,17 +349,23 @@ class _Machines:
             finally:
                 self.controller.release()
                 self.controller.dismiss()
-                self._stop()
+                code = self._stop()
+            # A launcher's exit code may stem from one machine, without which the others have gone on.
+            is_stopped = code in _command.STOPPED and not self._are_several
+            if is_stopped and self._can_raise and sys.exception() is None:
+                self.heed_stop()
 
-    def _stop(self) -> None:
+    def _stop(self) -> int | None:
+        """Wait for the command to end. Return its exit code, unless it had to be ended by a signal."""
         for number, grace_s in _ESCALATION if self._process else ():
             assert self._process
             if number:
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(self._process.pid, number)
             with contextlib.suppress(TimeoutExpired):
-                self._process.wait(grace_s)
-                return
+                code = self._process.wait(grace_s)
+                return None if number else code
+        return None
 
     def _pass_on(self, number: int) -> None:
         if not (self._process and self.are_machines_running()):

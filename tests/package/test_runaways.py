@@ -1,7 +1,7 @@
 """The call in which a script hears of a runaway does not depend on where commits end."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
@@ -64,6 +64,37 @@ def test_a_failed_call_has_committed_its_stretch_and_a_script_that_keeps_that_ca
             return simulation.run(600).digest
 
     assert script() == script()
+
+
+@pytest.mark.parametrize("step", ["run", "advance"])
+def test_a_call_whose_verdict_a_stop_has_hidden_fails_when_it_is_repeated(
+    step: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    @contextlib.contextmanager
+    def stopped_at_the_end(_: object) -> Iterator[None]:
+        with contextlib.suppress(rv.RunawayError):
+            yield
+        raise rv.StoppedError("by a signal")
+
+    def script(store: str, *, is_stopped: bool) -> str:
+        model, cell = cell_with(WILD)
+        with rv.Simulation(model, store, **QUIET) as simulation:
+            simulation.advance(450)
+            if is_stopped:
+                with monkeypatch.context() as patch:
+                    patch.setattr("ranvier._session.passing_on_stops", stopped_at_the_end)
+                    with pytest.raises(rv.StoppedError):
+                        getattr(simulation, step)(50)
+            with pytest.raises(rv.RunawayError, match="ending at 500 ms"):
+                getattr(simulation, step)(50)
+            cell.set(I_e=CALM)
+            return simulation.run(600).digest
+
+    assert (
+        script("store", is_stopped=True)
+        == script("store", is_stopped=False)
+        == script("other", is_stopped=False)
+    )
 
 
 def test_the_count_begins_anew_even_if_only_the_failed_call_has_passed_the_limit() -> None:

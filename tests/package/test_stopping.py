@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -56,7 +57,7 @@ def said_by(call: str, number: int = signal.SIGTERM) -> str:
 )
 def test_the_run_has_committed_when_the_error_comes(call: str, number: int) -> None:
     said = said_by(call, number)
-    assert f"stopped with {rv.open('store').committed:g} ms committed" in said
+    assert f"stopped with {rv.open('store').committed:.12g} ms committed" in said
 
 
 def test_a_sweep_stops_too() -> None:
@@ -165,3 +166,44 @@ def test_a_signal_to_the_machines_between_two_calls_stops_the_script_once(
                 getattr(simulation, after)(1)
             assert simulation.time == time
         assert simulation.run_until(9).digest == rv.run(model, 9, **QUIET).digest
+
+
+@pytest.mark.parametrize("before", ["run", "advance"])
+def test_a_signal_to_the_machine_after_the_last_call_is_raised_by_closing(
+    model: rv.Model, before: str
+) -> None:
+    """Or else a script would go on with its next simulation."""
+    simulation = rv.Simulation(model.copy(), "store", **QUIET)
+    getattr(simulation, before)(1)
+    assert simulation.results.committed == 1
+    stop_the_machines(signal.SIGTERM)
+    simulation.set(next(iter(model.populations)), V_m=-56)
+    with pytest.raises(rv.StoppedError):
+        simulation.close()
+    with rv.Simulation(model.copy(), "live", **QUIET) as live:
+        live.run(1)
+        live.set(next(iter(model.populations)), V_m=-56)
+        assert live.run(8).digest == rv.run("store", "store", 9, **QUIET).digest
+
+
+@pytest.mark.parametrize("name", ["TERM", "USR1"])
+def test_a_signal_that_comes_before_a_machine_can_handle_it_is_a_stop_too(model: rv.Model, name: str) -> None:
+    options: dict[str, Any] = QUIET | {"launcher": ["sh", "-c", f"kill -{name} $$"], "address": "127.0.0.1"}
+    with pytest.raises(rv.StoppedError), rv.Simulation(model, "store", **options) as simulation:
+        simulation.advance(1)
+    with pytest.raises(rv.StoppedError):
+        rv.run(model, "store", 1, **options)
+
+
+def test_the_stop_of_a_stage_after_a_loop_names_what_that_stage_has_committed(model: rv.Model) -> None:
+    def stop_once_it_has_committed() -> None:
+        within(300, lambda: rv.open("store").committed > 1)
+        stop_the_machines(signal.SIGTERM)
+
+    with rv.Simulation(model, "store", **QUIET) as simulation:
+        simulation.advance(1)
+        assert simulation.results.committed == 1
+        threading.Thread(target=stop_once_it_has_committed).start()
+        with pytest.raises(rv.StoppedError) as caught:
+            simulation.run(1e7)
+        assert f"stopped with {rv.open('store').committed:.12g} ms committed" in str(caught.value)

@@ -131,6 +131,13 @@ impl Controller {
         self.with(py, |controller, runtime| interruptibly(runtime, controller.use_last_model(model.as_ref())))
     }
 
+    fn confirm_runaway(&self, py: Python) -> Result<()> {
+        self.with(py, |controller, _| {
+            controller.confirm_runaway();
+            Ok(())
+        })
+    }
+
     fn edit(&self, py: Python, edits: Vec<Bound<Edit>>) -> Result<()> {
         let edits = Vec::from_iter(edits.iter().map(|edit| edit.get().0.clone()));
         self.with(py, |controller, _| Ok(controller.edit(&edits)?))?;

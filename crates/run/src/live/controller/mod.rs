@@ -72,6 +72,8 @@ struct Course {
     changed_at: Option<Step>,
     /// Whether a call has passed the rate limit, and the model has not been changed since.
     has_run_away: bool,
+    /// Whether the script has been told so. Ctrl-C or a stop in that call can take the place of its error.
+    has_heard_of_runaway: bool,
     /// The step of the latest change that followed such a call.
     calmed_at: Option<Step>,
     /// Where the latest call was to end, if it was a [`run`](Controller::run). The rate limit is judged there too.

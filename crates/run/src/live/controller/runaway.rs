@@ -50,10 +50,17 @@ impl Controller {
         }
     }
 
+    /// Call this when the script is given the error of a runaway. Only then may it keep the steps of that call by repeating it,
+    /// and only then does a change count as its answer to the runaway.
+    pub fn confirm_runaway(&mut self) {
+        self.course.has_heard_of_runaway = true;
+    }
+
     /// Call this after each change of the model. The first after a runaway begins the count of the rate limit anew. Only a
     /// whole model can say so in the log, so all edits at that step become one.
     pub(super) fn note_any_calming(&mut self) {
-        if std::mem::take(&mut self.course.has_run_away) {
+        let has_heard = std::mem::take(&mut self.course.has_heard_of_runaway);
+        if std::mem::take(&mut self.course.has_run_away) && has_heard {
             self.course.calmed_at = Some(self.step());
         }
         if self.course.calmed_at == Some(self.step()) {
@@ -71,7 +78,9 @@ impl Controller {
 
     async fn earlier_verdict(&mut self, until: Step, end: Step) -> Result<(), Error> {
         let Self { asked, stage, course, machines } = self;
-        let has_limit = course.abandoned.is_none() && stage.network().rate_limit_hz.is_some();
+        let owes_verdict = course.has_run_away && !course.has_heard_of_runaway;
+        let has_limit =
+            (course.abandoned.is_none() || owes_verdict) && stage.network().rate_limit_hz.is_some();
         let Some(past) = course.past.as_mut().filter(|_| has_limit) else { return Ok(()) };
         if past.agrees_through(stage, until).await?.1.is_empty() {
             if past.history.committed() <= until
@@ -80,7 +89,7 @@ impl Controller {
                 // The script has come no further last time, so those steps give way as they would have then.
                 (course.abandoned, machines.opened) = (Some(past.history.run()), Some(past.history.run()));
                 return Err(error);
-            } else if past.was_calmed_at(until) && !course.has_run_away {
+            } else if past.was_calmed_at(until) && !course.has_heard_of_runaway {
                 // The script may have caught the error of this call, and kept its steps by repeating it.
                 past.check_rate_limit(stage, until, end).await?;
             }
