@@ -39,27 +39,29 @@ def save_copy(log: Log, target: Path) -> None:
 
 
 def save_text(text: str, path: Path) -> None:
-    """Write a file, but not through another user's link, which could lead to any file of ours."""
-
-    def opener(name: str, flags: int) -> int:
-        for _ in range(MOST_LINKS):
-            place = follow_links_to(Path(name).parent, Path(name).name)
-            try:
-                return os.open(place, flags | os.O_NOFOLLOW, 0o666)
-            except OSError as error:
-                if error.errno != errno.ELOOP:
-                    raise
-            link = place.lstat()
-            if not stat.S_ISLNK(link.st_mode) or link.st_uid not in (0, os.geteuid()):
-                raise UsageError(f"{path} is a link that another user has made; choose another name")
-            # The links of /proc, to which /dev/stdout leads, are the kernel's own.
-            if place.is_relative_to("/proc"):
-                return os.open(place, flags, 0o666)
-            name = str(place.parent / place.readlink())
-        raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(path))
-
-    with open(path, "w", encoding="utf-8", opener=opener) as file:
+    """Write a file, but not through another user's link."""
+    with open(path, "w", encoding="utf-8", opener=own_links_only) as file:
         file.write(text)
+
+
+def own_links_only(path: str | Path, flags: int) -> int:
+    """An `opener` for `open` that follows no link of another user's, which could lead to any file of ours."""
+    name = Path(path)
+    for _ in range(MOST_LINKS):
+        place = follow_links_to(name.parent, name.name)
+        try:
+            return os.open(place, flags | os.O_NOFOLLOW, 0o666)
+        except OSError as error:
+            if error.errno != errno.ELOOP:
+                raise
+        link = place.lstat()
+        if not stat.S_ISLNK(link.st_mode) or link.st_uid not in (0, os.geteuid()):
+            raise UsageError(f"{path} is a link that another user has made; choose another name")
+        # The links of /proc, to which /dev/stdout leads, are the kernel's own.
+        if place.is_relative_to("/proc"):
+            return os.open(place, flags, 0o666)
+        name = place.parent / place.readlink()
+    raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(path))
 
 
 def _sync(folder: Path) -> None:

@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from known_issues.lab import RANVIER, Lab, execute, ranvier
+from known_issues.lab import RANVIER, Lab, execute, python, ranvier
 from known_issues.models import cells, network, pair
 
 
@@ -52,3 +52,24 @@ def test_in_a_container_nothing_is_written_through_a_link_of_unknown_owner(lab: 
         assert execute(*container, *words, private / name).returncode == 0
     piped = execute("bash", "-c", '"$@" >(cat > piped.html); wait $!', "-", *container, "report", lab.store)
     assert "this container" not in piped.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root makes links for others")
+@pytest.mark.parametrize("link", ["shared", "shared/spikes-2-0.dat", "shared/nodes.txt"])
+def test_no_file_of_a_nest_script_is_written_through_a_colleague_s_link(link: str) -> None:
+    Path("private").mkdir(0o700)
+    for name in "spikes-2-0.dat", "nodes.txt":
+        Path("private", name).write_text("mine")
+    Path(link).parent.mkdir(exist_ok=True)
+    Path(link).symlink_to(Path(link.replace("shared", "private")).absolute())
+    os.lchown(link, 61_001, 61_001)
+    script = """
+        import ranvier.nest as nest
+        nest.set(data_path="shared", overwrite_files=True)
+        cell = nest.Create("iaf_psc_alpha", positions=nest.spatial.grid([1, 1]))
+        nest.Connect(cell, nest.Create("spike_recorder", params={"record_to": "ascii", "label": "spikes"}))
+        nest.Simulate(1.0)
+        nest.DumpLayerNodes(cell, "shared/nodes.txt")
+    """
+    assert "another user" in execute(*python(script)).stderr
+    assert [it.read_text() for it in Path("private").iterdir()] == ["mine", "mine"]

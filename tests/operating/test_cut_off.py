@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import pytest
 from known_issues.bucket import Bucket, error
 from known_issues.faults import calls_fail, on_host, with_patience
-from known_issues.lab import FOR_EVER_MS, RANVIER, Lab, output, ranvier
+from known_issues.lab import FOR_EVER_MS, RANVIER, Lab, call, output, ranvier
 from known_issues.models import pair
 
 
@@ -21,10 +21,12 @@ def test_a_run_that_is_cut_off_from_its_store_is_live_until_it_has_died(lab: Lab
             cuts.enter_context(calls_fail(machine, "/rename,utimensat,fcntl"))
         lab.wait_for(lambda: all(machine.says("Input/output error") for machine in machines))
         time.sleep(3)
+        assert "stop it first" in call("remove", lab.store).stderr
         lab.wait_for(lambda: "is alive, but cannot write" in ranvier("status", lab.store))
         for machine in machines:
             machine.kill()
     assert json.loads(ranvier("status", lab.store, "--json"))["state"] == "stopped"
+    ranvier("remove", lab.store, "--force")
 
 
 def test_a_run_that_waits_for_a_full_bucket_is_not_listed_as_stopped(lab: Lab, bucket: Bucket) -> None:

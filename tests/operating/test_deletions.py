@@ -85,6 +85,16 @@ def test_the_printed_command_takes_the_same_runs_however_late_and_often_it_is_gi
         assert (len(retired_in(lab.store)), retired_in(lab.store)[0]) == (seed - 1, name)
 
 
+def test_the_other_commands_that_a_removal_prints_work_in_a_shell_too(lab: Lab) -> None:
+    lab.store = lab.folder / "a store's name"
+    name = overwrite(lab, 1)
+    said = call("remove", lab.store).stderr
+    assert ranvier(*printed_command(said.splitlines()[0])).strip() == name
+    said = call("prune", lab.store, "--name=*", "--delete").stderr
+    assert at_a_terminal(printed_command(said), "yes")[0] == 0
+    assert files_of(lab.store) == {}
+
+
 def test_the_code_of_a_list_confirms_no_other(lab: Lab) -> None:
     def code() -> list[str]:
         return re.findall("`(--confirm) (.*?)`", call("prune", ".", "--retired").stderr)[0]  # type: ignore[no-any-return]

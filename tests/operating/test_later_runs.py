@@ -1,10 +1,11 @@
 """A command that was given before a run began, or whose request comes late, does not destroy that run."""
 
 import json
+import threading
 
 import pytest
-from known_issues.bucket import URL, Answer, Bucket, on_s3
-from known_issues.lab import RANVIER, Lab, call, execute, ranvier, retired_in
+from known_issues.bucket import URL, Answer, Bucket, error, on_s3
+from known_issues.lab import RANVIER, Lab, call, output, ranvier, retired_in
 from known_issues.models import pair
 
 
@@ -15,7 +16,7 @@ def launch(lab: Lab, seed: int) -> list[object]:
 @pytest.mark.parametrize("removes", [False, True])
 def test_a_requeued_job_only_retires_a_run_that_was_made_while_it_waited(lab: Lab, removes: bool) -> None:
     def job(restarts: int, *words: object) -> None:
-        execute("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={restarts}", RANVIER, *words)
+        output("env", "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={restarts}", RANVIER, *words)
 
     job(0, *launch(lab, 1))
     deletion = ["remove", lab.store, "--retired", *ranvier("remove", lab.store).split()]
@@ -44,6 +45,52 @@ def test_a_removal_that_is_held_up_loses_no_run_that_begins_just_after_it(
     ranvier(*words)
     ranvier("restore", URL)
     assert ranvier("spikes", URL) == ranvier("spikes", lab.store)
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_run_that_is_extended_while_its_removal_is_on_its_way_stays_whole(
+    lab: Lab, bucket: Bucket, is_full: bool
+) -> None:
+    name = json.loads(ranvier(*on_s3(lab, pair(20), 5), "--json"))["run_id"]
+
+    def extend(method: str, key: str) -> Answer | None:
+        if method != "PUT" or "/run-log/" not in key:
+            return None
+        bucket.intercept = lambda _method, _key: None
+        ranvier(*on_s3(lab, pair(20), 10))
+        if is_full:
+            bucket.intercept = lambda method, _key: error(403, "QuotaExceeded") if method == "PUT" else None
+        return bucket.intercept(method, key)
+
+    bucket.intercept = extend
+    assert call("remove", URL).returncode == is_full
+    bucket.intercept = lambda _method, _key: None
+    ranvier("restore", URL, name)
+    assert json.loads(ranvier("verify", URL, "--json"))["committed_ms"] == 10
+
+
+def test_a_restore_that_overtakes_a_deletion_in_a_full_store_loses_only_the_named_run(
+    lab: Lab, bucket: Bucket
+) -> None:
+    """Such a deletion has no record, so the restore cannot know of it."""
+    named, other = (
+        json.loads(ranvier(*on_s3(lab, pair(20), 5), "--seed", seed, "--overwrite", "--json"))
+        for seed in (1, 2)
+    )
+    is_full, turn = True, threading.Lock()
+
+    def restore(method: str, _key: str) -> Answer | None:
+        nonlocal is_full
+        if method == "DELETE" and turn.acquire(blocking=False):
+            is_full = False
+            ranvier("restore", URL)
+        return error(403, "QuotaExceeded") if is_full and method == "PUT" else None
+
+    bucket.intercept = restore
+    assert "deleted" in call("remove", URL, "--retired", named["run_id"]).stderr
+    assert retired_in(URL) == [other["run_id"]]
+    ranvier("restore", URL)
+    assert json.loads(ranvier("verify", URL, "--json"))["spike_digest"] == other["spike_digest"]
 
 
 def test_a_new_run_outlasts_the_late_deletions_of_an_earlier_removal(lab: Lab, bucket: Bucket) -> None:

@@ -40,6 +40,7 @@ def test_so_does_the_command(lab: Lab) -> None:
         done = call(*words)
         assert SPELT in done.stdout + done.stderr
         assert "\x1b" not in done.stdout + done.stderr
+    assert "'red\\u000d\\u009b'" in call("status", "store", "red\r\x9b").stderr
 
 
 def test_no_cell_of_a_sweep_s_table_is_a_formula() -> None:

@@ -34,7 +34,12 @@ pub fn main_as(command: Vec<OsString>, args: impl IntoIterator<Item = OsString>)
     let outcome = match Cli::try_parse_from(&args) {
         Ok(cli) => dispatch(cli.command, command, &args[1..], launched),
         Err(usage) => {
-            usage.print().ok();
+            // A shell's `*` may have put a stranger's name among the words, which the message quotes.
+            if args.iter().any(|it| it.to_string_lossy().contains(char::is_control)) && usage.use_stderr() {
+                last_note(usage.render().to_string().trim_end().into());
+            } else {
+                usage.print().ok();
+            }
             return usage.exit_code() as u8;
         }
     };

@@ -9,7 +9,7 @@ use crate::{BackendError, Result, Store, StoreError};
 /// The outcome of a search.
 #[derive(Debug, Default)]
 pub struct FoundStores {
-    /// The sorted locations of the stores that were found. A folder is a store if it holds a run header.
+    /// The sorted locations of the stores that were found. A folder is a store if it holds a run header, or retired runs.
     pub locations: Vec<String>,
     /// Why some folders could not be searched, and which hold the rest of a run without its header.
     pub errors: Vec<StoreError>,
@@ -24,7 +24,13 @@ impl Store {
             let stores = level.iter().filter(|folder| folder.is_store);
             found.locations.extend(stores.map(|folder| folder.location(&root)));
             for folder in level.iter().filter(|folder| folder.may_have_held_a_run && !folder.is_store) {
-                let checked = Self::open(&folder.location(&root))?.check_no_run_is_left_over().await;
+                let store = Self::open(&folder.location(&root))?;
+                // Its retired runs have lost their headers.
+                if store.runs().await.is_ok_and(|runs| runs.current.is_none() && !runs.retired.is_empty()) {
+                    found.locations.push(folder.location(&root));
+                    continue;
+                }
+                let checked = store.check_no_run_is_left_over().await;
                 let is_a_rest = |it: &StoreError| {
                     matches!(
                         it,

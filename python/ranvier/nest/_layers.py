@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from ranvier._saving import own_links_only
 from ranvier.nest import _difference_checks, random, spatial, spatial_distributions
 from ranvier.nest._arrays import Floats
 from ranvier.nest._building import GetConnections
@@ -160,7 +160,8 @@ def _shortest(layer: Layer, offsets: Floats) -> tuple[tuple[float, ...], ...]:
 
 
 def _dump(name: str, ids: list[Any], numbers: Floats) -> None:
-    np.savetxt(Path(name), np.column_stack([*ids, numbers]), ["%d"] * len(ids) + ["%g"] * numbers.shape[1])
+    with open(name, "w", opener=own_links_only) as file:
+        np.savetxt(file, np.column_stack([*ids, numbers]), ["%d"] * len(ids) + ["%g"] * numbers.shape[1])
 
 
 def _partners(sources: NodeCollection, targets: NodeCollection, model: str | None, end: str) -> list[Any]:

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
+from ranvier._saving import own_links_only
 from ranvier.nest._arrays import Ints
 from ranvier.nest._differences import warn
 from ranvier.nest._errors import NESTErrors, refuse
@@ -79,7 +80,7 @@ class Output:
         comments = f"# NEST version: {version}\n# RecordingBackendASCII version: 2\n"
         try:
             for path in paths:
-                with Path(path).open("w" if files.overwrite_files else "x") as file:
+                with open(path, "w" if files.overwrite_files else "x", opener=own_links_only) as file:
                     file.write(comments + "\t".join(["sender", *times, *self.columns]) + "\n")
         except OSError as error:
             advice = "; set overwrite_files, or another label" if isinstance(error, FileExistsError) else ""
@@ -138,7 +139,7 @@ class Output:
         for path, text in zip(
             self._places, _native.event_lines(senders, columns, len(self.paths)), strict=True
         ):
-            with path.open("ab") as file:
+            with open(path, "ab", opener=own_links_only) as file:
                 file.write(text)
         self._has_lines = True
         return None

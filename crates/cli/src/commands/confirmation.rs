@@ -10,6 +10,9 @@ use ranvier_run::{Deletable, Deletion};
 use super::catalog::{COLUMNS, cells_of};
 use crate::output::{note, print_columns};
 
+/// Why a store can hold files of a run that is neither current, retired nor deleted.
+pub const NOT_RETIRED: &str = "it is just beginning, has never begun, or has lost its header";
+
 /// A row of the list that the user confirms.
 pub struct Listed {
     pub store: String,
@@ -26,7 +29,7 @@ impl Listed {
                 .await
                 .map_err(|error| format!("it cannot be read: {error}")),
             run if runs.is_deleted(run) => Err("it is the rest of a deleted run".into()),
-            _ => Err("it is just beginning, has never begun, or has lost its header".into()),
+            _ => Err(NOT_RETIRED.into()),
         };
         Self { store: store.to_string(), files, entry }
     }

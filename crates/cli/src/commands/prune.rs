@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use ranvier_catalog::{CatalogEntry, Filter, RETIRED};
-use ranvier_run::{Activity, Deletion, check_is_idle};
+use ranvier_run::{Activity, Deletion, check_is_idle, command_on};
 use ranvier_store::{Consent, Runs, Store, StoreError, digest_of_bytes};
 
 use super::catalog::{find, open_folder, print_entries};
@@ -65,8 +65,9 @@ async fn retire(folder: &str, filter: &Filter, is_meant: bool) -> Result<()> {
     if retired > 0 {
         note(format_args!(
             "retired {retired} of the above; `ranvier restore STORE` brings one back. No room is freed yet: their stores still \
-             hold {}, which `ranvier prune {place} --retired --delete` lists and offers to free",
-            amount(held.into_iter())
+             hold {}, which `{} --retired --delete` lists and offers to free",
+            amount(held.into_iter()),
+            command_on("prune", place)
         ));
     }
     ensure!(retired == chosen.len(), "retired only {retired} of the {} above", chosen.len());

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
-use ranvier_run::{Activity, Deletion, command_to_delete};
+use ranvier_run::{Activity, Deletion, command_on, command_to_delete};
 use ranvier_store::{Consent, RunId, Store};
 
-use super::confirmation::{Listed, amount, is_confirmed, show};
+use super::confirmation::{Listed, NOT_RETIRED, amount, is_confirmed, show};
 use crate::args::RemoveArgs;
 use crate::exit::Exit;
 use crate::output::note;
@@ -29,9 +29,10 @@ async fn retire(store: &Store, activity: Activity) -> Result<()> {
     let seen = store.runs().await?;
     ranvier_run::remove(store, &seen, activity).await?;
     match seen.current {
-        Some(run) => {
-            note(format_args!("retired the run in {store}; `ranvier restore {store} {run}` brings it back"))
-        }
+        Some(run) => note(format_args!(
+            "retired the run in {store}; `{} {run}` brings it back",
+            command_on("restore", store)
+        )),
         None => note(format_args!("there is no current run in {store}")),
     }
     // Only what was there before the removal is offered, and not a run that somebody has begun and replaced since.
@@ -63,17 +64,23 @@ async fn delete_named(
 async fn delete_listed(store: &Store, activity: Activity) -> Result<()> {
     let deletion = Deletion::prepare(store).await?;
     store.check_current_is_known(&deletion.runs)?;
-    if deletion.candidates.is_empty() {
+    let mut list = Vec::new();
+    for &files in &deletion.candidates {
+        match deletion.may_list(files.run) {
+            true => list.push(Listed::read(&deletion, files).await),
+            false => note(format_args!(
+                "keeping the run {}, which was never retired: {NOT_RETIRED}. `{}` deletes it for good",
+                files.run,
+                command_to_delete(store, [files.run])
+            )),
+        }
+    }
+    if list.is_empty() {
         note(format_args!("there is no retired run in {store}"));
         return Ok(());
     }
-    let mut list = Vec::new();
-    for &files in &deletion.candidates {
-        list.push(Listed::read(&deletion, files).await);
-    }
     show(&list)?;
-    let (runs, amount) =
-        (deletion.candidates.iter().map(|it| it.run), amount(deletion.candidates.iter().copied()));
+    let (runs, amount) = (list.iter().map(|it| it.files.run), amount(list.iter().map(|it| it.files)));
     ensure!(
         is_confirmed(&list)?,
         "nothing was deleted, since the list was not confirmed at a terminal; to delete its {amount} for good, \

@@ -17,7 +17,7 @@ use crate::output::{note, print_json, print_table, results_table};
 /// What `--json` prints.
 #[derive(Serialize)]
 struct Report<'a> {
-    /// Of the current run, unless the store has only retired ones.
+    /// Of the current run, unless there is none or it cannot be read.
     #[serde(flatten)]
     findings: Option<&'a Findings>,
     damaged_retired_runs: Vec<DamagedRun>,
@@ -55,9 +55,14 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let retired_runs = async || -> Result<_> {
         Ok(if args.run_id.is_some() { Vec::new() } else { store.runs().await?.retired })
     };
+    let mut faults = Vec::new();
     // The current run comes first, since its repair also mends the run log.
     let current = match check_run(&store, args.repair, Kept::Whole).await {
         Err(error) if matches!(error.downcast_ref(), Some(StoreError::OnlyRetiredRuns(_))) => None,
+        Err(error) if !is_transient(&error) && retired_runs().await.is_ok_and(|it| !it.is_empty()) => {
+            faults.push(error.to_string());
+            None
+        }
         outcome => {
             let (mut findings, history) = outcome?;
             tell_shortfall(&history, None);
@@ -70,21 +75,22 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     };
 
     let mut rows = current.as_ref().map(Findings::table).unwrap_or_default();
-    let mut faults = Vec::from_iter(current.as_ref().and_then(|it| it.fault(&args.store)));
+    faults.extend(current.as_ref().and_then(|it| it.fault(&args.store)));
     let mut damaged_retired_runs = Vec::new();
     for RetiredRun { id, kept, .. } in retired_runs().await? {
         let fault = match check_run(&store.of_run(id), args.repair, kept).await {
-            Ok((findings, _)) => {
+            Ok((findings, history)) => {
+                if let Some(shortfall) = ranvier_epoch::shortfall(&history) {
+                    note(format_args!("warning: the retired run {id}: {shortfall}"));
+                }
                 findings.warn_of_unchecked_changes(&format!("the model of the retired run {id}"));
                 rows.extend(findings.repaired.iter().map(|part| ("repaired", part.key.clone())));
                 findings.fault(&args.store)
             }
-            Err(error) => match error.downcast_ref::<StoreError>() {
-                Some(cause) if cause.is_transient() => return Err(error),
-                // Somebody has deleted it meanwhile.
-                Some(cause) if cause.has_lost_its_run() => continue,
-                _ => Some(format!("{error:#}")),
-            },
+            Err(error) if is_transient(&error) => return Err(error),
+            // Somebody has deleted it meanwhile.
+            Err(error) if error.downcast_ref().is_some_and(StoreError::has_lost_its_run) => continue,
+            Err(error) => Some(format!("{error:#}")),
         };
         let sound = if kept == Kept::Whole { "is sound" } else { "is sound, as far as it is there" };
         rows.push(("retired", format!("{id} {}", if fault.is_some() { "is damaged" } else { sound })));
@@ -104,6 +110,10 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
+fn is_transient(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(StoreError::is_transient)
+}
+
 /// Checks the run that `store` means, of which so much is `kept`, and repairs it first if `repairs` is set.
 async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings, History)> {
     let patient = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
@@ -116,32 +126,34 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
     }
     let mut verification = store.verify().await?;
     let is_old = verification.history.header().numerics != ranvier_run::NUMERICS_VERSION;
-    if kept == Kept::Trimmed || kept == Kept::Unchecked && is_old && repairs {
+    // The store does not claim to have all parts of an unchecked run, and lacks some if its `restore` was cut short.
+    let is_lacking = |it: &mut Damage| {
+        kept == Kept::Unchecked
+            && it.content.is_computed()
+            && it.content != PartContent::FirstState
+            && it.is_missing()
+    };
+    if kept == Kept::Trimmed {
         // Such a run lacks all that can be computed, and only `restore` computes it.
         verification.damage.retain(|it| !it.content.is_computed() || it.content == PartContent::FirstState);
     } else if repairs {
+        // Only `restore` computes the states of an earlier release's run.
+        let lacking = Vec::from_iter(verification.damage.extract_if(.., |it| is_old && is_lacking(it)));
         // A repair may simulate for hours, and cannot go on from where another has ended.
         let store = patient.of_run(verification.history.run()).tied_to(&verification.history).await?;
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();
-        if !verification.damage.is_empty() {
+        if verification.damage.is_empty() {
+            verification.damage = lacking;
+        } else {
             repaired.extend(std::mem::replace(&mut verification, store.verify().await?).damage);
         }
         store.collect(&verification.history).await?;
         patient.of_run(verification.history.run()).renew_copies().await?;
     }
-    if kept == Kept::Unchecked {
-        // The store does not claim to have all parts of such a run, and lacks some if its `restore` was cut short.
-        let is_lacking = |it: &mut Damage| {
-            it.content.is_computed() && it.content != PartContent::FirstState && it.is_missing()
-        };
-        let (run, lacking) =
-            (verification.history.run(), verification.damage.extract_if(.., is_lacking).count());
-        if lacking > 0 {
-            note(format_args!(
-                "warning: the retired run {run} lacks {lacking} parts, which `restore` computes"
-            ));
-        }
+    let (run, lacking) = (verification.history.run(), verification.damage.extract_if(.., is_lacking).count());
+    if lacking > 0 {
+        note(format_args!("warning: the retired run {run} lacks {lacking} parts, which `restore` computes"));
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));

@@ -83,6 +83,7 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
 fn nor_is_one_that_has_only_the_parts_of_a_run() {
     let lab = Lab::new();
     lab.run("store", 40.0, "--window 20");
+    lose_copies(&lab, "store");
     for folders in [["headers", "log"], ["run-log", "provenance"]] {
         folders.iter().for_each(|folder| fs::remove_dir_all(lab.path("store").join(folder)).unwrap());
         for line in ["run model --out store --duration 40", "status store"] {

@@ -161,6 +161,8 @@ fn a_run_on_another_host_whose_heartbeat_is_lost_is_in_doubt_until_it_has_signed
     kill(job.workers()[0], Signal::SIGTERM).unwrap();
     job.exit_code();
     assert_eq!(lab.status("store")["unheard_machines"], serde_json::json!([]));
+    lab.empty("store");
+    assert_eq!(files_beside_the_run_log(&lab.path("store")), [""; 0]);
 }
 
 #[test]

@@ -39,6 +39,11 @@ impl Deletion {
         Ok(Self { store, runs, candidates })
     }
 
+    /// Whether a list may offer this candidate. Files of a run that was never retired go only if the user names it.
+    pub fn may_list(&self, run: RunId) -> bool {
+        self.runs.has(run) || self.runs.is_deleted(run)
+    }
+
     /// Deletes the `picked` runs for good. It is no error if one has been deleted already.
     pub async fn carry_out(
         &self,
@@ -72,10 +77,10 @@ impl Deletion {
 /// The command that deletes these retired `runs` and no others, spelt for a shell.
 pub fn command_to_delete(store: &Store, runs: impl IntoIterator<Item = RunId>) -> String {
     let names = Vec::from_iter(runs.into_iter().map(|run| run.to_string()));
-    format!("{} --retired {}", command_on(store), names.join(" "))
+    format!("{} --retired {}", command_on("remove", store), names.join(" "))
 }
 
-pub(super) fn command_on(store: &Store) -> String {
-    let location = store.to_string();
-    format!("ranvier remove {}", shlex::try_quote(&location).unwrap_or_default())
+/// The command that does this `verb` to a store or a folder, spelt for a shell.
+pub fn command_on(verb: &str, place: impl ToString) -> String {
+    format!("ranvier {verb} {}", shlex::try_quote(&place.to_string()).unwrap_or_default())
 }

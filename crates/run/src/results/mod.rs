@@ -12,7 +12,7 @@ mod summary;
 mod trimmed;
 mod wiring;
 
-pub use deletion::{Deletable, Deletion, command_to_delete};
+pub use deletion::{Deletable, Deletion, command_on, command_to_delete};
 pub use ranvier_request::{ModelSource, NUMERICS_VERSION, other_wiring, whose_states, whose_stored_state};
 pub(crate) use removal::at_work;
 pub use removal::{Activity, check_is_idle, check_may_retire, remove};

@@ -38,7 +38,7 @@ fn advice_for_a_full_store(store: &Store, seen: &Runs) -> String {
     let current = seen.current.map(|run| {
         format!(
             "`{} --current {run}` deletes its current run for good, so first make sure that no job waits for that",
-            command_on(store)
+            command_on("remove", store)
         )
     });
     let ways = Vec::from_iter(retired.into_iter().chain(current)).join("; ");

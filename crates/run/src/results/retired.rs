@@ -6,6 +6,7 @@ use ranvier_model::Step;
 use ranvier_store::{Kept, LogSummary, RetiredRun, RunId, Store, StoreError};
 use serde::Serialize;
 
+use super::deletion::command_on;
 use super::removal::check_may_retire;
 use super::trimmed::make_whole;
 use crate::Error;
@@ -84,7 +85,8 @@ pub async fn tidy(store: &Store) -> Result<Option<String>, Error> {
         1 => "the retired run takes".to_owned(),
         count => format!("{count} retired runs take"),
     };
-    Ok(Some(format!("{runs} {size}, which `ranvier remove {store} --retired` lists and offers to free")))
+    let remove = command_on("remove", store);
+    Ok(Some(format!("{runs} {size}, which `{remove} --retired` lists and offers to free")))
 }
 
 /// The run in `store` whose identity begins with `name`, or else the latest retired one.

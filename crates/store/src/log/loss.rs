@@ -212,8 +212,8 @@ impl Store {
 
     fn lost_header(&self, run: RunId, evidence: &str) -> StoreError {
         let why = format!(
-            "has lost the header of a run, but still holds `{evidence}`; restore what is missing from a backup, or \
-             delete the rest with `ranvier remove {self} --retired {run}`"
+            "has lost the header of a run, but still holds `{evidence}`; restore what is missing from a backup \
+             unless `ranvier verify --repair` mends it, or delete the rest with `ranvier remove {self} --retired {run}`"
         );
         StoreError::LostLog { run, location: self.to_string(), why }
     }

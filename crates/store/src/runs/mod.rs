@@ -18,13 +18,13 @@ use std::sync::{MutexGuard, PoisonError};
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join3};
+use futures::future::{try_join, try_join_all, try_join3};
 use serde::{Deserialize, Serialize};
 
 pub use self::deletion::Consent;
 use self::log::Tip;
 use self::premise::Premise;
-use crate::layout::{HEADERS, header_key, is_header, owner_of, record_key};
+use crate::layout::{HEADERS, header_key, is_header, owner_of, record_copy_key, record_key};
 use crate::{Result, RunId, Store, StoreError};
 
 /// How often the runs are read, if each time one begins between two of the calls.
@@ -54,7 +54,7 @@ pub struct Runs {
     /// The record that says so.
     #[serde(skip)]
     tip: Tip,
-    /// The run that is current by that record, if neither its header nor its log is there.
+    /// The run that is current by that record, if its header, the copy of that and its first record are all missing.
     #[serde(skip)]
     pub(crate) headless: Option<RunId>,
     /// Whether nothing tells which run is current. All are then listed as retired.
@@ -178,9 +178,13 @@ impl Store {
         let headers = names.iter().filter(|name| is_header(name)).filter_map(|name| owner_of(name));
         let found: BTreeSet<_> = headers.chain(old).collect();
         self.undo_void_removal(&mut runs, &found).await?;
-        // A store that was too full for a record has deleted retired runs without one.
+        // A store that was too full for a record has deleted retired runs without one. A run that has any file left may
+        // just as well be damaged, so it stays retired.
         for RetiredRun { id, .. } in runs.retired.clone() {
-            if !found.contains(&id) && self.lacks_its_start(id).await? {
+            if !found.contains(&id)
+                && self.lacks_its_start(id).await?
+                && !self.objects_by_run().await?.contains_key(&id)
+            {
                 runs.retired.retain(|run| run.id != id);
                 runs.deleted.insert(id);
             }
@@ -195,8 +199,10 @@ impl Store {
         self.with_unrecorded(runs, found, old).await
     }
 
+    /// Whether the run has neither its header, nor the copy of that, nor its first record.
     async fn lacks_its_start(&self, run: RunId) -> Result<bool> {
-        Ok(try_join(self.exists(&header_key(run)), self.exists(&record_key(run, 1))).await? == (false, false))
+        let keys = [header_key(run), record_copy_key(run, 0), record_key(run, 1)];
+        Ok(!try_join_all(keys.iter().map(|key| self.exists(key))).await?.contains(&true))
     }
 
     /// The identity of the current run, unless there is none or this handle is [replacing](Store::replacing) it.

@@ -1,0 +1,113 @@
+"""Damage never makes a run pass for a deleted or a sound one, whether it is current or retired."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from known_issues.lab import ROOT, Lab, call, ranvier, retired_in
+from known_issues.models import pair
+
+from .test_deletions import at_a_terminal
+from .test_unfinished_runs import SHORTFALL, lose_last_record
+
+
+def overwrite(lab: Lab, seed: int) -> str:
+    summary = lab.run(pair(20), "--seed", seed, "--overwrite", duration_ms=50)
+    assert summary["spikes"]
+    return str(summary["run_id"])
+
+
+def lose_the_start(store: Path, run: str, *, with_copies: bool = False) -> None:
+    """Delete the header and the first record of a run."""
+    for folder in "headers", "log", *(["log-copies"] if with_copies else []):
+        for file in store.glob(f"{folder}/{run}-000000000[01].json"):
+            file.unlink()
+
+
+@pytest.mark.parametrize("damaged", [[0], [1], [0, 1]], ids=["retired", "current", "both"])
+def test_a_run_that_has_lost_its_start_is_mended_from_the_copies(lab: Lab, damaged: list[int]) -> None:
+    names = [overwrite(lab, seed) for seed in (1, 2)]
+    expected = [ranvier("spikes", "store", "--run-id", name) for name in names]
+    for place in damaged:
+        lose_the_start(lab.store, names[place])
+    done = call("verify", "store")
+    assert (done.returncode, [name in done.stderr for name in names]) == (1, [0 in damaged, 1 in damaged])
+    ranvier("verify", "store", "--repair")
+    assert retired_in("store") == names[:1]
+    assert [ranvier("spikes", "store", "--run-id", name) for name in names] == expected
+
+
+@pytest.mark.parametrize("with_copies", [False, True])
+@pytest.mark.parametrize("has_current", [False, True])
+def test_a_retired_run_that_has_lost_its_start_is_no_garbage(
+    lab: Lab, with_copies: bool, has_current: bool
+) -> None:
+    name = overwrite(lab, 1)
+    _ = overwrite(lab, 2) if has_current else ranvier("remove", "store")
+    lose_the_start(lab.store, name, with_copies=with_copies)
+    assert retired_in("store") == [name]
+    assert call("verify", "store").returncode == 1
+    assert has_current or "warning" in call("list", ".").stderr
+    pruning = call("prune", ".", "--retired")
+    assert (pruning.stdout, f"keeping the run {name}" in pruning.stderr) == ("", True)
+    ranvier("remove", "store", "--retired", name)
+    assert not any(lab.store.rglob(f"{name}*"))
+
+
+def test_no_list_has_a_run_that_was_never_retired(lab: Lab) -> None:
+    first, second = overwrite(lab, 1), overwrite(lab, 2)
+    lose_the_start(lab.store, second, with_copies=True)
+    ranvier("remove", "store")
+    before = sorted(lab.store.rglob(f"{second}*"))
+    code, shown = at_a_terminal(["remove", "store", "--retired"], "yes")
+    assert (code, f"keeping the run {second}" in shown) == (0, True)
+    assert sorted(lab.store.rglob(f"{second}*")) == before
+    assert not any(lab.store.rglob(f"{first}*"))
+
+
+def test_verify_mends_the_retired_runs_beside_a_current_one_that_cannot_be_read(lab: Lab) -> None:
+    first, second = overwrite(lab, 1), overwrite(lab, 2)
+    for file in *lab.store.glob(f"spikes/*/{first}*"), *lab.store.glob(f"log*/{second}-0000000001.json"):
+        file.unlink()
+    for options, damaged in ([], [first]), (["--repair"], []), ([], []):
+        done = call("verify", "store", "--json", *options)
+        assert (done.returncode, second in done.stderr) == (1, True)
+        assert [it["run"] for it in json.loads(done.stdout)["damaged_retired_runs"]] == damaged
+
+
+def test_verify_says_that_a_retired_run_is_short(lab: Lab) -> None:
+    name = lab.run(pair(20), "--window", 10, "--keep-state-at", 10, duration_ms=20)["run_id"]
+    lose_last_record(lab.store)
+    overwrite(lab, 2)
+    assert call("verify", "store").stderr == SHORTFALL.replace(":", f": the retired run {name}:")
+
+
+def test_a_run_that_has_lost_a_whole_launch_reads_as_before_it_and_fails_verify(lab: Lab) -> None:
+    lab.run(pair(20), "--keep-state-at", 10, duration_ms=10)
+    spikes = ranvier("spikes", "store")
+    lab.run(pair(20), duration_ms=20)
+    while len(lab.records("epoch")) > 1:
+        lose_last_record(lab.store)
+    assert ranvier("spikes", "store") == spikes
+    for words in ["verify", "store"], lab.words(pair(20), duration_ms=20):
+        refusal = call(*words)
+        assert (refusal.returncode, "lost the end of its log" in refusal.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("lacks_a_part", [False, True])
+def test_a_repair_mends_an_earlier_release_s_run_that_was_copied_in(lab: Lab, lacks_a_part: bool) -> None:
+    old = ROOT / "crates/cli/tests/old_stores/format-5/parent"
+    overwrite(lab, 1)
+    shutil.copytree(old, lab.store, ignore=shutil.ignore_patterns("run-log"), dirs_exist_ok=True)
+    [name] = retired_in("store")
+    parts = sorted(lab.store.glob(f"spikes/*/{name}*"))
+    parts[0].write_bytes(bytes(parts[0].stat().st_size))
+    if lacks_a_part:
+        parts[-1].unlink()
+    assert call("verify", "store").returncode == 1
+    for options in ["--repair"], []:
+        done = call("verify", "store", *options)
+        assert (done.returncode, "lacks 1 parts" in done.stderr) == (0, lacks_a_part), done.stderr
+    ranvier("restore", "store")
+    assert ranvier("spikes", "store") == ranvier("spikes", old)
