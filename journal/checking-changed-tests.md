@@ -139,3 +139,20 @@ A model that wrote none of them read every change to an existing test since acff
 | random scripts, old scripts, portable functions, seeds and `lost_log.rs` | more cases and assertions | **Stricter.** Each seed of the random scripts means another script now |
 
 The two tests of the simulation that are expected failures now take any panic for the known one, and rest on their seed. Another call on the store at a launch can make them pass.
+
+## The tests of removals and of readers
+
+Someone who wrote none of them read the changes of 31460d1b and a46b251c. No faults were planted.
+
+| test | change | verdict |
+|---|---|---|
+| wrong clocks, paused commands, late records, rights and policies (`clocks.rs`, `pausing.rs`, `evidence.rs`, `colleagues.rs`, `keeping.rs`, `s3.rs`, `test_s3.py`, `test_removals.py`) | a refusal was demanded, and now a whole run after `restore`, or the names of the files that are left | **Sound.** Those refusals are no longer promised |
+| a machine that has signed off (`removing.rs`) | no longer removed the run afterwards | **Was weaker.** It does again, without `--force` |
+| machines that are cut off (`test_cut_off.py`) | lost both of its removals | **Was weaker.** `remove` must refuse them, and `--force` must succeed |
+| a requeued job (`test_later_runs.py`) | ignored the exit codes, so it passed if the job did nothing | **Was weaker.** Each command must succeed |
+| a run that is extended while the record of its removal is on its way | deleted | **Was uncovered.** It is back, with and without a full bucket |
+| late calls and backups (`replacing.rs`, `backups.rs`, the simulation's `replacement.rs`), and the campaign | take both steps, and let the run log stay | **Sound.** A fork must still begin over ten times where the run log is lost |
+| random sequences (`test_sequences.py`) | only named runs may vanish | **Stricter.** It could fail wrongly, since it did not repair the run log of a store without runs. It does now |
+| a lost last commit, a follower, a cut-off host, a change of format 2, and root's link | demand the stated promise | **Sound.** Each compares the results or the exact words, and the link's test also covers a launch |
+
+Changed with this reading, and not yet checked by another: `nor_is_one_that_has_only_the_parts_of_a_run` now loses the copies too. With them, the run is only damaged, and `test_damaged_runs.py` has it mended.

@@ -33,3 +33,13 @@ But `verify --repair` used to warn of the lost record, and that was the only wor
 Now the launch itself looks for parts with inputs beyond the last commit, and warns unless a script steers it, which gives them again. It cannot take them over or refuse: after a plain kill they were never committed, and the run must go on.
 
 **Tests.** `tests/operating/test_unfinished_runs.py`, and those of lost commits and retired runs in `test_repairs.py`.
+
+## An independent test
+
+Someone who wrote none of this took 1 to 11 records, with their copies, from the end of a script's run of 12. Nine of those stores were read with a warning. The other two had lost just the records of whole launches, and read as `finished`.
+Their log is that of an earlier backup, and `verify` and a launch fail for them, so the guarantees now state that limit. No launch or repair went on with a wrong history.
+
+`verify` had three faults beside retired runs. It skipped them if the current run could not be read, and it did not say that one was short. And `--repair` called a corrupt run of an earlier release sound
+if that had been copied into the store, since it took all of its damage for parts that `restore` computes. `tests/operating/test_damaged_runs.py` has these.
+
+Of about 50 command lines with control characters in a name, a note or a path, only the refusals of the parser printed them. The text files of `ranvier.nest` were the only ones written through a colleague's link. Both are mended.

@@ -48,3 +48,22 @@ host whose clock was 40 s off would have stopped live runs. It now refuses any m
 - **A `restore` whose record is lost with its copy is undone.** The store is then file for file what it was before. A third copy would only move the edge. The run stays among the retired.
 - **A deletion that is on its way can hit a backup with the same names.** A deletion could name a version or a checksum, but the backup has the same bytes, and services other than
   Ceph ignore the condition on its date. Renaming a run as it is put back would need a tool of ours for every copy. A place with a new name is out of reach, and `verify` finds what was hit.
+
+## An independent test
+
+Someone who wrote none of this tried to lose a run through the commands. After each step, every run that had not been named had to be listed, read as before, pass `verify`, and be restored.
+
+| trial | cases | runs lost |
+|---|--:|--:|
+| a command on one of 27 stores of formats 1 to 6 is killed, paused beside others, or meets a full disk or an error at a random call that changes the store. Half then lose the last record of the run log with its copy, and all get a launch or a repair | 1,636 | 0 |
+| the same on Ceph, also with the requests of a killed command that arrive late | 107 | 0 |
+| ten random removals, restores, deletions, launches and signals beside a live run of two machines, held to the last release's spikes | 43 | 0 |
+| a disk without blocks or without inodes is emptied by the printed commands, for each format | 12 | 0 |
+
+Cases that the code suggested found these faults, which `tests/operating/test_damaged_runs.py` and `test_deletions.py` now hold:
+
+- **One guess had stayed.** A retired run without its header and its first record was taken for one that a full store had deleted. It left `status` and `verify`, and `prune --retired` offered it as garbage
+  in spite of its note, although its copies could have mended it. Now it counts as deleted only if no file of it is left.
+- **The list of `remove --retired` had a current run with the same damage,** and the error advised deleting it. No list now has a run that was never retired, and a run whose header has a copy is only damaged.
+- **A killed deletion of a run of format 1 or 2** could leave its first record alone, which passed for another run. The header now goes after it.
+- **The guarantees promised too much for a full store.** A deletion without a record takes its named run even if that is restored meanwhile. Each check would only move that moment, so the limit is stated.
