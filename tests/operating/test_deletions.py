@@ -153,6 +153,21 @@ def test_a_deletion_names_a_protected_file_and_deletes_all_others(lab: Lab, fold
     assert any(lab.store.rglob(f"{second}*"))
 
 
+@pytest.mark.parametrize("store_format", [1, 2])
+@pytest.mark.parametrize("record", ["0000000000.json", "0000000001.json"])
+def test_the_last_file_of_an_old_run_does_not_pass_for_another_run(
+    lab: Lab, store_format: int, record: str
+) -> None:
+    """Only these two records show whose the files of such a run are."""
+    shutil.copytree(ROOT / f"crates/cli/tests/old_stores/format-{store_format}/parent", lab.store)
+    deletion = ["remove", "store", "--retired", ranvier("remove", "store").strip()]
+    protecting = ["strace", "-f", "-o", os.devnull, "-e", "inject=unlinkat:error=EPERM", "-P", record]
+    assert execute(*protecting, RANVIER, *deletion).returncode == 1
+    assert "there is no run" in call("status", "store").stderr
+    ranvier(*deletion)
+    assert files_of(lab.store) == {}
+
+
 def test_a_full_disk_is_emptied_by_the_commands_that_the_refusal_prints(lab: Lab) -> None:
     first, second = overwrite(lab, 1), overwrite(lab, 2)
     script = f"""mkdir disk && mount -t tmpfs -o size=1m none disk && cp -r store disk && cd disk || exit

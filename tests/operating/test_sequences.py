@@ -222,6 +222,9 @@ class Operator:
         return lasting
 
     def repair(self) -> None:
+        if not self.runs:
+            # The run log outlasts all runs. This mends it, and then finds no run.
+            assert self.output("verify", self.store, "--repair") is None
         for name in self.runs:
             assert self.output("verify", self.store, "--repair", "--run-id", name) is not None
 

@@ -128,8 +128,11 @@ impl Store {
             self.check_none_is_back(&headless).await?;
             refusals.extend(self.try_to_delete(keys).await?);
         }
-        if refusals.is_empty() {
-            refusals = self.try_to_delete(&last).await?;
+        // The header goes after the first record, which alone would pass for another run.
+        for key in last.chunks(1).rev() {
+            if refusals.is_empty() {
+                refusals = self.try_to_delete(key).await?;
+            }
         }
         // A copy that has taken the place of the store lacks the landmark, so each deletion has been refused.
         if is_recorded && !refusals.is_empty() {
