@@ -47,5 +47,5 @@ A script that has read the targets or weights is trusted to have used them. That
 ## What is left
 
 - Which synapse `connections[3]` is, and the order of a recorder's spikes, differ in silence. Each value still comes with its own source and target.
-- A late `Connect` is refused if any neuron fired in the last `Simulate`, though only its last `min_delay` matters. Unrecorded spikes are not counted more finely.
-- In large layers, edges and half steps are searched for around only some nodes.
+- A script that has read the targets and then gives a list by position, such as `np.linspace`, is not refused. The guarantees state that limit.
+- In large layers, edges and half steps are searched for around only some nodes. What a search misses there is only NEST's error of rounding.

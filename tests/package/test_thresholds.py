@@ -6,13 +6,32 @@ from pathlib import Path
 import ranvier
 from tools.simulators.thresholds import REFUSALS, THRESHOLDS
 
-LIMIT = re.compile(r"\b_?[A-Z_]*(?:MOST|FEW|AT_ONCE|LONGEST|COMPARED|SAMPLED_PAIRS)[A-Z_]*\b(?=[A-Z_, ]* = )")
+# The names in a line that gives constants of a module plain numbers.
+NUMBERS = re.compile(r"^([A-Z_][A-Z_, ]*) = \d[\d_*,. ]*$", re.MULTILINE)
+
+# These choose no code by the size of a script.
+OTHERS = {
+    "nest._difference_checks._LAZY_SILENCE_MS",
+    "nest._network.NEVER",
+    "nest._network._NESTS_SEED",
+    "nest._order._MOST_SORTED_STABLY",
+    "nest._synapse_collection._MOST_PRINTED",
+    "nest._weights._ROOM_TO_GROW",
+    "pynn.distributions._NORMAL_REACH",
+    "pynn.distributions._WIDEST_LOGNORMAL",
+    "pynn.segment._SEGMENTS_OF_A_TRIAL",
+    "pynn.translation._NOTICEABLE_SPIKES_A_STEP",
+    "pynn.wiring._CHECKED_DRAWS",
+}
 
 
 def test_each_limit_of_a_front_is_moved_by_the_tests_or_only_refuses() -> None:
     package = Path(ranvier.__file__).parent
     files = [file for front in ("nest", "pynn") for file in (package / front).glob("*.py")]
-    limits = {f"{it.parent.name}.{it.stem}.{name}" for it in files for name in LIMIT.findall(it.read_text())}
-    # One only shortens a printed table. The other is a constant of NEST's own sort, and cannot be moved.
-    others = {"nest._synapse_collection._MOST_PRINTED", "nest._order._MOST_SORTED_STABLY"}
-    assert limits - others == THRESHOLDS.keys() | REFUSALS
+    limits = {
+        f"{it.parent.name}.{it.stem}.{name}"
+        for it in files
+        for names in NUMBERS.findall(it.read_text())
+        for name in names.split(", ")
+    }
+    assert limits == THRESHOLDS.keys() | REFUSALS | OTHERS

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import timedelta
+from itertools import product
 from types import SimpleNamespace
 from typing import Any
 
@@ -330,6 +331,16 @@ def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None
     assert rv.run(model, 10_001, progress=False).spikes().times.tolist() == [10_000.1] * len(trains)
 
 
+def is_doubtful(ticks: Any, hz: int) -> bool:
+    """Tell whether all fit single precision in some unit, in which one would lie on a step or a half step."""
+    ms = 1000 * ticks / hz
+    fits = any((it.astype(np.float32) == it).all() for it in (ticks / hz, ms, 1e6 * ticks / hz))
+    halves = np.round(20 * ms)
+    # A time is rounded up, and a delay to the nearest step.
+    excess = (ms - halves / 20) * np.where(halves % 2, -1, 1) / ms
+    return fits and bool(((excess > 1e-12) & (excess <= 2**-23)).any())
+
+
 @pytest.mark.parametrize("hz", [1024, 4000, 8000, 30_000, 32_000, 32_768, 64_000])
 @pytest.mark.parametrize(("start", "end"), [(0, 4), (100, 110), (0, 250), (290, 300)])
 def test_the_samples_of_a_recording_keep_their_bits_unless_they_are_doubtful(
@@ -344,18 +355,15 @@ def test_the_samples_of_a_recording_keep_their_bits_unless_they_are_doubtful(
         lambda it: 1e6 * it / hz * pq.us,
         lambda it: TimeOfBrian.in_ms(1000 * it / hz),
     ]
-    # A late sample can have the bits of a half step in single precision, and is then refused.
-    distances = [abs(ms - np.round(ms * 20) / 20) / ms for ms in (1000 * it / hz for it in samples)]
-    samples = [
-        it[(off < 1e-12) | (off > 2**-23) | (hz == 30_000)]
-        for it, off in zip(samples, distances, strict=True)
-    ]
-    for form in forms:
-        model = rv.Model()
-        model.add_spike_source("source", [form(it) for it in samples])
-        [source] = model.to_dict()["populations"]
-        ms = [float(it.removesuffix("*ms")) for train in source["params"]["times"] for it in train]
-        assert ms == pytest.approx(1000 * np.concatenate(samples) / hz, rel=1e-14, abs=0)
+    for form, ticks in product(forms, samples):
+        model, ms = rv.Model(), 1000 * ticks / hz
+        try:
+            model.add_spike_source("source", [form(ticks)])
+        except rv.ModelError:
+            assert is_doubtful(ticks, hz)
+            model.add_spike_source("source", [ms])
+        [[train]] = (it["params"]["times"] for it in model.to_dict()["populations"])
+        assert [float(str(it).removesuffix("*ms")) for it in train] == pytest.approx(ms, rel=1e-14, abs=0)
 
 
 def test_many_whole_microseconds_are_not_taken_for_single_precision() -> None:

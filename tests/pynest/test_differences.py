@@ -5,13 +5,14 @@ import subprocess
 import sys
 import warnings
 from collections.abc import Callable
+from itertools import product
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 
-from .comparing import Both, assert_same, synapses
+from .comparing import Both, assert_same, recorded, synapses
 from .test_each_key import NEURONS, other_values
 
 MANUAL = Path(__file__).parents[2] / "docs/from-nest.md"
@@ -71,6 +72,59 @@ def a_loop(nest: Any, differs: bool) -> Any:
 
 
 @case("ORDER")
+def a_loop_that_treats_a_sources_synapses_alike(nest: Any, differs: bool) -> Any:
+    for at, one in enumerate(found := fan(nest, 30)):
+        if one.source == 2 and not (differs and at == 40):
+            one.set(weight=0.0, delay=2.0)
+    nest.Simulate(1.0)
+    return synapses(found)
+
+
+@case("ORDER")
+def a_loop_that_ends_early(nest: Any, differs: bool) -> Any:
+    for one in (found := fan(nest, 30))[: 20 if differs else 30]:
+        one.weight = 0.0
+    nest.Simulate(1.0)
+    return synapses(found)
+
+
+@case("ORDER")
+def a_list_after_equal_weights_were_read(nest: Any, differs: bool) -> Any:
+    found = fan(nest, 30)
+    found.weight = np.multiply(found.weight, np.arange(60.0) if differs else 2.0)
+    return synapses(found)
+
+
+@case("ORDER")
+def a_list_after_the_collection_was_printed(nest: Any, differs: bool) -> Any:
+    (found := fan(nest, 30)).print_full = True
+    assert str(found)
+    found.weight = np.arange(60.0) if differs else np.array(found.target, float)
+    return synapses(found)
+
+
+@case("ORDER")
+def a_list_after_one_source_of_a_rule_was_read(nest: Any, differs: bool) -> Any:
+    nest.Connect(
+        more := nest.Create("iaf_psc_exp", 50),
+        more,
+        {"rule": "fixed_indegree", "indegree": 50, "allow_multapses": False},
+    )
+    found = nest.GetConnections(more)
+    assert (nest.GetConnections(more[0]) if differs else found).target
+    found.weight = np.arange(2500.0) if differs else np.array(found.target, float)
+    return synapses(found)
+
+
+@case("ORDER")
+def weights_by_source_on_threads(nest: Any, differs: bool) -> Any:
+    nest.local_num_threads = 2
+    found = fan(nest, 30)
+    found.weight = np.repeat([1.0, 2.0], 30) if differs else np.array(found.source, float)
+    return synapses(found)
+
+
+@case("ORDER")
 def a_list_for_a_generator_on_threads(nest: Any, differs: bool) -> Any:
     nest.local_num_threads = 2 if differs else 1
     nest.Connect(nest.Create("poisson_generator"), nest.Create("iaf_psc_exp", 60))
@@ -109,6 +163,28 @@ def a_connect_after_simulate(nest: Any, differs: bool) -> Any:
     nest.Connect(cells[0], cells[3], syn_spec={"weight": 100.0})
     nest.Simulate(4.0)
     return cells.V_m
+
+
+def a_connect_after_a_spike(*, is_recorded: bool, stops: list[float]) -> Case:
+    """The one spike is fired at 5.4 ms, and NEST delivers it when it goes on from 6 ms."""
+
+    def script(nest: Any, differs: bool) -> Any:
+        cells = nest.Create("iaf_psc_exp", 4, {"I_e": [0.0, 900.0, 0.0, 0.0]})
+        nest.Connect(cells[1], cells[2], syn_spec={"weight": 100.0})
+        if is_recorded:
+            nest.Connect(cells, nest.Create("spike_recorder"))
+        for stop in *stops, 6.0 if differs else 6.1:
+            nest.Simulate(round(stop - nest.biological_time, 1))
+        nest.Connect(cells[0], cells[3], syn_spec={"weight": 100.0})
+        nest.Simulate(4.0)
+        return cells.V_m
+
+    script.__name__ = f"a spike, {is_recorded=}, {stops=}"
+    return script
+
+
+for _is_recorded, _stops in product([False, True], [[], [2.0, 5.7]]):
+    case("LATE_CONNECT")(a_connect_after_a_spike(is_recorded=_is_recorded, stops=_stops))
 
 
 def after_a_silence(model: str, change: dict[str, float], rate: float = 0.01) -> Case:
@@ -218,6 +294,27 @@ def a_pause_within_a_packet(nest: Any, differs: bool) -> Any:
     packet.set({"stop": 40.0} | ({} if differs else {"pulse_times": [10.0]}))
     nest.Simulate(10.0)
     return recorder.n_events - before
+
+
+@case("PULSE_PACKET")
+def a_pause_just_before_a_packet_without_spread(nest: Any, differs: bool) -> Any:
+    pulse = {"pulse_times": [9.0 if differs else 10.0], "activity": 3, "origin": 2.0, "stop": 7.0}
+    read = recorded(nest, packet := nest.Create("pulsepacket_generator", params=pulse))
+    nest.Simulate(20.0)
+    packet.stop = 40.0
+    nest.Simulate(10.0)
+    return read()
+
+
+@case("PULSE_PACKET")
+def a_pause_that_takes_two_calls(nest: Any, differs: bool) -> Any:
+    pulse = {"pulse_times": [24.8], "activity": 3}
+    read = recorded(nest, packet := nest.Create("pulsepacket_generator", params=pulse))
+    nest.Simulate(24.8 if differs else 26.0)
+    packet.stop = 18.0
+    packet.origin = nest.biological_time
+    nest.Simulate(6.0)
+    return read()
 
 
 def sheet_with_delays(nest: Any, p: float, model: str = "static_synapse") -> None:
@@ -443,6 +540,15 @@ def test_weights_that_were_read_can_be_set_through_another_collection(both: Both
         return synapses(nest.GetConnections())
 
     assert_same(*both(script))
+
+
+def test_a_position_is_trusted_once_the_targets_were_read(nest: Any) -> None:
+    """Nothing tells whether the script has worked the 3 out. The synapse that it has read there is set."""
+    found = fan(nest, 30)
+    source, target = found.source[3], found.target[3]
+    found[3].weight = 0.0
+    rows = synapses(nest.GetConnections())
+    assert rows[rows[:, 3] == 0, :2].tolist() == [[source, target]]
 
 
 def test_the_whole_status_leaves_out_estimated_delays(nest: Any) -> None:

@@ -63,7 +63,11 @@ def test_all_targets_of_a_mip_generator_share_its_process(nest: Any) -> None:
         ("pulsepacket_generator", {"pulse_times": np.arange(400) / 10, "activity": 1}),
     ],
 )
-def test_when_a_generator_starts_and_stops(both: Both, model: str, params: dict[str, Any]) -> None:
+@pytest.mark.filterwarnings("ignore:NEST would send spikes of the pulse")
+def test_when_a_generator_starts_and_stops(nest: Any, both: Both, model: str, params: dict[str, Any]) -> None:
+    # After a pause NEST sends packets whose time has passed. The later recorders begin too late for those.
+    nest.setup(strict=model != "pulsepacket_generator", ranks=2, threads=1)
+
     def script(nest: Any) -> Any:
         generators = nest.Create(model, 3, [params] * 3)
         generators.set(start=[0.0, 5.0, 5.1], stop=[7.3, 15.0, 15.2])

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from .comparing import counters, synapses
+from .comparing import Both, assert_same, counters, synapses
 
 
 def test_some_sources_have_all_their_synapses(nest: Any) -> None:
@@ -84,3 +84,19 @@ def test_any_choice_is_the_same_from_pieces(nest: Any, monkeypatch: pytest.Monke
         found = nest.GetConnections(nest.NodeCollection(sources), nest.NodeCollection(targets))
         expected = whole[np.isin(whole[:, 0], sources) & np.isin(whole[:, 1], targets)]
         np.testing.assert_array_equal(synapses(found), expected)
+
+
+@pytest.mark.parametrize("by_formula", [False, True])
+def test_weights_by_distance_are_exact_where_few_nodes_have_partners(both: Both, by_formula: bool) -> None:
+    """None of the nodes by which the size of this rule is estimated lies near the small layer."""
+
+    def script(nest: Any) -> Any:
+        small = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([10, 10], [0.9, -0.9], [0.3, 0.3]))
+        large = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([40, 40], extent=[4.0, 4.0]))
+        rule = {"rule": "pairwise_bernoulli", "p": 1.0, "mask": {"circular": {"radius": 0.1234}}}
+        if by_formula:
+            rule["p"] = nest.logic.conditional(nest.spatial.distance < 0.1111, 1.0, 0.0)
+        nest.Connect(large, small, rule, {"weight": 1 - 7 * nest.spatial.distance})
+        return synapses(nest.GetConnections())
+
+    assert_same(*both(script))

@@ -285,7 +285,7 @@ def _add_rules(
     if not all(are_neurons) or any(it.block.model.role != Role.NEURON for it in post):
         raise ModelError("an end has devices or the targets are parrots")
     keys, rules = _rule_keys(spec, *ends), []
-    has_fixed_pairs = _has_fixed_pairs(spec, sample)
+    has_fixed_pairs = _has_fixed_pairs(spec, expected, sample)
     if has_fixed_pairs and any(_is_formula(it.values["weight"]) for it in synapses):
         # The ranks round such weights, and a script without randomness is to give NEST's very numbers.
         if expected <= _MOST_MEASURED and len(ends[0].ids) * len(ends[1].ids) <= _MOST_PAIRS_TRIED:
@@ -343,11 +343,14 @@ def _add_rules(
     network.rules += rules
 
 
-def _has_fixed_pairs(spec: ConnSpec, sample: Sites) -> bool:
-    """Tell whether a rule that the ranks can draw leaves none of its pairs to chance."""
+def _has_fixed_pairs(spec: ConnSpec, expected: float, sample: Sites) -> bool:
+    """Tell whether a rule that the ranks can draw may leave none of its pairs to chance."""
     if spec.rule != "pairwise_bernoulli":
         return spec.rule == "all_to_all"
-    return bool(np.all(evaluate(spec.argument, sample) >= 1) and sample.size)
+    if not isinstance(spec.argument, Parameter):
+        return bool(spec.argument >= 1)
+    # If the sampled nodes have no partners at all, the others may still have certain ones.
+    return bool(np.all(evaluate(spec.argument, sample) >= 1)) if sample.size else not expected
 
 
 def _is_formula(value: Any) -> bool:

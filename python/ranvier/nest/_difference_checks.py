@@ -94,16 +94,9 @@ def check_nodes(part: Part, copies: Block, names: Collection[str]) -> None:
             is_used = _is_read_in_each_step(model.base, name) and not (name == "V_th" and has_hard_threshold)
             if not is_used and block.differs(name, indices, copies).any():
                 Difference.PREPARED.report(what=f"the new {name} of a {model.name}")
-    # NEST forgets the spikes that it has drawn ahead whenever the pulses are set.
-    if model.base == "pulsepacket_generator" and not {"pulse_times", "activity", "sdev"}.intersection(names):
-        network = kernel.network
+    if model.base == "pulsepacket_generator":
         for at, index in enumerate(indices.tolist()):
-            generator = block.status(index)
-            old, new = (_signals.stamps(network, model, it) for it in (generator, copies.status(at)))
-            last = min(network.step, old.stop - 1)
-            coming = range(max(new.start, network.step + 1), new.stop)
-            if old != new and last in old and coming and coming.start > last + 1:
-                _check_pulses(generator, last, last, "set the pulse_times again in the same call")
+            _check_pause(block, index, copies.status(at), names)
 
 
 def check_synapses(kind: Kind, name: str) -> None:
@@ -135,6 +128,9 @@ def check_run(ms: float, *, prepares: bool) -> None:
     network = kernel.network
     if (steps := network.steps("a simulation time", ms)) <= 0:
         return
+    if network.unfinished_loops:
+        Difference.ORDER.report()
+        network.unfinished_loops.clear()
     if not network.has_run:
         _check_clopath()
     for block in network.nodes.blocks:
@@ -193,6 +189,24 @@ def _check_intervals(transmitters: Block, until: int) -> None:
             Difference.DELIVER_INTERVAL.report()
 
 
+def _check_pause(block: Block, index: int, changed: dict[str, Any], names: Collection[str]) -> None:
+    """Check that a pulsepacket_generator is not switched on again with spikes that it drew before a pause."""
+    network, node, generator = kernel.network, block.first + index, block.status(index)
+    old, new = (_signals.stamps(network, block.model, it) for it in (generator, changed))
+    set_at, last_on = network.packet_histories.get(node, (0, 0))
+    if (step := min(network.step, old.stop - 1)) in old and step > set_at:
+        last_on = step
+    coming = range(max(new.start, network.step + 1), new.stop)
+    if {"pulse_times", "activity", "sdev"}.intersection(names):
+        # NEST forgets the spikes that it has drawn ahead whenever the pulses are set.
+        last_on = 0
+    elif old != new and last_on and coming and coming.start > last_on + 1:
+        # NEST draws a packet without any spread 1 ms ahead.
+        fix = "set the pulse_times again in the same call"
+        _check_pulses(generator, last_on, last_on, fix, sharp_lead_ms=1.0)
+    network.packet_histories[node] = network.step, last_on
+
+
 def _check_packets_drawn_now(generators: Block) -> None:
     """After `Prepare`, NEST draws near packets anew, and from the beginning of the present slice on."""
     network = kernel.network
@@ -203,10 +217,12 @@ def _check_packets_drawn_now(generators: Block) -> None:
             _check_pulses(generator, network.step // length * length, network.step, fix)
 
 
-def _check_pulses(generator: dict[str, Any], first: int, last: int, fix: str) -> None:
+def _check_pulses(
+    generator: dict[str, Any], first: int, last: int, fix: str, sharp_lead_ms: float = 0
+) -> None:
     """Report any pulse whose packet NEST takes to reach from one of these steps to the other."""
     network, times = kernel.network, generator["pulse_times"]
     reach = 10 * generator["sdev"]
-    is_near = (network.ms(first) - reach <= times) & (times < network.ms(last) + reach)
+    is_near = (network.ms(first) - reach <= times) & (times < network.ms(last) + (reach or sharp_lead_ms))
     if generator["activity"] and is_near.any():
         Difference.PULSE_PACKET.report(time=times[is_near][0], fix=fix)

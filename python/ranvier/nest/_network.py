@@ -47,6 +47,10 @@ class Network:
         measured_synapses: How many have been drawn only to find their shortest and their longest delay.
         are_delays_estimated: Whether a rule's delays by distance were only sampled, since it is too large.
         cached_layers: By their dimensions, the layer whose positions NEST would have cached, and its nodes.
+        packet_histories: For each pulsepacket_generator that was set, the step of the last `set`, and the
+            last step until then in which it drew ahead, or 0.
+        unfinished_loops: By collection and property, where a loop over the connections has to go on and with
+            which value, so that NEST's order does not matter.
         seeds_of_laws: For each distribution that ranks draw for a list, the `rng_seed` of its `Connect`.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
     """
@@ -64,6 +68,8 @@ class Network:
         self._known_streams: dict[tuple[bytes, int], int] = {}
         self.measured_synapses, self.are_delays_estimated = 0.0, False
         self.cached_layers: dict[int, tuple[Layer, Ints]] = {}
+        self.packet_histories: dict[int, tuple[int, int]] = {}
+        self.unfinished_loops: dict[tuple[object, str], tuple[int, float]] = {}
         self.seeds_of_laws: dict[str, int] = {}
         self.rng_seed, self._drawn_since_seed, self._has_drawn = _NESTS_SEED, b"", False
         _parameters.reseed(_NESTS_SEED)

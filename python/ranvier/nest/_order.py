@@ -15,18 +15,20 @@ from ranvier.nest._network import Network
 _MOST_SORTED_STABLY = 23
 
 
-def tied_runs(network: Network, columns: dict[str, Ints], threads: int) -> Ints:
+def tied_runs(network: Network, columns: dict[str, Ints], threads: int, *, knows_sources: bool) -> Ints:
     """Number the runs of a listing within which NEST's order is not known. Most are single connections.
 
     Args:
         network: That of the connections.
         columns: Their `source`, `target` and `kind`, and their `rule` or else -1 and their `row`.
         threads: The kernel's `local_num_threads`.
+        knows_sources: Whether the script has read their sources, so that the order of those does not matter.
     """
     source, target, rule, nodes = columns["source"], columns["target"], columns["rule"], network.nodes
     from_device, to_device = nodes.are_devices(source), nodes.are_devices(target)
     if len(np.unique(np.where(to_device & ~from_device, source, target) % threads)) > 1:
-        return np.zeros(len(source), np.int64)
+        is_new_source = np.append(False, source[1:] != source[:-1])
+        return np.cumsum(is_new_source & knows_sources)
     names, models = np.unique([it.model for it in network.table.kinds], return_inverse=True)
     models, has_device = models[columns["kind"]], from_device | to_device
     keys = np.array([source, models, has_device])

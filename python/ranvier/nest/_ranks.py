@@ -10,7 +10,6 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import takewhile
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -322,9 +321,14 @@ class Ranks:
         with Simulation(
             self._first_model(), progress=False, **{it: self._options[it] for it in ("seed", "trial")}
         ) as again:
-            for action in takewhile(lambda _: round(again.time / self._dt) < through, self._history):
-                action(again)
+            self._play(again, 0, through)
             return int(again.results._totals()["spikes"])
+
+    def has_spikes_after(self, step: int) -> bool:
+        """Tell whether anything has fired since this step. Only unrecorded spikes take `count_spikes`."""
+        size = sum(it["size"] for it in self._tree["populations"])
+        recorded, _ = self.results()._log.spikes(step, self._step, [(0, size)])
+        return bool(len(recorded)) or self.count_spikes(self._step) > self.count_spikes(step)
 
     def _first_model(self) -> Model:
         used = {it["model"] for it in self._tree["populations"]}

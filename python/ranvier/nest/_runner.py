@@ -120,15 +120,17 @@ class Runner:
         return totals[1] - totals[0] - self._uncounted
 
     def may_have_undelivered_spikes(self) -> bool:
-        """Tell whether NEST may still hold spikes that have yet to pass a synapse between two neurons.
-
-        The ranks count unrecorded spikes only by calls of `simulate`, so any spike of the last call counts.
-        """
+        """Tell whether NEST may still hold spikes that have yet to pass a synapse between two neurons."""
         network = self._network
         if self._undelivered[0] != network.step:
             are_devices, table = network.nodes.are_devices, network.table
             has_synapses = network.rules or not (are_devices(table.source) | are_devices(table.target)).all()
-            may_have = bool(has_synapses and (self._begun_at > network.delivered or self.count_spikes()))
+            # The spikes of the whole last call are quicker to count, and leave out those of generators.
+            may_have = bool(
+                has_synapses
+                and (self._begun_at > network.delivered or self.count_spikes())
+                and self.ranks.has_spikes_after(network.delivered)
+            )
             self._undelivered = network.step, may_have
         return self._undelivered[1]
 

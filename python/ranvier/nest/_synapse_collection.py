@@ -37,7 +37,7 @@ _IDENTITY = ["source", "target", "row", "rule"]
 _MOST_PRINTED = 30
 
 
-@dataclass
+@dataclass(eq=False)
 class _Found:
     """The answer to one `GetConnections`, which all parts of that collection share.
 
@@ -45,6 +45,7 @@ class _Found:
         learnt: By rule, the step of the last reading between these nodes, with its pairs and weights.
         connections: All of the answer.
         ties: Once they are needed, the `tied_runs` of those, and the length of each run.
+        knows_sources: Whether the script has read the source of any.
     """
 
     network: Network
@@ -53,6 +54,12 @@ class _Found:
     learnt: dict[Rule, tuple[int, Ints, Floats]] = field(default_factory=dict)
     connections: Any = None
     ties: tuple[Ints, Ints] | None = None
+    knows_sources: bool = False
+
+    def note_sources_read(self) -> None:
+        """Note that the script can tell the connections of different sources apart."""
+        if not self.knows_sources:
+            self.knows_sources, self.ties = True, None
 
 
 def find(
@@ -108,7 +115,9 @@ class SynapseCollection:
             return {} if keys is None else ()
         names = self._names() if keys is None else [keys] if isinstance(keys, str) else keys
         columns = {it: self._column(it) for it in names}
-        if columns.keys() - {"source", "synapse_model"}:
+        if "source" in columns:
+            self._found.note_sources_read()
+        if any(_tells_apart(*it) for it in columns.items()):
             self._note_shown()
         if output == "pandas":
             import pandas
@@ -141,6 +150,7 @@ class SynapseCollection:
 
     def sources(self) -> Iterator[int]:
         """Return the id of each source."""
+        self._found.note_sources_read()
         return map(int, self._connections["source"])
 
     def targets(self) -> Iterator[int]:
@@ -199,7 +209,6 @@ class SynapseCollection:
         if not self:
             return "There are no connections in this collection."
         shown = self if self.print_full else self[:_MOST_PRINTED]
-        shown._note_shown()
         rows = zip(*map(shown._column, ("source", "target", "synapse_model", "weight", "delay")), strict=True)
         lines = [f"{'source':>8} {'target':>8} {'synapse model':>20} {'weight':>8} {'delay':>7}"]
         lines += [
@@ -338,7 +347,7 @@ class SynapseCollection:
         elif name == "delay":
             network.delay_steps(values)
         # The draws of a parameter are alike for all connections, in whatever order those come.
-        self._check_order(np.zeros(()) if isinstance(value, Parameter) else values)
+        self._check_order(name, np.zeros(()) if isinstance(value, Parameter) else values)
         for number, kind in zip(np.unique(numbers), kinds, strict=True) if network.has_run else ():
             _difference_checks.check_synapses(kind, name)
             if _difference_checks.may_have_learnt_early(kind, name):
@@ -347,31 +356,55 @@ class SynapseCollection:
 
     def _note_shown(self) -> None:
         """Note that the script has seen which synapse is at which position."""
-        for _, owner in self._pieces() if self and self._found.network is kernel.network else ():
+        for at, owner in self._pieces() if self and self._found.network is kernel.network else ():
             if isinstance(owner, Rule):
-                owner.is_shown = True
+                owner.shown_sources.update(np.unique(self._connections["source"][at]).tolist())
             else:
                 self._network.table.is_shown[owner] = True
 
-    def _check_order(self, values: Floats) -> None:
+    def _check_order(self, name: str, values: Floats) -> None:
         """Check that the same synapses would get these values in NEST, unless the script has read them."""
         network, found = self._network, self._found
         is_unseen = np.empty(len(self), bool)
         for at, owner in self._pieces():
-            is_unseen[at] = not owner.is_shown if isinstance(owner, Rule) else ~network.table.is_shown[owner]
-        if not is_unseen.any() or (len(self) == len(found.connections) and not np.ptp(values)):
+            source = self._connections["source"][at]
+            is_unseen[at] = ~(
+                owner.are_shown(source) if isinstance(owner, Rule) else network.table.is_shown[owner]
+            )
+        if len(self) == len(found.connections) and not np.ptp(values):
+            network.unfinished_loops.pop((found, name), None)
+            return
+        if not (is_unseen.any() or (found, name) in network.unfinished_loops):
             return
         if not found.ties:
             whole = SynapseCollection(found.connections, found)
             columns = {it: found.connections[it] for it in _IDENTITY} | {"kind": whole._kinds()}
-            runs = _order.tied_runs(network, columns, kernel.settings["local_num_threads"])
+            threads = kernel.settings["local_num_threads"]
+            runs = _order.tied_runs(network, columns, threads, knows_sources=found.knows_sources)
             found.ties = runs, np.bincount(runs)
+        if len(self) == 1 and self._continues_loop(name, values.item(), found.ties[0]):
+            return
         runs, values = found.ties[0][self._connections["place"]], np.broadcast_to(values, len(self))
         numbers, firsts, places, counts = np.unique(runs, True, True, True)
         # A run of tied connections must be set as a whole, and to one value.
         is_doubtful = (counts < found.ties[1][numbers])[places] | (values != values[firsts][places])
         if (is_doubtful & is_unseen).any():
             Difference.ORDER.report()
+
+    def _continues_loop(self, name: str, value: float, runs: Ints) -> bool:
+        """Tell whether this one connection is the next of a tied run that is being given one value.
+
+        Such a loop does not depend on NEST's order if it is finished by the next `Simulate`.
+        """
+        loops, key = self._network.unfinished_loops, (self._found, name)
+        place = int(self._connections["place"][0])
+        is_first = place == 0 or runs[place - 1] != runs[place]
+        if not (loops[key] == (place, value) if key in loops else is_first):
+            return False
+        loops[key] = place + 1, value
+        if place + 1 == len(runs) or runs[place + 1] != runs[place]:
+            del loops[key]
+        return True
 
     def _check_nearest_neighbours(self, name: str) -> None:
         pairs = pair_keys(self._connections["source"], self._connections["target"])
@@ -474,6 +507,13 @@ class SynapseCollection:
             for at in groups(table.kind[rows], values):
                 kind = table.kinds[table.kind[rows[at[0]]]].with_values({name: float(values[at[0]])})
                 table.kind[rows[at]] = table.number_of(kind)
+
+
+def _tells_apart(name: str, column: Any) -> bool:
+    """Tell whether a script that has read this property can know which synapse of a source is which."""
+    if name in ("source", "synapse_model", "target_thread"):
+        return False
+    return name == "target" or len(column) == 1 or bool((column != column[:1]).any())
 
 
 def _properties_of(kind: Kind) -> dict[str, Any]:

@@ -182,7 +182,7 @@ class Rule:
         seed: That of the run.
         shortest: The least delay that the ranks allow for, in steps.
         longest: The greatest that its synapses have, which is an estimate if they are very many.
-        is_shown: Whether the script has read any of its synapses, as for a row of the table.
+        shown_sources: The sources that have a synapse which `is_shown`, in the sense of the table.
         twin: An earlier spatial rule that had the same seed, and whose draws it repeats.
         rows: Its synapses in the table, once the script has changed single ones.
         projection: Its number in the model, once it is simulated.
@@ -201,7 +201,7 @@ class Rule:
     seed: int
     shortest: int = 1
     longest: int = 1
-    is_shown: bool = False
+    shown_sources: set[int] = field(default_factory=set)
     twin: Rule | None = None
     rows: range | None = None
     projection: int | None = None
@@ -286,9 +286,14 @@ class Rule:
                 table.append(source, target, weight, delay, table.number_of(self.kind), is_shuffled=True),
                 None,
             )
-            table.is_shown[self.rows.start :] = self.is_shown
+            table.is_shown[self.rows.start :] = self.are_shown(source)
             self.pairs, self.first_weights = pair_keys(source, target), weight
         return self.rows
+
+    def are_shown(self, sources: Ints) -> Flags:
+        """Tell for each of these whether it is one of the `shown_sources`."""
+        distinct, places = np.unique(sources, return_inverse=True)
+        return np.array([it in self.shown_sources for it in distinct.tolist()], bool)[places]
 
     def set_weight(self, weight: float) -> None:
         """Give all its synapses one weight."""
