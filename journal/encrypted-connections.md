@@ -36,6 +36,22 @@ A handshake with a script takes 419 µs. A link's keys take 1.5 kB. It also hold
 - **rustls** is there too, and was not measured. It has no external pre-shared keys, so each rank would need a certificate or a raw key with a verifier of ours.
 - **One message for a length and its body** would halve the cost of a small frame. But a reader must then believe a length before it can check it, and may wait for ever.
 
+## What whole runs pay
+
+Seconds for a biological second on 32 otherwise idle cores of an AMD EPYC: the median and the range of five runs of each commit, in turn. 9366fd11 also has the other fixes of numerics 9, so the last three rows, which use no socket, are the control.
+Each pair had equal digests of spikes and of weights.
+
+| run | 3e61681d | 9366fd11 |
+|---|--:|--:|
+| `microcircuit.json`, 32 ranks that talk only by sockets | 2.92 (2.54 to 3.30) | 3.18 (2.88 to 5.22) |
+| the same on 8 ranks of 4 threads | 1.03 (0.93 to 1.07) | 1.07 (0.98 to 1.37) |
+| the same in one process | 0.56 (0.46 to 0.66) | 0.51 (0.46 to 0.58) |
+| 100,000 neurons with built-in STDP | 1.58 (1.43 to 1.73) | 1.53 (1.41 to 1.67) |
+| 8 regions with a rule as equations | 0.84 (0.77 to 1.48) | 0.76 (0.71 to 0.78) |
+
+With sockets the new commit was slower in 8 of 10 pairs. So encryption likely costs about 9% where tiny frames are most of the work, and 4% on 8 ranks, although both lie within the ranges. The two worst runs came while the host took the cores away.
+The checks of each synapse's invariant do not show.
+
 ## Who is let in
 
 Ranks keep the key that the leader wraps for each member's public key. The wrapping is now RFC 3394's in the place of an XOR, and the secret has no part in that key.

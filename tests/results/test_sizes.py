@@ -23,13 +23,13 @@ def table_of(*command: object) -> pd.DataFrame:
 def in_order(synapses: rv.Synapses) -> rv.Synapses:
     """Sort synapses of which no two join the same pair."""
     order = np.argsort(synapses.target.astype(np.int64) << 32 | synapses.source)
-    return rv.Synapses(*(it[order] for it in synapses))
+    return rv.Synapses._make(it[order] for it in synapses)
 
 
 def regular_neurons(copies: int) -> rv.Model:
     """Each neuron behaves like the one among the first 97 that has its number modulo 97."""
     model = rv.Model()
-    params = {"I_e": np.tile(np.linspace(3000, 30_000, 97), copies), "t_ref": 0.3}
+    params: dict[str, Any] = {"I_e": np.tile(np.linspace(3000, 30_000, 97), copies), "t_ref": 0.3}
     model.add_population("E", 97 * copies, params=params, record_V_m=slice(0, 97 * min(copies, 20)))
     return model
 
