@@ -189,7 +189,9 @@ impl RunningRanks {
 
     /// Every rank receives, takes a few steps if it may, and sends.
     pub fn tick(&mut self, world: &World, machine: &Machine) {
-        if Instant::now() < self.built || self.is_loading || self.is_paused {
+        if Instant::now() < self.built {
+            return world.note_work();
+        } else if self.is_loading || self.is_paused {
             return;
         }
         let epoch = self.assignment.epoch;
@@ -328,6 +330,7 @@ impl RunningRanks {
                 worker.neurons.hear(&of_waiting);
                 let fired = worker.neurons.take_step();
                 world.auditor.stepped(&worker.neurons);
+                world.note_work();
                 worker.kept.publish(&mut worker.exchange, step + 1, &fired, &[]).unwrap();
                 worker
                     .spikes_for_reply

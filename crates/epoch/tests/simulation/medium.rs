@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
 use ranvier_store::{Author, Backend, BackendError, Creation, FileSystem, RunId, Store};
+use tokio::time::Instant;
 
 use crate::world::Bug;
 
@@ -37,6 +38,8 @@ pub struct Disk {
     pub state_reads: u64,
     /// How often a leader has tried to append an epoch with a handover.
     pub handover_attempts: u64,
+    /// When each part of a state or of the results has landed.
+    pub parts_landed: Vec<Instant>,
     /// The run that was in this place before.
     pub removed_run: Option<RunId>,
     /// How many deletions of that run's objects have landed after the next run had begun.
@@ -123,6 +126,7 @@ impl Medium {
             checkpoint_reads: 0,
             state_reads: 0,
             handover_attempts: 0,
+            parts_landed: Vec::new(),
             removed_run: None,
             late_deletions: 0,
             is_directory: false,
@@ -385,6 +389,10 @@ async fn land(
                 }
                 disk.visible.insert(key.clone(), bytes.clone());
             }
+        }
+        if matches!(write, Write::Put(_)) && !key.starts_with("probes/") && !key.starts_with(LOG_CHECKPOINTS)
+        {
+            disk.parts_landed.push(Instant::now());
         }
         disk.bug
     };

@@ -31,6 +31,11 @@ const STOPS: u64 = 6_000_000_000;
 /// From this seed on each such schedule has a [`Twist`].
 const TWISTED_STOPS: u64 = 6_500_000_000;
 
+/// A stop gives up after so long without progress (S4 of the guarantees).
+const PROMISED_PATIENCE: Duration = Duration::from_secs(25);
+/// It hears of progress at most so much later. Without hints, that takes two heartbeats: the worker's and the leader's.
+const DELAY_OF_NEWS: Duration = Duration::from_secs(4);
+
 /// What else the stops meet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 enum Twist {
@@ -56,16 +61,17 @@ const OCCASIONS: [&str; 8] = [
 ];
 
 /// A signal, and what the machine's ranks had done by then.
-struct Stop {
-    machine: Rc<Machine>,
+pub struct Stop {
+    pub machine: Rc<Machine>,
     at: Duration,
     committed: Step,
-    epoch: u64,
-    step: Step,
+    pub epoch: u64,
+    pub step: Step,
 }
 
 impl Stop {
-    fn of(world: &World, machine: &Rc<Machine>) -> Self {
+    /// Sends the signal.
+    pub fn of(world: &World, machine: &Rc<Machine>) -> Self {
         let (epoch, step) = machine.reached.get();
         world.trace(format!("STOP of {}, at step {step} of epoch {epoch}", machine.process));
         machine.interrupt(Interrupt::Stop);
@@ -79,7 +85,7 @@ impl Stop {
 
 /// Whether all who work in the `epoch` had built their ranks before any of its machines was stopped. Only then has it a
 /// window in progress.
-fn was_under_way(world: &World, epoch: &Epoch, stops: &[Stop]) -> bool {
+pub fn was_under_way(world: &World, epoch: &Epoch, stops: &[Stop]) -> bool {
     let processes = || epoch.members.iter().map(|it| &it.process).chain([&epoch.metadata.leader]);
     let own_stops = stops.iter().filter(|stop| processes().any(|it| *it == stop.machine.process));
     let first_stop = own_stops.map(|stop| stop.at).min().unwrap_or(Duration::MAX);
@@ -90,8 +96,14 @@ fn was_under_way(world: &World, epoch: &Epoch, stops: &[Stop]) -> bool {
 }
 
 /// Holds each of the `stops` to its promise, and says which [`OCCASIONS`] they met.
-/// No window can be committed that needs the machine that is `shut_out` from the store.
-async fn audit(world: &World, stops: &[Stop], shut_out: Option<&Process>) -> Vec<&'static str> {
+/// A machine that a recovery has left out does not wait for the others' commit. They must have `committed_by_then`, when the
+/// last of the stopped machines left. No window can be committed that needs the machine that is `shut_out` from the store.
+async fn audit(
+    world: &World,
+    stops: &[Stop],
+    committed_by_then: Step,
+    shut_out: Option<&Process>,
+) -> Vec<&'static str> {
     let (epochs, mut occasions) = (world.epochs().await, Vec::new());
     for stop in stops {
         let Some(epoch) = epochs.iter().find(|epoch| epoch.number == stop.epoch) else { continue };
@@ -100,8 +112,11 @@ async fn audit(world: &World, stops: &[Stop], shut_out: Option<&Process>) -> Vec
             continue;
         }
         let is_under_way = was_under_way(world, epoch, stops);
-        let (owed, kept) =
-            (if is_under_way { stop.step } else { epoch.start }, stop.machine.outcome().log.committed());
+        let (owed, log) = (if is_under_way { stop.step } else { epoch.start }, stop.machine.outcome().log);
+        let is_left_out = log.epoch().and_then(|it| Epoch::of(it).ok()).is_some_and(|it| {
+            it.metadata.recovery.is_some() && it.members.iter().all(|it| it.process != stop.machine.process)
+        });
+        let kept = if is_left_out { committed_by_then } else { log.committed() };
         world.auditor.require(kept >= owed, Promise::CleanStop, || {
             format!("{} left with {kept} of {owed} steps committed", stop.machine.process)
         });
@@ -204,13 +219,11 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         let (mut machines, mut stops) = (world.alive(), Vec::new());
         rng.shuffle(&mut machines);
         machines.truncate(rng.usize(1..10));
-        let (spread, mut store_failed) = (ms([0, 100, 1000, 5000][rng.usize(..4)]), None);
+        let spread = ms([0, 100, 1000, 5000][rng.usize(..4)]);
         for machine in &machines {
             sleep(spread.mul_f64(rng.f64())).await;
             if has_loss && rng.bool() {
-                let kind = rng.u8(..4);
-                store_failed = store_failed.or((kind < 2).then(|| world.now()));
-                match kind {
+                match rng.u8(..4) {
                     0 => world.medium.disk().weather.is_full = true,
                     1 => world.medium.disk().weather.is_away = true,
                     kind => machine.end(if kind == 2 { Fate::Killed } else { Fate::Vanished }),
@@ -223,7 +236,9 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
             stops.extend(machine.is_alive().then(|| Stop::of(world, machine)));
             machine.set_lagging(false);
         }
-        world.within(2 * settings.grace, || machines.iter().all(|machine| !machine.is_alive())).await;
+        let have_all_left =
+            world.within(2 * settings.grace, || machines.iter().all(|machine| !machine.is_alive())).await;
+        let committed_by_then = world.committed();
         world.medium.disk().weather = Weather { latency_ms: physics.store_latency_ms, ..Weather::default() };
         (0..settings.machines).for_each(|_| _ = launch(&mut rng, false));
         world.settle().await;
@@ -242,26 +257,23 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
                 && epochs.iter().any(is_recovery)
                 && is_saved()
         };
-        // If the store fails in the middle of that, the time counts from there.
-        let without_progress = |stop: &Stop| {
-            let has_recovery = epochs.iter().any(|it| {
-                it.number > stop.epoch
-                    && it.metadata.recovery.is_some()
-                    && Some(ms(it.metadata.unix_ms)) <= store_failed
-            });
-            stop.took().saturating_sub(
-                store_failed.filter(|_| has_recovery).unwrap_or_default().saturating_sub(stop.at),
-            )
-        };
         let longest =
-            stops.iter().filter(|stop| !was_rescued(stop)).map(without_progress).max().unwrap_or_default();
-        // Signing off gets a few seconds of its own.
-        let may_wait = has_loss || shut_out.is_some();
-        let allowed = if may_wait { settings.grace + 5 * SECOND } else { settings.grace - SECOND };
-        world.auditor.require(longest < allowed, Promise::CleanStop, || format!("a stop took {longest:?}"));
+            stops.iter().filter(|stop| !was_rescued(stop)).map(Stop::took).max().unwrap_or_default();
+        if has_loss || shut_out.is_some() {
+            world.auditor.require(have_all_left, Promise::CleanStop, || "a stop did not end".into());
+            for stop in stops.iter().filter(|_| have_all_left) {
+                let idle = world.longest_idle_time(stop.at..stop.at + stop.took());
+                world.auditor.require(idle <= PROMISED_PATIENCE + DELAY_OF_NEWS, Promise::CleanStop, || {
+                    format!("{} waited for {idle:?} without progress", stop.machine.process)
+                });
+            }
+        } else {
+            let is_in_time = longest < settings.grace - SECOND;
+            world.auditor.require(is_in_time, Promise::CleanStop, || format!("a stop took {longest:?}"));
+        }
         match has_loss || is_doomed {
             true => Vec::from_iter((longest >= settings.grace).then_some(OCCASIONS[7])),
-            false => audit(world, &stops, shut_out.as_ref()).await,
+            false => audit(world, &stops, committed_by_then, shut_out.as_ref()).await,
         }
     })
 }

@@ -15,6 +15,7 @@ use crate::auditor::Promise;
 use crate::machines::{Fate, Machine};
 use crate::recovery::{CLUSTER, SECOND, next_epoch, settings};
 use crate::seeded::assert_no_breaches;
+use crate::stops::{Stop, was_under_way};
 use crate::world::{Aftermath, Physics, World, scenario, simulate};
 
 const STOPS_WITH_LOSSES: u64 = 8_000_000_000;
@@ -42,10 +43,14 @@ fn stop(machines: &[Rc<Machine>]) -> Step {
     machines.iter().map(|machine| machine.reached.get().1).max().unwrap()
 }
 
-/// A machine that is stopped while it builds leaves at once, and the first steps of the others are then not owed.
-fn was_stopped_in_build(world: &World, epoch: &Epoch) -> bool {
-    let mut workers = epoch.workers().map(|it| world.machine(it.process.pid as usize));
-    workers.any(|it| it.exited.get().is_some() && !it.began.borrow().contains_key(&epoch.number))
+/// Whether one of the `stops` came while a machine was building for the `epoch`. The first steps of the others are then not owed.
+/// A recovery has steps to save and goes on through a stop, so there it counts only if a machine has left without building.
+fn was_stopped_in_build(world: &World, epoch: &Epoch, stops: &[Stop]) -> bool {
+    let workers = Vec::from_iter(epoch.workers().map(|it| world.machine(it.process.pid as usize)));
+    let unbuilt = Vec::from_iter(workers.iter().filter(|it| !it.began.borrow().contains_key(&epoch.number)));
+    // The loss of a machine that builds excuses nothing.
+    unbuilt.iter().any(|it| it.exited.get().is_some())
+        || unbuilt.is_empty() && epoch.reached() == epoch.start && !was_under_way(world, epoch, stops)
 }
 
 fn play(seed: u64) -> Aftermath<Option<()>> {
@@ -84,26 +89,26 @@ fn play(seed: u64) -> Aftermath<Option<()>> {
         let mut are_losses = Vec::from_iter((0..owed.len()).map(|nth| nth < losses));
         rng.shuffle(&mut are_losses);
         let spread = ms([0, 300, 2000, 8000][rng.usize(..4)]);
-        let mut at_stops = Vec::new();
+        let mut stops = Vec::new();
         for is_loss in are_losses {
             sleep(spread.mul_f64(rng.f64())).await;
             let leader = Some(leader(world).await).filter(|it| is_loss && it.is_alive() && rng.u8(..4) > 0);
             let candidates = world.alive().into_iter().filter(|it| is_loss || !it.is_interrupted.get());
             let Some(machine) = leader.or(rng.choice(Vec::from_iter(candidates))) else { continue };
-            world.trace(format!("{} of {}", if is_loss { "LOSS" } else { "STOP" }, machine.process));
             if is_loss {
+                world.trace(format!("LOSS of {}", machine.process));
                 machine.end(if rng.bool() { Fate::Killed } else { Fate::Vanished });
             } else {
-                at_stops.push((machine.index, machine.reached.get()));
-                machine.interrupt(Interrupt::Stop);
+                stops.push(Stop::of(world, &machine));
             }
         }
         world.alive().iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
         assert!(world.within(150 * SECOND, || world.alive().is_empty()).await);
         let epochs = world.epochs().await;
-        for (index, (number, step)) in at_stops {
+        for &Stop { ref machine, epoch: number, step, .. } in &stops {
+            let index = machine.index;
             let ended_in_build =
-                epochs.iter().find(|it| it.number == number && was_stopped_in_build(world, it));
+                epochs.iter().find(|it| it.number == number && was_stopped_in_build(world, it, &stops));
             owed[index] = owed[index].max(ended_in_build.map_or(step, |epoch| step.min(epoch.reached())));
         }
         for machine in

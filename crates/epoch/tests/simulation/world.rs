@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -108,6 +109,8 @@ pub struct World {
     /// After how many steps a rank looks at its output. An epoch can end in between.
     pub stride_steps: Cell<Step>,
     pub script: ScriptInbox,
+    /// The times at which any rank has built its neurons or taken a step.
+    busy: RefCell<BTreeSet<Duration>>,
     began: Instant,
     trace: RefCell<Vec<String>>,
 }
@@ -194,6 +197,7 @@ impl World {
             stride_steps: Cell::new(1),
             kept_spike_bytes: Cell::new(1 << 20),
             script: ScriptInbox::default(),
+            busy: RefCell::default(),
             began,
             trace,
         })
@@ -210,6 +214,20 @@ impl World {
 
     pub fn now(&self) -> Duration {
         self.began.elapsed()
+    }
+
+    /// A rank builds its neurons or takes a step.
+    pub fn note_work(&self) {
+        self.busy.borrow_mut().insert(self.now());
+    }
+
+    /// The longest stretch of this `time` in which no rank was at work and no part was written.
+    pub fn longest_idle_time(&self, time: Range<Duration>) -> Duration {
+        let mut marks = self.busy.borrow().clone();
+        marks.extend(self.medium.disk().parts_landed.iter().map(|&at| at - self.began));
+        marks.extend([time.start, time.end]);
+        let marks = Vec::from_iter(marks.range(time.start..=time.end).copied());
+        marks.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
     }
 
     pub fn trace(&self, line: String) {
