@@ -23,3 +23,8 @@ and one that names a model keeps that model. A model with which the run cannot g
 - `save` no longer writes the inputs into its copy. The simulation has left its store by then, so the copy has them.
 
 **Tests.** `tests/package/test_last_inputs.py`, and the random scripts and loops.
+
+## An independent test
+
+A model that wrote none of this signalled or killed 94 scripts or their machines while they closed, each after one to four random last calls. An extension had all those inputs whenever the script had ended with 0.
+Some scripts that got SIGKILL had not stored them yet. Running a script again always did. S3 and lists were not tried.

@@ -156,3 +156,16 @@ Someone who wrote none of them read the changes of 31460d1b and a46b251c. No fau
 | a lost last commit, a follower, a cut-off host, a change of format 2, and root's link | demand the stated promise | **Sound.** Each compares the results or the exact words, and the link's test also covers a launch |
 
 Changed with this reading, and not yet checked by another: `nor_is_one_that_has_only_the_parts_of_a_run` now loses the copies too. With them, the run is only damaged, and `test_damaged_runs.py` has it mended.
+
+## The tests of rate limits, last inputs and stops
+
+A model that wrote none of these changes read them.
+
+| test | change | verdict |
+|---|---|---|
+| a new limit and its first window (`rate_limit.rs`, and an expected failure) | replaced by twelve cases in `test_runaways.py` | **Sound.** A burst before the launch no longer counts, by the new rule. Both sides of that are held, recorded or not, and twice each |
+| a loop that hears of a runaway (`test_whole_calls.py`) | at 90 ms, three times, where 50 to 90 was allowed | **Stricter** |
+| last inputs in the random scripts | four more edits, and a store of its own for the saved copy | **Stricter** |
+| the labs and the campaign's loops | print `status`, and wait for the report of a stall | **Sound.** They do so only after the test has failed |
+
+Changed with this reading, and not yet checked by another: three checks of the simulation's `stops.rs` and `stops_with_losses.rs`, which [their entry](losses-within-one-window.md#stops-are-judged-from-their-last-progress) describes.

@@ -22,3 +22,11 @@ Counts for each step would add to every commit, for a limit that most runs never
 So a limit judges the time from the launch that gave it. A new *value* of the limit does not begin the count anew, since the commits still fit the stretches. Otherwise each small rise would take a run one stretch further.
 
 **Tests.** `tests/package/test_runaways.py`, and one of the ways in `test_random_scripts.py`.
+
+## An independent test
+
+A model that wrote none of this ran 110 random scripts, which ran away and calmed their networks. Each was run alone, then with random sleeps, reads, and killed or stopped machines or scripts, and then again on that store.
+Thirty had two machines. All heard of their runaways in the same calls, and had the same spikes.
+
+Aimed signals found one fault. Ctrl-C or a stop in the `advance` that ended a stretch took the place of the `RunawayError`, in 21 of 24 tries. Repeating a failed call keeps its steps, so the repeated call passed, and the error came a call later.
+The controller now knows whether the script was given the error. Until then it fails the repeated call, and takes no change for a calming.
