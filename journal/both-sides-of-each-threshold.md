@@ -26,4 +26,6 @@ We moved the constants in Python. Making those in Rust settable would put a swit
 - The readers were right: 18 million spikes and 6 million samples of one window, a list of 4.4 million rows onto 2.2 million targets, a state of over 256 MiB that is read in place, and a replay with gaps on both sides of 512 neurons.
   The exports had such tests already.
 
+An independent test found two more thresholds, `_SAMPLED_NODES` and `_PAIRS_SEARCHED`, whose names the list's pattern had missed. The first [hid a fault](differences-from-nest.md#an-independent-test). Now each plain number that a front names has to be in a list.
+
 **A wrong guess:** we expected faults in the code that feeds generators in stretches, since each of its boundaries meets NEST's slices. It had none.

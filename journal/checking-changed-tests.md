@@ -169,3 +169,15 @@ A model that wrote none of these changes read them.
 | the labs and the campaign's loops | print `status`, and wait for the report of a stall | **Sound.** They do so only after the test has failed |
 
 Changed with this reading, and not yet checked by another: three checks of the simulation's `stops.rs` and `stops_with_losses.rs`, which [their entry](losses-within-one-window.md#stops-are-judged-from-their-last-progress) describes.
+
+## Tests that the refusals of `ranvier.nest` changed
+
+Someone who wrote none of them read each change since 3e61681d.
+
+| test | change | verdict |
+|---|---|---|
+| the samples of a recording (`test_units.py`) | left out each sample near a step or a half step | **Was weaker.** All samples are back. Each train must keep its bits, or be doubtful by the test's own arithmetic and keep them as plain ms |
+| widened times (`test_units.py`) | a refusal in place of the right step | **Sound.** The promise has changed, and a new test demands that no time which is taken comes late |
+| dopamine, Clopath, resuming, reading between two additions, and the sheet (`tests/pynest`) | run with `strict=False` | **Sound.** The assertions are the same, and `test_differences.py` holds the refusals |
+| each parameter of a synapse (`test_refusals.py`) | sets `max_delay` | **Sound.** It only avoids the refusal of `clopath_synapse` |
+| portable functions (`test_portable.py`, `test_sonata_files.py`) | deleted with the stand-ins for NumPy | **Sound.** `test_functions.py` demands plain Python's values, and that a store refuses other bits |

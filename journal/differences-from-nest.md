@@ -44,6 +44,27 @@ A script that has read the targets or weights is trusted to have used them. That
 
 **Text files** now begin anew with each `Simulate`, as NEST's do. A refusal would have stopped NEST's `hpc_benchmark`.
 
+## An independent test
+
+| compared with NEST 3.10 | scripts that agreed | found |
+|---|--:|---|
+| general random scripts | over 600 | nothing new |
+| lesions and normalisations of lists and rules, on one to three threads | about 190 | lists by position after a reading, see below |
+| lesions and normalisations in PyNN | 152 | nothing |
+| general random PyNN scripts | 289 | 12 differed, and those that were followed up are in the manual's table or at the edge of the tolerance |
+| pulse packets with a new `origin` or `stop` | over 700 after the fixes | two silent interruptions |
+| a late `Connect` in sparsely firing networks | 63, and 29 were refused | nothing |
+| about 30 values of ten generators, set between two calls of `Run` | each agreed or was refused | nothing |
+
+**Silent, and now refused.** Reading weights that were all equal, printing a collection, or reading one source of a rule counted as knowing the order. A pulse without spread is drawn 1 ms ahead, and not 0. A pause that took two calls of `set` was overlooked.
+
+**Silent, and now NEST's answer.** Eight nodes tell whether a rule's pairs are fixed. If none of them had a partner, as beside a small layer, the rule counted as random and its weights were rounded.
+
+**Refused without need, and now allowed.** A loop that gives all synapses of a source one value is followed, and the next `Simulate` refuses it only if it has ended within a source. On several threads, values may follow the sources once those were read.
+A late `Connect` now depends only on the spikes of the last `min_delay`. Recorded ones settle that at once, and otherwise a copy of the network counts them, which costs about what the late `Connect` itself does.
+
+**The refusal of recordings at 32 kHz stays.** Sample 4,480,013 is 140,000.40625 ms, and so is 140,000.4 in single precision. Only a guess from the other times of the array could tell them apart.
+
 ## What is left
 
 - Which synapse `connections[3]` is, and the order of a recorder's spikes, differ in silence. Each value still comes with its own source and target.

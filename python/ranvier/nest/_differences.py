@@ -33,7 +33,8 @@ class Difference(Enum):
 
     ORDER = (
         "a `set` that picks connections by their position",
-        "NEST lists these connections in another order, so other synapses would get the values",
+        "a set picks connections by their position, and NEST lists those in another order, so other "
+        "synapses would get the values",
         "read the collection's source and target and work the values out from those, or give Connect "
         "an array of values",
     )
