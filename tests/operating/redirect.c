@@ -21,3 +21,16 @@ int connect(int socket, const struct sockaddr *address, socklen_t length) {
         return -1;
     return real_connect(socket, (struct sockaddr *)&relay, sizeof relay);
 }
+
+/* Gives the port that was meant, so that a process which calls its peer again reaches that, and not the relay itself. */
+int getpeername(int socket, struct sockaddr *address, socklen_t *length) {
+    int (*real_getpeername)(int, struct sockaddr *, socklen_t *) = dlsym(RTLD_NEXT, "getpeername");
+    struct sockaddr_in own = {0};
+    socklen_t size = sizeof own;
+    if (real_getpeername(socket, address, length))
+        return -1;
+    getsockname(socket, (struct sockaddr *)&own, &size);
+    if (own.sin_family == AF_INET && ntohl(own.sin_addr.s_addr) >> 16 == 0x7f01)
+        ((struct sockaddr_in *)address)->sin_port = htons(ntohl(own.sin_addr.s_addr) & 0xffff);
+    return 0;
+}

@@ -6,7 +6,6 @@ import re
 import shutil
 import socket
 import zlib
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -29,13 +28,6 @@ CLOSED_LOOP = """
             cells.set(I_e=400 + 7 * step + sum(counts) % 13)
     print(json.dumps([counts, rv.open(STORE).status()["spike_digest"]]))
 """
-
-
-@pytest.fixture
-def relay(lab: Lab) -> Iterator[Relay]:
-    relay = Relay(lab.folder)
-    yield relay
-    relay.close()
 
 
 def volleys() -> Tree:

@@ -127,10 +127,11 @@ pub async fn converse<S: Serialize + StreamMessage, R: DeserializeOwned + Stream
 pub struct ControllerLink {
     /// Sending never blocks.
     pub sender: UnboundedSender<ToController>,
-    /// Gives an error if the call fails, and ends when the controller is gone.
+    /// Gives an error if the call fails, and ends with the connection.
     pub messages: UnboundedReceiver<io::Result<FromController>>,
-    /// It ends once all senders are dropped and their messages sent.
-    pub task: JoinHandle<()>,
+    /// It ends once all senders are dropped and their messages sent, or the connection has ended. It gives the controller's
+    /// address, unless that is known to be out of reach.
+    pub task: JoinHandle<Option<SocketAddr>>,
 }
 
 impl ControllerLink {
@@ -140,6 +141,14 @@ impl ControllerLink {
         Self::over(async move { invitation.call_through_crowd().await }, |peer| {
             watched.await_loss_of_host(peer)
         })
+    }
+
+    /// Replaces a link for launches that has ended, and tells whether there was an address to call. A connection that was
+    /// damaged ends just as that of a script which has ended does, so only another call can tell them apart.
+    pub async fn call_again(&mut self, invitation: &Invitation) -> bool {
+        let Ok(Some(address)) = (&mut self.task).await else { return false };
+        *self = Self::for_launches(invitation.only_at(address));
+        true
     }
 
     /// For its ranks.
@@ -175,10 +184,13 @@ impl ControllerLink {
             };
             match call.await {
                 Ok(stream @ EncryptedStream { peer, .. }) => tokio::select! {
-                    () = converse(stream, queue, on_message) => {}
-                    () = loss(peer) => {}
+                    () = converse(stream, queue, on_message) => Some(peer),
+                    () = loss(peer) => None,
                 },
-                Err(error) => drop(inbox.send(Err(error))),
+                Err(error) => {
+                    inbox.send(Err(error)).ok();
+                    None
+                }
             }
         });
         Self { sender, messages, task }

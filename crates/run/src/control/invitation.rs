@@ -48,6 +48,11 @@ impl Invitation {
         Self { addresses, controller, machine_keys: None }
     }
 
+    /// The same with only one of its addresses.
+    pub(super) fn only_at(&self, address: SocketAddr) -> Self {
+        Self { addresses: vec![address], ..self.clone() }
+    }
+
     /// A number that tells this controller from all others.
     pub fn controller_id(&self) -> u64 {
         self.controller.id()
@@ -84,6 +89,19 @@ impl Invitation {
         EncryptedStream::call(stream, keys, &self.controller).await
     }
 
+    /// A script answers only while it waits for its machines, so a handshake may take any time. It would take for ever if one
+    /// of its messages was dropped. So one that is slow is begun again, with twice the patience.
+    async fn call_at(&self, address: SocketAddr) -> io::Result<EncryptedStream> {
+        let mut patience = LONGEST_CALL;
+        loop {
+            let stream = timeout(LONGEST_CALL, TcpStream::connect(address)).await??;
+            if let Ok(answer) = timeout(patience, self.shake_hands(stream)).await {
+                return answer;
+            }
+            patience *= 2;
+        }
+    }
+
     /// Connects to the controller, at whichever of its addresses answers first.
     pub(super) async fn call(&self) -> io::Result<EncryptedStream> {
         let calls = (0..).zip(&self.addresses).map(|(place, &address)| {
@@ -91,9 +109,7 @@ impl Invitation {
                 if place > 0 {
                     sleep(place * HEAD_START).await;
                 }
-                let stream = timeout(LONGEST_CALL, TcpStream::connect(address)).await??;
-                // A script answers only while it waits for its machines, so this may take any time.
-                self.shake_hands(stream).await
+                self.call_at(address).await
             };
             call.boxed()
         });

@@ -4,9 +4,11 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{self, IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::time::Duration;
 
+use nix::sys::socket::{Shutdown, shutdown};
 use ranvier_crypto::KeyPair;
 use ranvier_exchange::tcp::Doorkeeper;
 use tokio::net::TcpListener;
@@ -39,6 +41,7 @@ pub struct Port {
     admission: Admission,
     /// For the machines whose invitation no reader of a store can get at.
     machine_keys: KeyPair,
+    listener: net::TcpListener,
     accepting: JoinHandle<()>,
     /// Little or nothing is accepted between two calls of a script.
     _doorkeeper: Doorkeeper,
@@ -73,9 +76,13 @@ impl Port {
         invitation.machine_keys = Some(machine_keys.clone());
         admission.admit(machine_keys.public());
         let (events, inbox) = unbounded_channel();
-        let accepting =
-            tokio::spawn(accept(TcpListener::from_std(listener)?, keys, admission.clone(), events));
-        Ok(Self { invitation, inbox, admission, machine_keys, accepting, _doorkeeper })
+        let accepting = tokio::spawn(accept(
+            TcpListener::from_std(listener.try_clone()?)?,
+            keys,
+            admission.clone(),
+            events,
+        ));
+        Ok(Self { invitation, inbox, admission, machine_keys, listener, accepting, _doorkeeper })
     }
 
     /// Admits whoever may write the store of this run. If the folder for the invitation lies in that store,
@@ -92,6 +99,8 @@ impl Port {
 impl Drop for Port {
     fn drop(&mut self) {
         self.accepting.abort();
+        // A process that the script has forked would keep the port open, and machines that call again would wait there.
+        _ = shutdown(self.listener.as_raw_fd(), Shutdown::Both);
     }
 }
 

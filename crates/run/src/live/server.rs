@@ -36,7 +36,7 @@ pub struct Served<'a> {
     pub run: Option<RunId>,
     /// Tells the controller what the command prints.
     pub printer: LinePrinter,
-    /// The controller's interrupts. If it is gone, that is a request to stop.
+    /// The controller's interrupts. If its connection ends, that is a request to stop.
     pub interrupts: Interrupts<'a>,
     /// The ranks, and what is known of the other machines.
     pub resident: Resident<'a>,
@@ -63,22 +63,12 @@ impl Server {
 
     /// Waits for the next launch. `None` once the controller is gone.
     pub async fn next_launch(&mut self) -> io::Result<Option<Served<'_>>> {
-        let &mut Self {
-            ref mut link,
-            ref mut ranks,
-            ref invitation,
-            is_guest,
-            ref mut tested_store,
-            memory_bytes,
-        } = self;
-        link.sender.send(ToController::Ready { is_guest }).ok();
-        let LaunchOrder { number, words, run, lost_machines } = loop {
-            match link.messages.recv().await.transpose()? {
-                Some(FromController::Launch(order)) => break order,
-                Some(_) => {}
-                None => return Ok(None),
-            }
+        let Some(LaunchOrder { number, words, run, lost_machines }) = self.next_order().await? else {
+            return Ok(None);
         };
+        let &mut Self {
+            ref mut link, ref mut ranks, ref invitation, ref mut tested_store, memory_bytes, ..
+        } = self;
         Ok(Some(Served {
             words,
             run,
@@ -96,6 +86,27 @@ impl Server {
         }))
     }
 
+    /// If the connection ends, this machine calls again as a new one. Its ranks end first, since the script may be gone.
+    async fn next_order(&mut self) -> io::Result<Option<LaunchOrder>> {
+        let mut has_called_again = false;
+        loop {
+            self.link.sender.send(ToController::Ready { is_guest: self.is_guest }).ok();
+            while let Some(message) = self.link.messages.recv().await {
+                match message {
+                    Ok(FromController::Launch(order)) => return Ok(Some(order)),
+                    Ok(_) => {}
+                    Err(_) if has_called_again => return Ok(None),
+                    Err(error) => return Err(error),
+                }
+            }
+            self.ranks.dismiss();
+            has_called_again = self.link.call_again(&self.invitation).await;
+            if !has_called_again {
+                return Ok(None);
+            }
+        }
+    }
+
     /// Tells the controller that this machine leaves because of a signal, so that it is not started again as a lost one is.
     pub fn announce_stop(&self) {
         self.link.sender.send(ToController::Stopped).ok();
@@ -105,7 +116,9 @@ impl Server {
     pub async fn leave(self) {
         let Self { link: ControllerLink { sender, task, .. }, ranks, .. } = self;
         drop((ranks, sender));
-        tokio::time::timeout(LAST_WORDS, task).await.ok();
+        if !task.is_finished() {
+            tokio::time::timeout(LAST_WORDS, task).await.ok();
+        }
     }
 }
 
@@ -122,7 +135,7 @@ impl LinePrinter {
 }
 
 impl<'a> Interrupts<'a> {
-    /// They end after the controller has gone.
+    /// They end with the connection to the controller.
     pub fn into_stream(self) -> impl Stream<Item = Interrupt> + 'a {
         stream::unfold(Some(self), async |state| {
             let Self(launch, messages) = state?;
