@@ -181,3 +181,16 @@ Someone who wrote none of them read each change since 3e61681d.
 | dopamine, Clopath, resuming, reading between two additions, and the sheet (`tests/pynest`) | run with `strict=False` | **Sound.** The assertions are the same, and `test_differences.py` holds the refusals |
 | each parameter of a synapse (`test_refusals.py`) | sets `max_delay` | **Sound.** It only avoids the refusal of `clopath_synapse` |
 | portable functions (`test_portable.py`, `test_sonata_files.py`) | deleted with the stand-ins for NumPy | **Sound.** `test_functions.py` demands plain Python's values, and that a store refuses other bits |
+
+## Tests that the encryption changed
+
+Someone who wrote none of them read each change since 3e61681d.
+
+| test | change | verdict |
+|---|---|---|
+| a launch that joins again: its summary, a stop, a removal, and a run that is gone (the command's `secret.rs`) | deleted with the renewal of the secret | **Was weaker,** since a shared address still takes that path. All four are back in `test_joining_again.py` |
+| the other tests of the renewal (three files `secret.rs`, and `test_cephfs.py`) | deleted | **Sound.** They demanded what has been deleted. Readers with the secret are refused as ranks, guests and machines |
+| a colleague beside a live run (`colleagues.rs`) | is refused for rights and not for liveness, or must be let in | **Stricter** |
+| a flood (`test_encryption.py`) | must cost only time, where an expected failure demanded an answer to each call | **Sound** for the promise that is given in its place |
+| `framing.rs`, `handshake.rs`, `strangers.rs` and `damaged_frames.rs` | the same cases for records, and one more flip | **Sound** |
+| the campaign's `chmod` | demands no renewal, and checks the secret's rights before it opens them | **Sound** |

@@ -67,6 +67,19 @@ A launch that may not read the secret now simply replaces it, and live machines 
 - **A dropped record is invisible until the next one comes.** In a closed loop none may come, since both ends wait. So each burst is followed by an empty message. The first design sent that with each probe, but a peer's empty messages count as life and put the probes off.
 - **A script took a machine whose first message was damaged for one that had never called,** and failed with "the command ended with code 0". The relay found this. A machine now counts from its handshake.
 
+## What an independent test found
+
+- **A machine left for good when its connection for launches was damaged,** and a run whose `min_machines` needed it waited for ever. To the machine, that looks just like the end of its script. So it acts safely for both: it stops and ends its ranks,
+  and then calls again as a new machine. If the call is refused, it leaves. This costs a build. Numbering the messages and resuming the connection would save that, but the script would have to guess for how long a machine that has hung up may still return.
+  A script now shuts its port down at its end, since a process that it has forked would keep the port open.
+- **A dropped message of the handshake left a script and its machine waiting for each other.** The relay had spared handshakes. A script may not answer for hours, so no time limit can fail the call. It is begun again after 20 s, then 40 s, and so on.
+
+27 faults in those connections and handshakes now give the replies and digests of an undisturbed script. A guest on Ceph's S3, a guest of another user, and a launcher's machines that go through three stores worked as they were.
+
+A reading of the code found no key that is used with one nonce twice. Each connection has its own ephemeral keys, nothing is encrypted again for a retransmission, and a forked script never uses its parent's connections.
+The TCP connections without a handshake only time or probe a port, and carry no data. The guarantees now state three limits that the reading found: a reader's locks can make a dead machine seem alive, a script trusts an admitted machine
+across stores, and under a launcher with S3 a private key lies in the script's directory.
+
 ## A flood stays a limit
 
 When a port's backlog is full, the kernel drops calls before Ranvier sees them. A socket filter or `TCP_MD5SIG` could turn strangers away in the kernel, but each needs the peers' addresses or a key, and a rank listens before it has either.
