@@ -38,3 +38,11 @@ In the `dev` profile, the check of a projection with a chain of four equations n
 ## A wrong guess
 
 One test differed from SciPy's `expm` by 2 × 10⁻⁶, with two time constants 10⁻⁹ ms apart. The error was `expm`'s, which also divides by such gaps for a triangular matrix. The test now takes a power of the exponential of a short step.
+
+## An independent test
+
+Random chains of three to five equations, with products, were held to their exact solutions in rational numbers. Their time constants were equal, a part in 10¹² apart, drawn, or up to 3,000 hours.
+It found that the comparison could be blind. A factor such as `int(g > 1)` was 0 for the arbitrary values, so both forms gave 0 and agreed. The quick one then gave 0.25 for a sixth.
+The comparison now gives each function within a factor an arbitrary value of its own. To take the careful form whenever a factor is 0 would have changed the bits of sound models.
+The arbitrary value of a baseline, as in `du/dt = y + p`, could also hide the error of a far smaller `y`. So each term is tested once more, with the values faint that only the other terms have.
+With both changes, 236 chains were right within 3 × 10⁻¹⁰ of their size. Before, one with several products took 22 s to check in the `dev` profile.

@@ -182,6 +182,31 @@ def test_a_chain_of_traces_may_have_any_time_constants(taus: tuple[float, ...]) 
     ]
 
 
+def end_of_slow_chain(drives: dict[str, str], initial: str, p: rv.Uniform) -> float:
+    """`u` after 100 ms. Each variable integrates its drive, with a leak of 1,000 hours."""
+    lines = [f"d{it}/dt = {drive}/(100*ms) - {it}/(3.6e9*ms) : 1" for it, drive in drives.items()]
+    rule = rv.SynapseModel("own", "; ".join(["w : 1; g : 1", *lines]), initial=initial, params={"p": 0})
+    return final_weights(pair([[]], synapse_model=rule, params={"p": p}), 101, variable="u")[0]
+
+
+@pytest.mark.parametrize("baseline", ["0", "g", "p", "int(g < 0)"])
+def test_a_faint_chain_of_slow_leaks_keeps_its_digits_beside_a_baseline(baseline: str) -> None:
+    """Each baseline is next to nothing here, and may be far larger than the chain for other values."""
+    drives = {"x": "1e-9", "y": "x", "u": f"(y + {baseline})"}
+    assert end_of_slow_chain(drives, "g = 0*p", rv.Uniform(0, 1e-30)) == pytest.approx(
+        1e-9 / 6, rel=1e-6, abs=0
+    )
+
+
+@pytest.mark.parametrize("gate", ["g/2", "int(g > 1)", "clip(g - 1, 0, 1)", "int(p < 5)"])
+@pytest.mark.parametrize("gated", "xyu")
+def test_a_chain_of_slow_leaks_keeps_its_digits_behind_a_gate(gate: str, gated: str) -> None:
+    """Each gate is 1 here, and may be 0 for other values of `g` and `p`."""
+    drives = {"x": "1", "y": "x", "u": "y"}
+    drives[gated] += f"*{gate}"
+    assert end_of_slow_chain(drives, "g = 2 + 0*p", rv.Uniform(1, 2)) == pytest.approx(1 / 6, rel=1e-7)
+
+
 @pytest.mark.parametrize("rule", ["fixed_indegree", "fixed_outdegree"])
 @pytest.mark.parametrize("distance", [0.45, 0.7])
 def test_a_fixed_degree_finds_partners_in_a_far_population(rule: str, distance: float) -> None:

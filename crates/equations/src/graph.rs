@@ -45,7 +45,7 @@ impl Term for f64 {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Graph {
     nodes: Vec<(GraphNode, Varies)>,
     ids: HashMap<GraphNode, Id>,

@@ -19,7 +19,7 @@ const SERIES_TERMS: usize = 33;
 #[derive(Clone)]
 pub struct Convolution {
     factor: Id,
-    rates: Vec<Id>,
+    pub rates: Vec<Id>,
 }
 
 impl Convolution {

@@ -93,7 +93,9 @@ pub fn solve(
             return refuse("is not linear in it, with a constant factor");
         };
         let Some(divided) = course_of(graph, drive, &divided_courses) else {
-            return refuse("is not made of sums and products of the other variables");
+            return refuse(
+                "is not made of sums and products of the other variables, or multiplies too many of them",
+            );
         };
         let divided = divided::integrate(*value, rate, divided);
         let (quick, expanded) = course_of(graph, drive, &expanded_courses)
@@ -104,9 +106,8 @@ pub fn solve(
             Some(quick) if !divided.iter().any(divided::Convolution::is_chain) => quick,
             _ => {
                 let careful = divided::value_after(graph, &divided, elapsed.ms);
-                let factors = divided.iter().map(Term::factor);
                 quick
-                    .filter(|&quick| comparison::agree(graph, variables, [quick, careful], factors, elapsed))
+                    .filter(|&quick| comparison::agree(graph, variables, [quick, careful], &divided, elapsed))
                     .unwrap_or(careful)
             }
         };
