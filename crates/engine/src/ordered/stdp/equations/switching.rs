@@ -64,19 +64,26 @@ impl PlasticSynapses {
         let Some(DriftingWeight { idle_before_switch: idle, is_learning, .. }) = rule.waiting_switch() else {
             return;
         };
-        let (at, records, mut due) = (f64::from(self.clock_after(now)), &mut self.table.records, Vec::new());
+        let (at, records) = (f64::from(self.clock_after(now)), &mut self.table.records);
         // Once the weight stands still, the clock matters only to the other variables. Unless they follow the weight, it can stay.
         let sets_clocks = *is_learning || rule.is_weight_followed;
         let mut registers = Vec::new();
         for synapses in Lanes::all(numbers) {
             let all = (0..synapses.len).map(|lane| synapses.synapse(lane));
-            // The end of a `deliver_interval` may have taken a synapse beyond this step.
-            due.splice(.., all.clone().filter(|&it| sets_clocks && records.value(it, rule.clock) <= at));
-            for due in Lanes::all(due.iter().copied()) {
-                idle.try_at(at, records, &due, &mut registers);
-                idle.write(records, &due, &registers);
+            // The end of a `deliver_interval` may have taken a synapse beyond this step. Such a synapse comes back under the old
+            // setting, and returns under the new one, since its clock also says which events of its target it has taken.
+            let clocks = all.clone().map(|synapse| (synapse, records.value(synapse, rule.clock)));
+            let ahead = Vec::from_iter(clocks.filter(|&(_, clock)| sets_clocks && clock > at));
+            if sets_clocks {
+                idle.try_at(at, records, &synapses, &mut registers);
+                idle.write(records, &synapses, &registers);
             }
             all.for_each(|synapse| records.set_value(synapse, rule.w, records.value(synapse, WEIGHT)));
+            for (synapse, clock) in ahead {
+                let lane = Lanes::new([synapse as u32].into_iter());
+                rule.idle.try_at(clock, records, &lane, &mut registers);
+                rule.idle.write(records, &lane, &registers);
+            }
         }
     }
 }
