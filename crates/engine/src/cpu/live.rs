@@ -88,7 +88,8 @@ impl CpuEngine {
             Query::Values { population, name, neurons } => {
                 Ok(self.values(*population, name, neurons.as_deref()))
             }
-            Query::Weights(choice) => self.weights(choice),
+            Query::Weights(choice) => self.weights(choice, true),
+            Query::SampledWeights(choice) => self.weights(choice, false),
             Query::Ranges(assignments) => self.ranges(assignments),
         }
     }
@@ -165,19 +166,19 @@ impl CpuEngine {
         Ok(Answer::Ranges(ranges))
     }
 
-    fn weights(&mut self, choice: &SynapseChoice) -> Result<Answer, BuildError> {
+    /// The weights of a `choice`. If they `are_assigned`, they include the assignments of the present time.
+    fn weights(&mut self, choice: &SynapseChoice, are_assigned: bool) -> Result<Answer, BuildError> {
         let chosen = self.network.chosen_synapses(choice)?;
         self.open_lists(chosen.iter().map(|it| it.projection))?;
         let (shared, mut answer) = (self.scheduler.read(), Vec::new());
-        for pair @ ChosenPair { projection: index, sources, targets, .. } in &chosen {
+        for pair @ ChosenPair { projection: index, targets, .. } in &chosen {
             let projection = &self.network.projections[*index];
             let (first, span) = (self.network.populations[projection.target].neurons.start, targets.span());
             for block in holding(&shared.blocks, &(first + span.start..first + span.end)) {
                 let mut state = block.state();
                 let BlockState { ordered, lists, .. } = &mut *state;
-                let plastic = ordered.iter_mut().flat_map(|input| input.list(pair, self.step));
-                let listed =
-                    block.projections.iter().flat_map(|wired| wired.list(*index, lists, sources, targets));
+                let plastic = ordered.iter_mut().flat_map(|input| input.list(pair, self.step, are_assigned));
+                let listed = block.projections.iter().flat_map(|wired| wired.list(pair, lists, are_assigned));
                 answer.extend(plastic.chain(listed).map(|synapse| (projection.number as u32, synapse)));
             }
         }

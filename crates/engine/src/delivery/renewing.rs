@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_model::{
-    Extremes, Network, NeuronId, Projection, Seeds, Step, Synapse, Value, View, WeightAssignment, hull,
+    ChosenPair, Extremes, Network, NeuronId, Projection, Seeds, Step, Synapse, Value, WeightAssignment, hull,
 };
 use ranvier_wiring::FixedPointScale;
 
@@ -153,10 +153,12 @@ fn start_from_saved<'a>(
 }
 
 impl BlockProjection {
-    /// The synapses from some `sources` onto some `targets`, if its projection has this `index` and is an open list.
-    pub fn list(&self, index: usize, states: &ListStates, sources: &View, targets: &View) -> Vec<Synapse> {
-        self.open(index, states)
-            .map_or_else(Vec::new, |(listed, weights)| listed.list(weights, sources, targets))
+    /// The `chosen` synapses, if they are its own and it is an open list. If they `are_assigned`, their weights include the
+    /// assignments that have come since the last step.
+    pub fn list(&self, chosen: &ChosenPair, states: &ListStates, are_assigned: bool) -> Vec<Synapse> {
+        let Some((listed, present)) = self.open(chosen.projection, states) else { return Vec::new() };
+        let saved = states.lists[&chosen.projection].saved.as_deref().unwrap_or(&listed.initial);
+        listed.list(if are_assigned { present } else { saved }, &chosen.sources, &chosen.targets)
     }
 
     /// The range that the weights of such a list would have after a `new` assignment.

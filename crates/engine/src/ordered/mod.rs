@@ -50,9 +50,9 @@ pub trait OrderedInput: Send {
     /// Takes one more assignment for a projection, if that is its own. It is for the last step that has been taken.
     fn assign(&mut self, _projection: usize, _assignment: &WeightAssignment) {}
 
-    /// Those of the `chosen` synapses that it has, with their variable as it is after the step `now` and its assignments.
-    /// Those of one pair of neurons are by delay and initial weight.
-    fn list(&mut self, _chosen: &ChosenPair, _now: Step) -> Vec<Synapse> {
+    /// Those of the `chosen` synapses that it has, with their variable as it is after the step `now`, and after the assignments
+    /// of that time if they `are_assigned`. Those of one pair of neurons are by delay and initial weight.
+    fn list(&mut self, _chosen: &ChosenPair, _now: Step, _are_assigned: bool) -> Vec<Synapse> {
         Vec::new()
     }
 

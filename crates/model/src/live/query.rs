@@ -17,6 +17,8 @@ pub enum Query {
     Values { population: usize, name: String, neurons: Option<Vec<u32>> },
     /// The weights of those of the chosen synapses that learn or are listed.
     Weights(SynapseChoice),
+    /// The same weights as the last step has left them, without the assignments of the present time. A recording has these.
+    SampledWeights(SynapseChoice),
     /// The range that the weights of each of these lists, by its index, would have after one more assignment.
     Ranges(Vec<(usize, WeightAssignment)>),
 }
@@ -51,7 +53,7 @@ impl Answer {
         synapses.sort_by_key(|(projection, synapse)| (*projection, synapse.target, synapse.source));
         match query {
             Query::Values { .. } => Self::Values(values),
-            Query::Weights(_) => Self::Weights(synapses),
+            Query::Weights(_) | Query::SampledWeights(_) => Self::Weights(synapses),
             Query::Ranges(_) => Self::Ranges(ranges.into_iter().collect()),
         }
     }
@@ -76,7 +78,7 @@ impl Network {
                 }
             }
             Query::Ranges(_) => Ok(()),
-            Query::Weights(choice) => {
+            Query::Weights(choice) | Query::SampledWeights(choice) => {
                 let chosen = self.chosen_synapses(choice)?;
                 let has_weights = chosen.iter().any(|it| self.projections[it.projection].has_own_weights());
                 if has_weights || chosen.is_empty() {

@@ -246,12 +246,12 @@ impl OrderedInput for StdpInput {
         own.for_each(|projection| projection.assignments.add(assignment));
     }
 
-    fn list(&mut self, chosen: &ChosenPair, now: Step) -> Vec<Synapse> {
+    fn list(&mut self, chosen: &ChosenPair, now: Step, are_assigned: bool) -> Vec<Synapse> {
         let Some(nth) = self.projections.iter().position(|it| it.index == chosen.projection) else {
             return Vec::new();
         };
         self.catch_up();
-        self.projections[nth].list(chosen, now)
+        self.projections[nth].list(chosen, now, are_assigned)
     }
 
     fn follow(&mut self, step: Step, fired: &[Spike], read: &ReadVariable, scratch: &mut OrderedScratch) {

@@ -87,12 +87,14 @@ impl PlasticProjection {
         all
     }
 
-    /// The `chosen` synapses, as the assignments that come after the step `now` will leave them. They must have caught up.
-    pub(super) fn list(&self, chosen: &ChosenPair, now: Step) -> Vec<Synapse> {
+    /// The `chosen` synapses after the step `now`, and after the assignments of that time if they `are_assigned`. They must have
+    /// caught up.
+    pub(super) fn list(&self, chosen: &ChosenPair, now: Step, are_assigned: bool) -> Vec<Synapse> {
         let (table, assignments) = (&self.synapses.table, &self.assignments);
         let synapses = Vec::from_iter(assignments.chosen(table, &chosen.sources, &chosen.targets));
         let numbers = synapses.iter().map(|&(_, synapse)| synapse);
-        let values = if assignments.due(now).iter().all(|it| it.variable != chosen.variable) {
+        let values = if !are_assigned || assignments.due(now).iter().all(|it| it.variable != chosen.variable)
+        {
             self.values(chosen.variable, now, numbers)
         } else {
             let all = self.assigned_values(chosen.variable, now);

@@ -45,7 +45,7 @@ impl ReplayRequest {
     fn query(&self) -> Option<Query> {
         let ReplaySubject::Weights { sources, projection, variable } = &self.subject else { return None };
         let (projections, targets) = (projection.map(|number| vec![number]), Some(self.neurons.clone()));
-        Some(Query::Weights(SynapseChoice {
+        Some(Query::SampledWeights(SynapseChoice {
             projections,
             sources: sources.clone(),
             targets,
