@@ -1,7 +1,8 @@
 //! Whether a model can go on from the state that another has left: in a fork, or after a change in the same store.
 
 use ranvier_model::{
-    Continuation, Digest, Edit, GivenSpike, Model, ModelError, Network, Relisted, Step, Synapse,
+    Continuation, Digest, Edit, GivenSpike, Model, ModelError, Network, Projection, Relisted, StdpRule, Step,
+    Synapse,
 };
 use ranvier_store::{LogSummary, Store};
 use ranvier_wiring::{synapse_digest, synapses};
@@ -40,19 +41,46 @@ impl Experiment {
         if let Some(reason) = self.network.missed_rate(&store.run_past(log, step).await?.sources, step) {
             return Ok(Some(reason));
         }
+        if let Some(reason) = self.unknown_learning(log, step) {
+            return Ok(Some(reason));
+        }
         for number in numbers {
             let mut theirs = only_projection(earlier.check().map_err(cannot_compare)?, number);
             let downloads = ranvier_store::Downloads::default();
             store.fetch_lists(&mut theirs, &downloads).await?;
             let ours = only_projection(Network::clone(&self.network), number);
-            if wiring_digest(&ours, self.seed)? != wiring_digest(&theirs, self.seed)? {
+            let [new, old] = [list_digests(&ours, self.seed)?, list_digests(&theirs, self.seed)?];
+            if new.wiring != old.wiring {
                 return Ok(Some(format!(
                     "the list of projections.{number} joins other neurons than the run does, or with other delays; \
                      change only its weights, or start from time 0"
                 )));
             }
+            if exchanges_weights(&ours, &theirs, &new, self.seed)? {
+                return Ok(Some(format!(
+                    "the list of projections.{number} has been given weights, and its new rows only exchange the initial \
+                     weights of synapses that join the same two neurons; keep the old rows, and give the new weights by \
+                     the projection's assignments (set_weights in Python)"
+                )));
+            }
         }
         Ok(None)
+    }
+
+    /// Refuses the first state of a fork of an earlier release, if a weight has a derivative. That state means one thing if
+    /// the fork's parent was learning and another if it was not, and nothing in the fork's store says which.
+    fn unknown_learning(&self, log: &LogSummary, step: Step) -> Option<String> {
+        let header = log.header();
+        let parent = header.parent.as_ref().filter(|_| step == header.start() && !header.saves_learning())?;
+        let drifts = |it: &&Projection| matches!(it.stdp().map(|it| &it.rule), Some(StdpRule::Equations(it)) if it.compiled.drifting.is_some());
+        // A fork that may be empty takes no step, and is made to read weights.
+        let number = self.network.projections.iter().find(drifts).filter(|_| !self.may_be_empty)?.number;
+        Some(format!(
+            "an earlier release began it at that time, and did not note whether projections.{number} had been learning; \
+             start from its own parent, {}@{}, or from a later time",
+            parent.location,
+            self.network.time_ms(step)
+        ))
     }
 
     /// Warnings about what our model says of the time before `step` of its parent, from which it starts.
@@ -122,12 +150,47 @@ fn only_projection(mut network: Network, number: usize) -> Network {
     network
 }
 
-/// A digest of who is joined to whom and with which delay, whatever the weights.
-fn wiring_digest(network: &Network, seed: u64) -> Result<Digest, Error> {
-    let mut digest = Digest::default();
-    let add = |synapse| digest = digest + synapse_digest(&Synapse { weight: 0.0, ..synapse });
+/// Two digests of the synapses of a list.
+#[derive(Default)]
+struct ListDigests {
+    /// Of who is joined to whom and with which delay, whatever the weights.
+    wiring: Digest,
+    /// Of that and the initial weights.
+    whole: Digest,
+}
+
+fn list_digests(network: &Network, seed: u64) -> Result<ListDigests, Error> {
+    let mut digests = ListDigests::default();
+    let add = |synapse| {
+        digests.wiring = digests.wiring + synapse_digest(&Synapse { weight: 0.0, ..synapse });
+        digests.whole = digests.whole + synapse_digest(&synapse);
+    };
     synapses(network, seed, 0..network.neuron_count(), add).map_err(cannot_compare)?;
-    Ok(digest)
+    Ok(digests)
+}
+
+/// Whether `our` list, which has these `digests`, would keep the weights that it was given although some of its synapses have
+/// other initial weights than in `their` list. That happens if each pair of neurons keeps its weights, at other delays.
+fn exchanges_weights(
+    our: &Network,
+    their: &Network,
+    digests: &ListDigests,
+    seed: u64,
+) -> Result<bool, Error> {
+    let has_column = |it: &Projection| it.rule.list().is_some_and(|list| list.has_weights);
+    let keeps_given = |it: &Projection| it.history.as_ref().is_some_and(|it| !it.acted.is_empty());
+    if !our.projections.iter().any(keeps_given)
+        || !our.projections.iter().chain(&their.projections).all(has_column)
+    {
+        return Ok(false);
+    }
+    // Weights are rounded to the scale of their targets' sums, so their rows are listed in our network.
+    let mut twin = our.clone();
+    for (pair, old) in twin.projections.iter_mut().zip(&their.projections) {
+        (pair.rule, pair.delay_ms) = (old.rule.clone(), old.delay_ms);
+    }
+    let old = list_digests(&twin, seed)?;
+    Ok(old.wiring == digests.wiring && old.whole != digests.whole)
 }
 
 fn cannot_compare(error: impl std::error::Error) -> Error {

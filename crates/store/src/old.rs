@@ -99,6 +99,11 @@ impl RunHeader {
     pub fn numerics_of_synapses(&self) -> u32 {
         if self.parent.as_ref().is_some_and(|parent| parent.has_coarse_sums) { 7 } else { self.numerics }
     }
+
+    /// Whether the states that it commits say which of their drifting weights were learning.
+    pub fn saves_learning(&self) -> bool {
+        self.numerics > 8
+    }
 }
 
 impl Store {
@@ -108,7 +113,7 @@ impl Store {
         let header = log.header();
         if step == header.start() {
             return Ok(header.parent.as_ref().and_then(|parent| parent.frozen.clone()));
-        } else if header.numerics > 8 {
+        } else if header.saves_learning() {
             return Ok(None);
         }
         let change = self.change_in_force(log, step).await?;
