@@ -21,7 +21,8 @@ A commit looks at a synapse between two events, at a time that depends on the wi
 Three gaps had to be closed. An infinite slope gives NaN in the very step of an event and infinity later, so a read in that step shows what the event has left. Each of several spikes of a modulator in one step is checked.
 And synapses take their targets' events when they are saved for a move, where nobody looks at faults, so a later event could replace the NaN. The first invalid value is therefore put back into what is saved, and the engine that loads it fails.
 
-On paper one case is left: a solution whose terms rise just past 1.8 × 10³⁰⁸ and fall again before the next event. A commit in that time ends the run. We know no model with such numbers that means anything.
+One case is left, as a known issue: a solution that rises just past 1.8 × 10³⁰⁸ and falls again before the next event. A commit in that time ends the run. An event could only know of it from the greatest value since the last one,
+which has no closed form. A limit on the variables would be a threshold, and a commit that did not look would save infinite weights again. We know no model with such numbers that means anything.
 
 ## What it costs
 

@@ -194,3 +194,16 @@ Someone who wrote none of them read each change since 3e61681d.
 | a flood (`test_encryption.py`) | must cost only time, where an expected failure demanded an answer to each call | **Sound** for the promise that is given in its place |
 | `framing.rs`, `handshake.rs`, `strangers.rs` and `damaged_frames.rs` | the same cases for records, and one more flip | **Sound** |
 | the campaign's `chmod` | demands no renewal, and checks the secret's rights before it opens them | **Sound** |
+
+## The tests of lists and of synapses
+
+Someone who wrote none of them read the changes of 5b9f7846, fb7197d0 and c63d2d56. No faults were planted.
+
+| test | change | verdict |
+|---|---|---|
+| one weight for all synapses (`test_last_inputs.py`, the random scripts) | names its projection or its sources | **Sound.** The old call is refused now, and `test_edits.py` holds that |
+| the engine's edits (`editing.rs`) | edits get their ranges, and one test begins with a list that is set | **Sound.** A quarter of the random edits still come without ranges, as old stores have them |
+| a stray weight (`test_exact_synapses.py`, `editing.rs`) | demanded the deleted check of the range of `w` | **Sound.** NaN and infinity keep the time, the neuron and the commit. A stray weight must have its exact value, and fail when it is passed on |
+| a weight that runs away (`test_synapse_models.py`) | the message says "passes on" | **Sound.** The range in it is the same |
+| chains that were refused | must be right to 10⁻¹¹ | **Stricter** |
+| a weight that drifts past its sign, and failures that follow the weights' stream | expected failures became tests of the promise | **Sound.** The first has exact values. The second has four standard deviations, and is exact without multapses |

@@ -37,3 +37,13 @@ A new weight without a derivative set no clock either, so a variable that follow
 ## Tests
 
 `tests/package/test_learning_switches.py` holds random rules with random switches to an event loop with matrix exponentials. Stages, a closed loop, `change_at` on two ranks and forks give the same bits. The engine's random models have a relaxing weight with a follower, and its random edits switch `learning`.
+
+## An independent test
+
+Another event loop was held to random switches and assignments, with a modulator and with partly and wholly axonal delays. Stages, a closed loop on two ranks, forks and replays had to agree to the bit, also under a `deliver_interval`. All 70 cases agreed.
+A NaN that a later event replaces ended 6 runs on three machines that had lost a rank, as it did on one machine. Two faults showed only in cases that were made for them:
+
+| fault | cause | now |
+|---|---|---|
+| Under a `deliver_interval`, `w` jumped from 100 to 103 at a switch within the latency after an interval's end. All layouts agreed in that, and numerics 8 had been right | Such a synapse's clock is ahead, so the switch passed it over. A read then went back from the clock under the new setting | It goes back under the old setting and returns under the new one. Its clock has to stay, or it would take its target's spikes twice |
+| A fork from the very start of an old fork could keep the old jump | No record says whether the grandparent was learning | Refused, with the grandparent's name. Its store may be gone or hold another run, so we do not look there |

@@ -38,7 +38,7 @@ The same history migrates old runs. A state without the column gets the history 
 ## What had to stay
 
 We meant to delete the comparison of initial weights between two models. A new `weight` has to set all weights, so something must tell whether it is new.
-It now compares the weights alone, by a digest of the list without its delays. A list whose column only swaps the weights of two synapses of one pair of neurons counts as the same.
+It now compares the weights alone, by a digest of the list without its delays. A list whose column only swaps the weights of two synapses of one pair of neurons would count as the same, and is refused.
 
 A range is right only after the assignments that came before it. A later model can add one at that very time, ahead of the script's. The range is then dropped, and the script's edit stays in the history.
 
@@ -56,3 +56,13 @@ A plastic synapse gives a spike its weight once the projection's shortest delay 
 
 **How it is tested.** `test_random_lists.py` plays random lesions, factors, schedules, respellings, stages and forks against a NumPy array, on one rank and on three, resumed and repeated.
 The engine's random edits compare each edit in place with an engine that is built anew from the saved state.
+
+## An independent test
+
+Random histories were held to a NumPy loop that follows each spike. The lists had multapses, delays in a column, unions at both ends, short-term plasticity and spikes in flight.
+40 histories each went through scripts that were resumed and repeated, `change_at`, three machines that lost ranks, and forks of stores of the last release. 57 went through chains of forks. All were right, also in their replays.
+The spike and weight digests of 14 examples and 42 random networks that no bug touches were those of the last release. It found two faults:
+
+- **A replay gave the weights after an assignment at that very time,** even after one that a later stage had dropped. A recording has those before. The replay had asked the engine as a script does, which sees its own edits at once. It has a query of its own now.
+- **New rows that exchanged the weights of two delays of one pair were ignored** if the list had been set. A digest with the delays would undo a lesion whenever a delay is spelt with other last bits, and a list's summary does not know `dt`.
+  So the check that lists both projections anyway refuses that exchange. Our first version refused sound models too, since it compared weights that were rounded to two scales.

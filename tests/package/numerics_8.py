@@ -1,6 +1,6 @@
 """The scripts of the stores in `crates/cli/tests/old_stores/scripted`, which have format 5 and numerics 8.
 
-To make them, run this file in that folder with a release of numerics 8. Each run ends at 40 ms.
+To make them, run this file in that folder with a release of numerics 8. Each run but a fork ends at 40 ms.
 `expected.txt` has what that release read from them, and `forks.json` what its forks had at 80 ms.
 """
 
@@ -114,6 +114,12 @@ def thawed(out: str | None) -> rv.Run:
         return simulation.run(20)
 
 
+def thawed_fork(out: str | None) -> rv.Run:
+    """Its first state is a frozen one, and nothing in its store says so."""
+    model = network(synapse_model=DECAYING)
+    return rv.run(model, out, 50, start_from="frozen_own_rule@40", **QUIET)
+
+
 # The runs that no later fix touches.
 SCRIPTS: dict[str, Callable[..., rv.Run]] = {
     it.__name__: it
@@ -152,9 +158,10 @@ if __name__ == "__main__":
         for command in ["spikes", "voltages"] + ["weights"] * bool(forks[name]["weights"]):
             read = subprocess.check_output([sys.executable, "-m", "ranvier", command, name], text=True)
             expected += f"$ {command} {name}\n{read}"
-    shutil.rmtree("thawed", ignore_errors=True)
-    thawed("thawed")
-    for name in [*SCRIPTS, "thawed"]:
+    for touched in thawed, thawed_fork:
+        shutil.rmtree(touched.__name__, ignore_errors=True)
+        touched(touched.__name__)
+    for name in [*SCRIPTS, "thawed", "thawed_fork"]:
         shutil.rmtree(Path(name, "provenance"))
         for secret in Path(name).glob("*secret"):
             secret.unlink()

@@ -20,6 +20,7 @@ from .test_staying_alive import THREE_MACHINES, below
 
 END = 300
 LEARNING = "projections.0.learning"
+OLD_STORES = Path(__file__).parents[2] / "crates/cli/tests/old_stores/scripted"
 
 
 @dataclass
@@ -186,7 +187,7 @@ def test_a_weight_goes_on_from_where_it_was_frozen_however_fast_it_changes(slope
 @pytest.mark.parametrize("is_learning", [True, False])
 def test_a_fork_goes_on_from_a_frozen_state_of_numerics_8(is_learning: bool) -> None:
     """That state does not say that it is frozen, and has another number as its `w`."""
-    shutil.copytree(Path(__file__).parents[2] / "crates/cli/tests/old_stores/scripted/frozen_own_rule", "old")
+    shutil.copytree(OLD_STORES / "frozen_own_rule", "old")
     old = rv.open("old")
     w, x = variables(old, "wx").T
     model = old.model.set(LEARNING, is_learning)
@@ -195,3 +196,38 @@ def test_a_fork_goes_on_from_a_frozen_state_of_numerics_8(is_learning: bool) -> 
     np.testing.assert_allclose(variables(fork, "wx").T, expm(slopes * 0.1) @ [w, x], rtol=1e-12)
     again = rv.run(model, "again", 40.1, start_from="fork@40", **QUIET)
     np.testing.assert_array_equal(variables(again, "wx"), variables(fork, "wx"))
+
+
+def test_the_first_state_of_a_fork_of_numerics_8_is_not_forked_again() -> None:
+    """Its store does not say whether that state is frozen. The advice of the refusal works."""
+    for name in "frozen_own_rule", "thawed_fork":
+        shutil.copytree(OLD_STORES / name, name)
+    old = rv.open("thawed_fork")
+    with pytest.raises(rv.RanvierError, match=r"its own parent, \S*frozen_own_rule@40, or from a later time"):
+        rv.run(old.model, "fork", 60, start_from="thawed_fork@40", **QUIET)
+    np.testing.assert_array_equal(old.at(40).weights().weight, rv.open("frozen_own_rule").weights().weight)
+    for start in "frozen_own_rule@40", "thawed_fork@50":
+        assert rv.run(old.model, None, 60, start_from=start, **QUIET).committed == 60
+
+
+@pytest.mark.parametrize("switch", [19, 20, 21, 23, 25])
+@pytest.mark.parametrize("was_learning", [False, True])
+def test_nothing_jumps_at_a_switch_after_the_end_of_a_deliver_interval(
+    switch: int, was_learning: bool
+) -> None:
+    """That end has taken the synapse to 20 ms, while it is still read 4 ms behind the clock."""
+    rule = rv.SynapseModel(
+        "own", "dw/dt = -1/ms : 1; dy/dt = w/ms : 1; n : 1", on_post="n += 1", on_modulator="n += 0"
+    )
+    model = pair([[]], [12], weight=100, delay=6, synapse_model=rule, modulator="dopamine", modulator_delay=6)
+    model.set({"projections.0.latency": 4, "projections.0.deliver_interval": 10, LEARNING: was_learning})
+    with rv.Simulation(model, **QUIET) as simulation:
+        simulation.advance(switch)
+        ((w, y),) = variables(simulation, "wy")
+        model.set(LEARNING, not was_learning)
+        for ms in range(1, 9):
+            simulation.advance(1)
+            fall = 0 if was_learning else ms
+            expected = [[w - fall, y + (w - fall / 2) * ms]]
+            np.testing.assert_allclose(variables(simulation, "wy"), expected, rtol=1e-12)
+        assert variables(simulation, "n") == 1, "the target's spike is taken once"

@@ -124,6 +124,48 @@ def test_a_lesion_outlasts_another_spelling_of_the_delay(steps: tuple[int, int],
         assert simulation.weights().weight.tolist() == [40, 0]
 
 
+@pytest.mark.parametrize("is_set", [False, True])
+def test_weights_that_change_places_within_a_pair_of_neurons_are_never_ignored(is_set: bool) -> None:
+    """Each pair keeps its initial weights, so a list that has been set would keep what it was given."""
+    cells = (model := rv.Model()).add_population("E", 2)
+    model.connect(cells, cells, rv.FromArrays([0, 0], [1, 1], [30, 40], [1, 5]))
+    with living(model) as simulation:
+        if is_set:
+            simulation.scale_weights(0.5)
+        simulation.run(1)
+        model.set("projections.0.rule", rv.FromArrays([0, 0], [1, 1], [40, 30], [1, 5]))
+        if is_set:
+            with pytest.raises(rv.RanvierError, match="only exchange the initial weights"):
+                simulation.run(1)
+            model.set("projections.0.rule", rv.FromArrays([0, 0], [1, 1], [40, 30], [5, 1]))
+            assert simulation.weights().weight.tolist() == [15, 20]
+            simulation.set_weights([40, 30])
+        simulation.run(1)
+        assert simulation.weights().weight.tolist() == [40, 30]
+
+
+@pytest.mark.parametrize("keys", [{}, {"synapse_model": "stdp_synapse"}], ids=["static", "plastic"])
+def test_a_replayed_weight_at_the_time_of_an_assignment_is_from_before_it(keys: dict[str, Any]) -> None:
+    """So is a recorded one. The assignment at 4 ms is dropped at that very time, and never acts."""
+    model = one_row(HALVING, {"time": 2, "weight": 7}, {"time": 4, "weight": 8}, **keys)
+    with living(model) as simulation:
+        simulation.run(4)
+        model.set("projections.0.assignments", None)
+        simulation.advance(1)
+        simulation.set_weights(9)
+        run = simulation.run(1)
+    expected = [30, 15, 7, 7, 7, 9]
+    assert run.replay_weights("S", "E", interval=1).weights.ravel().tolist() == expected
+    assert [run.replay_weights("S", "E", stop=ms).weights.item() for ms in range(1, 7)] == expected
+
+
+def test_synapses_with_one_pair_and_one_delay_come_by_the_sign_and_the_size_of_their_weights() -> None:
+    cells = (model := rv.Model()).add_population("E", 2)
+    model.connect(cells, cells, rv.FromArrays([0] * 4, [1] * 4, [-3, 2, -1, 1]), delay=1)
+    with living(model) as simulation:
+        assert simulation.weights().weight.tolist() == [1, 2, -1, -3]
+
+
 def test_a_new_weight_sets_all_weights_once() -> None:
     with living(model := one_row(HALVING)) as simulation:
         simulation.run(2)
