@@ -63,6 +63,8 @@ A script that has read the targets or weights is trusted to have used them. That
 **Refused without need, and now allowed.** A loop that gives all synapses of a source one value is followed, and the next `Simulate` refuses it only if it has ended within a source. On several threads, values may follow the sources once those were read.
 A late `Connect` now depends only on the spikes of the last `min_delay`. Recorded ones settle that at once, and otherwise a copy of the network counts them, which costs about what the late `Connect` itself does.
 
+**A `set` that changed nothing changed a last bit,** once the weights of a list had become state. Static synapses were sent their old weights if the collection also had plastic ones. Now only the changed ones are sent.
+
 **The refusal of recordings at 32 kHz stays.** Sample 4,480,013 is 140,000.40625 ms, and so is 140,000.4 in single precision. Only a guess from the other times of the array could tell them apart.
 
 ## What is left

@@ -498,8 +498,12 @@ class SynapseCollection:
     def _set_rows(self, rows: Ints, name: str, values: Floats) -> None:
         network, table = self._network, self._network.table
         if name == "weight":
+            # A static list that is sent the weights it has becomes state, which can change last bits.
+            kinds, places = np.unique(table.kind[rows], return_inverse=True)
+            do_learn = np.array([learns(table.kinds[it].base) for it in kinds], bool)[places]
+            changed = rows[do_learn | (table.weight[rows] != values)]
             table.weight[rows] = values
-            network.changed_weights += [rows] if network.has_run else []
+            network.changed_weights += [changed] if network.has_run and len(changed) else []
         elif name == "delay":
             table.delay[rows] = network.delay_steps(values)
         else:
