@@ -205,7 +205,11 @@ def test_the_first_state_of_a_fork_of_numerics_8_is_not_forked_again() -> None:
     old = rv.open("thawed_fork")
     with pytest.raises(rv.RanvierError, match=r"its own parent, \S*frozen_own_rule@40, or from a later time"):
         rv.run(old.model, "fork", 60, start_from="thawed_fork@40", **QUIET)
-    np.testing.assert_array_equal(old.at(40).weights().weight, rv.open("frozen_own_rule").weights().weight)
+    with pytest.raises(rv.RanvierError, match="its own parent"):
+        rv.Simulation(old.model, "script", start_from="thawed_fork@40", **QUIET).run(1)
+    with pytest.warns(UserWarning, match="numerics version 8"):
+        first_weights = old.at(40).weights().weight
+    np.testing.assert_array_equal(first_weights, rv.open("frozen_own_rule").weights().weight)
     for start in "frozen_own_rule@40", "thawed_fork@50":
         assert rv.run(old.model, None, 60, start_from=start, **QUIET).committed == 60
 

@@ -144,6 +144,22 @@ def test_weights_that_change_places_within_a_pair_of_neurons_are_never_ignored(i
         assert simulation.weights().weight.tolist() == [40, 30]
 
 
+def test_nor_are_they_if_drawn_delays_move_into_a_column_at_the_same_time() -> None:
+    cells = (model := rv.Model()).add_population("E", 2)
+    model.connect(cells, cells, rv.FromArrays([0, 0], [1, 1], [1.1, 2.1]), delay=rv.Uniform(1, 30))
+    with living(model) as simulation:
+        rows = simulation.weights()
+        simulation.scale_weights(300)
+        simulation.run(1)
+        exchanged = rv.FromArrays([0, 0], [1, 1], rows.weight[::-1], rows.delay)
+        model.set({"projections.0.rule": exchanged, "projections.0.delay": None})
+        with pytest.raises(rv.RanvierError, match="only exchange the initial weights"):
+            simulation.run(1)
+        model.set("projections.0.rule", rv.FromArrays([0, 0], [1, 1], rows.weight, rows.delay))
+        simulation.run(1)
+        assert simulation.weights().weight.tolist() == (300 * rows.weight).tolist()
+
+
 @pytest.mark.parametrize("keys", [{}, {"synapse_model": "stdp_synapse"}], ids=["static", "plastic"])
 def test_a_replayed_weight_at_the_time_of_an_assignment_is_from_before_it(keys: dict[str, Any]) -> None:
     """So is a recorded one. The assignment at 4 ms is dropped at that very time, and never acts."""

@@ -187,7 +187,10 @@ fn exchanges_weights(
     // Weights are rounded to the scale of their targets' sums, so their rows are listed in our network.
     let mut twin = our.clone();
     for (pair, old) in twin.projections.iter_mut().zip(&their.projections) {
-        (pair.rule, pair.delay_ms) = (old.rule.clone(), old.delay_ms);
+        let Projection { receptor, synapse, slots, assignments, history, .. } =
+            std::mem::replace(pair, old.clone());
+        (pair.receptor, pair.synapse, pair.slots) = (receptor, synapse, slots);
+        (pair.assignments, pair.history) = (assignments, history);
     }
     let old = list_digests(&twin, seed)?;
     Ok(old.wiring == digests.wiring && old.whole != digests.whole)
