@@ -347,11 +347,12 @@ class _Machines:
                 if not self._temporary:
                     raise
             finally:
+                have_all_left = not self.are_machines_running()
                 self.controller.release()
                 self.controller.dismiss()
                 code = self._stop()
-            # A launcher's exit code may stem from one machine, without which the others have gone on.
-            is_stopped = code in _command.STOPPED and not self._are_several
+            # A launcher that still ran may have its exit code from one machine, and the others have gone on.
+            is_stopped = code in _command.STOPPED and (have_all_left or not self._are_several)
             if is_stopped and self._can_raise and sys.exception() is None:
                 self.heed_stop()
 

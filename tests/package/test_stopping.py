@@ -186,6 +186,20 @@ def test_a_signal_to_the_machine_after_the_last_call_is_raised_by_closing(
         assert live.run(8).digest == rv.run("store", "store", 9, **QUIET).digest
 
 
+def test_so_is_one_to_all_machines_of_a_launcher(model: rv.Model) -> None:
+    launcher = ["sh", "-c", '"$@" & echo $! > pids; "$@" & echo $! >> pids; wait $(cat pids)', "sh"]
+    options: dict[str, Any] = QUIET | {"launcher": launcher, "machines": 2, "address": "127.0.0.1"}
+    simulation = rv.Simulation(model, "store", **options)
+    simulation.run(1)
+    for pid in Path("pids").read_text().split():
+        os.kill(int(pid), signal.SIGTERM)
+    machines = simulation._session._machines
+    assert machines
+    assert within(300, lambda: not machines.are_machines_running())
+    with pytest.raises(rv.StoppedError):
+        simulation.close()
+
+
 @pytest.mark.parametrize("name", ["TERM", "USR1"])
 def test_a_signal_that_comes_before_a_machine_can_handle_it_is_a_stop_too(model: rv.Model, name: str) -> None:
     options: dict[str, Any] = QUIET | {"launcher": ["sh", "-c", f"kill -{name} $$"], "address": "127.0.0.1"}
