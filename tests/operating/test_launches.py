@@ -1,9 +1,13 @@
 """Launches and restores that must not cost a run."""
 
 import json
+import shlex
 import shutil
 import zlib
+from pathlib import Path
 
+import pytest
+from known_issues.bucket import Bucket
 from known_issues.lab import ROOT, Lab, call, ranvier
 from known_issues.models import pair
 from stored import make_irreproducible
@@ -31,3 +35,17 @@ def test_a_trimmed_run_with_wrong_results_is_refused_with_the_ways_that_are_left
     said = call("restore", lab.store).stderr
     assert "For this release's results, give the run's command with a new store" in said
     assert f"`ranvier restore {lab.store} {run}`" in said
+
+
+@pytest.mark.parametrize(("prefix", "fork"), [("old/", "old-continued"), ("", "continued")])
+def test_the_fork_that_continues_an_old_run_stays_in_its_bucket(
+    bucket: Bucket, prefix: str, fork: str
+) -> None:
+    old, store = ROOT / "crates/cli/tests/old_stores/scripted/static", f"s3://bucket/{prefix}"
+    for file in filter(Path.is_file, old.rglob("*")):
+        bucket.objects[f"{prefix}{file.relative_to(old)}"] = file.read_bytes()
+    command = call("run", store, "--out", store, "--duration=80").stderr.split("`")[1]
+    assert f" --out s3://bucket/{fork} " in command
+    ranvier(*shlex.split(command)[1:], "--threads=1")
+    assert json.loads(ranvier("verify", f"s3://bucket/{fork}", "--json"))["committed_ms"] == 80
+    assert ranvier("spikes", store) == ranvier("spikes", old)

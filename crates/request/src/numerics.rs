@@ -39,11 +39,12 @@ pub fn other_wiring(header: &RunHeader) -> Option<String> {
 }
 
 /// A warning for whoever is given weights or states that this release has computed again for a run of other numerics.
+/// It may come before the work, so it does not say that the log has confirmed anything.
 pub fn whose_states(header: &RunHeader) -> Option<String> {
     other_numerics(header).map(|other| {
         format!(
-            "{other}. Computed again, it has the same spikes and samples. No digest covers its weights and other variables, \
-             so those are this release's, and may differ from what the run had"
+            "{other}. No digest covers its weights and other variables, so where they are computed again, those are this \
+             release's, and may differ from what the run had"
         )
     })
 }
@@ -70,7 +71,10 @@ pub(crate) async fn way_to_go_on(store: &Store, log: &LogSummary, until: Step) -
     if !draws_alike(header.numerics) || step == 0 {
         return Ok(format!("only {own_release} can take it beyond {ms} ms"));
     }
-    let (parent, out) = (format!("{place}@{ms}"), format!("{}-continued", place.trim_end_matches('/')));
+    let (parent, stem) = (format!("{place}@{ms}"), place.trim_end_matches('/'));
+    // The name beside that of a whole bucket would be another bucket, which may be a stranger's.
+    let is_bucket = stem.strip_prefix("s3://").is_some_and(|rest| !rest.contains('/'));
+    let out = format!("{stem}{}continued", if is_bucket { '/' } else { '-' });
     let fork = if until == Step::MAX {
         format!("give the simulation a new store and start_from={parent:?}")
     } else {

@@ -98,6 +98,18 @@ impl RunInputs {
         self.0.starts_with(&first.0)
     }
 
+    /// Whether these give the same weights and spikes as the `others`, whichever releases have written them down.
+    pub fn give_the_same_as(&self, others: &Self) -> bool {
+        let meaning = |input: &RunInput| match &input.given {
+            Given::Weights { projection, entry, .. } if entry.get("range").is_none() => {
+                Some(json!([projection, entry]))
+            }
+            Given::Spikes { population, spikes } => Some(json!([population, spikes])),
+            _ => None,
+        };
+        self.0.iter().filter_map(meaning).eq(others.0.iter().filter_map(meaning))
+    }
+
     /// These, as a store passes them on.
     pub fn inherited(mut self) -> Self {
         self.0.iter_mut().for_each(|it| it.is_inherited = true);

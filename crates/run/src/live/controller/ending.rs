@@ -8,7 +8,6 @@ use ranvier_request::RunRequest;
 use ranvier_store::{LastInputs, Store};
 
 use super::Controller;
-use crate::Error;
 use crate::live::{ControlError, Script};
 use crate::results::forget_scripts;
 
@@ -35,7 +34,7 @@ impl Controller {
         self.machines.settle(script, FAREWELL).await?;
         // From here on, later steps in the store may be the work of others.
         (self.course.has_followed, self.course.abandoned) = (false, None);
-        self.keep_last_inputs(false).await?;
+        self.keep_last_inputs(false, script).await?;
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
             let store = self.asked.store.of_run(run);
             close_open_run(&store, self.step()).await?;
@@ -61,7 +60,7 @@ impl Controller {
             self.cut_short(end, script).await?;
         }
         if end != ScriptEnd::Failed {
-            self.keep_last_inputs(true).await?;
+            self.keep_last_inputs(true, script).await?;
         }
         let is_at_the_end = self.course.past.as_ref().is_none_or(|it| it.history.committed() <= self.step());
         if let Some(run) = self.asked.held.filter(|_| is_at_the_end) {
@@ -94,20 +93,24 @@ impl Controller {
     }
 
     /// Stores what has come after the last step, since no window has that.
-    async fn keep_last_inputs(&self, is_complete: bool) -> Result<(), Error> {
+    async fn keep_last_inputs(&self, is_complete: bool, script: &mut dyn Script) -> Result<(), ControlError> {
         let (store, editor, step) = (&self.asked.store, &self.stage.editor, self.step());
         let Some(run) = self.run_id() else { return Ok(()) };
         if store.run_id().await? != Some(run) {
             return Ok(());
         }
         let mut last = LastInputs { inputs: editor.inputs_at(step), model: None };
-        let is_changed = self.course.changed_at == Some(step);
-        if (is_changed || !last.is_empty())
-            && store.of_run(run).header().await?.is_some_and(|it| it.numerics != NUMERICS_VERSION)
-        {
-            // The run of another release is never extended, and only its readers have a use for these.
-            last.inputs = last.inputs.without_variables();
-        } else if is_changed {
+        if store.of_run(run).header().await?.is_some_and(|it| it.numerics != NUMERICS_VERSION) {
+            // The run of another release stays as that has left it, since it could not read what this one writes.
+            if is_complete && !last.inputs.give_the_same_as(&store.last_inputs(run, step).await?) {
+                script.show(
+                    "warning: the weights and spikes that this script has given after its last step are not those that \
+                     the store has, and a run of an earlier release is not changed; use a new store to keep them",
+                )?;
+            }
+            return Ok(());
+        }
+        if self.course.changed_at == Some(step) {
             let network = self.asked.network(&self.stage).await?;
             if !store.has_lists(run, &network).await? {
                 store.keep_lists(run, &network).await?;
