@@ -207,3 +207,16 @@ Someone who wrote none of them read the changes of 5b9f7846, fb7197d0 and c63d2d
 | a weight that runs away (`test_synapse_models.py`) | the message says "passes on" | **Sound.** The range in it is the same |
 | chains that were refused | must be right to 10⁻¹¹ | **Stricter** |
 | a weight that drifts past its sign, and failures that follow the weights' stream | expected failures became tests of the promise | **Sound.** The first has exact values. The second has four standard deviations, and is exact without multapses |
+
+## The tests of runs of earlier releases
+
+Someone who wrote none of them compared them with those of 3e61681d. No faults were planted.
+
+| test | change | verdict |
+|---|---|---|
+| runs of numerics 7 (`test_numerics_7.py`, now `test_earlier_numerics.py`) | extending and the list of fixes are gone | **Was weaker in part.** A sound run's weights at a time that was not kept, and its fork, are still promised and were no longer compared with a new run's. They are again |
+| old scripts, loops, NEST and PyNN (`test_old_scripts.py`, `test_old_loops.py`, `pynest/test_old_runs.py`, `pynn/test_old_script.py`) | stored results or a refusal, in the place of going on | **Sound.** Each names which of the two it expects, or still compares its answers. The refusals of scripts, NEST and PyNN also compare the stored files |
+| the fronts' old draws, noise and parrots, and SONATA's old circuit | deleted with their stores | **Sound.** They held an imitation that is no longer promised. Those stores were read once more, and gave what 3e61681d reads |
+| a run of format 4 that goes on (`old_stores.rs`) | three tests, of the printed command, the refusal below numerics 7, and repair | **Sound,** and format 5 is added to each test of that file that had format 4 |
+| a trimmed run with wrong results (`test_launches.py`) | its stored model is altered, since the real one now restores | **Sound.** `thawed` is a real store that cannot be reproduced, but no test restores one |
+| a machine of an earlier release that claims the lead (the simulation) | deleted | **Sound.** 3e61681d refuses to read a run of format 6 |

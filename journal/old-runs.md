@@ -32,4 +32,24 @@ That also refuses a script that drew nothing, and the refusal says how to lift i
 
 **What stays of numerics 7.** `has_coarse_sums`, without which its sound runs with long lists would not restore, and the reading of its stored edits.
 
+**What stays of numerics 8.** `has_old_lists`, for the same reason. The independent test below explains it.
+
 **What cannot be mended.** A trimmed run with wrong results has only digests of those. Only the old engine computes them. It is [a stated limit](../docs/guarantees.md#what-cannot-be-promised).
+
+## An independent test
+
+Someone who wrote none of this made stores with 3e61681d, and compared today's readers, forks, replays and repairs with that release's own. There were about 60 random scripts, 7 kinds of model through the command,
+8 scripts with trials, sweeps, runaways, NEST and PyNN, killed and live runs, a stand-in for S3, and 44 stored fixtures of the formats 1 to 5. Every stored result read the same. It found six faults, most of them where this rule meets
+[the weights of lists](weights-of-lists-are-state.md).
+
+| fault | cause | fix |
+|---|---|---|
+| A script that set a list and then read failed on its old store: 4 of the first 6 random scripts | The migrated weights were used and not saved, so the script's network found no column | They become the saved ones as they are loaded |
+| No old run with a set list of ordinary weights could be repaired, replayed or read at an earlier time, if it had samples | A set list now gets finer sums, which changed a voltage by 10⁻¹⁴ mV. The fixture's weights were whole numbers, which no scale rounds | An old run is computed again with the rough scale |
+| A run that had lost a list's assignment was computed again with it. Its spikes and samples agreed, but other neurons were 1.7 mV off, and a fork got weights that the run never had | The engine kept the weights as state, and the old one had taken them from each model | An old run's stored model decides its lists' weights |
+| A script that ended by setting weights wrote them into its old store again, with keys that its release does not have | Only variables were held back | Nothing is written, and a script that gives others is warned |
+| For a store that is a whole bucket, the printed fork went to another bucket | `-continued` was appended to its name | It goes into the bucket |
+| A warning said that the spikes were confirmed, and a refusal followed | It is printed before the work | It no longer says so |
+
+The old bound on a list's weights is not imitated. It followed each group of sources for each target, and `has_old_lists` takes every factor to meet the heaviest weight.
+Where the two lead to another scale, as they can after many normalisations, the digests refuse the run.

@@ -44,7 +44,7 @@ class Contents:
 
     # Set if this is the model of a run whose synapses this release cannot make again.
     _other_wiring: str | None = None
-    _numerics: int | None = None
+    _numerics: tuple[int, bool] | None = None
     # The tree with which a run was made. It had its synapses, even if they would now be refused.
     _tree_of_run: Tree | None = None
     # That of its run, if it has one.

@@ -122,13 +122,15 @@ class LearningRun(OpenedRun):
 
     def _in_last_state(self) -> Self:
         """Return the same results, in a store that has not passed them."""
-        same = self._last_state._ending_at(self._end)
+        last, was_kept = self._last_state
+        self._warn_of_states(are_stored=was_kept, stacklevel=4)
+        same = last._ending_at(self._end)
         same._unsaved = self._unsaved
         return same
 
     @cached_property
-    def _last_state(self) -> Self:
-        """A run that has the state at the end of these results, which the store has passed."""
+    def _last_state(self) -> tuple[Self, bool]:
+        """A run that has the state at the end of these results, and whether the store had kept that state."""
         if not (is_kept := self._end in self.status()["kept_states_ms"]):
             say(f"warning: the state at {self._end:g} ms was not kept, so it is computed again")
         store, name = TemporaryStore(), self._name()
@@ -136,5 +138,4 @@ class LearningRun(OpenedRun):
         _command.call(
             ["run-request", json.dumps(request | {"may_be_empty": True}), "--progress=none"], StoreError
         )
-        self._warn_of_states(are_stored=is_kept)
-        return type(self)(store.path)
+        return type(self)(store.path), is_kept

@@ -35,7 +35,7 @@ class OpenedRun:
             )
             for it, layout in zip(origin["populations"], self._log.layouts(), strict=True)
         }
-        self._numerics: int = origin["numerics"]
+        self._numerics: tuple[int, bool] = tuple(origin["numerics"])
         # For a run of other numerics, the warning that goes with weights and states that were computed again.
         self._whose_states: str | None = origin["whose_states"]
         self._known_recording: Recording | None = None
@@ -48,12 +48,12 @@ class OpenedRun:
         """Return what `ranvier status --json` prints: `state`, `rates_hz`, `waiting_for_rank` and more."""
         return self._log.status()
 
-    def _warn_of_states(self, *, are_stored: bool) -> None:
+    def _warn_of_states(self, *, are_stored: bool, stacklevel: int = 3) -> None:
         """Warn if other numerics than the run's have computed the weights or variables being read."""
         if not self._whose_states:
             return
         if not are_stored or (status := self.status())["state_numerics"] != status["numerics"]:
-            warn(self._whose_states, stacklevel=3)
+            warn(self._whose_states, stacklevel)
 
     def _name(self) -> dict[str, Any]:
         """Return how a request names this run at its own time."""

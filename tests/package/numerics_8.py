@@ -89,6 +89,23 @@ def set_list(out: str | None, **options: Any) -> rv.Run:
         return simulation.results
 
 
+def scaled_list(out: str | None, last_factor: float | None = None, **options: Any) -> rv.Run:
+    """The sums round these weights. The script reads the list after it has set it, also at its end."""
+    rows = np.arange(40)
+    model = network(rv.FromArrays(rows % 4, rows % 2, 10.1 + rows / 7))
+    with rv.Simulation(model, out, keep_state_at=[20], **QUIET, **options) as simulation:
+        for step in simulation.run, simulation.advance, simulation.advance, simulation.advance:
+            simulation.scale_weights(0.7)
+            step(10)
+            simulation.set_weights(
+                simulation.weights().weight.mean() / 3, source=model.populations["inputs"][:1]
+            )
+            assert simulation.weights().weight.min() < 10
+        if last_factor:
+            simulation.scale_weights(last_factor)
+        return simulation.results
+
+
 def closed_loop(out: str | None, end: float = 40, **options: Any) -> rv.Run:
     model = network(synapse_model="stdp_synapse")
     with rv.Simulation(model, out, **QUIET, **options) as simulation:
@@ -103,6 +120,18 @@ def retired(out: str | None, **options: Any) -> rv.Run:
     """The run of seed 2 has retired that of seed 1."""
     static(out)
     return static(out, seed=2, overwrite=True, **options)
+
+
+def lost_lesion(out: str | None) -> rv.Run:
+    """Numerics 8 undid the lesion of the unrecorded cell when other `assignments` replaced it."""
+    rows = np.arange(8)
+    model = network(rv.FromArrays(rows // 2, rows % 2, 1.0 + rows))
+    lesion = {"time": 10, "weight": 0, "targets": {"population": "cells", "neurons": [1]}}
+    model.set("projections.0.assignments", [lesion])
+    with rv.Simulation(model, out, **QUIET) as simulation:
+        simulation.run(20)
+        model.set("projections.0.assignments", [{"time": 15, "factor": 0.5}])
+        return simulation.run(20)
 
 
 def thawed(out: str | None) -> rv.Run:
@@ -131,6 +160,7 @@ SCRIPTS: dict[str, Callable[..., rv.Run]] = {
         frozen_stdp,
         frozen_own_rule,
         set_list,
+        scaled_list,
         closed_loop,
         retired,
     )
@@ -158,11 +188,13 @@ if __name__ == "__main__":
         for command in ["spikes", "voltages"] + ["weights"] * bool(forks[name]["weights"]):
             read = subprocess.check_output([sys.executable, "-m", "ranvier", command, name], text=True)
             expected += f"$ {command} {name}\n{read}"
-    for touched in thawed, thawed_fork:
+    for touched in thawed, thawed_fork, lost_lesion:
         shutil.rmtree(touched.__name__, ignore_errors=True)
         touched(touched.__name__)
-    for name in [*SCRIPTS, "thawed", "thawed_fork"]:
-        shutil.rmtree(Path(name, "provenance"))
+    for name in [*SCRIPTS, "thawed", "thawed_fork", "lost_lesion"]:
+        for record in Path(name).glob("provenance/*"):
+            if not record.name.endswith("inputs"):
+                record.unlink()
         for secret in Path(name).glob("*secret"):
             secret.unlink()
     Path("expected.txt").write_text(expected)

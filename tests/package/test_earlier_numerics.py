@@ -124,10 +124,59 @@ def test_its_lost_spikes_are_repaired_and_its_states_stay(name: str) -> None:
 @pytest.mark.parametrize("name", PLASTIC)
 def test_weights_that_were_not_kept_are_said_to_be_this_release_s(name: str) -> None:
     run, new = old(name), SCRIPTS[name]("new")
-    with pytest.warns(UserWarning, match=OURS):
+    with pytest.warns(UserWarning, match=OURS) as warnings:
         np.testing.assert_array_equal(run.at(15).weights().weight, new.at(15).weights().weight)
+    assert [it.filename for it in warnings] == [__file__]
     with pytest.warns(UserWarning, match=OURS):
         np.testing.assert_array_equal(run.replay("cells").values, new.replay("cells").values)
+
+
+@pytest.mark.parametrize("start", [0, 20, 25])
+def test_a_list_that_was_set_is_computed_again_with_the_sums_that_it_had(start: float) -> None:
+    run = old("scaled_list")
+    with pytest.warns(UserWarning, match=OURS):
+        replayed = run.replay(run.model.populations["cells"][:1], start=start, interval=10)
+    np.testing.assert_array_equal(replayed.values, run.voltages(start=start).values)
+
+
+@pytest.mark.parametrize("time", [20, 35, 40])
+def test_its_fork_has_the_weights_that_the_list_had(time: float) -> None:
+    def weights_of_fork(parent: rv.Run) -> list[float]:
+        with rv.Simulation(parent.model, start_from=parent.at(time), **QUIET) as simulation:
+            simulation.advance(1)
+            return list(simulation.weights().weight)
+
+    assert weights_of_fork(old("scaled_list")) == weights_of_fork(numerics_8.scaled_list("new"))
+
+
+@pytest.mark.parametrize("time", [35, 40])
+def test_also_if_its_release_had_lost_a_lesion(time: float) -> None:
+    run = old("lost_lesion")
+    with rv.Simulation(run.model, start_from=run.at(time), **QUIET) as simulation:
+        assert sorted(simulation.weights().weight) == [it / 2 for it in range(1, 9)]
+
+
+def test_other_weights_after_its_last_step_are_not_stored_and_its_script_is_told(
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    old("scaled_list")
+    before, warning = stored_files("scaled_list"), "after its last step are not those that the store has"
+    numerics_8.scaled_list("scaled_list")
+    assert warning not in capsys.readouterr().err
+    numerics_8.scaled_list("scaled_list", last_factor=2)
+    assert warning in capsys.readouterr().err
+    assert stored_files("scaled_list") == before
+
+
+def test_a_run_of_numerics_7_is_computed_again_and_forked_as_a_new_one() -> None:
+    def weights_and_spikes(run: rv.Run) -> list[Any]:
+        fork = rv.run(run.model, None, 60, start_from=run.at(40), **QUIET)
+        return [
+            it.tolist() for it in (run.at(30).weights().weight, fork.weights().weight, fork.spikes().steps)
+        ]
+
+    with pytest.warns(UserWarning, match=OURS):
+        assert weights_and_spikes(older("sound")) == weights_and_spikes(numerics_7.sound("new"))
 
 
 @pytest.mark.filterwarnings("error")
@@ -145,8 +194,9 @@ def test_nothing_counts_that_the_digests_do_not_confirm() -> None:
         lambda: run.at(35).weights(),
         lambda: rv.run(run.model, "fork", 60, start_from=run.at(35), **QUIET),
     ):
-        with pytest.raises(rv.RanvierError, match=r"numerics version 8.* does not reproduce it"):
+        with pytest.raises(rv.RanvierError, match=r"numerics version 8.* does not reproduce it") as refusal:
             call()
+        assert "same spikes" not in str(refusal.value)
     assert stored_files("thawed").items() >= before.items()
     with pytest.raises(rv.NoRunError):
         rv.open("fork")

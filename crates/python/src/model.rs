@@ -151,7 +151,7 @@ pub fn delay_steps(py: Python, model: &str) -> Result<Vec<(u32, u32)>> {
 }
 
 /// The columns source, target, weight and delay of the synapses onto some ranges of neurons. The model of a run comes with
-/// its `numerics`.
+/// its `numerics`, and whether it has coarse sums.
 #[pyfunction]
 pub fn synapses<'py>(
     py: Python<'py>,
@@ -159,7 +159,7 @@ pub fn synapses<'py>(
     seed: u64,
     targets: Vec<(NeuronId, NeuronId)>,
     source: Option<NeuronId>,
-    numerics: Option<u32>,
+    numerics: Option<(u32, bool)>,
 ) -> Result<Bound<'py, PyTuple>> {
     let (source, target, weight, delay_ms) = py.detach(|| -> Result<_> {
         let model = Model::from_json(model)?;

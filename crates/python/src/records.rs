@@ -10,7 +10,7 @@ pub struct HeaderInfo<'a> {
     seed: u64,
     trial: u32,
     version: &'a str,
-    numerics: u32,
+    numerics: (u32, bool),
     whose_states: Option<String>,
     dt_ms: f64,
     start: Step,

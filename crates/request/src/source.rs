@@ -21,7 +21,7 @@ pub struct ModelSource {
     pub other_numerics: Option<String>,
     /// The same, if those also drew other synapses.
     pub other_wiring: Option<String>,
-    numerics: u32,
+    numerics: (u32, bool),
     /// If that run's model was changed on the way, the time from which this one holds.
     pub changed_at_ms: Option<f64>,
     /// The store to take the lists from, unless all were read from their own files.
@@ -65,7 +65,7 @@ impl ModelSource {
             seeds: None,
             other_numerics: None,
             other_wiring: None,
-            numerics: NUMERICS_VERSION,
+            numerics: (NUMERICS_VERSION, false),
             changed_at_ms: None,
             lists_in,
         }

@@ -92,12 +92,12 @@ impl RunHeader {
 
     /// See [`RunPast::has_coarse_sums`](ranvier_model::RunPast::has_coarse_sums).
     pub fn has_coarse_sums(&self) -> bool {
-        self.numerics_of_synapses() <= 7
+        self.numerics <= 7 || self.parent.as_ref().is_some_and(|parent| parent.has_coarse_sums)
     }
 
-    /// The numerics version whose synapses its run has, down to the last bits of their weights.
-    pub fn numerics_of_synapses(&self) -> u32 {
-        if self.parent.as_ref().is_some_and(|parent| parent.has_coarse_sums) { 7 } else { self.numerics }
+    /// Its numerics version and whether it has coarse sums, which together decide the last bits of its weights.
+    pub fn numerics_of_synapses(&self) -> (u32, bool) {
+        (self.numerics, self.has_coarse_sums())
     }
 
     /// Whether the states that it commits say which of their drifting weights were learning.

@@ -22,10 +22,12 @@ pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=9;
 const OLDEST_CURRENT: u32 = 7;
 
 /// Makes the listings of a network give the synapses that it had in a run of these `numerics`. No engine may run it then.
-pub fn wire_as_in(numerics: u32, network: &mut Network) {
+/// A fork of a later version has the coarse sums of numerics 7 if it `inherits_coarse_sums`.
+pub fn wire_as_in((numerics, inherits_coarse_sums): (u32, bool), network: &mut Network) {
     let old = Some(numerics).filter(|&numerics| numerics < OLDEST_CURRENT);
     network.projections.iter_mut().for_each(|projection| projection.old_numerics = old);
-    network.past.has_coarse_sums = numerics <= OLDEST_CURRENT;
+    network.past.has_coarse_sums = numerics <= OLDEST_CURRENT || inherits_coarse_sums;
+    network.past.has_old_lists = numerics <= 8;
 }
 
 /// The parts of the definition of synapses in which the versions differ.

@@ -38,7 +38,8 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedP
             wanted = wanted.min(lightest / QUANTA_FOR_SEVEN_DIGITS);
         }
     }
-    if rough.quantum() <= wanted && !projections().any(Projection::is_set_list) {
+    let may_get_light_weights = !network.past.has_old_lists && projections().any(Projection::is_set_list);
+    if rough.quantum() <= wanted && !may_get_light_weights {
         return Ok(rough);
     }
     let (mut sum, mut heaviest) = (0.0, 0.0);
@@ -106,7 +107,11 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
 
 /// The greatest magnitude of a weight for which the sums of a static projection's targets have room.
 pub fn heaviest_weight(network: &Network, projection: &Projection) -> Result<f64, ModelError> {
-    Ok(heaviest(projection, projection.heaviest_assigned(network)?))
+    let assigned = match network.past.has_old_lists {
+        true => projection.heaviest_possible(),
+        false => projection.heaviest_assigned(network)?,
+    };
+    Ok(heaviest(projection, assigned))
 }
 
 /// The greatest magnitude of its weights, with this bound on those that are `assigned`.

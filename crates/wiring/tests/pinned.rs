@@ -13,7 +13,7 @@ fn pinned(numerics: u32, sizes: [u32; 2], rule: Json, delay: &Json, listed_targe
     let projection = json!({"source": "0", "target": "1", "rule": rule, "weight": 1, "delay": delay});
     let model = Model::from_tree(json!({"populations": populations, "projections": [projection]}));
     let mut network = model.unwrap().check().unwrap();
-    wire_as_in(numerics, &mut network);
+    wire_as_in((numerics, false), &mut network);
     let tiling = Tiling::of(&network, &network.projections[0]).unwrap();
     let mut digest = Digest::default();
     synapses(&network, 1, sizes[0]..sizes[0] + listed_targets, |it| digest = digest + synapse_digest(&it))
@@ -38,7 +38,7 @@ fn a_seed_still_gives_the_synapses_of_numerics_6() {
 fn of_every_rule(numerics: u32) -> Vec<Synapse> {
     let (mut network, mut all) =
         (Model::load("tests/every_rule.toml".as_ref()).unwrap().check().unwrap(), Vec::new());
-    wire_as_in(numerics, &mut network);
+    wire_as_in((numerics, false), &mut network);
     synapses(&network, 1, 0..network.neuron_count(), |synapse| all.push(synapse)).unwrap();
     all
 }
@@ -60,7 +60,7 @@ fn the_draws_of_a_formula_are_still_those_of_numerics_6() {
         "delay": {"formula": "1 + distance + draw", "draw": {"exponential": {"mean": 2}}}});
     let model = Model::from_tree(json!({"populations": [population], "projections": [projection]}));
     let (mut network, mut digest) = (model.unwrap().check().unwrap(), Digest::default());
-    wire_as_in(6, &mut network);
+    wire_as_in((6, false), &mut network);
     synapses(&network, 1, 0..100, |it| digest = digest + synapse_digest(&it)).unwrap();
     assert_eq!(digest.to_string(), "7493aaae29d9c587e6e7bfd8cf465458");
 }

@@ -102,23 +102,27 @@ impl SynapseBuilder {
         let (first, projection) = (network.populations[list.target].neurons.start, list.number);
         let due = list.assignments_within(now..now + 1);
         let mut has_changed = state.applied.is_none();
-        let new = match state.applied {
-            Some(applied) => Vec::from_iter(&due[applied..]),
+        let (unsaved, new) = match state.applied {
+            Some(applied) => (Vec::new(), &due[applied..]),
             None => {
-                let unsaved = start_from_saved(listed, list, state, now);
+                let unsaved = start_from_saved(listed, list, state, now, network.past.has_old_lists);
                 state.is_incomplete = unsaved.is_none();
                 let Some(unsaved) = unsaved else { return Ok(false) };
-                unsaved.into_iter().chain(due).collect()
+                (unsaved, due)
             }
         };
         (state.applied, states.are_ahead) = (Some(due.len()), true);
-        for assignment in new {
+        for (assignment, count) in unsaved.iter().copied().chain(new).zip(1..) {
             let weights = state.present.get_or_insert_with(|| listed.initial.clone().into());
             if listed.are_reached_by(assignment) {
                 has_changed = true;
                 listed.write(assignment, Arc::make_mut(weights)).map_err(|counts| {
                     (now + 1, first + counts.target, FaultKind::MiscountedWeights { projection, counts })
                 })?;
+            }
+            // A state of an earlier release now has its column, so a model without those assignments can take it over.
+            if count == unsaved.len() {
+                state.saved = state.present.clone();
             }
         }
         if has_changed {
@@ -141,10 +145,13 @@ fn start_from_saved<'a>(
     list: &'a Projection,
     state: &mut ListState,
     now: Step,
+    is_of_old_run: bool,
 ) -> Option<Vec<&'a WeightAssignment>> {
     let past = Vec::from_iter(list.acting_assignments().take_while(|it| it.step < now));
     // New initial weights have no past, and replace any that are saved.
-    state.present = state.saved.clone().filter(|_| !past.is_empty());
+    // So does each model that an old run has stored, with all its assignments. A script's own model has a history.
+    let replaces_saved = past.is_empty() || is_of_old_run && list.history.is_none();
+    state.present = state.saved.clone().filter(|_| !replaces_saved);
     match &state.present {
         Some(saved) => (saved.lengths == listed.initial.lengths).then(Vec::new),
         // Numerics 8 and earlier saved no weights of lists, but kept all their assignments.
