@@ -1,6 +1,6 @@
 //! Launches in a run's store that cannot work with its machines. All times are simulated.
 
-use ranvier_epoch::Settings;
+use ranvier_epoch::{Event, Settings, Standing};
 use ranvier_plan::Carrier;
 use tokio::time::sleep;
 
@@ -68,13 +68,12 @@ fn an_mpi_job_misses_a_node_that_cannot_write_its_parts() {
                 events.iter().any(|event| event.lack_of_machines().is_some_and(|it| it.contains("1 here")))
             );
             sleep(60 * SECOND).await;
-            assert!(
-                machines[victim ^ 1]
-                    .events
-                    .take()
-                    .iter()
-                    .all(|it| matches!(it, ranvier_epoch::Event::Progress { .. }))
-            );
+            // Only the regular reports go on, and none of them sees the run come nearer to its end.
+            let events = machines[victim ^ 1].events.take();
+            let is_regular = |it: &Event| {
+                matches!(it, Event::Progress { .. } | Event::Standing(Standing { has_progressed: false, .. }))
+            };
+            assert!(events.iter().all(is_regular), "{events:?}");
         });
     }
 }
