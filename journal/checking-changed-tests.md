@@ -155,7 +155,7 @@ Someone who wrote none of them read the changes of 31460d1b and a46b251c. No fau
 | random sequences (`test_sequences.py`) | only named runs may vanish | **Stricter.** It could fail wrongly, since it did not repair the run log of a store without runs. It does now |
 | a lost last commit, a follower, a cut-off host, a change of format 2, and root's link | demand the stated promise | **Sound.** Each compares the results or the exact words, and the link's test also covers a launch |
 
-Changed with this reading, and not yet checked by another: `nor_is_one_that_has_only_the_parts_of_a_run` now loses the copies too. With them, the run is only damaged, and `test_damaged_runs.py` has it mended.
+Changed with this reading, and [judged below](#tests-that-the-independent-testers-changed): `nor_is_one_that_has_only_the_parts_of_a_run` now loses the copies too. With them, the run is only damaged, and `test_damaged_runs.py` has it mended.
 
 ## The tests of rate limits, last inputs and stops
 
@@ -168,7 +168,7 @@ A model that wrote none of these changes read them.
 | last inputs in the random scripts | four more edits, and a store of its own for the saved copy | **Stricter** |
 | the labs and the campaign's loops | print `status`, and wait for the report of a stall | **Sound.** They do so only after the test has failed |
 
-Changed with this reading, and not yet checked by another: three checks of the simulation's `stops.rs` and `stops_with_losses.rs`, which [their entry](losses-within-one-window.md#stops-are-judged-from-their-last-progress) describes.
+Changed with this reading, and [judged below](#tests-that-the-independent-testers-changed): three checks of the simulation's `stops.rs` and `stops_with_losses.rs`, which [their entry](losses-within-one-window.md#stops-are-judged-from-their-last-progress) describes.
 
 ## Tests that the refusals of `ranvier.nest` changed
 
@@ -220,3 +220,16 @@ Someone who wrote none of them compared them with those of 3e61681d. No faults w
 | a run of format 4 that goes on (`old_stores.rs`) | three tests, of the printed command, the refusal below numerics 7, and repair | **Sound,** and format 5 is added to each test of that file that had format 4 |
 | a trimmed run with wrong results (`test_launches.py`) | its stored model is altered, since the real one now restores | **Sound.** `thawed` is a real store that cannot be reproduced, but no test restores one |
 | a machine of an earlier release that claims the lead (the simulation) | deleted | **Sound.** 3e61681d refuses to read a run of format 6 |
+
+## Tests that the independent testers changed
+
+Someone who wrote none of these changes read each.
+
+| test | change | verdict |
+|---|---|---|
+| the time of a stop with a loss (the simulation's `stops.rs`) | at most 29 s without progress, and all gone 49 s after the last signal. Before: 29.5 s from the signal, or 49 s after a recovery that saved the work | **Looser in total time,** which S4 never bounded: it counts from the last progress. The 4 s beyond its 25 were chosen after exactly 25 s had failed 7 of 1,500 schedules. The old check had 5 s of slack. S4 now states the 4 s, so its words promise less than before, although the system is unchanged |
+| whose commit holds a stopped machine's steps (`stops.rs`) | the run's, if a recovery has left that machine out | **Looser for that one case,** and S1 says so. No present seed is known to meet it |
+| a stop during a build (`stops_with_losses.rs`) | is excused if a machine was still building at the first signal | **Sound.** It is the exception that S1 had, and the one that `stops.rs` already made |
+| a store with only the parts of a run (`lost_log.rs`) | also loses the copies of the records | **Sound.** The store is now what the test's name says. With the copies, `verify --repair` mends it, which `test_damaged_runs.py` holds |
+| random commands (`test_sequences.py`) | also repair a store that has no run left | **Sound.** The run log now outlasts all runs, so the step that mends it before the next loss had been skipped. It adds an assertion |
+| a pulse packet that is paused (`tests/pynest`) | runs with `strict=False` | **Sound.** The assertions are the same |
