@@ -8,9 +8,10 @@
 //! layout      how to cut the neurons into blocks, and which synapses to store
 //! ordered     input that a spike changes, such as synapses that learn, and that is applied once and in order
 //! delivery    from spikes to the sums of a step         neurons   from sums to spikes
-//! sums, lock
+//! sums, columns, lock
 //! ```
 
+mod columns;
 mod config;
 mod cpu;
 mod delivery;
@@ -25,6 +26,7 @@ mod short_term;
 mod sums;
 mod sync;
 
+pub use columns::projection_of;
 pub use config::{BuildError, Config, StateError, SynapseMode};
 pub use cpu::{CpuEngine, time_queued};
 pub use engine::{Engine, Tally, build};
@@ -33,7 +35,7 @@ pub use layout::{CostModel, Footprint, LinearCost, PRICES, PopulationCost, Price
 pub use limits::check;
 pub use neurons::{state_bytes, values_at_start};
 pub use ordered::{
-    ARCHIVED_SPIKE_BYTES, SavedSynapses, TracedSources, awaited_ms_each, projection_of, saved_bytes_each,
+    ARCHIVED_SPIKE_BYTES, SavedSynapses, TracedSources, awaited_ms_each, saved_bytes_each,
     usual_archive_bytes_each,
 };
 pub use ranvier_simd::Instructions;

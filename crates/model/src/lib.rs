@@ -87,3 +87,6 @@ pub use units::{in_held_unit, si_unit};
 pub use view::View;
 pub use weight_assignment::{AssignedWeights, ListHistory, MiscountedWeights, WeightAssignment, chosen_rows};
 pub use weight_range::{Extremes, hull};
+
+/// The largest number in a model: far beyond any physiology, and far from overflow in the products that are made of it.
+const LARGEST: f64 = 1e15;

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::check::LARGEST;
 use crate::error::{ModelError, Result};
-use crate::{Digest, Extremes, Network, NeuronValue, Projection, Step, SynapseVariable, View};
+use crate::{Digest, Extremes, LARGEST, Network, NeuronValue, Projection, Step, SynapseVariable, View};
 
 /// New weights for some synapses of one [`Projection`], which learns or is a list.
 ///

@@ -6,11 +6,11 @@
 
 use std::ops::Range;
 
-use crate::check::LARGEST;
 use crate::error::{ModelError, Result};
 use crate::list::Recent;
 use crate::{
-    AssignedWeights, ConnectionList, Network, Projection, Synapse, Value, WeightAssignment, chosen_rows,
+    AssignedWeights, ConnectionList, LARGEST, Network, Projection, Synapse, Value, WeightAssignment,
+    chosen_rows,
 };
 
 /// The least and the greatest of some weights.

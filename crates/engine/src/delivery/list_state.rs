@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn};
 
 use crate::StateError;
-use crate::ordered::{ColumnNames, read_lists};
+use crate::columns::{ColumnNames, read_lists};
 
 /// A weight for each synapse onto a block.
 #[derive(Clone)]

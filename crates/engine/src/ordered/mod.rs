@@ -4,7 +4,6 @@
 //! Static synapses are delivered by any thread, ahead of time and in any order, and again after a restart. An input
 //! with a state of its own cannot be. So it takes its steps together with the block's neurons, and is saved with them.
 
-mod columns;
 mod drawn;
 mod pending;
 mod sizes;
@@ -21,7 +20,6 @@ use ranvier_model::{
 
 use ranvier_wiring::Listing;
 
-pub use self::columns::{ColumnNames, projection_of, read_lists};
 pub use self::sizes::{
     TracedSources, archive_bytes, awaited_ms_each, bytes, probe_bytes, saved_bytes_each, source_bytes,
     usual_archive_bytes_each,

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use ranvier_model::{ElementType, NeuronStates, Receptor, StateColumn, Step};
 
-use super::columns::{list_column, missing, read_lists};
 use crate::StateError;
+use crate::columns::{list_column, missing, read_lists};
 use crate::delivery::{DelayBuffer, Weights};
 use crate::sums::Sums;
 

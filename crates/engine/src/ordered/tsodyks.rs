@@ -7,11 +7,11 @@ use ranvier_model::{
 };
 use ranvier_wiring::{Listing, SynapseTable};
 
-use super::columns::ColumnNames;
 use super::drawn::draw_parameter;
 use super::pending::{self, PendingEvents};
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::StateError;
+use crate::columns::ColumnNames;
 use crate::delivery::Weights;
 use crate::short_term::ResourceColumns;
 use crate::sums::Sums;

@@ -39,7 +39,7 @@ pub(crate) use self::spatial_rule::is_spatial;
 pub(crate) use self::stimulus::fired_spikes;
 pub(crate) use self::synapse_equations::parameter_names as synapse_parameter_names;
 pub(crate) use self::time::spike_steps;
-pub(crate) use self::value::{LARGEST, neuron_value, value};
+pub(crate) use self::value::{neuron_value, value};
 pub(crate) use self::view::{is_region, part_of};
 use crate::error::Result;
 use crate::node::Node;

@@ -5,10 +5,10 @@ use ranvier_equations::{
 };
 use serde_json::Value as Json;
 
-use super::value::{LARGEST, neuron_value, value, with_exceptions};
+use super::value::{neuron_value, value, with_exceptions};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{NeuronValue, schema};
+use crate::{LARGEST, NeuronValue, schema};
 
 /// What a definition says of its parameters.
 pub(super) struct Defaults<'a> {

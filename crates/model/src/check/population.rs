@@ -5,14 +5,14 @@ use ranvier_equations::SolverMethod;
 use super::equations::equation_model;
 use super::receptor::receptor;
 use super::short_term::is_nmda;
-use super::value::{LARGEST, neuron_value, neuron_value_within, reaches};
+use super::value::{neuron_value, neuron_value_within, reaches};
 use super::view::Whole;
 use super::{assignment, definition, record, space, stimulus};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{
-    Current, Drive, Dynamics, Iaf, IafParams, Network, NeuronId, NeuronValue, Population, PscShape, Receptor,
-    library, schema,
+    Current, Drive, Dynamics, Iaf, IafParams, LARGEST, Network, NeuronId, NeuronValue, Population, PscShape,
+    Receptor, library, schema,
 };
 
 /// The population that follows those already in `network`.

@@ -8,14 +8,14 @@ use super::rule_name::{degree, rule_and_argument};
 use super::spatial_rule::{self, Drawing};
 use super::synapse::synapse_model;
 use super::synapse_equations::check_receptor;
-use super::value::{LARGEST, value};
+use super::value::value;
 use super::{Assembly, short_term, stream};
 use crate::error::Result;
 use crate::list::ListSummary;
 use crate::node::Node;
 use crate::rule::CandidatePairs;
 use crate::weight_range::hull;
-use crate::{ConnectionList, Ends, Network, Overlap, Projection, Rule, Value, schema};
+use crate::{ConnectionList, Ends, LARGEST, Network, Overlap, Projection, Rule, Value, schema};
 
 /// Whole numbers are exact in JSON up to here.
 const MOST_SYNAPSES: u64 = 1 << 53;

@@ -4,10 +4,10 @@ use std::array::from_fn;
 
 use ranvier_space::{Arrangement, Bounds, Interval, Mask, Point, Positions, Shape};
 
-use super::value::{LARGEST, value};
+use super::value::value;
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Digest, Value, schema};
+use crate::{Digest, LARGEST, Value, schema};
 
 /// The `positions` of a population with this `name` and `size`.
 pub(super) fn positions(node: Node, name: &str, size: u32) -> Result<Positions> {

@@ -3,12 +3,12 @@
 use ranvier_space::{Fault, Formula, Interval, Mask, PartnerSample, Positions, Profile, VARIABLES};
 
 use super::spatial_estimate::SpatialEstimate;
-use super::value::{LARGEST, value};
+use super::value::value;
 use super::weight_formula::{draw_ends, lightest_that_matters};
 use super::{Assembly, delay, rule_name, space};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{ByDistance, Degree, End, MAX_DELAY_STEPS, Network, Rule, SpatialRule, Value, schema};
+use crate::{ByDistance, Degree, End, LARGEST, MAX_DELAY_STEPS, Network, Rule, SpatialRule, Value, schema};
 
 /// What a projection has for one pair of populations: its rule, its weight and its delay.
 pub(super) type Drawing = (Rule, Value, Value);

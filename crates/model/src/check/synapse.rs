@@ -6,14 +6,14 @@ use ranvier_plasticity::{Allowed, RULES, RuleParameter, RuleValues};
 
 use super::spatial_rule::Drawing;
 use super::synapse_equations::{Setting, with_definition};
-use super::value::{LARGEST, reaches};
+use super::value::reaches;
 use super::view::{self, Whole};
 use super::{short_term, time};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, Network, RUNAWAY_FACTOR, Rule, Stdp, StdpRule, Step, SynapseModel, SynapseVariable, TraceRule,
-    Value, View, WeightBins, WeightRecord, library, schema,
+    Dynamics, LARGEST, Network, RUNAWAY_FACTOR, Rule, Stdp, StdpRule, Step, SynapseModel, SynapseVariable,
+    TraceRule, Value, View, WeightBins, WeightRecord, library, schema,
 };
 
 /// The life of a trace is counted in steps, which bounds its time constant.

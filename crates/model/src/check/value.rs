@@ -5,10 +5,7 @@ use std::ops::RangeInclusive;
 use super::indices;
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Distribution, Family, NeuronValue, Value, schema};
-
-/// Far beyond any physiology, and far from overflow in the products that are made of it.
-pub(crate) const LARGEST: f64 = 1e15;
+use crate::{Distribution, Family, LARGEST, NeuronValue, Value, schema};
 
 /// Beyond these the quantiles of a gamma distribution would be slow or inexact.
 pub(super) const GAMMA_SHAPES: RangeInclusive<f64> = 0.05..=1e4;

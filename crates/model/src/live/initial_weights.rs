@@ -4,9 +4,8 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
-use crate::error::Result;
 use crate::node::Node;
-use crate::{Model, Network, Value, check};
+use crate::{Value, check};
 
 /// All that decides the initial weights of one projection, however it is spelt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,28 +51,4 @@ impl InitialWeights {
             _ => self.as_written == later.as_written,
         }
     }
-}
-
-impl Model {
-    /// Whether it has a list with assignments and weights of its own that an earlier release has summarised. Its summary then
-    /// cannot tell whether another list has the same weights.
-    pub fn has_old_summaries(&self) -> bool {
-        self.tree["projections"].as_array().into_iter().flatten().any(has_old_summary)
-    }
-
-    /// Completes those summaries from the lists of its `network`.
-    pub fn complete_summaries(&mut self, network: &Network) -> Result<()> {
-        for projection in network.projections.iter().filter(|it| it.is_static_list()) {
-            let table = &mut self.tree["projections"][projection.number];
-            if let Some(list) = projection.rule.list().filter(|_| has_old_summary(table)) {
-                table["rule"]["list"]["column_digests"] = json!(list.summary()?.column_digests);
-            }
-        }
-        Ok(())
-    }
-}
-
-fn has_old_summary(table: &Json) -> bool {
-    let list = &table["rule"]["list"];
-    super::histories::is_set_list(table) && list["weight"].is_array() && list.get("column_digests").is_none()
 }

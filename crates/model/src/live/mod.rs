@@ -17,6 +17,7 @@ mod editor;
 mod histories;
 mod initial_weights;
 mod inputs;
+mod old_summaries;
 mod query;
 mod ranges;
 mod respelling;

@@ -5,13 +5,13 @@ use serde_json::{Value as Json, json};
 
 use super::inputs::Given;
 use super::{Change, GivenValue, RunInputs, tree};
-use crate::check::{self, LARGEST};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
     Dynamics, EquationModel, Iaf, IntervalDistribution, Network, NeuronValue, Population, SpikeTrains,
     StateAssignment, Step, View, schema, syntax,
 };
+use crate::{LARGEST, check};
 
 /// An [`Edit::Set`](super::Edit::Set), with its neurons and their values in ascending order.
 pub(super) struct Setting<'a> {

@@ -1,5 +1,6 @@
 //! What can be asked of a run's store, and done to it, without a launch.
 
+mod commands;
 mod deletion;
 mod removal;
 mod repair;
@@ -12,7 +13,8 @@ mod summary;
 mod trimmed;
 mod wiring;
 
-pub use deletion::{Deletable, Deletion, command_on, command_to_delete};
+pub use commands::{command_on, command_to_delete};
+pub use deletion::{Deletable, Deletion};
 pub use ranvier_request::{ModelSource, NUMERICS_VERSION, other_wiring, whose_states, whose_stored_state};
 pub(crate) use removal::at_work;
 pub use removal::{Activity, check_is_idle, check_may_retire, remove};

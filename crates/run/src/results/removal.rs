@@ -4,7 +4,7 @@
 use ranvier_epoch::{Presence, Process, ProcessState, live_machine, machines_present};
 use ranvier_store::{RunId, Runs, Store};
 
-use super::deletion::{command_on, command_to_delete};
+use super::commands::{command_on, command_to_delete};
 use crate::{Error, host};
 
 /// What to do about a run on which some process seems to be at work.

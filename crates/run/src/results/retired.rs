@@ -6,7 +6,7 @@ use ranvier_model::Step;
 use ranvier_store::{Kept, LogSummary, RetiredRun, RunId, Store, StoreError};
 use serde::Serialize;
 
-use super::deletion::command_on;
+use super::commands::command_on;
 use super::removal::check_may_retire;
 use super::trimmed::make_whole;
 use crate::Error;

@@ -19,8 +19,8 @@ use ranvier_wiring::{RowIndex, SynapseTable};
 use super::archive::sweep_steps;
 use super::decay::{TraceDecay, TracedSpike, traced_spikes};
 use crate::StateError;
+use crate::columns::{ColumnNames, read_values};
 use crate::delivery::SpikeHistory;
-use crate::ordered::columns::{ColumnNames, read_values};
 
 const COLUMNS: [&str; 4] = ["sources", "source_steps", "source_traces", "source_slow_traces"];
 /// The step in the entry of a neuron that has no synapses here. Its spikes may not even reach this engine.

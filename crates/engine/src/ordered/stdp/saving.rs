@@ -13,7 +13,7 @@ use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use super::projection::{PlasticProjection, Rule};
 use super::synapses::WEIGHT;
-use crate::ordered::columns::{ColumnNames, list_column, missing, projection_of, read_lists};
+use crate::columns::{ColumnNames, list_column, missing, projection_of, read_lists};
 use crate::{BuildError, StateError};
 
 const WEIGHTS: &str = "weights";

@@ -4,7 +4,6 @@ use fearless_simd::Level;
 use ranvier_model::{ModelError, NeuronId, Stdp, Step, Value};
 use ranvier_wiring::{Listing, SynapseTable};
 
-use super::equations::InvalidValue;
 use crate::FaultKind;
 use crate::fault::first_fault;
 
@@ -31,6 +30,16 @@ pub struct PlasticSynapses {
     pub fault: Option<(Step, NeuronId, FaultKind)>,
     /// The value that is behind that fault, if it is one of a synapse's variables.
     pub invalid: Option<InvalidValue>,
+}
+
+/// A value that has broken the invariant of a synapse, with the numbers of its synapse and of its variable.
+#[derive(Clone, Copy)]
+pub struct InvalidValue {
+    pub synapse: usize,
+    pub number: usize,
+    pub value: f64,
+    /// The step of the fault.
+    pub step: Step,
 }
 
 impl PlasticSynapses {

@@ -8,7 +8,7 @@ use ranvier_wiring::Listing;
 
 use super::program::BoundProgram;
 use crate::StateError;
-use crate::ordered::columns::{list_column, missing, read_lists};
+use crate::columns::{list_column, missing, read_lists};
 
 /// Fills a column with one of the recordables of a block's neurons.
 pub type ReadVariable<'a> = dyn Fn(usize, &mut [f64]) + 'a;

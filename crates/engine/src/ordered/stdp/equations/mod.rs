@@ -17,7 +17,6 @@ use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
 use ranvier_wiring::Listing;
 
 pub use self::events::{EquationBatch, Event};
-pub use self::validity::InvalidValue;
 use super::program::BoundProgram;
 use super::synapses::{PlasticSynapses, WEIGHT, stdp_of};
 use crate::ordered::RecentSpikes;

@@ -11,7 +11,7 @@ use ranvier_model::{ElementType, NeuronStates, StateColumn, Step};
 
 use super::{DriftingWeight, EquationRule};
 use crate::StateError;
-use crate::ordered::columns::{ColumnNames, read_values};
+use crate::columns::{ColumnNames, read_values};
 use crate::ordered::stdp::program::{BoundProgram, Lanes};
 use crate::ordered::stdp::synapses::{PlasticSynapses, WEIGHT};
 

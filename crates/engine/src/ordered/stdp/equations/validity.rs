@@ -12,17 +12,7 @@ use ranvier_model::{NeuronId, Step, SynapseVariable};
 use super::EquationRule;
 use crate::FaultKind;
 use crate::ordered::stdp::program::{BoundProgram, Lanes};
-use crate::ordered::stdp::synapses::{PlasticSynapses, WEIGHT};
-
-/// A value that has broken the invariant, with the numbers of its synapse and of its variable.
-#[derive(Clone, Copy)]
-pub struct InvalidValue {
-    synapse: usize,
-    number: usize,
-    value: f64,
-    /// The step of the fault.
-    step: Step,
-}
+use crate::ordered::stdp::synapses::{InvalidValue, PlasticSynapses, WEIGHT};
 
 fn is_valid(name: &str, value: f64) -> bool {
     value.is_finite() || !value.is_nan() && name != SynapseVariable::WEIGHT

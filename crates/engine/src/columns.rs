@@ -1,4 +1,4 @@
-//! The columns in which ordered inputs save their state, beside that of their targets.
+//! The columns in which a projection saves the state of its synapses, beside that of their targets.
 
 use ranvier_model::{ElementType, NeuronStates, StateColumn};
 
