@@ -394,7 +394,7 @@ def delays_at_half_steps(nest: Any, differs: bool) -> Any:
 
 @pytest.fixture(autouse=True)
 def _all_rules_are_large(nest: Any, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("ranvier.nest._connecting._MOST_MEASURED", 0)
+    monkeypatch.setattr("ranvier.nest._rules._MOST_MEASURED", 0)
 
 
 @pytest.fixture

@@ -14,9 +14,9 @@ import pytest
 THRESHOLDS: dict[str, tuple[float, ...]] = {
     "nest._connecting._FEWEST_IN_A_RULE": (1, 6),
     "nest._connecting._FEWEST_AT_AN_END": (1, 3),
-    "nest._connecting._MOST_PAIRS_TRIED": (0,),
-    "nest._connecting._MOST_MEASURED": (0,),
-    "nest._connecting._PAIRS_SEARCHED": (0,),
+    "nest._rules._MOST_PAIRS_TRIED": (0,),
+    "nest._rules._MOST_MEASURED": (0,),
+    "nest._rules._PAIRS_SEARCHED": (0,),
     "nest._connecting._SAMPLED_NODES": (1, 2),
     "nest._connecting._SAMPLED_PAIRS": (1,),
     "nest._nodes._FEWEST_APART": (1, 3, math.inf),

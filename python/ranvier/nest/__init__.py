@@ -11,7 +11,6 @@ from typing import Any
 from ranvier import _text
 from ranvier.nest import logic, math, random, raster_plot, spatial, spatial_distributions, voltage_trace
 from ranvier.nest._building import *
-from ranvier.nest._connecting import CollocatedSynapses
 from ranvier.nest._control import *
 from ranvier.nest._control import GetKernelStatus
 from ranvier.nest._differences import DifferenceWarning
@@ -24,6 +23,7 @@ from ranvier.nest._layers import *
 from ranvier.nest._node_collection import NodeCollection, to_json
 from ranvier.nest._outputs import NEST_VERSION as __version__
 from ranvier.nest._parameters import Parameter
+from ranvier.nest._syn_spec import CollocatedSynapses
 from ranvier.nest._synapse_collection import SynapseCollection
 
 _NEAREST = {

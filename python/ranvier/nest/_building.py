@@ -17,6 +17,7 @@ from ranvier.nest._kernel import kernel
 from ranvier.nest._limits import check_params, check_synapses
 from ranvier.nest._node_collection import NodeCollection, to_json
 from ranvier.nest._pairs import ConnSpec
+from ranvier.nest._syn_spec import syn_specs
 from ranvier.nest._synapse_collection import SynapseCollection
 
 __all__ = [
@@ -59,7 +60,7 @@ def Connect(
     """Connect two collections by a rule, or with "one_to_one" two arrays of ids entry by entry."""
     with kernel.timing("time_construction_connect"), kernel.network.connecting():
         network = kernel.network
-        spec, synapses = ConnSpec.of(conn_spec), _connecting.syn_specs(network, syn_spec)
+        spec, synapses = ConnSpec.of(conn_spec), syn_specs(network, syn_spec)
         if not isinstance(post, NodeCollection) or any(
             it.block.model.role != Role.SPIKE_RECORDER for it in post._parts
         ):
