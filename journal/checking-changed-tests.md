@@ -230,7 +230,7 @@ Someone who wrote none of these changes read each.
 | the time of a stop with a loss (the simulation's `stops.rs`) | at most 29 s without progress, and all gone 49 s after the last signal. Before: 29.5 s from the signal or from a failure of the store during a recovery, or 49 s if a recovery saved the work | **Looser in total time,** which S4 never bounded: it counts from the last progress. The 4 s beyond its 25 were chosen after exactly 25 s had failed 7 of 1,500 schedules. The old check had 5 s of slack. S4 now states the 4 s, so its words promise less than before, although the system is unchanged |
 | whose commit holds a stopped machine's steps (`stops.rs`) | the run's, if a recovery has left that machine out | **Looser for that one case,** and S1 says so. No present seed is known to meet it |
 | a stop during a build (`stops_with_losses.rs`) | is excused if a machine was still building at the first signal | **Looser than the old check,** which excused only a machine that left without having built. It is as strict as S1, which had this exception, and as `stops.rs`. A recovery is excused no more than before |
-| a store with only the parts of a run (`lost_log.rs`) | also loses the copies of the records | **Sound.** The store is now what the test's name says. With the copies, `verify --repair` mends it, which `test_damaged_runs.py` holds. This test no longer holds that a launch refuses such a store without a write. One trial showed that it does |
+| a store with only the parts of a run (`lost_log.rs`) | also loses the copies of the records | **Sound.** The store is now what the test's name says. With the copies, `verify --repair` mends it, which `test_damaged_runs.py` holds. That test also holds that a launch refuses such a store without a write |
 | random commands (`test_sequences.py`) | also repair a store that has no run left | **Sound.** The run log now outlasts all runs, so the step that mends it before the next loss had been skipped. It adds an assertion |
 | a pulse packet that is paused (`tests/pynest`) | runs with `strict=False` | **Sound.** The assertions are the same |
 | an MPI job with a node that cannot write (`other_launches.rs`) | also allows the new `Standing` events in its second minute, if they report no progress | **Sound.** The job ends because no `Waiting` or `Resumed` takes back its lack of machines, and either still fails the test. `mpi_node.rs` ignores a `Standing`. The demand of no progress is new |

@@ -33,6 +33,10 @@ def test_a_run_that_has_lost_its_start_is_mended_from_the_copies(lab: Lab, damag
         lose_the_start(lab.store, names[place])
     done = call("verify", "store")
     assert (done.returncode, [name in done.stderr for name in names]) == (1, [0 in damaged, 1 in damaged])
+    if 1 in damaged:
+        files = {it: it.read_bytes() for it in lab.store.rglob("*") if it.is_file()}
+        assert call(*lab.words(pair(20), "--seed", 2, duration_ms=60)).returncode == 1
+        assert files == {it: it.read_bytes() for it in lab.store.rglob("*") if it.is_file()}
     ranvier("verify", "store", "--repair")
     assert retired_in("store") == names[:1]
     assert [ranvier("spikes", "store", "--run-id", name) for name in names] == expected

@@ -20,8 +20,6 @@ from .slow_client import SlowClient
 from .trimming import trim
 
 KEEP_EVERY_MS, WARM_MS = 130, 400
-# The store's dates do not order commands that are closer than this.
-DOUBT_S = 4
 
 
 @dataclass
@@ -60,6 +58,7 @@ class Turns:
             self.histories.append(History(["--seed", seed, "--trial", trial, "--from", f"{parent}@{ms}"], ms))
         self.draw.shuffle(self.histories)
         self.living: list[tuple[History, Launch]] = []
+        self.sleeper: tuple[History, Launch] | None = None
 
     def launch(self, history: History) -> None:
         """Retires the live run, and takes this one further. Its machines stay, in whatever condition."""
@@ -94,14 +93,14 @@ class Turns:
                 launch.signal(SIGKILL)
         self._see_off()
         trim(lab)
-        self.living = [(history, launch) for launch in [*launches, sleeper]]
-        time.sleep(max(0, sleeper.signals[0][0] + DOUBT_S - now()))
+        self.living = [(history, launch) for launch in launches]
+        self.sleeper = history, sleeper
 
     def _pause_at_its_start(self, words: list[object]) -> Launch:
-        """A spare that sleeps from about its first look at the store until the next run has begun (B13)."""
+        """A spare that sleeps from about its first look at the store until the next run has begun."""
         sleeper = self.lab.launch(f"h{len(self.lab.launches) % 7}3", [*words, "--spare"])
         threads = Path(f"/proc/{sleeper.pid}/task")
-        # Its second thread shows that it has noted when it was given.
+        # Its second thread shows that the command has begun.
         while len(list(threads.iterdir())) < 2:
             pass
         sleeper.pause()
@@ -120,16 +119,42 @@ class Turns:
         for _, launch in self.living:
             launch.wake()
         for history, launch in self.living:
-            has_ended = launch.wait(60)
-            is_overtaken = "--spare" in launch.arguments and "has just begun" in str(launch.lines)
-            says_why = is_overtaken or "retired" in str(launch.lines)
-            if not has_ended or not (launch.code == -SIGKILL or says_why):
-                self.lab.complain("N2", f"{launch.host} ends with {launch.code}: {launch.lines[-2:]}")
-                launch.signal(SIGKILL)
+            self._expect_its_end(launch)
             history.told_ms = max(history.told_ms, _told_ms(launch))
         if self.lab.current_run() != current:
             self.lab.complain("B13", "a paused launch has retired a later run")
         self.living = []
+        if self.sleeper:
+            self._wake_the_sleeper(*self.sleeper)
+        self.sleeper = None
+
+    def _expect_its_end(self, launch: Launch) -> None:
+        has_ended = launch.wait(60)
+        is_overtaken = "--spare" in launch.arguments and "has just begun" in str(launch.lines)
+        says_why = is_overtaken or "retired" in str(launch.lines)
+        if not has_ended or not (launch.code == -SIGKILL or says_why):
+            self.lab.complain("N2", f"{launch.host} ends with {launch.code}: {launch.lines[-2:]}")
+            launch.signal(SIGKILL)
+
+    def _wake_the_sleeper(self, history: History, sleeper: Launch) -> None:
+        """It ends, or else its `--overwrite` acts as if it were given now. `restore` must undo that (M3)."""
+        lab, later = self.lab, self.lab.current_run()
+        sleeper.wake()
+        wait_for(lambda: sleeper.code is not None or lab.current_run() != later, 60)
+        if lab.current_run() == later:
+            return self._expect_its_end(sleeper)
+        lab.counts["later runs that a paused --overwrite retired"] += 1
+        sleeper.signal(SIGKILL)
+        sleeper.wait(20)
+        history.told_ms = max(history.told_ms, _told_ms(sleeper))
+        if lab.current_run() != history.run:
+            lab.complain("M3", f"a paused launch has not gone back to {history}")
+        retired = json.loads(read("status --json", lab.store))["retired"]
+        if not any(it["run"] == later and it["whole"] for it in retired):
+            lab.complain("B14", f"a paused launch has not left the later run whole: {retired}")
+        if (done := ranvier("restore", lab.store, later)).returncode or lab.current_run() != later:
+            lab.complain("M3", f"the later run is not restored: {done.stderr[-300:]}")
+        return None
 
     def restore(self, history: History) -> None:
         lab, draw = self.lab, self.draw
