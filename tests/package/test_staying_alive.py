@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -359,3 +360,15 @@ def test_ranks_that_wait_sleep(ours: Callable[[str], list[int]]) -> None:
         time.sleep(3)
         # One thread that spins would take 300.
         assert ticks() - before < 30
+
+
+def test_a_script_follows_commits_that_come_just_before_its_launch(undisturbed: list[object]) -> None:
+    """The third round reads, and then sets a list, which takes a whole model.
+
+    A killed script's machines may commit that round late. The launcher stands in for them.
+    """
+    play("store", 2)
+    shutil.copytree("store", "later")
+    play("later", 6)
+    launcher = ["sh", "-c", 'cp -rn later/. store; exec "$@"', "sh"]
+    assert play("store", ROUNDS, launcher=launcher, address="127.0.0.1") == undisturbed

@@ -39,6 +39,8 @@ pub struct SteeredLaunch {
     pub steering: Steering<EditedNetwork>,
     /// No window passes a multiple of this. It is read from the log when it is needed.
     pub window_steps: Option<Step>,
+    /// Whether a machine has accepted the store's run for this launch.
+    pub has_opened: bool,
 }
 
 /// Why a wait for the ranks has ended.
@@ -123,7 +125,8 @@ impl SteeredLaunch {
                 News::Committed(step) => self.steering.handle_commit(step),
                 News::Failed(exit) => return Err(ControlError::Launch(exit)),
                 News::Overtaken => return Ok(Awaited::Overtaken),
-                News::Opened(_) | News::Died | News::Finished => {}
+                News::Opened(_) => self.has_opened = true,
+                News::Died | News::Finished => {}
             }
         }
     }

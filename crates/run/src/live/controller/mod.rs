@@ -352,6 +352,7 @@ impl Controller {
                 model: self.stage.first.clone(),
                 steering,
                 window_steps: None,
+                has_opened: false,
             });
             (self.course.is_open, self.course.has_followed, self.course.past) = (true, false, None);
             self.stage.changes.clear();
@@ -366,6 +367,11 @@ impl Controller {
             ..Instruction::default()
         });
         let replies = launch.replies(&mut self.machines, script, &self.asked.store, step).await;
+        // Late commits can also make a launch refuse the run, if that took on another model at this very step.
+        let is_refused = matches!(replies, Err(ControlError::Launch(_))) && !launch.has_opened;
+        if is_refused && unwanted.is_none() && self.catch_up().await.is_ok() {
+            return Ok(Vec::new());
+        }
         let Awaited::Done(Replies { spikes, answers, .. }) = replies? else {
             return self.catch_up().await.map(|()| Vec::new());
         };
