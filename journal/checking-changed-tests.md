@@ -234,3 +234,11 @@ Someone who wrote none of these changes read each.
 | random commands (`test_sequences.py`) | also repair a store that has no run left | **Sound.** The run log now outlasts all runs, so the step that mends it before the next loss had been skipped. It adds an assertion |
 | a pulse packet that is paused (`tests/pynest`) | runs with `strict=False` | **Sound.** The assertions are the same |
 | an MPI job with a node that cannot write (`other_launches.rs`) | also allows the new `Standing` events in its second minute, if they report no progress | **Sound.** The job ends because no `Waiting` or `Resumed` takes back its lack of machines, and either still fails the test. `mpi_node.rs` ignores a `Standing`. The demand of no progress is new |
+
+## The campaign's scenario `restore`
+
+It failed with the seed 7719: a launch with `--overwrite` that was paused at its start woke, and retired a later run. The scenario demanded the refusal by dates that [has been deleted](README.md).
+It now demands that such a launch leaves the later run whole, that `restore` brings that back, and that the launch then ends. A launch that had joined its run may still touch no later one.
+
+A second reader agreed that the old demand was void, and found the first replacement **weaker** in four ways. The woken launch ended the live machines that the next command was to meet. It was killed where it had to end by itself.
+Any takeover was accepted. And a second `restore` could hide a fault of the first. Each was mended as that reader proposed. Nobody has read the mended version.

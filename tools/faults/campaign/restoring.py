@@ -92,6 +92,15 @@ class Turns:
             elif fate == "killed":
                 launch.signal(SIGKILL)
         self._see_off()
+        if self._wake_the_sleeper():
+            # The next command has to meet live machines too.
+            for at, launch in enumerate(launches):
+                if not launch.signals and launch.wait(5):
+                    self._expect_its_end(launch)
+                    history.told_ms = max(history.told_ms, _told_ms(launch))
+                    launches[at] = lab.launch(launch.host, words)
+            awake = [it for it in launches if not it.signals]
+            assert wait_for(lambda: all(it.last("epoch") for it in awake), 90), "a machine does not come back"
         trim(lab)
         self.living = [(history, launch) for launch in launches]
         self.sleeper = history, sleeper
@@ -124,9 +133,6 @@ class Turns:
         if self.lab.current_run() != current:
             self.lab.complain("B13", "a paused launch has retired a later run")
         self.living = []
-        if self.sleeper:
-            self._wake_the_sleeper(*self.sleeper)
-        self.sleeper = None
 
     def _expect_its_end(self, launch: Launch) -> None:
         has_ended = launch.wait(60)
@@ -136,25 +142,33 @@ class Turns:
             self.lab.complain("N2", f"{launch.host} ends with {launch.code}: {launch.lines[-2:]}")
             launch.signal(SIGKILL)
 
-    def _wake_the_sleeper(self, history: History, sleeper: Launch) -> None:
-        """It ends, or else its `--overwrite` acts as if it were given now. `restore` must undo that (M3)."""
-        lab, later = self.lab, self.lab.current_run()
+    def _wake_the_sleeper(self) -> bool:
+        """It ends, or else its `--overwrite` acts as if it were given now. `restore` must undo that (M3).
+
+        Returns whether it has retired the current run.
+        """
+        if not self.sleeper:
+            return False
+        (history, sleeper), self.sleeper = self.sleeper, None
+        lab, later, had_joined = self.lab, self.lab.current_run(), sleeper.last("epoch")
         sleeper.wake()
-        wait_for(lambda: sleeper.code is not None or lab.current_run() != later, 60)
-        if lab.current_run() == later:
-            return self._expect_its_end(sleeper)
-        lab.counts["later runs that a paused --overwrite retired"] += 1
-        sleeper.signal(SIGKILL)
-        sleeper.wait(20)
+        wait_for(lambda: sleeper.code is not None or sleeper.last("epoch") != had_joined, 60)
+        if has_retired := lab.current_run() != later:
+            lab.counts["later runs that a paused --overwrite retired"] += 1
+            if had_joined:
+                lab.complain("B13", "a machine of an earlier run has retired a later one")
+            if lab.current_run() != history.run:
+                lab.complain("M3", f"a paused launch has not gone back to {history}")
+            retired = json.loads(read("status --json", lab.store))["retired"]
+            if not any(it["run"] == later and it["whole"] for it in retired):
+                lab.complain("B14", f"a paused launch has not left the later run whole: {retired}")
+            if (done := ranvier("restore", lab.store, later)).returncode:
+                lab.complain("M3", f"the later run is not restored: {done.stderr[-300:]}")
+        self._expect_its_end(sleeper)
         history.told_ms = max(history.told_ms, _told_ms(sleeper))
-        if lab.current_run() != history.run:
-            lab.complain("M3", f"a paused launch has not gone back to {history}")
-        retired = json.loads(read("status --json", lab.store))["retired"]
-        if not any(it["run"] == later and it["whole"] for it in retired):
-            lab.complain("B14", f"a paused launch has not left the later run whole: {retired}")
-        if (done := ranvier("restore", lab.store, later)).returncode or lab.current_run() != later:
-            lab.complain("M3", f"the later run is not restored: {done.stderr[-300:]}")
-        return None
+        if lab.current_run() != later:
+            lab.complain("B13", "the later run is not the current one after the paused launch has ended")
+        return has_retired
 
     def restore(self, history: History) -> None:
         lab, draw = self.lab, self.draw
@@ -176,6 +190,8 @@ class Turns:
             lab.complain("M3", f"restore fails: {done.stderr[-300:]}")
         self._see_off()
         self._judge(history)
+        if self._wake_the_sleeper():
+            self._judge(history)
         trim(lab)
 
     def _judge(self, history: History) -> None:
