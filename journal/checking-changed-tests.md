@@ -237,7 +237,7 @@ Someone who wrote none of these changes read each.
 
 ## The campaign's scenario `restore`
 
-It failed with the seed 7719: a launch with `--overwrite` that was paused at its start woke, and retired a later run. The scenario demanded the refusal by dates that [has been deleted](README.md).
+It failed with the seed 7719: a launch with `--overwrite` that was paused at its start woke, and retired a later run. The scenario demanded the refusal by dates that [has been deleted](removing-only-retires.md).
 It now demands that such a launch leaves the later run whole, that `restore` brings that back, and that the launch then ends. A launch that had joined its run may still touch no later one.
 
 A second reader agreed that the old demand was void, and found the first replacement **weaker** in four ways. The woken launch ended the live machines that the next command was to meet. It was killed where it had to end by itself.

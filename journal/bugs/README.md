@@ -579,3 +579,4 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [`mpirun` signalled another test](mpirun-signalled-another-test.md)
 - [The pretended nodes of an MPI test raced for one folder](pretended-nodes-raced-for-a-folder.md)
 - [The checker of fault tests needed a spike in the run's last steps](the-checker-needed-a-last-spike.md)
+- [A late commit made a launch refuse its own script](a-late-commit-made-a-launch-refuse-its-script.md)
