@@ -74,3 +74,12 @@ Apart from the campaign, these found no wrong answer on 2d68a730:
 | 120 pairs of laws for weights and delays, 96 million synapses | SciPy's distributions, by Kolmogorov and Smirnov's test |
 
 The reader in `docs/store-format.md` was wrong for stores with signals, and for parts that had outlived their epoch. No test ran it, and now one does.
+
+## Later: after the rules of numerics 9
+
+All 66 scenarios ran with the seed 7719 on fb868d98, up to eleven at a time and partly beside the whole test suite. In 63 nothing was found. The 65 that ended had 2,013 faults.
+
+| scenario | finding | cause |
+|---|---|---|
+| `restore`, `s3-restore` | A paused `--overwrite` woke and retired a later run. On S3 the checker then compared the wrong run, and did not end | The scenario demanded a refusal by dates that has been deleted. [It was replaced](checking-changed-tests.md#the-campaigns-scenario-restore). Its first replacement passed on both stores. The final one passed on a directory, with ten such launches |
+| `clocks` | One machine died of SIGSEGV as it exited, after its stop had been committed | The kernel's report shows a semaphore of the C library in unmapped memory. That fits libfaketime's, as [seen before](promises-at-format-3.md). It was not traced further |
