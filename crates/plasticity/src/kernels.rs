@@ -1,42 +1,38 @@
 //! A rule's formulas, applied to many synapses at a time.
 
-use fearless_simd::prelude::*;
-use fearless_simd::{Level, f64x8};
-use ranvier_simd::{dispatch, unrolled};
+use fearless_simd::Level;
+use ranvier_simd::dispatch;
+use ranvier_simd::hints::FetchQueue;
 
+use crate::Decay;
+use crate::doubles::Doubles;
 use crate::rule::LearningRule;
 
-/// The synapses in one vector.
-pub const LANES: usize = 8;
 /// A batch has so many slots for synapses.
 pub const SLOTS: usize = 1024;
 
-/// What some synapses find when a spike reaches them. The columns are in whole multiples of [`LANES`].
+/// What some synapses find when a spike reaches them. Each column is at least as long as that of their weights.
 pub struct Traces<'a> {
-    /// The trace of the other side.
+    /// The trace of the other side just after its last spike, the steps since then, and how it decays.
     pub other: &'a [f64],
+    /// See `other`.
+    pub steps: &'a [u32],
+    /// See `other`.
+    pub decay: Decay,
     /// The slow trace of the side that has fired, just before it did.
     pub own_slow: &'a [f64],
 }
 
 /// A rule with values for its parameters.
+///
+/// The `weights` come in whole multiples of [`LANES`](crate::LANES). The formulas leave the way to memory idle, so a kernel
+/// meanwhile fetches some of the memory that is wanted `next`.
 pub trait Kernels: Send + Sync {
-    /// Changes the `weights` in some `slots`, which postsynaptic spikes have reached. Only the low bits of a slot count.
-    ///
-    /// It takes the last vector first. A slot may be in several vectors, but not twice in one.
-    fn after_post(&self, level: Level, weights: &mut [f64; SLOTS], slots: &[u32], traces: Traces);
+    /// Changes the weights of synapses that a postsynaptic spike has reached.
+    fn after_post(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue);
 
     /// Changes the weights of synapses whose source has fired.
-    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces);
-}
-
-/// The `values` in some `slots`.
-#[inline(always)]
-pub fn gather<S: Simd>(simd: S, values: &[f64; SLOTS], slots: &[u32; LANES]) -> f64x8<S> {
-    f64x8::load_array(
-        simd,
-        unrolled!(for lane in [0, 1, 2, 3, 4, 5, 6, 7] values[slots[lane] as usize % SLOTS]),
-    )
+    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue);
 }
 
 /// Applies a rule, whose formulas are for magnitudes, to weights that all have this `sign`.
@@ -45,36 +41,37 @@ pub(crate) struct Signed<R> {
     pub sign: f64,
 }
 
-impl Traces<'_> {
-    #[inline(always)]
-    fn vectors(&self, len: usize) -> [&[[f64; LANES]]; 2] {
-        [&self.other.as_chunks().0[..len], &self.own_slow.as_chunks().0[..len]]
-    }
+/// The body of a kernel, which applies the `formula` of a rule.
+macro_rules! apply {
+    ($signed:ident.$formula:ident($level:ident, $weights:ident, $traces:ident, $next:ident)) => {
+        dispatch!($level, simd => {
+            let (rule, sign, Traces { other, steps, decay, own_slow }) = ($signed.rule, $signed.sign, $traces);
+            let (len, width) = ($weights.len(), width_of(simd));
+            let spikes = other[..len].chunks_exact(width).zip(steps[..len].chunks_exact(width));
+            let columns = $weights.chunks_exact_mut(width).zip(spikes).zip(own_slow[..len].chunks_exact(width));
+            let mut next = $next.trickle();
+            for ((weights, (other, steps)), own_slow) in columns {
+                next.fetch(width / 8);
+                let trace = decay.after_each(simd, steps) * Doubles::load(simd, other);
+                next.fetch(width / 8);
+                let weight = Doubles::load(simd, weights).abs();
+                (rule.$formula(weight, trace, Doubles::load(simd, own_slow)) * sign).store(weights);
+            }
+        })
+    };
+}
+
+#[inline(always)]
+fn width_of<S: fearless_simd::Simd>(_: S) -> usize {
+    Doubles::<S>::LEN
 }
 
 impl<R: LearningRule> Kernels for Signed<R> {
-    fn after_post(&self, level: Level, weights: &mut [f64; SLOTS], slots: &[u32], traces: Traces) {
-        dispatch!(level, simd => {
-            let (rule, sign, weights, slots) = (self.rule, self.sign, &mut *weights, slots.as_chunks().0);
-            let [other, own_slow] = traces.vectors(slots.len());
-            for (at, slots) in slots.iter().enumerate().rev() {
-                let (other, own_slow) = (f64x8::load_array(simd, other[at]), f64x8::load_array(simd, own_slow[at]));
-                let after = (rule.after_post(gather(simd, weights, slots).abs(), other, own_slow) * sign).to_array();
-                for lane in 0..LANES {
-                    weights[slots[lane] as usize % SLOTS] = after[lane];
-                }
-            }
-        });
+    fn after_post(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue) {
+        apply!(self.after_post(level, weights, traces, next));
     }
 
-    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces) {
-        dispatch!(level, simd => {
-            let (rule, sign, weights) = (self.rule, self.sign, weights.as_chunks_mut().0);
-            let [other, own_slow] = traces.vectors(weights.len());
-            for (at, weights) in weights.iter_mut().enumerate() {
-                let (other, own_slow) = (f64x8::load_array(simd, other[at]), f64x8::load_array(simd, own_slow[at]));
-                *weights = (rule.after_pre(f64x8::load_array(simd, *weights).abs(), other, own_slow) * sign).to_array();
-            }
-        });
+    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue) {
+        apply!(self.after_pre(level, weights, traces, next));
     }
 }

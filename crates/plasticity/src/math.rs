@@ -5,7 +5,8 @@
 use std::f64::consts::FRAC_1_SQRT_2;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f64x8, u64x8};
+
+use crate::doubles::Doubles;
 
 /// Adding this rounds a number to a whole one, and leaves that in the low bits of the sum.
 const ROUNDER: f64 = (3u64 << 51) as f64;
@@ -15,17 +16,21 @@ const LARGEST_EXPONENT: f64 = 1000.0;
 /// The polynomial in `x` with these coefficients, from the highest power down.
 macro_rules! horner {
     ($x:ident; $highest:literal, $($lower:literal),*) => {{
-        let sum = f64x8::splat($x.simd, $highest);
-        $(let sum = sum.mul_add_precise($x, $lower);)*
+        let sum = $x.each($highest);
+        $(let sum = sum.mul_add($x, $x.each($lower));)*
         sum
     }};
 }
 
 /// 2 to the power of `x` times a `factor`. That product must lie between -1020 and 1020.
 #[inline(always)]
-pub fn exp2<S: Simd>(x: f64x8<S>, factor: f64) -> f64x8<S> {
-    let rounded = x.mul_add_precise(factor, ROUNDER);
-    let rest = x.mul_sub_precise(factor, rounded - ROUNDER);
+pub(crate) fn exp2<S: Simd>(x: Doubles<S>, factor: f64) -> Doubles<S> {
+    let rounded = x.mul_add(x.each(factor), x.each(ROUNDER));
+    let rest = x.zip(
+        rounded - ROUNDER,
+        #[inline(always)]
+        |x, whole| x.mul_sub_precise(factor, whole),
+    );
     // Odd and even powers are summed apart, which halves the chain of operations that wait for each other.
     let square = rest * rest;
     let even = horner!(square;
@@ -34,37 +39,55 @@ pub fn exp2<S: Simd>(x: f64x8<S>, factor: f64) -> f64x8<S> {
     let odd = horner!(square;
         1.0205905413765595e-7, 1.5252672924850737e-5, 1.3333558200794592e-3, 0.05550410866465167,
         0.6931471805599462);
-    let power = odd.mul_add_precise(rest, even);
-    (power.bitcast::<u64x8<S>>() + (rounded.bitcast::<u64x8<S>>() << 52)).bitcast()
+    let power = odd.mul_add(rest, even);
+    power.zip(
+        rounded,
+        #[inline(always)]
+        |power, rounded| S::f64s::from_bits(power.to_bits() + (rounded.to_bits() << 52)),
+    )
 }
 
 /// The binary logarithm of a positive, normal number.
 #[inline(always)]
-fn log2<S: Simd>(x: f64x8<S>) -> f64x8<S> {
+fn log2<S: Simd>(x: Doubles<S>) -> Doubles<S> {
     // x = 2^doublings * m, with m between the roots of a half and of two.
     const FRACTION: u64 = (1 << 52) - 1;
-    let shifted = x.bitcast::<u64x8<S>>() + (1f64.to_bits() - FRAC_1_SQRT_2.to_bits());
-    let doublings = ((shifted >> 52) + ROUNDER.to_bits()).bitcast::<f64x8<S>>() - (ROUNDER + 1023.0);
-    let m = ((shifted & FRACTION) + FRAC_1_SQRT_2.to_bits()).bitcast::<f64x8<S>>();
+    let shifted = x.map(
+        #[inline(always)]
+        |x| S::f64s::from_bits(x.to_bits() + (1f64.to_bits() - FRAC_1_SQRT_2.to_bits())),
+    );
+    let doublings = shifted.map(
+        #[inline(always)]
+        |it| S::f64s::from_bits((it.to_bits() >> 52) + ROUNDER.to_bits()),
+    ) - (ROUNDER + 1023.0);
+    let m = shifted.map(
+        #[inline(always)]
+        |it| S::f64s::from_bits((it.to_bits() & FRACTION) + FRAC_1_SQRT_2.to_bits()),
+    );
     // The logarithm of m is 2 atanh(s), which is an odd function.
     let s = (m - 1.0) / (m + 1.0);
     let square = s * s;
     let series = horner!(square;
         0.24291815437461847, 0.26144408195618823, 0.3206163931685336, 0.4121984019791472,
         0.5770780172467521, 0.9617966939243336, 2.885390081777927);
-    series.mul_add_precise(s, doublings)
+    series.mul_add(s, doublings)
 }
 
 /// A `base` of 0 or more to an `exponent` of 0 or more. The usual exponents need no logarithm.
 #[inline(always)]
-pub(crate) fn power<S: Simd>(base: f64x8<S>, exponent: f64) -> f64x8<S> {
+pub(crate) fn power<S: Simd>(base: Doubles<S>, exponent: f64) -> Doubles<S> {
     match exponent {
-        0.0 => f64x8::splat(base.simd, 1.0),
+        0.0 => base.each(1.0),
         1.0 => base,
         _ => {
-            let doublings = (log2(base) * exponent).min(LARGEST_EXPONENT);
-            let is_positive = base.simd_ge(f64::MIN_POSITIVE) & doublings.simd_gt(-LARGEST_EXPONENT);
-            is_positive.select(exp2(doublings, 1.0), f64x8::splat(base.simd, 0.0))
+            let doublings = (log2(base) * exponent).map(
+                #[inline(always)]
+                |it| it.min(LARGEST_EXPONENT),
+            );
+            let (power, zero) = (exp2(doublings, 1.0), base.each(0.0));
+            power
+                .where_below([base.each(-LARGEST_EXPONENT), doublings], zero)
+                .where_below([base.each(f64::MIN_POSITIVE.next_down()), base], zero)
         }
     }
 }
@@ -80,7 +103,11 @@ mod tests {
         for exponent in [1e-3, 0.4, 0.999, 3.0, 200.0] {
             for base in (-4000..300).map(|it| 1.01f64.powi(it)).chain([0.0]) {
                 let powers = [Instructions::Best, Instructions::Avx2, Instructions::Portable]
-                    .map(|it| dispatch!(it.level(), simd => power(f64x8::splat(simd, base), exponent)[0]));
+                    .map(|it| {
+ let mut lanes = [0.0; crate::LANES];
+ dispatch!(it.level(), simd => power(Doubles::splat(simd, base), exponent).store(&mut lanes));
+ lanes[0]
+});
                 assert_eq!(powers, [powers[0]; 3]);
                 let exact = base.powf(exponent);
                 let allowed = exact * 1e-15 * (1.0 + exponent + exact.max(1e-300).ln().abs()) + 1e-300;

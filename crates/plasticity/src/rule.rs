@@ -1,8 +1,9 @@
 //! The trait that a learning rule implements, its parameters, and helpers for its formulas.
 
-use fearless_simd::f64x8;
-use fearless_simd::prelude::*;
+use fearless_simd::Simd;
 use serde::{Deserialize, Serialize};
+
+use crate::doubles::Doubles;
 
 /// The formulas of a rule. Weights are magnitudes here: they have the sign of `Wmax` everywhere else.
 ///
@@ -21,10 +22,10 @@ pub(crate) trait LearningRule: Copy + Send + Sync + 'static {
     fn new(parameters: &RuleValues) -> Self;
 
     /// The weight after a postsynaptic spike, which finds the presynaptic `trace`. `own_slow` is postsynaptic.
-    fn after_post<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, own_slow: f64x8<S>) -> f64x8<S>;
+    fn after_post<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, own_slow: Doubles<S>) -> Doubles<S>;
 
     /// The weight after a presynaptic spike, which finds the postsynaptic `trace`. `own_slow` is presynaptic.
-    fn after_pre<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, own_slow: f64x8<S>) -> f64x8<S>;
+    fn after_pre<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, own_slow: Doubles<S>) -> Doubles<S>;
 }
 
 /// A number that a rule takes.
@@ -70,12 +71,12 @@ impl RuleValues {
 
 /// The lesser of the two.
 #[inline(always)]
-pub(crate) fn at_most<S: Simd>(weight: f64x8<S>, most: f64) -> f64x8<S> {
-    weight.simd_lt(most).select(weight, f64x8::splat(weight.simd, most))
+pub(crate) fn at_most<S: Simd>(weight: Doubles<S>, most: f64) -> Doubles<S> {
+    weight.where_below([weight, weight.each(most)], weight.each(most))
 }
 
 /// 0 in place of a negative weight. A NaN, which comes of a weight that has overflowed, stays to be found.
 #[inline(always)]
-pub(crate) fn not_negative<S: Simd>(weight: f64x8<S>) -> f64x8<S> {
-    weight.simd_lt(0.0).select(f64x8::splat(weight.simd, 0.0), weight)
+pub(crate) fn not_negative<S: Simd>(weight: Doubles<S>) -> Doubles<S> {
+    weight.each(0.0).where_below([weight, weight.each(0.0)], weight)
 }

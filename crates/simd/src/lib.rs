@@ -2,6 +2,7 @@
 
 mod dispatch;
 pub mod hints;
+pub mod records;
 mod spreader;
 mod transpose;
 #[cfg(target_arch = "x86_64")]

@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Avx512, f32x4, f32x8, i16x32, i64x8, kernel, u32x8, u32x16};
+use fearless_simd::{Avx512, f32x4, f32x8, f64x8, i16x32, i64x8, kernel, u8x64, u32x8, u32x16};
 
 use crate::unrolled;
 
@@ -100,5 +100,37 @@ kernel!(
             _mm256_shuffle_ps::<0xee>(back_ab, back_cd),
         ];
         unrolled!(for column in [0, 1, 2, 3] f32x8::simd_from(simd, columns[column]).to_array())
+    }
+);
+
+kernel!(
+    /// Eight records, of which `front` and `back` are the first and the last 64 bytes. The `picks` say which of those 128 bytes
+    /// make their words and their doubles.
+    #[inline(always)]
+    pub fn unpack(simd: Avx512, front: &[u8], back: &[u8], picks: &[[u8; 64]; 2]) -> ([u32; 8], [f64; 8]) {
+        let (front, back) = (u8x64::from_slice(simd, front).into(), u8x64::from_slice(simd, back).into());
+        let words = _mm512_permutex2var_epi8(front, u8x64::load_array(simd, picks[0]).into(), back);
+        let doubles = _mm512_permutex2var_epi8(front, u8x64::load_array(simd, picks[1]).into(), back);
+        (
+            u32x8::simd_from(simd, _mm512_castsi512_si256(words)).to_array(),
+            f64x8::simd_from(simd, _mm512_castsi512_pd(doubles)).to_array(),
+        )
+    }
+);
+
+kernel!(
+    /// Replaces those of 64 `bytes` that a `mask` chooses by the bytes of some `doubles` that the `picks` name.
+    #[inline(always)]
+    pub fn repack(simd: Avx512, bytes: &mut [u8; 64], doubles: [f64; 8], picks: &[u8; 64], mask: u64) {
+        let doubles = _mm512_castpd_si512(f64x8::load_array(simd, doubles).into());
+        let spread = _mm512_permutexvar_epi8(u8x64::load_array(simd, *picks).into(), doubles);
+        #[expect(
+            unsafe_code,
+            reason = "the safe twin, a load and a blend, would wait for the store before it"
+        )]
+        // SAFETY: it writes only within the 64 bytes, to which it has the only reference.
+        unsafe {
+            _mm512_mask_storeu_epi8(bytes.as_mut_ptr().cast(), mask, spread);
+        }
     }
 );

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step, Synapse};
-use ranvier_simd::hints;
+use ranvier_simd::hints::{self, FetchQueue};
 
 pub use self::records::SynapseRecords;
 use self::sorting::SortedRows;
@@ -114,10 +114,10 @@ impl SynapseTable {
         synapses.start as usize..synapses.end as usize
     }
 
-    /// Asks for the memory that [`Self::row`] will read first.
+    /// Adds the memory that [`Self::row`] will read first for each of some `sources` to a `queue`.
     #[inline(always)]
-    pub fn prefetch_row(&self, source: NeuronId) {
-        self.rows.prefetch(source.wrapping_sub(self.first_source));
+    pub fn queue_index(&self, sources: impl ExactSizeIterator<Item = NeuronId>, queue: &mut FetchQueue) {
+        self.rows.queue(sources.map(|source| source.wrapping_sub(self.first_source)), queue);
     }
 
     /// Each source that has synapses with their numbers, in order.

@@ -1,8 +1,9 @@
 //! Gütig et al. (2003), J Neurosci 23:3697. Each change is a power of the distance to the bound that it moves towards.
 //! With exponents of 0 that is the additive rule of Song et al. (2000), and with 1 the multiplicative one.
 
-use fearless_simd::{Simd, f64x8};
+use fearless_simd::Simd;
 
+use crate::doubles::Doubles;
 use crate::math::power;
 use crate::rule::Allowed::{NotNegative, NotZero, TimeConstant};
 use crate::rule::{LearningRule, RuleParameter, RuleValues, at_most, not_negative, parameter};
@@ -39,13 +40,13 @@ impl LearningRule for Guetig {
     }
 
     #[inline(always)]
-    fn after_post<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, _: f64x8<S>) -> f64x8<S> {
+    fn after_post<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, _: Doubles<S>) -> Doubles<S> {
         let share = weight / self.w_max;
         at_most(share + power(-share + 1.0, self.mu_plus) * self.lambda * trace, 1.0) * self.w_max
     }
 
     #[inline(always)]
-    fn after_pre<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, _: f64x8<S>) -> f64x8<S> {
+    fn after_pre<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, _: Doubles<S>) -> Doubles<S> {
         let share = weight / self.w_max;
         not_negative(share - power(share, self.mu_minus) * (self.alpha * self.lambda) * trace) * self.w_max
     }

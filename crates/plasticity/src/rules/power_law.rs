@@ -1,8 +1,9 @@
 //! Morrison et al. (2007), Neural Comput 19:1437. Potentiation is a power of the weight, and depression is
 //! proportional to it. Nothing bounds the weights from above.
 
-use fearless_simd::{Simd, f64x8};
+use fearless_simd::Simd;
 
+use crate::doubles::Doubles;
 use crate::math::power;
 use crate::rule::Allowed::{NotNegative, Positive, TimeConstant};
 use crate::rule::{LearningRule, RuleParameter, RuleValues, not_negative, parameter};
@@ -31,12 +32,12 @@ impl LearningRule for PowerLaw {
     }
 
     #[inline(always)]
-    fn after_post<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, _: f64x8<S>) -> f64x8<S> {
+    fn after_post<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, _: Doubles<S>) -> Doubles<S> {
         weight + power(weight, self.mu) * self.lambda * trace
     }
 
     #[inline(always)]
-    fn after_pre<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, _: f64x8<S>) -> f64x8<S> {
+    fn after_pre<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, _: Doubles<S>) -> Doubles<S> {
         not_negative(weight - weight * (self.lambda * self.alpha) * trace)
     }
 }

@@ -1,8 +1,9 @@
 //! Pfister and Gerstner (2006), J Neurosci 26:9673, with all spikes interacting. A pair of spikes counts for more
 //! if the neuron that fires second has fired shortly before.
 
-use fearless_simd::{Simd, f64x8};
+use fearless_simd::Simd;
 
+use crate::doubles::Doubles;
 use crate::rule::Allowed::{NotNegative, NotZero, TimeConstant};
 use crate::rule::{LearningRule, RuleParameter, RuleValues, at_most, not_negative, parameter};
 
@@ -40,12 +41,12 @@ impl LearningRule for Triplet {
     }
 
     #[inline(always)]
-    fn after_post<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, own_slow: f64x8<S>) -> f64x8<S> {
+    fn after_post<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, own_slow: Doubles<S>) -> Doubles<S> {
         at_most(weight + trace * (own_slow * self.a_plus_triplet + self.a_plus), self.w_max)
     }
 
     #[inline(always)]
-    fn after_pre<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, own_slow: f64x8<S>) -> f64x8<S> {
+    fn after_pre<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, own_slow: Doubles<S>) -> Doubles<S> {
         not_negative(weight - trace * (own_slow * self.a_minus_triplet + self.a_minus))
     }
 }

@@ -1,8 +1,9 @@
 //! Vogels et al. (2011), Science 334:1569, for inhibitory synapses. Spikes that are close together strengthen the
 //! synapse in either order, and each presynaptic spike weakens it. That holds the target near one rate.
 
-use fearless_simd::{Simd, f64x8};
+use fearless_simd::Simd;
 
+use crate::doubles::Doubles;
 use crate::rule::Allowed::{NotNegative, NotZero, TimeConstant};
 use crate::rule::{LearningRule, RuleParameter, RuleValues, at_most, not_negative, parameter};
 
@@ -33,12 +34,12 @@ impl LearningRule for VogelsSprekeler {
     }
 
     #[inline(always)]
-    fn after_post<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, _: f64x8<S>) -> f64x8<S> {
+    fn after_post<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, _: Doubles<S>) -> Doubles<S> {
         at_most(weight + trace * self.eta, self.w_max)
     }
 
     #[inline(always)]
-    fn after_pre<S: Simd>(&self, weight: f64x8<S>, trace: f64x8<S>, _: f64x8<S>) -> f64x8<S> {
+    fn after_pre<S: Simd>(&self, weight: Doubles<S>, trace: Doubles<S>, _: Doubles<S>) -> Doubles<S> {
         not_negative(at_most(weight + trace * self.eta, self.w_max) - self.alpha * self.eta)
     }
 }

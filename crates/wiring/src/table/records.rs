@@ -9,12 +9,15 @@ use std::ops::Range;
 
 use fearless_simd::Simd;
 use ranvier_model::Step;
-use ranvier_simd::hints::{self, Burst};
-use ranvier_simd::{transposed, unrolled};
+use ranvier_simd::hints::{self, FetchQueue};
+use ranvier_simd::{records, transposed, unrolled};
 
 const VALUE: usize = size_of::<f64>();
 /// A synapse's *word* has its place in the high half, and its extra delay or else the end of the record before in the low one.
 const WORD: usize = size_of::<u32>();
+/// The size of a record with one value, with and without an extra delay.
+const LONG: usize = WORD + VALUE;
+const SHORT: usize = WORD / 2 + VALUE;
 
 /// A record for each synapse of a table. Its value 0 begins as its weight, and any others as 0.
 pub struct SynapseRecords {
@@ -175,11 +178,54 @@ impl SynapseRecords {
         }
     }
 
-    /// Asks for the cache lines that hold some `runs` of synapses.
+    /// Adds the cache lines that hold some `runs` of synapses to a `queue`.
     #[inline(always)]
-    pub fn prefetch(&self, runs: impl Iterator<Item = Range<usize>>, burst: &mut Burst) {
+    pub fn queue(&self, runs: impl Iterator<Item = Range<usize>>, queue: &mut FetchQueue) {
         let overlap = WORD - self.bytes_each as usize % VALUE;
-        burst.fetch(&self.bytes, runs.map(|run| self.start(run.start)..self.start(run.end) + overlap));
+        queue.add_spans(&self.bytes, runs.map(|run| self.start(run.start)..self.start(run.end) + overlap));
+    }
+
+    /// Copies the [words](Self::delay_mask) and the first values of some `runs` of synapses to two columns, end to end.
+    /// Each record must have only that value. This is quicker than to read synapses by their numbers, unless the runs are short.
+    #[inline(always)]
+    pub fn read_runs<S: Simd>(
+        &self,
+        simd: S,
+        runs: impl Iterator<Item = Range<usize>>,
+        words: &mut [u32],
+        values: &mut [f64],
+    ) {
+        let (bytes_each, mut end) = (self.bytes_each(), 0);
+        for run in runs {
+            let slots = end..end + run.len();
+            end = slots.end;
+            let bytes = &self.bytes[self.start(run.start)..self.start(run.end - 1) + WORD + VALUE];
+            match bytes_each {
+                LONG => {
+                    records::unpack::<S, LONG>(simd, bytes, &mut words[slots.clone()], &mut values[slots])
+                }
+                _ => records::unpack::<S, SHORT>(simd, bytes, &mut words[slots.clone()], &mut values[slots]),
+            }
+        }
+    }
+
+    /// Copies those `values` back.
+    #[inline(always)]
+    pub fn write_runs<S: Simd>(
+        &mut self,
+        simd: S,
+        runs: impl Iterator<Item = Range<usize>>,
+        mut values: &[f64],
+    ) {
+        for run in runs {
+            let own;
+            (own, values) = values.split_at(run.len());
+            let bytes = self.start(run.start)..self.start(run.end - 1) + WORD + VALUE;
+            match self.bytes_each() {
+                LONG => records::repack::<S, LONG>(simd, &mut self.bytes[bytes], own),
+                _ => records::repack::<S, SHORT>(simd, &mut self.bytes[bytes], own),
+            }
+        }
     }
 
     /// Those of a `row` that end on some `places`, among so many in `all`.

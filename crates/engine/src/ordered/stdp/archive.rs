@@ -1,5 +1,6 @@
 //! The spikes of a block's neurons, kept until no synapse onto them can need them any more.
 
+use bytemuck::{Pod, Zeroable};
 use ranvier_model::{Network, Step};
 use ranvier_simd::hints;
 
@@ -22,15 +23,28 @@ pub const SHIFT: Step = 1 << 16;
 
 /// The spike histories of the postsynaptic neurons, as in NEST's archiving nodes. All projections onto a block share them.
 ///
-/// There is a column for the newest spike of all neurons, another for the one before, and so on. Each is read about half as
-/// often as the last, so those that matter stay in the cache, at 4 bytes a neuron.
+/// Most events need only a neuron's [`Newest`] record. For the others there is a column with the two spikes before those, another
+/// with the two before that, and so on. Each is read about a quarter as often as the last, so those that matter stay in the cache.
 pub struct Archives {
     /// By place, oldest first. The first item is a sentinel with the step 0 and no traces, so that each search finds one.
     pub all: Vec<Vec<TracedSpike>>,
-    steps: ByDepth<Step>,
-    traces: ByDepth<f64>,
+    pub newest: Vec<Newest>,
+    /// From the depth 2 on.
+    older_steps: ByDepth<[Step; 2]>,
+    /// From the depth 1 on.
+    older_traces: ByDepth<f64>,
     /// It has no columns unless a rule needs them.
     slow_traces: ByDepth<f64>,
+}
+
+/// All that most events need of their target, in a quarter of a cache line.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C, align(16))]
+pub struct Newest {
+    /// Just after its newest spike.
+    pub trace: f64,
+    /// The shifted steps of that spike and of the one before.
+    pub steps: [Step; 2],
 }
 
 /// Columns with an item for each neuron.
@@ -68,22 +82,29 @@ impl Archives {
     pub fn new(neurons: usize, has_slow_traces: bool) -> Self {
         Self {
             all: vec![vec![TracedSpike::default()]; neurons],
-            steps: ByDepth::new(DEPTH, neurons),
-            traces: ByDepth::new(TRACED_DEPTH, neurons),
+            newest: vec![Newest::default(); neurons],
+            older_steps: ByDepth::new(DEPTH / 2 - 1, neurons),
+            older_traces: ByDepth::new(TRACED_DEPTH - 1, neurons),
             slow_traces: ByDepth::new(if has_slow_traces { DEPTH } else { 0 }, neurons),
         }
     }
 
-    /// By place, the shifted step of the spike that has so many newer ones.
+    /// The shifted step of a neuron's spike that has so many newer ones. That number is the spike's *depth*.
     #[inline(always)]
-    pub fn steps(&self, depth: usize) -> &[Step] {
-        self.steps.column(depth)
+    pub fn step(&self, depth: usize, place: usize) -> Step {
+        (if depth < 2 { self.newest[place].steps } else { self.older_steps(depth)[place] })[depth % 2]
     }
 
-    /// The trace just after that spike.
+    /// By place, those at an even `depth` of at least 2 and at the next.
     #[inline(always)]
-    pub fn traces(&self, depth: usize) -> &[f64] {
-        self.traces.column(depth)
+    pub fn older_steps(&self, depth: usize) -> &[[Step; 2]] {
+        self.older_steps.column(depth / 2 - 1)
+    }
+
+    /// By place, the trace just after the spike at a `depth` of at least 1.
+    #[inline(always)]
+    pub fn older_traces(&self, depth: usize) -> &[f64] {
+        self.older_traces.column(depth - 1)
     }
 
     #[inline(always)]
@@ -116,16 +137,21 @@ impl Archives {
     /// No search goes deeper than the sentinel, so what lies below it does not matter.
     fn update_columns(&mut self, place: usize) {
         let spikes = self.all[place].iter().rev();
-        self.steps.set(place, spikes.clone().map(|it| if it.step > 0 { it.step + SHIFT } else { 0 }));
-        self.traces.set(place, spikes.clone().map(|it| it.trace));
+        let mut steps = spikes.clone().map(|it| if it.step > 0 { it.step + SHIFT } else { 0 });
+        let mut pairs = std::iter::from_fn(|| Some([steps.next()?, steps.next().unwrap_or(0)]));
+        let mut traces = spikes.clone().map(|it| it.trace);
+        let (trace, steps) = traces.next().zip(pairs.next()).expect("there is a sentinel");
+        self.newest[place] = Newest { trace, steps };
+        self.older_steps.set(place, pairs);
+        self.older_traces.set(place, traces);
         self.slow_traces.set(place, spikes.map(|it| it.slow));
     }
 
     /// The shifted step and the trace of a neuron's last spike before the shifted step `now`, which is not its newest.
     #[inline(always)]
     pub fn last_before(&self, place: usize, now: Step) -> (Step, f64) {
-        if let Some(depth) = (1..TRACED_DEPTH).find(|&depth| self.steps(depth)[place] < now) {
-            return (self.steps(depth)[place], self.traces(depth)[place]);
+        if let Some(depth) = (1..TRACED_DEPTH).find(|&depth| self.step(depth, place) < now) {
+            return (self.step(depth, place), self.older_traces(depth)[place]);
         }
         let spike = &self.all[place][self.last_through(place, now.saturating_sub(SHIFT + 1))];
         ((spike.step + SHIFT).min(now), spike.trace)
@@ -143,7 +169,7 @@ impl Archives {
     fn guess(&self, place: usize, step: Step) -> usize {
         let last = self.all[place].len() - 1;
         let depth = last.min(DEPTH) - 1;
-        let [newest, earlier] = [0, depth].map(|depth| self.steps(depth)[place] - SHIFT);
+        let [newest, earlier] = [0, depth].map(|depth| self.step(depth, place) - SHIFT);
         let since = u64::from(newest - step) * depth as u64 / u64::from(newest - earlier).max(1);
         (last - 1).saturating_sub(since as usize)
     }
@@ -153,7 +179,7 @@ impl Archives {
     pub fn last_through(&self, place: usize, step: Step) -> usize {
         // The search gallops from a guess. It then touches one or two cache lines, where a bisection would touch many.
         let (spikes, last) = (&self.all[place], self.all[place].len() - 1);
-        if step >= self.steps(0)[place].saturating_sub(SHIFT) {
+        if step >= self.step(0, place).saturating_sub(SHIFT) {
             return last;
         }
         let guess = self.guess(place, step);

@@ -2,13 +2,13 @@
 
 use ranvier_model::{NeuronId, Step};
 use ranvier_plasticity::SLOTS;
-use ranvier_simd::{self as simd, LANES, dispatch};
+use ranvier_simd::{LANES, dispatch};
 
 use super::archive::Archives;
 use super::decay::Decay;
 use super::pairing::{Pairings, Search};
 use super::presynaptic::PresynapticSpike;
-use super::rows::{BATCH, Column, Rows, Slots, column};
+use super::rows::{Column, Rows, Slots, Words, column};
 use super::synapses::PlasticSynapses;
 use super::target_variables::TargetVariables;
 use crate::FaultKind;
@@ -24,11 +24,8 @@ pub struct RowScratch {
 
 pub struct Batch {
     pub slots: Slots,
-    /// Of each synapse: its [word](ranvier_wiring::SynapseRecords::delay_mask), and the place and the delay that this stands for.
-    pub words: Column<u32>,
-    pub places: Column<u32>,
-    pub delays: Column<Step>,
-    /// The step of its source's spike.
+    pub words: Words,
+    /// For each synapse, the step of its source's spike.
     pub fired: Column<Step>,
     pub weights: Column<f64>,
     pub search: Search,
@@ -45,9 +42,7 @@ impl Default for Batch {
     fn default() -> Self {
         Self {
             slots: Slots::default(),
-            words: column(),
-            places: column(),
-            delays: column(),
+            words: Words::default(),
             fired: column(),
             weights: column(),
             search: Search::default(),
@@ -68,39 +63,18 @@ pub struct Targets<'a> {
 }
 
 impl PlasticSynapses {
-    /// Gives the slots of a `batch` their places, delays and keys, and takes each delay from what its synapse has seen.
-    pub(super) fn unpack_words(&self, batch: &mut Batch) {
-        batch.words[batch.slots.len..][..LANES].fill(0);
-        dispatch!(self.level, simd => {
-            let Batch { slots, words, places, delays, search, .. } = &mut *batch;
-            let (least_delay, mask) = (self.table.least_delay, self.table.records.delay_mask());
-            for at in (0..slots.len.min(BATCH).div_ceil(LANES)).map(|vector| vector * LANES) {
-                let both = simd::load(simd, &words[..], at);
-                let delay = (both & mask) + least_delay;
-                simd::store(both >> 16, &mut places[..], at);
-                simd::store(delay, &mut delays[..], at);
-                simd::store((both & 0xffff_0000) + simd::lane_numbers(simd) + at as u32, &mut search.keys[..], at);
-                // A synapse sees a spike of its target a delay late. So in the target's time its own spikes come a delay early.
-                simd::store(simd::load(simd, &search.seen[..], at) - delay, &mut search.seen[..], at);
-            }
-        });
-    }
-
     /// Passes on the weights of a `batch`, whose delays count from its steps. The targets are about to take the `coming` one.
     pub(super) fn pass_on(&self, batch: &mut Batch, coming: Step, pass_on: &mut PassOn) {
         dispatch!(self.level, _ => {
-            let Batch { slots, lines, weights, places, fired, delays, .. } = &mut *batch;
-            let (padded, counts_a_weight) = (slots.len.next_multiple_of(LANES), self.counts_a_weight);
-            for ((line, &weight), &place) in lines[..padded].iter_mut().zip(&**weights).zip(&**places) {
+            let Batch { slots, lines, weights, words, fired, .. } = &mut *batch;
+            // An event is due after its delay, and after the lag of the targets' input.
+            let (counts_a_weight, offset) = (self.counts_a_weight, self.input_lag.wrapping_sub(coming));
+            for at in 0..slots.len.next_multiple_of(LANES).min(SLOTS) {
                 // No weight has 2⁵¹ quanta, so adding this rounds it and leaves the count in the low bits.
                 const ROUNDER: f64 = (3u64 << 51) as f64;
-                let count = ((weight * counts_a_weight + ROUNDER).to_bits() as i64).wrapping_sub(ROUNDER.to_bits() as i64);
-                *line = Weights::line(place, count);
-            }
-            // An event is due after its delay, and after the lag of the targets' input.
-            let offset = self.input_lag.wrapping_sub(coming);
-            for (due, &delay) in fired[..padded].iter_mut().zip(&**delays) {
-                *due = due.wrapping_add(delay).wrapping_add(offset);
+                let count = ((weights[at] * counts_a_weight + ROUNDER).to_bits() as i64).wrapping_sub(ROUNDER.to_bits() as i64);
+                lines[at] = Weights::line(words.place(at) as u32, count);
+                fired[at] = fired[at].wrapping_add(words.delay(at)).wrapping_add(offset);
             }
         });
         pass_on(&batch.lines[..batch.slots.len], &mut batch.fired[..batch.slots.len]);
@@ -122,7 +96,7 @@ impl PlasticSynapses {
             for at in slots {
                 if !is_within(weights[at]) {
                     let (weight, spike) = (std::mem::take(&mut weights[at]), &spikes[part.spike as usize]);
-                    let target = self.table.neurons.start + batch.places[at];
+                    let target = self.table.neurons.start + batch.words.place(at) as NeuronId;
                     self.note_fault((spike.step + self.lookahead, target, fault(spike.source, weight)));
                 }
             }

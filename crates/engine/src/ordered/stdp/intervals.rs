@@ -61,6 +61,7 @@ impl PlasticProjection {
             scratch,
         );
         scratch.common.spikes = all;
+        scratch.common.rows.find(&self.synapses.table, &scratch.common.spikes);
     }
 
     /// The end of the interval to which the synapses have been taken before the spikes of this `step` reach them, if any.

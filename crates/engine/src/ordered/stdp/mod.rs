@@ -13,6 +13,7 @@
 //! seen all presynaptic spikes through `s` less the projection's lookahead, and no later one. That is also the cut at a
 //! window's end: the spikes in flight that a restart brings again are all later.
 
+mod agenda;
 mod archive;
 mod assigning;
 mod batch;
@@ -171,7 +172,7 @@ impl OrderedInput for StdpInput {
                 projection.last_to_learn(step, sources).saturating_sub(projection.synapses.lookahead);
             sources.traces.of(projection.index).try_follow(sources.history(projection.source), through);
         }
-        for projection in &mut self.projections {
+        for (nth, projection) in self.projections.iter_mut().enumerate() {
             if projection.steps_done > 0 {
                 projection.steps_done -= 1;
                 continue;
@@ -189,20 +190,24 @@ impl OrderedInput for StdpInput {
             }
             let last = projection.last_to_learn(step, sources);
             projection.steps_done = last - step;
-            projection.find_spikes(sources, [step, last], scratch);
-            if !scratch.common.spikes.is_empty() {
-                let pending = self
-                    .pending
-                    .iter_mut()
-                    .find(|it| it.receptor == projection.receptor)
-                    .expect("each receptor has a queue");
-                let has_one_delay =
-                    projection.synapses.longest_delay == projection.synapses.table.least_delay;
-                projection.transmit(&targets, scratch, &mut |lines, later| match has_one_delay {
-                    true => pending.push_sorted(lines, later),
-                    false => pending.push(lines, later),
-                });
-            }
+            scratch.agenda.add(nth, |spikes| projection.find_spikes(sources, [step, last], spikes));
+        }
+        while let Some(nth) = scratch.agenda.next(&self.projections, &mut scratch.common) {
+            let projection = &mut self.projections[nth];
+            let pending = self
+                .pending
+                .iter_mut()
+                .find(|it| it.receptor == projection.receptor)
+                .expect("each receptor has a queue");
+            let has_one_delay = projection.synapses.longest_delay == projection.synapses.table.least_delay;
+            projection.transmit(&targets, scratch, &mut |lines, later| match has_one_delay {
+                true => pending.push_sorted(lines, later),
+                false => pending.push(lines, later),
+            });
+        }
+        for projection in
+            self.projections.iter_mut().filter(|it| it.deliver_steps.is_some() && !it.synapses.is_empty())
+        {
             projection.end_interval(sources, &targets, scratch);
         }
         self.pending.iter_mut().for_each(|pending| pending.deliver(sums));

@@ -1,7 +1,7 @@
 //! Which spikes of their targets the synapses of a batch have to catch up with.
 //!
-//! Each has some number of them, mostly 0, 1 or 2. A loop for each synapse would be mispredicted, and could not use
-//! vectors. So all look at their target's newest spike. Those that have not seen it yet go on to the one before, and so on:
+//! Each has some number of them, mostly 0, 1 or 2. A loop for each synapse would be mispredicted, and could not use vectors. So
+//! all look at their target's two newest spikes. Those that have seen neither are packed together and look at the two before, and so on:
 //!
 //! ```text
 //! depth 0   ████████████████        Each depth gives one round of pairings. The rounds are
@@ -11,18 +11,15 @@
 
 use std::ops::Range;
 
-use fearless_simd::Level;
 use fearless_simd::prelude::*;
+use fearless_simd::{Level, f64x2};
 use ranvier_model::Step;
 use ranvier_plasticity::{self as plasticity, SLOTS};
-use ranvier_simd::{LANES, dispatch, hints};
+use ranvier_simd::{LANES, dispatch, hints, unrolled};
 
-use super::archive::{Archives, DEPTH, SHIFT};
+use super::archive::{Archives, DEPTH, Newest, SHIFT};
 use super::decay::TracedSpike;
-use super::rows::{Column, column};
-
-/// The key of a slot that no synapse has. It fills up the last vector of a round.
-pub const SPARE_KEY: u32 = SLOTS as u32 - 1;
+use super::rows::{BATCH, Column, Words, column};
 
 /// So many synapses go through their old spikes together. Their places in the archives then stay in the first cache.
 const OLD_ROUND: usize = 64;
@@ -33,30 +30,28 @@ pub fn place_and_slot(key: u32) -> (usize, usize) {
     (key as usize >> 16, key as usize % SLOTS)
 }
 
-/// Gives each of some `keys`, in whole vectors, the item of its place in a `column`.
-///
-/// Kept out of line: inside a kernel the compiler would move the items into vectors, lane by lane.
-#[inline(never)]
-fn gather_by_place(column: &[Step], keys: &[u32], found: &mut [Step]) {
-    let halves: &[[u16; 2]] = bytemuck::cast_slice(keys);
-    for (halves, found) in halves.as_chunks::<LANES>().0.iter().zip(found.as_chunks_mut::<LANES>().0) {
-        for (&[_slot, place], found) in halves.iter().zip(found) {
-            *found = column[usize::from(place)];
-        }
-    }
+/// The places in the high halves of the first `len` of some `keys` or words, eight at a time. Spare lanes fill up the last eight.
+#[inline(always)]
+fn places(keys: &Column<u32>, len: usize) -> impl Iterator<Item = [usize; 8]> {
+    let halves: &[[[u16; 2]; 8]] = bytemuck::cast_slice(&keys[..]);
+    halves.iter().take(len.div_ceil(8)).map(
+        #[inline(always)]
+        |halves| unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] halves[nth][1].into()),
+    )
 }
 
 /// The synapses that may have more spikes to see.
 pub struct Search {
-    pub keys: Column<u32>,
-    /// Each has seen its target's spikes through this [shifted](SHIFT) step...
+    /// By slot at first: each has seen its target's spikes through this [shifted](SHIFT) step less its delay...
     pub seen: Column<Step>,
     /// ...and is to see those of so many more steps.
     pub spans: Column<Step>,
-    /// By slot, the shifted step of the target's newest spike. It is there before the search.
-    pub newest: Column<Step>,
-    /// That of the spike at a later round's depth, for each of the `keys`.
-    found: Column<Step>,
+    /// By slot, the two fields of its target's [`Newest`] record.
+    pub traces: Column<f64>,
+    pub newest: Column<[Step; 2]>,
+    /// Those that are still searching, and the steps that they find at a later round's depth.
+    keys: Column<u32>,
+    found: Column<[Step; 2]>,
     /// Those that have spikes to see beyond the [`DEPTH`], with the indices of these in their target's whole archive.
     far_behind: Vec<Backlog>,
 }
@@ -67,67 +62,79 @@ struct Backlog {
     spikes: Range<usize>,
 }
 
-/// Synapses, each with a spike of its target. They are in rounds of whole vectors, the latest spikes first.
+/// Synapses, each with a spike of its target. They are in rounds, the latest spikes first.
 pub struct Pairings {
-    pub len: usize,
     pub keys: Vec<u32>,
     /// By how many steps the spike is later than those that the synapse had seen.
     pub lags: Vec<Step>,
-    /// Where each round ends, without the lanes that fill it up.
-    ends: Vec<usize>,
+    rounds: Vec<Range<usize>>,
 }
 
 impl Default for Search {
     fn default() -> Self {
-        Self {
-            keys: column(),
-            seen: column(),
-            spans: column(),
-            newest: column(),
-            found: column(),
-            far_behind: Vec::new(),
-        }
+        let (seen, spans, traces, newest, keys, found) =
+            (column(), column(), column(), column(), column(), column());
+        Self { seen, spans, traces, newest, keys, found, far_behind: Vec::new() }
     }
 }
 
 impl Pairings {
     pub const MOST: usize = DEPTH * SLOTS;
 
+    /// A kernel may read past the end of any round.
     pub fn with_room(room: usize) -> Self {
-        Self { len: 0, keys: vec![0; room], lags: vec![0; room], ends: Vec::new() }
+        let [keys, lags] = [(); 2].map(|()| vec![0; room + plasticity::LANES]);
+        Self { keys, lags, rounds: Vec::new() }
     }
 
-    /// The pairings of each round.
+    /// The pairings of each round. The number of a round with recent spikes is their depth.
     pub fn rounds(&self) -> impl DoubleEndedIterator<Item = Range<usize>> + ExactSizeIterator {
-        let start =
-            |nth: usize| nth.checked_sub(1).map_or(0, |it| self.ends[it].next_multiple_of(plasticity::LANES));
-        self.ends.iter().enumerate().map(move |(nth, &end)| start(nth)..end)
-    }
-
-    fn clear(&mut self) {
-        self.len = 0;
-        self.ends.clear();
-    }
-
-    #[inline(always)]
-    fn end_round(&mut self, end: usize) {
-        self.keys[end..][..plasticity::LANES].fill(SPARE_KEY);
-        self.lags[end..][..plasticity::LANES].fill(0);
-        self.ends.push(end);
-        self.len = end.next_multiple_of(plasticity::LANES);
+        self.rounds.iter().cloned()
     }
 }
 
 impl Search {
-    /// Finds the `pairings` of its first `len` synapses with their targets' recent spikes. Before those, they must see
-    /// the [older](Self::next_old_round) ones.
-    pub fn run(&mut self, level: Level, mut len: usize, archives: &Archives, pairings: &mut Pairings) {
-        pairings.clear();
-        for depth in 0..DEPTH {
+    /// Reads the record of the target of each synapse with these `words`.
+    #[inline(always)]
+    fn read_newest<S: Simd>(&mut self, simd: S, (words, len): (&Words, usize), targets: &[Newest]) {
+        let columns = self.traces.as_chunks_mut().0.iter_mut().zip(self.newest.as_chunks_mut::<8>().0);
+        for (places, (traces, steps)) in places(&words.all, len).zip(columns) {
+            let [a, b, c, d] = unrolled!(for pair in [0, 1, 2, 3] {
+                let [first, second] = unrolled!(for nth in [0, 1] f64x2::load_array(simd, bytemuck::cast(targets[places[2 * pair + nth]])));
+                first.combine(second)
+            });
+            let fields = a.combine(b).deinterleave(c.combine(d));
+            (*traces, *steps) = (fields.0.to_array(), bytemuck::cast(fields.1.to_array()));
+        }
+    }
+
+    /// The same for the `older` steps, and for those that are still searching.
+    #[inline(never)]
+    fn read_older(&mut self, len: usize, older: &[[Step; 2]]) {
+        self.keys[len..][..LANES].fill(0);
+        for (places, steps) in places(&self.keys, len).zip(self.found.as_chunks_mut().0) {
+            *steps = unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] older[places[nth]]);
+        }
+    }
+
+    /// Finds the `pairings` of the synapses with the first `len` of some `words` with their targets' recent spikes. Before those, they
+    /// must see the [older](Self::next_old_round) ones.
+    pub fn run(
+        &mut self,
+        level: Level,
+        (words, len): (&Words, usize),
+        archives: &Archives,
+        pairings: &mut Pairings,
+    ) {
+        pairings.rounds.clear();
+        dispatch!(level, simd => self.read_newest(simd, (words, len), &archives.newest));
+        let mut len = dispatch!(level, simd => self.two_rounds(simd, Some(words), len, pairings));
+        for depth in (2..DEPTH).step_by(2) {
             if len == 0 {
                 return;
             }
-            len = dispatch!(level, simd => self.round(simd, len, archives, depth, pairings));
+            self.read_older(len, archives.older_steps(depth));
+            len = dispatch!(level, simd => self.two_rounds(simd, None, len, pairings));
         }
         for (&key, seen) in self.keys[..len].iter().zip(&*self.seen) {
             archives.prefetch(place_and_slot(key).0, seen.saturating_sub(SHIFT));
@@ -135,7 +142,7 @@ impl Search {
         for at in 0..len {
             let (key, seen) = (self.keys[at], self.seen[at]);
             let (place, _) = place_and_slot(key);
-            let (old, newest) = (archives.all[place].len() - DEPTH, archives.steps(DEPTH - 1)[place]);
+            let (old, newest) = (archives.all[place].len() - DEPTH, archives.step(DEPTH - 1, place));
             let after = |step: Step| match step < newest {
                 true => archives.last_through(place, step.saturating_sub(SHIFT)) + 1,
                 false => old,
@@ -145,43 +152,60 @@ impl Search {
         }
     }
 
-    /// Shows `len` synapses the spike at one `depth`. Says how many are left.
+    /// Shows `len` synapses two spikes of their targets: the newest if they come with their `words`, and else those that have been
+    /// `found`. Says how many have seen neither.
     #[inline(always)]
-    fn round<S: Simd>(
+    fn two_rounds<S: Simd>(
         &mut self,
         simd: S,
+        words: Option<&Words>,
         len: usize,
-        archives: &Archives,
-        depth: usize,
         pairings: &mut Pairings,
     ) -> usize {
-        let found = if depth == 0 { &mut self.newest } else { &mut self.found };
-        if depth > 0 {
-            gather_by_place(archives.steps(depth), &self.keys[..len.next_multiple_of(LANES)], &mut found[..]);
-        }
-        let (paired_keys, paired_lags) =
-            (&mut pairings.keys[pairings.len..][..SLOTS], &mut pairings.lags[pairings.len..][..SLOTS]);
+        let found: &[Step] =
+            bytemuck::cast_slice(if words.is_some() { &self.newest[..] } else { &self.found[..] });
         // The vectors are the CPU's own, since two registers for each would not leave enough.
-        let (width, len) = (S::u32s::LEN, len.min(SLOTS - LANES));
+        let (width, len) = (S::u32s::LEN, len.min(BATCH));
+        let first = pairings.rounds.last().map_or(0, |round| round.end.next_multiple_of(LANES));
+        let room = len.next_multiple_of(LANES);
+        let (keys, lags) = (
+            pairings.keys[first..][..2 * room].split_at_mut(room),
+            pairings.lags[first..][..2 * room].split_at_mut(room),
+        );
+        let mut rounds = [(keys.0, lags.0, 0), (keys.1, lags.1, 0)];
         self.seen[len..len + LANES].fill(Step::MAX);
-        let (mut at, mut left, mut paired) = (0, 0, 0);
-        while at < len {
-            let load = |column: &Column<u32>| S::u32s::from_slice(simd, &column[at..at + width]);
-            let (found, keys, seen, spans) =
-                (load(found), load(&self.keys), load(&self.seen), load(&self.spans));
-            let (is_unseen, lags) = (found.simd_gt(seen), found - seen);
-            let is_due = is_unseen & lags.simd_le(spans);
-            assert!(paired <= at && left <= at);
-            keys.compress(is_due).store_slice(&mut paired_keys[paired..paired + width]);
-            lags.compress(is_due).store_slice(&mut paired_lags[paired..paired + width]);
-            keys.compress(is_unseen).store_slice(&mut self.keys[left..left + width]);
-            seen.compress(is_unseen).store_slice(&mut self.seen[left..left + width]);
-            spans.compress(is_unseen).store_slice(&mut self.spans[left..left + width]);
-            paired += is_due.to_bitmask().count_ones() as usize;
-            left += is_unseen.to_bitmask().count_ones() as usize;
-            at += width;
+        self.spans[len..len + LANES].fill(0);
+        let (mut slots, mut left) = (S::u32s::from_fn(simd, |lane| lane as u32), 0);
+        for at in (0..len.div_ceil(width)).map(|nth| nth * width) {
+            let load = |column: &[u32], at: usize| S::u32s::from_slice(simd, &column[at..at + width]);
+            let (mut seen, spans) = (load(&self.seen[..], at), load(&self.spans[..], at));
+            let keys = match words {
+                Some(words) => {
+                    let own = load(&words.all[..], at);
+                    // A synapse sees a spike of its target a delay late. So in the target's time its own spikes come a delay early.
+                    seen -= words.delays(own);
+                    (own & 0xffff_0000) + slots
+                }
+                None => load(&self.keys[..], at),
+            };
+            let (newer, older) = load(found, 2 * at).deinterleave(load(found, 2 * at + width));
+            for ((paired_keys, paired_lags, paired), steps) in rounds.iter_mut().zip([newer, older]) {
+                let lags = steps - seen;
+                let is_due = steps.simd_gt(seen) & lags.simd_le(spans);
+                keys.compress(is_due).store_slice(&mut paired_keys[*paired..*paired + width]);
+                lags.compress(is_due).store_slice(&mut paired_lags[*paired..*paired + width]);
+                *paired += is_due.to_bitmask().count_ones() as usize;
+            }
+            let goes_on = older.simd_gt(seen);
+            assert!(left <= at);
+            keys.compress(goes_on).store_slice(&mut self.keys[left..left + width]);
+            seen.compress(goes_on).store_slice(&mut self.seen[left..left + width]);
+            spans.compress(goes_on).store_slice(&mut self.spans[left..left + width]);
+            left += goes_on.to_bitmask().count_ones() as usize;
+            slots += width as u32;
         }
-        pairings.end_round(pairings.len + paired);
+        let lens = rounds.map(|round| round.2);
+        pairings.rounds.extend([first..first + lens[0], first + room..first + room + lens[1]]);
         left
     }
 
@@ -205,8 +229,8 @@ impl Search {
             spikes.start == spikes.end
         });
         done.for_each(drop);
-        round.clear();
-        round.end_round(len);
+        round.rounds.clear();
+        round.rounds.push(0..len);
         len > 0
     }
 }

@@ -13,7 +13,7 @@ use std::sync::{RwLock, TryLockError};
 use crossbeam_utils::{Backoff, CachePadded};
 use fixedbitset::FixedBitSet;
 use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, StateColumn, Step, TraceRule};
-use ranvier_simd::hints::{self, Burst};
+use ranvier_simd::hints;
 use ranvier_wiring::{RowIndex, SynapseTable};
 
 use super::archive::sweep_steps;
@@ -57,7 +57,6 @@ struct TableState {
     last: Vec<TracedSpike>,
     /// Those since the threads met, by step.
     fired: Vec<PresynapticSpike>,
-    burst: Burst,
 }
 
 #[derive(Clone, Copy)]
@@ -208,7 +207,7 @@ impl TraceTable {
             decay: TraceDecay::new(time_constants_ms(stdp), network.dt_ms),
             index: entries,
             sources: count,
-            state: RwLock::new(TableState { last, fired: Vec::new(), burst: Burst::default() }).into(),
+            state: RwLock::new(TableState { last, fired: Vec::new() }).into(),
             through: AtomicU32::new(now.saturating_sub(lookahead)).into(),
         }
     }
@@ -258,7 +257,7 @@ impl TraceTable {
         else {
             return;
         };
-        let (TableState { last, fired, burst }, seen) = (&mut *state, self.through.load(Relaxed));
+        let (TableState { last, fired }, seen) = (&mut *state, self.through.load(Relaxed));
         let first = fired.len();
         // Each lookup misses the cache. In passes, they wait for memory together.
         for spike in (seen + 1..=through).flat_map(|step| history.spikes_of(step)) {
@@ -269,10 +268,10 @@ impl TraceTable {
                 previous: TracedSpike::default(),
             });
         }
-        burst.fetch(
-            last,
-            fired[first..].iter().filter_map(|it| self.entry(it.source)).map(|entry| entry..entry + 1),
-        );
+        for entry in fired[first..].iter().filter_map(|it| self.entry(it.source)) {
+            // An entry may reach into the line of the next.
+            [entry, entry + 1].into_iter().for_each(|entry| hints::prefetch(last, entry));
+        }
         let mut kept = first;
         for at in first..fired.len() {
             let Some(entry) = self.entry(fired[at].source).filter(|&it| last[it].step != NO_SOURCE) else {

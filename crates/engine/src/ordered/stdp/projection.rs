@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use ranvier_model::{ModelError, Receptor, StdpRule, Step};
 use ranvier_wiring::Listing;
 
+use super::agenda::Agenda;
 use super::assigning::WeightAssignments;
 use super::batch::{PassOn, RowScratch, Targets};
 use super::decay::TracedSpike;
@@ -22,6 +23,8 @@ pub const MOST_STEPS_AHEAD: Step = 32;
 #[derive(Default)]
 pub struct StdpScratch {
     pub common: RowScratch,
+    /// The projections that have spikes to take in a step.
+    pub agenda: Agenda,
     /// What each kind of rule adds to a batch.
     pub traces: TraceBatch,
     pub equations: EquationBatch,
@@ -110,10 +113,15 @@ impl PlasticProjection {
         self.rule.equations().map_or(last, |rule| rule.last_unmodulated(sources, [coming, last]))
     }
 
-    /// Puts the spikes into the `scratch` that the synapses take before the steps from the `first` through the `last`.
-    pub fn find_spikes(&self, sources: &RecentSpikes, [first, last]: [Step; 2], scratch: &mut StdpScratch) {
+    /// Finds the `spikes` that the synapses take before the steps from the `first` through the `last`.
+    pub fn find_spikes(
+        &self,
+        sources: &RecentSpikes,
+        [first, last]: [Step; 2],
+        spikes: &mut Vec<PresynapticSpike>,
+    ) {
         let [after, through] = [first - 1, last].map(|step| step.saturating_sub(self.synapses.lookahead));
-        let (history, spikes) = (sources.history(self.source), &mut scratch.common.spikes);
+        let history = sources.history(self.source);
         spikes.clear();
         if self.rule.traces().is_some() {
             return sources.traces.of(self.index).spikes(history, after..through, spikes);
@@ -129,10 +137,9 @@ impl PlasticProjection {
         }));
     }
 
-    /// Takes the spikes in the `scratch` through their synapses, in order.
+    /// Takes the spikes in the `scratch` through their synapses, in order. Their rows must have been found.
     pub fn transmit(&mut self, targets: &Targets, scratch: &mut StdpScratch, pass_on: &mut PassOn) {
         self.probe_late_spikes(targets, scratch);
-        scratch.common.rows.find(&self.synapses.table, &scratch.common.spikes);
         let StdpScratch { common, traces, equations, .. } = scratch;
         match &self.rule {
             Rule::Traces(rule) => self.synapses.take_spikes(rule, targets, (common, traces), pass_on),
@@ -150,7 +157,7 @@ impl PlasticProjection {
         scratch: &mut StdpScratch,
         pass_on: &mut PassOn,
     ) {
-        self.find_spikes(sources, [targets.coming; 2], scratch);
+        self.find_spikes(sources, [targets.coming; 2], &mut scratch.common.spikes);
         let mut rows = Vec::from_iter(
             scratch
                 .common
@@ -173,6 +180,7 @@ impl PlasticProjection {
         if let spikes @ 1.. = self.due_modulations(sources, targets.coming) {
             self.visit(Event::Modulator(spikes), targets.coming, Some(&rows), targets, scratch);
         }
+        scratch.common.rows.find(&self.synapses.table, &scratch.common.spikes);
         self.transmit(targets, scratch, pass_on);
         values()
             .zip(before)

@@ -1,16 +1,16 @@
 //! The rows that some spikes reach, on their way from memory into batches and back.
 //!
-//! Rows lie at random in far more memory than any cache holds. All cache lines of a batch are asked for in one burst, just
-//! before they are read. To spread that over the batch before is slower, since each miss holds up the loads that follow it.
+//! Rows lie at random in far more memory than any cache holds. So their cache lines are listed when they are found, and those of the
+//! next batch are fetched while a rule computes the present one.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use ranvier_model::Step;
 use ranvier_plasticity::SLOTS;
-use ranvier_simd::hints::Burst;
+use ranvier_simd::hints::FetchQueue;
 use ranvier_simd::{self as simd, Aligned, LANES};
-use ranvier_wiring::{SynapseRecords, SynapseTable};
+use ranvier_wiring::SynapseTable;
 
 use super::presynaptic::PresynapticSpike;
 
@@ -18,6 +18,9 @@ use super::presynaptic::PresynapticSpike;
 pub const BATCH: usize = SLOTS - 2 * LANES;
 /// It has fewer if their records would take more than about this, and so not stay in the first cache.
 const BATCH_BYTES: usize = 16 << 10;
+
+/// Parts that have fewer synapses than this on average end after an unforeseeable number of vectors, which costs more than it saves.
+const LONG_PART: usize = 16;
 
 /// An item for each slot of a batch.
 pub type Column<T> = Aligned<[T; SLOTS]>;
@@ -35,6 +38,14 @@ pub struct RowPart {
     pub spike: u32,
 }
 
+impl RowPart {
+    /// The numbers of its synapses.
+    #[inline(always)]
+    pub fn synapses(&self) -> Range<usize> {
+        self.first as usize..self.first as usize + self.len as usize
+    }
+}
+
 /// The rows of some spikes, cut into batches.
 #[derive(Default)]
 pub struct Rows {
@@ -43,6 +54,10 @@ pub struct Rows {
     parts: Vec<RowPart>,
     /// Where each batch begins in the `parts`, and where the last ends.
     cuts: Vec<usize>,
+    /// Their cache lines, and after those any that will be needed next.
+    pub memory: FetchQueue,
+    /// Where each batch ends in that.
+    marks: Vec<usize>,
     /// The slots that the last batch has left.
     room: usize,
     /// Those that a new one has.
@@ -55,23 +70,34 @@ pub struct Slots {
     pub parts: Vec<RowPart>,
     /// Their numbers.
     numbers: Column<u32>,
-    burst: Burst,
+}
+
+/// The [word](ranvier_wiring::SynapseRecords::delay_mask) of the synapse in each slot, which has its target's place and its delay.
+pub struct Words {
+    pub all: Column<u32>,
+    least_delay: Step,
+    delay_mask: u32,
 }
 
 impl Rows {
     /// Finds the rows of these `spikes`, which are in order of their steps.
     pub fn find(&mut self, table: &SynapseTable, spikes: &[PresynapticSpike]) {
-        self.clear(table);
-        spikes.iter().for_each(|spike| table.prefetch_row(spike.source));
         // No branch depends on what this loop reads, so its misses overlap.
-        self.whole.resize(spikes.len() + 1, RowPart { first: 0, len: 0, spike: 0 });
-        let mut count = 0;
+        self.whole.resize(self.whole.len().max(spikes.len()), RowPart { first: 0, len: 0, spike: 0 });
+        let (mut count, mut synapses) = (0, 0);
         for (nth, spike) in (0..).zip(spikes) {
             let row = table.row(spike.source);
             self.whole[count] =
                 RowPart { first: row.start as u32, len: (row.end - row.start) as u32, spike: nth };
             count += usize::from(row.start != row.end);
+            synapses += row.end - row.start;
         }
+        self.clear(table);
+        // A small batch takes more than its share of the time, so all are about equally long.
+        self.batch_len = synapses
+            .div_ceil(synapses.div_ceil(self.batch_len).max(1))
+            .next_multiple_of(ranvier_equations::LANES)
+            .min(self.batch_len);
         let mut first_step = Step::MAX;
         for nth in 0..count {
             let (row, batches) = (self.whole[nth], self.cuts.len());
@@ -83,7 +109,7 @@ impl Rows {
             self.add(row);
             first_step = if self.cuts.len() > batches { spike.step } else { first_step };
         }
-        self.cuts.push(self.parts.len());
+        self.finish(table);
     }
 
     /// Takes these `runs` of synapses for its rows.
@@ -91,12 +117,20 @@ impl Rows {
         self.clear(table);
         runs.iter()
             .for_each(|run| self.add(RowPart { first: run.start as u32, len: run.len() as u32, spike: 0 }));
-        self.cuts.push(self.parts.len());
+        self.finish(table);
     }
 
-    /// The parts of each batch.
+    /// The parts of each batch. Its memory has been asked for when it comes, and that of the next may trickle in.
     pub fn batches(&self) -> impl Iterator<Item = &[RowPart]> {
-        self.cuts.windows(2).map(|cuts| &self.parts[cuts[0]..cuts[1]])
+        self.cuts.windows(2).zip(&self.marks).enumerate().map(|(nth, (cuts, &mark))| {
+            self.memory.fetch_to(mark, self.marks.get(nth + 2).copied().unwrap_or(self.memory.end()));
+            &self.parts[cuts[0]..cuts[1]]
+        })
+    }
+
+    /// Has the first batch of some `later` rows fetched along with its own last one.
+    pub fn fetch_start_of(&mut self, later: &Self) {
+        self.memory.take_over(&later.memory, later.marks.first().copied().unwrap_or(0));
     }
 
     fn clear(&mut self, table: &SynapseTable) {
@@ -120,29 +154,62 @@ impl Rows {
             (row.first, row.len, self.room) = (row.first + len, row.len - len, self.room - len as usize);
         }
     }
+
+    /// Ends the last batch, and lists the memory of all.
+    fn finish(&mut self, table: &SynapseTable) {
+        self.cuts.push(self.parts.len());
+        self.memory.clear();
+        self.marks.clear();
+        for cuts in self.cuts.windows(2) {
+            table.records.queue(self.parts[cuts[0]..cuts[1]].iter().map(RowPart::synapses), &mut self.memory);
+            self.marks.push(self.memory.end());
+        }
+    }
+}
+
+impl Default for Words {
+    fn default() -> Self {
+        Self { all: column(), least_delay: 0, delay_mask: 0 }
+    }
+}
+
+impl Words {
+    /// Call when the first `len` have been read from a `table`.
+    pub fn finish(&mut self, table: &SynapseTable, len: usize) {
+        (self.least_delay, self.delay_mask) = (table.least_delay, table.records.delay_mask());
+        self.all[len..][..LANES].fill(0);
+    }
+
+    /// The place of the target of the synapse in a `slot`.
+    #[inline(always)]
+    pub fn place(&self, slot: usize) -> usize {
+        self.all[slot] as usize >> 16
+    }
+
+    /// The delay of that synapse.
+    #[inline(always)]
+    pub fn delay(&self, slot: usize) -> Step {
+        (self.all[slot] & self.delay_mask) + self.least_delay
+    }
+
+    /// The delays in a vector of `words`.
+    #[inline(always)]
+    pub fn delays<S: Simd, V: SimdInt<S, Element = u32>>(&self, words: V) -> V {
+        (words & self.delay_mask) + self.least_delay
+    }
 }
 
 impl Default for Slots {
     fn default() -> Self {
-        Self { len: 0, parts: Vec::new(), numbers: column(), burst: Burst::default() }
+        Self { len: 0, parts: Vec::new(), numbers: column() }
     }
 }
 
 impl Slots {
-    /// Gives the slots to the synapses of some `parts`, in order, and asks for their `records`. For each vector of slots, `fill` gets the first and the spike.
+    /// Gives the slots to the synapses of some `parts`, in order. For each vector of slots, `fill` gets the first and the spike.
     /// The last vector of a part reaches into the next part, or into the spare slots.
     #[inline(always)]
-    pub fn assign<S: Simd>(
-        &mut self,
-        simd: S,
-        records: &SynapseRecords,
-        parts: &[RowPart],
-        mut fill: impl FnMut(usize, usize),
-    ) {
-        records.prefetch(
-            parts.iter().map(|it| it.first as usize..it.first as usize + it.len as usize),
-            &mut self.burst,
-        );
+    pub fn assign<S: Simd>(&mut self, simd: S, parts: &[RowPart], mut fill: impl FnMut(usize, usize)) {
         parts.clone_into(&mut self.parts);
         let mut len = 0;
         for part in parts {
@@ -158,6 +225,11 @@ impl Slots {
         let first = self.numbers[0];
         self.numbers[len..len + LANES].fill(first);
         self.len = len;
+    }
+
+    /// Whether its parts are so long that they are quicker to copy whole than synapse by synapse.
+    pub fn has_long_parts(&self) -> bool {
+        self.len >= LONG_PART * self.parts.len()
     }
 
     /// Each part, with its slots.

@@ -1,19 +1,22 @@
 //! The built-in rules, whose synapses have only a weight, and read the traces of their sources and targets.
 //!
 //! ```text
-//! read ─► find the pairings ─► their traces ─► the rule at each ─► the rule at the presynaptic spike ─► write, and pass on
+//! read ─► find the pairings ─► the rule at each, round by round ─► the rule at the presynaptic spike ─► write, and pass on
 //! ```
 
+use std::ops::Range;
+
 use fearless_simd::prelude::*;
-use fearless_simd::u32x16;
+use fearless_simd::{f64x2, u32x16};
 use ranvier_model::Step;
-use ranvier_plasticity::{Kernels, Traces, gather};
-use ranvier_simd::{self as simd, LANES, dispatch};
+use ranvier_plasticity::{self as plasticity, Kernels, SLOTS, Traces};
+use ranvier_simd::hints::FetchQueue;
+use ranvier_simd::{self as simd, LANES, dispatch, unrolled};
 
 use super::archive::SHIFT;
 use super::batch::{Batch, PassOn, RowScratch, Targets};
-use super::decay::{Decay, TraceDecay, TracedSpike};
-use super::pairing::{Pairings, SPARE_KEY, Search, place_and_slot};
+use super::decay::{TraceDecay, TracedSpike};
+use super::pairing::{Pairings, Search, place_and_slot};
 use super::presynaptic::{PresynapticSpike, time_constants_ms};
 use super::rows::{BATCH, Column, RowPart, column};
 use super::synapses::{PlasticSynapses, WEIGHT};
@@ -35,27 +38,58 @@ pub struct TraceRule {
 }
 
 pub struct TraceBatch {
-    /// Of each synapse: the trace of its source after the spike before this one, and its target's trace as this one finds it.
+    /// Of each synapse: the trace of its source after the spike before this one.
     pre_traces: Column<f64>,
-    post_traces: Column<f64>,
     /// The source's slow trace, if the rule has one.
     slow_traces: Column<f64>,
-    /// What the spike of each pairing finds of the presynaptic trace, and its own slow trace.
-    paired_traces: Vec<f64>,
-    paired_slow_traces: Vec<f64>,
+    round: Round,
+}
+
+/// The synapses of one round of pairings, packed together.
+struct Round {
+    weights: Column<f64>,
+    pre_traces: Column<f64>,
+    /// The slow trace of each one's target.
+    slow_traces: Column<f64>,
 }
 
 impl Default for TraceBatch {
     fn default() -> Self {
-        let [paired_traces, paired_slow_traces] = [(); 2].map(|()| vec![0.0; Pairings::MOST]);
-        Self {
-            pre_traces: column(),
-            post_traces: column(),
-            slow_traces: column(),
-            paired_traces,
-            paired_slow_traces,
+        let round = Round { weights: column(), pre_traces: column(), slow_traces: column() };
+        Self { pre_traces: column(), slow_traces: column(), round }
+    }
+}
+
+impl Round {
+    /// Copies the `weights` and the `pre_traces` of the synapses with some `keys`, eight at a time.
+    #[inline(always)]
+    fn pack<S: Simd>(&mut self, simd: S, keys: &[[u32; 8]], weights: &Column<f64>, pre_traces: &Column<f64>) {
+        let columns = self.weights.as_chunks_mut().0.iter_mut().zip(self.pre_traces.as_chunks_mut().0);
+        for (keys, (own_weights, own_traces)) in keys.iter().zip(columns) {
+            let slots = unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] place_and_slot(keys[nth]).1);
+            let [a, b, c, d] = unrolled!(for pair in [0, 2, 4, 6] {
+                let [first, second] = [slots[pair], slots[pair + 1]];
+                [
+                    f64x2::load_array(simd, [weights[first], weights[second]]),
+                    f64x2::load_array(simd, [pre_traces[first], pre_traces[second]]),
+                ]
+            });
+            [*own_weights, *own_traces] = unrolled!(for nth in [0, 1] a[nth].combine(b[nth]).combine(c[nth].combine(d[nth])).to_array());
         }
     }
+
+    /// Copies their `weights` back.
+    #[inline(never)]
+    fn unpack(&self, keys: &[u32], weights: &mut Column<f64>) {
+        keys.iter().zip(&*self.weights).for_each(|(&key, &weight)| weights[place_and_slot(key).1] = weight);
+    }
+}
+
+/// The first `len` of some `weights`, with zeros after them as far as a kernel reads. What was left there would grow from batch to batch.
+#[inline(always)]
+fn padded(weights: &mut Column<f64>, len: usize) -> &mut [f64] {
+    weights[len..][..plasticity::LANES].fill(0.0);
+    &mut weights[..len.next_multiple_of(plasticity::LANES)]
 }
 
 impl TraceRule {
@@ -116,9 +150,8 @@ impl PlasticSynapses {
     ) {
         for parts in rows.batches() {
             self.read_spikes(rule, batch, own, parts, spikes);
-            self.read_synapses(batch, own, targets);
-            self.unpack_words(batch);
-            self.learn(rule, batch, own, targets);
+            self.read_weights(batch);
+            self.learn(rule, batch, own, targets, &rows.memory);
             if !rule.is_bounded {
                 let (projection, limit) = (self.number, self.passed_bounds.1);
                 self.check_weights(batch, spikes, |presynaptic, weight| FaultKind::RunawayWeight {
@@ -129,7 +162,7 @@ impl PlasticSynapses {
                 });
             }
             if rule.kernels.is_some() {
-                self.table.records.scatter(WEIGHT, batch.slots.numbers(), &batch.weights[..]);
+                self.write_weights(batch);
             }
             self.pass_on(batch, targets.coming, pass_on);
         }
@@ -146,7 +179,7 @@ impl PlasticSynapses {
     ) {
         dispatch!(self.level, simd => {
             let (Batch { slots, fired, search, .. }, pre_traces) = (&mut *batch, &mut own.pre_traces);
-            slots.assign(simd, &self.table.records, parts, #[inline(always)] |at, spike| {
+            slots.assign(simd, parts, #[inline(always)] |at, spike| {
                 let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
                 // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
                 let (since, until) = (rule.arrival(previous.step), rule.arrival(step));
@@ -167,103 +200,119 @@ impl PlasticSynapses {
         }
     }
 
-    /// Reads each synapse of a `batch`, and its target's newest spike.
+    /// Reads the word and the weight of each synapse of a `batch`.
     #[inline(never)]
-    fn read_synapses(&self, batch: &mut Batch, own: &mut TraceBatch, targets: &Targets) {
-        let (Batch { slots, words, weights, search, .. }, records) = (batch, &self.table.records);
-        let (steps, read) = (targets.archives.steps(0), records.words_with(WEIGHT));
-        let traces = &targets.archives.traces(0)[..steps.len()];
-        for vector in 0..slots.len.min(BATCH).div_ceil(LANES) {
-            for slot in vector * LANES..(vector + 1) * LANES {
-                let (word, weight) = read(slots.number(slot));
-                let place = word as usize >> 16;
-                (weights[slot], words[slot]) = (weight, word);
-                (search.newest[slot], own.post_traces[slot]) = (steps[place], traces[place]);
+    fn read_weights(&self, Batch { slots, words, weights, .. }: &mut Batch) {
+        let records = &self.table.records;
+        if slots.has_long_parts() {
+            let runs = slots.parts.iter().map(RowPart::synapses);
+            dispatch!(self.level, simd => records.read_runs(simd, runs, &mut words.all[..], &mut weights[..]));
+        } else {
+            let read = records.words_with(WEIGHT);
+            for vector in 0..slots.len.min(BATCH).div_ceil(LANES) {
+                for slot in vector * LANES..(vector + 1) * LANES {
+                    (words.all[slot], weights[slot]) = read(slots.number(slot));
+                }
             }
         }
+        words.finish(&self.table, slots.len);
     }
 
-    fn learn(&self, rule: &TraceRule, batch: &mut Batch, own: &mut TraceBatch, targets: &Targets) {
-        let Some(kernels) = &rule.kernels else { return };
-        let (len, archives) = (batch.slots.len, targets.archives);
-        batch.search.run(self.level, len, archives, &mut batch.pairings);
-        self.find_post_traces(batch, own, targets);
-
-        let Batch { weights, search, pairings, old_pairings, .. } = batch;
-        let TraceBatch { pre_traces, paired_traces, .. } = own;
-        let mut pair = |pairings: &Pairings, own_slow: &[f64]| {
-            self.find_pre_traces(rule.decay.fast, pairings, pre_traces, paired_traces);
-            // What is left in the spare slots would grow from batch to batch.
-            weights[SPARE_KEY as usize] = 0.0;
-            let traces = Traces { other: paired_traces, own_slow };
-            kernels.after_post(self.level, weights, &pairings.keys[..pairings.len], traces);
-        };
-        let slow_traces = &mut own.paired_slow_traces;
-        while search.next_old_round(archives, old_pairings, |at, _, spike| slow_traces[at] = spike.slow - 1.0)
-        {
-            pair(old_pairings, slow_traces);
+    fn write_weights(&mut self, Batch { slots, weights, .. }: &Batch) {
+        let records = &mut self.table.records;
+        if slots.has_long_parts() {
+            dispatch!(self.level, simd => records.write_runs(simd, slots.parts.iter().map(RowPart::synapses), &weights[..]));
+        } else {
+            records.scatter(WEIGHT, slots.numbers(), &weights[..]);
         }
-        for (depth, round) in pairings.rounds().enumerate().filter(|_| rule.has_slow_traces) {
-            let of_targets = archives.slow_traces(depth);
-            round.for_each(|at| slow_traces[at] = of_targets[place_and_slot(pairings.keys[at]).0] - 1.0);
-        }
-        pair(pairings, slow_traces);
-
-        weights[len..len + LANES].fill(0.0);
-        let traces = Traces { other: &own.post_traces[..], own_slow: &own.slow_traces[..] };
-        kernels.after_pre(self.level, &mut weights[..len.next_multiple_of(LANES)], traces);
     }
 
-    /// Works out what each presynaptic spike finds of its target's trace.
-    fn find_post_traces(
+    /// Changes the weights of a `batch`. Meanwhile it fetches some of the memory that is wanted `next`.
+    fn learn(
         &self,
+        rule: &TraceRule,
         batch: &mut Batch,
-        TraceBatch { post_traces, .. }: &mut TraceBatch,
+        own: &mut TraceBatch,
         targets: &Targets,
+        next: &FetchQueue,
     ) {
+        let Some(kernels) = &rule.kernels else { return };
+        let (Batch { slots, words, weights, search, pairings, old_pairings, .. }, archives) =
+            (&mut *batch, targets.archives);
+        search.run(self.level, (words, slots.len), archives, pairings);
+
+        let TraceBatch { pre_traces, slow_traces, round } = own;
+        let mut pair = |round: &mut Round, pairings: &Pairings, pairs: Range<usize>| {
+            let (keys, steps) = (&pairings.keys[pairs.start..], &pairings.lags[pairs.start..]);
+            dispatch!(self.level, simd => round.pack(simd, keys[..pairs.len() + 7].as_chunks().0, weights, pre_traces));
+            let traces = Traces {
+                other: &round.pre_traces[..],
+                steps,
+                decay: rule.decay.fast,
+                own_slow: &round.slow_traces[..],
+            };
+            kernels.after_post(self.level, padded(&mut round.weights, pairs.len()), traces, next);
+            round.unpack(&keys[..pairs.len()], weights);
+        };
+        while search
+            .next_old_round(archives, old_pairings, |at, _, spike| round.slow_traces[at] = spike.slow - 1.0)
+        {
+            old_pairings.rounds().for_each(|it| pair(round, old_pairings, it));
+        }
+        for (depth, pairs) in pairings.rounds().enumerate().rev().filter(|it| !it.1.is_empty()) {
+            let keys = &pairings.keys[pairs.clone()];
+            if rule.has_slow_traces {
+                let of_targets = archives.slow_traces(depth);
+                round
+                    .slow_traces
+                    .iter_mut()
+                    .zip(keys)
+                    .for_each(|(trace, &key)| *trace = of_targets[place_and_slot(key).0] - 1.0);
+            }
+            pair(round, pairings, pairs);
+        }
+
+        self.find_last_post_spikes(batch, targets);
+        let Batch { slots, weights, search: Search { traces: other, spans: steps, .. }, .. } = batch;
+        let traces = Traces {
+            other: &other[..],
+            steps: &steps[..],
+            decay: *targets.decay,
+            own_slow: &slow_traces[..],
+        };
+        kernels.after_pre(self.level, padded(weights, slots.len), traces, next);
+    }
+
+    /// Finds the last spike of each synapse's target that has reached it before its source's. It leaves the trace of that in the
+    /// search's `traces`, and the steps since then in its `spans`.
+    fn find_last_post_spikes(&self, batch: &mut Batch, targets: &Targets) {
         dispatch!(self.level, simd => {
-            let (Batch { slots, places, delays, fired, search, .. }, archives) = (&mut *batch, targets.archives);
-            let (Search { keys: too_new, spans: lags, newest, .. }, len) = (search, slots.len.min(BATCH));
-            let (mut count, shift) = (0, SHIFT + 2 * self.axonal_steps);
+            let (Batch { slots, words, fired, search, .. }, archives) = (&mut *batch, targets.archives);
+            let (Search { seen: too_new, spans: lags, newest, traces, .. }, len) = (search, slots.len.min(BATCH));
+            let (mut count, shift, steps) = (0, SHIFT + 2 * self.axonal_steps, bytemuck::cast_slice(&newest[..]));
             for at in (0..len.div_ceil(LANES)).map(|vector| vector * LANES) {
-                let now = simd::load(simd, &fired[..], at) + shift - simd::load(simd, &delays[..], at);
-                let newest = simd::load(simd, &newest[..], at);
+                let now = simd::load(simd, &fired[..], at) + shift - words.delays(simd::load(simd, &words.all[..], at));
+                let newest = simd::load(simd, steps, 2 * at).unzip_low(simd::load(simd, steps, 2 * at + LANES));
                 simd::store(now - newest, &mut lags[..], at);
                 // A spike that reaches the synapse at the same moment has not yet left its trace.
                 count += simd::store_kept(simd::lane_numbers(simd) + at as u32, newest.simd_ge(now), &mut too_new[..], count);
             }
+            while count > 0 && too_new[count - 1] as usize >= len {
+                count -= 1;
+            }
             // Nearly all of those find the spike before. Without a branch on that, their misses overlap.
-            let mut left = 0;
-            for nth in 0..too_new[..count].partition_point(|&slot| (slot as usize) < len) {
-                let slot = too_new[nth] as usize;
-                let (now, place) = (fired[slot] + shift - delays[slot], places[slot] as usize);
-                let step = archives.steps(1)[place];
-                (lags[slot], post_traces[slot]) = (now.wrapping_sub(step), archives.traces(1)[place]);
+            let (mut left, traces_before) = (0, archives.older_traces(1));
+            for nth in 0..count {
+                let slot = too_new[nth] as usize % SLOTS;
+                let (now, step) = (fired[slot] + shift - words.delay(slot), newest[slot][1]);
+                (lags[slot], traces[slot]) = (now.wrapping_sub(step), traces_before[words.place(slot)]);
                 too_new[left] = slot as u32;
                 left += usize::from(step >= now);
             }
             for slot in too_new[..left].iter().map(|&slot| slot as usize) {
-                let now = fired[slot] + shift - delays[slot];
-                let (step, trace) = archives.last_before(places[slot] as usize, now);
-                (lags[slot], post_traces[slot]) = (now - step, trace);
-            }
-            let decay = *targets.decay;
-            let vectors = post_traces.as_chunks_mut::<LANES>().0.iter_mut().zip(lags.as_chunks::<LANES>().0);
-            for (traces, lags) in vectors.take(len.div_ceil(LANES)) {
-                for (traces, lags) in traces.as_chunks_mut().0.iter_mut().zip(lags.as_chunks().0) {
-                    *traces = (decay.after_each(simd, lags) * fearless_simd::f64x8::load_array(simd, *traces)).to_array();
-                }
-            }
-        });
-    }
-
-    /// Works out what the spike of each of some `pairings` finds of the `traces` in the slots.
-    fn find_pre_traces(&self, decay: Decay, pairings: &Pairings, traces: &Column<f64>, found: &mut [f64]) {
-        dispatch!(self.level, simd => {
-            let (decay, traces) = (decay, &**traces);
-            let pairs = pairings.keys[..pairings.len].as_chunks().0.iter().zip(pairings.lags.as_chunks().0);
-            for ((keys, lags), found) in pairs.zip(found.as_chunks_mut().0) {
-                *found = (decay.after_each(simd, lags) * gather(simd, traces, keys)).to_array();
+                let now = fired[slot] + shift - words.delay(slot);
+                let (step, trace) = archives.last_before(words.place(slot), now);
+                (lags[slot], traces[slot]) = (now - step, trace);
             }
         });
     }

@@ -70,7 +70,7 @@ impl PlasticSynapses {
         for parts in rows.batches() {
             let step_of =
                 |spike: usize| if event == Event::Pre { spikes[spike].step + self.axonal_steps } else { at };
-            self.read_values(rule, batch, own, parts, targets, step_of);
+            self.read_values(rule, batch, own, parts, step_of);
             let len = batch.slots.len;
             if let Some(on_post) = on_post {
                 self.take_post_events((rule, on_post), batch, own, targets);
@@ -106,14 +106,13 @@ impl PlasticSynapses {
         batch: &mut Batch,
         own: &mut EquationBatch,
         parts: &[RowPart],
-        targets: &Targets,
         step_of: impl Fn(usize) -> Step,
     ) {
         dispatch!(self.level, simd => {
             let Batch { slots, fired, .. } = &mut *batch;
-            slots.assign(simd, &self.table.records, parts, #[inline(always)] |at, spike| fired[at..at + ranvier_simd::LANES].fill(step_of(spike)));
+            slots.assign(simd, parts, #[inline(always)] |at, spike| fired[at..at + ranvier_simd::LANES].fill(step_of(spike)));
         });
-        self.read_clocks(rule, batch, &mut own.seen, targets);
+        self.read_clocks(rule, batch, &mut own.seen);
         dispatch!(self.level, _ => {
             let Batch { slots, fired, search, .. } = &mut *batch;
             let shift = SHIFT + self.post_advance - self.axonal_steps;
@@ -129,24 +128,16 @@ impl PlasticSynapses {
                 (search.seen[at], search.spans[at]) = (seen + shift, fired[at].saturating_sub(seen));
             }
         });
-        self.unpack_words(batch);
     }
 
-    /// Reads the word and the clock of each synapse of a `batch`, and its target's newest event.
+    /// Reads the word and the clock of each synapse of a `batch`.
     #[inline(never)]
-    fn read_clocks(
-        &self,
-        rule: &EquationRule,
-        batch: &mut Batch,
-        clocks: &mut Column<f64>,
-        targets: &Targets,
-    ) {
-        let Batch { slots, words, search, .. } = batch;
-        let (steps, read) = (targets.archives.steps(0), self.table.records.words_with(rule.clock));
+    fn read_clocks(&self, rule: &EquationRule, batch: &mut Batch, clocks: &mut Column<f64>) {
+        let (Batch { slots, words, .. }, read) = (batch, self.table.records.words_with(rule.clock));
         for slot in 0..slots.len.min(SLOTS) {
-            (words[slot], clocks[slot]) = read(slots.number(slot));
-            search.newest[slot] = steps[words[slot] as usize >> 16];
+            (words.all[slot], clocks[slot]) = read(slots.number(slot));
         }
+        words.finish(&self.table, slots.len);
     }
 
     /// Shows the synapses of a batch the events of their targets.
@@ -157,9 +148,9 @@ impl PlasticSynapses {
         own: &mut EquationBatch,
         targets: &Targets,
     ) {
-        let (Batch { slots, fired, search, pairings, old_pairings, .. }, archives) =
+        let (Batch { slots, words, fired, search, pairings, old_pairings, .. }, archives) =
             (batch, targets.archives);
-        search.run(self.level, slots.len, archives, pairings);
+        search.run(self.level, (words, slots.len), archives, pairings);
         while search.next_old_round(archives, old_pairings, |at, index, _| own.indices[at] = index) {
             old_pairings.rounds().for_each(|round| {
                 self.run_on_round((rule, on_post), (slots, fired), (old_pairings, round), own, targets)
@@ -224,8 +215,8 @@ impl PlasticSynapses {
         for &(register, variable) in &program.of_target {
             for (lane, at) in registers[register].0.iter_mut().zip(slots.clone()) {
                 let step = (batch.fired[at] + self.post_advance)
-                    .saturating_sub(self.axonal_steps + batch.delays[at]);
-                *lane = targets.variables.at_step(variable, batch.places[at] as usize, step);
+                    .saturating_sub(self.axonal_steps + batch.words.delay(at));
+                *lane = targets.variables.at_step(variable, batch.words.place(at), step);
             }
         }
         let synapses = Lanes::new(batch.slots.numbers()[slots.clone()].iter().copied());
