@@ -3,17 +3,30 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use ranvier_model::Receptor;
+use ranvier_wiring::MOST_NEURONS;
 
 /// With at most one event for so many neurons, going to their targets is quicker than going through all sums.
 const NEURONS_FOR_AN_EVENT: usize = 8;
 
+/// An event has bits for so many targets. A larger block is cut into *segments* of at most this size, each with its own events.
+pub const SEGMENT: usize = MOST_NEURONS as usize;
+
+/// Where some events are added.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Destination {
+    pub receptor: Receptor,
+    /// The place in the block at which their segment begins.
+    pub first_place: usize,
+}
+
 /// The input of one block in one step: a count of quanta for each receptor and neuron.
 pub struct Sums {
     lines: Vec<CacheLine>,
-    /// The room for one receptor: a power of two, so that a mask both finds a target and proves it in bounds.
+    /// The room for one receptor.
     stride: usize,
     neurons: usize,
-    /// For each receptor, the entries that were added, and whether those are all. They are listed while they are few.
+    /// For each receptor, the places that were added to, and whether those are all. They are listed while they are few.
     added: Vec<(Vec<u32>, bool)>,
     /// The synaptic events that were added.
     pub events: u64,
@@ -31,20 +44,28 @@ impl Sums {
         self.column(receptor)
     }
 
-    /// The same, only to read.
+    /// Those of the segment that begins at the `first` place. They are a power of two, so that a mask both finds a target and
+    /// proves it in bounds.
+    #[inline(always)]
+    pub(crate) fn of_segment(&mut self, receptor: usize, first: usize) -> &mut [i64] {
+        let len = self.stride.min(SEGMENT);
+        &mut self.of(receptor)[first..][..len]
+    }
+
+    /// A receptor's sums, only to read.
     pub(crate) fn get(&self, receptor: usize) -> &[i64] {
         &bytemuck::cast_slice(&self.lines)[receptor * self.stride..][..self.stride]
     }
 
-    /// A receptor's sums, for changing only those of the targets of some `entries`.
+    /// [Those of a segment](Self::of_segment), for changing only those of the targets of some `entries`.
     #[inline(always)]
-    pub(crate) fn at(&mut self, receptor: usize, entries: &[u32]) -> &mut [i64] {
-        let (added, are_all) = &mut self.added[receptor];
+    pub(crate) fn at(&mut self, receptor: usize, first: usize, entries: &[u32]) -> &mut [i64] {
+        let ((added, are_all), len) = (&mut self.added[receptor], self.stride.min(SEGMENT));
         *are_all &= (added.len() + entries.len()) * NEURONS_FOR_AN_EVENT <= self.neurons;
         if *are_all {
-            added.extend_from_slice(entries);
+            added.extend(entries.iter().map(|entry| first as u32 + (entry & (len as u32 - 1))));
         }
-        self.column(receptor)
+        &mut self.column(receptor)[first..][..len]
     }
 
     /// The sums of these `neurons` for each of the first two receptors, unless its sums are sparse.
@@ -63,9 +84,8 @@ impl Sums {
     pub(crate) fn take_sparse(&mut self, receptor: usize, mut take: impl FnMut(usize, i64)) {
         let sums: &mut [i64] =
             &mut bytemuck::cast_slice_mut(&mut self.lines)[receptor * self.stride..][..self.stride];
-        if let ((added, true), Some(mask)) = (&self.added[receptor], sums.len().checked_sub(1)) {
-            for &entry in added {
-                let at = entry as usize & mask;
+        if let (added, true) = &self.added[receptor] {
+            for at in added.iter().map(|&place| place as usize) {
                 take(at, std::mem::take(&mut sums[at]));
             }
         }
@@ -103,7 +123,12 @@ impl SumsPool {
     }
 
     fn stride(neurons: usize) -> usize {
-        neurons.next_power_of_two().max(64)
+        // The last of several segments may begin anywhere.
+        if neurons <= SEGMENT {
+            neurons.next_power_of_two().max(64)
+        } else {
+            neurons.next_multiple_of(64) + SEGMENT
+        }
     }
 
     #[inline]

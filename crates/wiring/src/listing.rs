@@ -142,7 +142,7 @@ impl<'a> Listing<'a> {
         }
     }
 
-    /// Hands over the synapses in chunks, from so many tiles `together`. If that is all of them, and there are at most
+    /// Hands over the synapses in chunks, from so many tiles `together`. If that is all of them, or there are no tiles and at most
     /// [`MOST_NEURONS`] targets, each chunk has all synapses of its sources, and later chunks have later sources.
     pub(crate) fn emit_chunks(&self, together: usize, emit: &mut Chunks) -> Result<(), ModelError> {
         match Wiring::of(self.network, &self.network.projections[self.index]) {
@@ -178,23 +178,29 @@ impl<'a> Listing<'a> {
             self.tiles.clone()
         };
         let (mut scratch, mut weights, mut chunk) = (TileScratch::default(), Vec::new(), Vec::new());
-        let mut columns = [const { Vec::<u32>::new() }; 3];
+        let (mut columns, mut found) = ([const { Vec::<u32>::new() }; 3], Vec::new());
         for tiles in all.chunks(together) {
             let wanted =
                 wanted.start.max(tiles[0].targets.start)..wanted.end.min(tiles[tiles.len() - 1].targets.end);
             let targets = Vec::from_iter(wanted.clone().map(|position| first + ends.targets.index(position)));
             for some in tiles[0].tiling().source_chunks(own.clone(), wanted.len()) {
-                tiles.iter().for_each(|tile| self.of_tile(tile, &some, &wanted, &mut scratch, &mut columns));
+                for tile in tiles {
+                    let own = wanted.start.max(tile.targets.start)..wanted.end.min(tile.targets.end);
+                    self.of_tile(tile, &some, &own, &mut scratch, &mut columns);
+                    let (targets, entries) =
+                        (&targets[(own.start - wanted.start) as usize..], &columns[2][found.len()..]);
+                    found.extend(entries.iter().map(|entry| targets[(entry & TARGET_MASK) as usize]));
+                }
                 let [sources, delays, entries] = &mut columns;
                 weights_of(entries, &mut weights);
                 // A chunk may have neighbours of the sources too.
                 let ids = Vec::from_iter(some.clone().map(|it| {
                     if own.contains(&it) { first_source + ends.sources.index(it) } else { NeuronId::MAX }
                 }));
-                let synapses = sources.iter().zip(&*delays).zip(&*entries).zip(&weights);
-                chunk.extend(synapses.map(|(((&source, &delay_steps), &entry), &weight)| Synapse {
+                let synapses = sources.iter().zip(&*delays).zip(&found).zip(&weights);
+                chunk.extend(synapses.map(|(((&source, &delay_steps), &target), &weight)| Synapse {
                     source: ids[(source - some.start) as usize],
-                    target: targets[(entry & TARGET_MASK) as usize],
+                    target,
                     weight,
                     delay_steps,
                 }));
@@ -203,6 +209,7 @@ impl<'a> Listing<'a> {
                 }
                 emit(&mut chunk);
                 chunk.clear();
+                found.clear();
                 columns.iter_mut().for_each(Vec::clear);
             }
         }

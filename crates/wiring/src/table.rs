@@ -22,12 +22,13 @@ use ranvier_simd::hints::{self, FetchQueue};
 pub use self::records::SynapseRecords;
 use self::sorting::SortedRows;
 use crate::listing::Listing;
-use crate::{MOST_NEURONS, RowIndex};
+use crate::{MOST_NEURONS, RowIndex, Wiring};
 
 /// Saving and loading go through thousands of lists at once, more than the CPU follows. So each asks for its next cache line.
 const VALUES_A_LINE: usize = 8;
 
-/// The synapses of one projection onto at most [`MOST_NEURONS`] consecutive neurons. They are numbered row after row.
+/// The synapses of one projection onto consecutive neurons: at most [`MOST_NEURONS`], or 2¹⁶ if they are drawn from tiles.
+/// They are numbered row after row.
 pub struct SynapseTable {
     /// The targets. A target's *place* is counted from the first.
     pub neurons: Range<NeuronId>,
@@ -49,8 +50,9 @@ impl SynapseTable {
     /// The synapses of a `listing`, with so many `values` each. The first is its weight, kept within some `bounds`.
     pub fn new(listing: &Listing, values: usize, bounds: (f64, f64)) -> Result<Self, ModelError> {
         let (network, neurons) = (listing.network, listing.targets.clone());
-        assert!(neurons.len() <= MOST_NEURONS as usize, "a place has 13 bits");
         let projection = &network.projections[listing.index];
+        let has_tiles = matches!(Wiring::of(network, projection), Wiring::Drawn(_));
+        assert!(neurons.len() <= if has_tiles { 1 << u16::BITS } else { MOST_NEURONS as usize });
         let delays = network.delay_steps(projection);
         let (has_one_delay, least_delay) = (delays.start() == delays.end(), *delays.start());
         // Room that stays unused takes no memory, and room that has to grow gets no huge pages.
@@ -79,10 +81,11 @@ impl SynapseTable {
                 "give the run more threads or ranks",
             ));
         }
-        let onto_through = (0..).zip(indegrees).filter(|it| it.1 > 0).scan(0, |count, (place, indegree)| {
-            *count += indegree as u32;
-            Some((place, *count))
-        });
+        let onto_through =
+            (0..=u16::MAX).zip(indegrees).filter(|it| it.1 > 0).scan(0, |count, (place, indegree)| {
+                *count += indegree as u32;
+                Some((place, *count))
+            });
         let onto_through = Box::from_iter(onto_through);
         let first_source = lengths.first().map_or(0, |row| row.0);
         let mut rows =

@@ -38,7 +38,7 @@ const PUBLISHING_EVENTS: u64 = 2000;
 pub struct Block {
     pub population: usize,
     pub ids: Range<NeuronId>,
-    /// One for each input of its population.
+    /// For each input of its population, one for each of its segments.
     pub projections: Vec<BlockProjection>,
     /// The history that its spikes go to if any block of this engine needs them, and its number among the writers.
     pub output: Option<(usize, usize)>,
@@ -211,7 +211,7 @@ impl Block {
     pub fn restart(&mut self, context: &InputsContext) {
         // The old buffers go first, so that the new ones can have their memory.
         self.inputs = Inputs::default();
-        self.inputs = Inputs::new(context, self.population, self.ids.len(), &self.projections);
+        self.inputs = Inputs::new(context, self.population, &self.ids, &self.projections);
         if !self.state().ordered.is_empty() {
             self.history_of.clone_from(context.history_of);
         }

@@ -327,10 +327,12 @@ impl Builder {
         layout: &EngineLayout,
         block: &BlockLayout,
     ) -> Result<Vec<BlockProjection>, BuildError> {
-        let wire = |(spec, &is_stored)| {
-            self.synapses.wire(network, spec, &block.neurons, self.scales[&block.population], is_stored)
-        };
-        layout.inputs(block).iter().zip(&block.is_stored).map(wire).collect()
+        let scale = self.scales[&block.population];
+        let wired = layout.inputs(block).iter().zip(&block.is_stored).flat_map(|(spec, &is_stored)| {
+            spec.segments(&block.neurons)
+                .map(move |segment| self.synapses.wire(network, spec, &segment, scale, is_stored))
+        });
+        wired.collect()
     }
 
     /// Whether the synapses of a `block` are not those of the `network` after `step`.
@@ -351,19 +353,12 @@ impl Builder {
         let tasks =
             blocks.iter_mut().zip(is_stale).filter(|(block, _)| self.is_outdated(network, block, step));
         let outcomes = self.pool.map(threads, tasks.collect(), |(block, is_stale)| {
-            let (ids, scale) = (block.ids.clone(), self.scales[&block.population]);
+            let scale = self.scales[&block.population];
             let (projections, mut state) = block.parts_mut();
             for wired in projections {
-                *is_stale |= self.synapses.renew(network, &ids, scale, wired, &mut state.lists)?;
+                *is_stale |= self.synapses.renew(network, scale, wired, &mut state.lists)?;
                 if state.neurons.check_loaded().is_ok() {
-                    match self.synapses.follow_assignments(
-                        network,
-                        &ids,
-                        scale,
-                        wired,
-                        &mut state.lists,
-                        step,
-                    ) {
+                    match self.synapses.follow_assignments(network, scale, wired, &mut state.lists, step) {
                         Ok(has_changed) => *is_stale |= has_changed,
                         Err(fault) => state.neurons.fail(fault),
                     }
@@ -378,8 +373,9 @@ impl Builder {
     fn store(&self, layout: &EngineLayout, blocks: &mut [Block], is_stale: &mut [bool]) {
         let mut tasks = Vec::new();
         for ((block, planned), is_stale) in blocks.iter_mut().zip(&layout.blocks).zip(is_stale) {
-            for (projection, &is_stored) in block.projections.iter_mut().zip(&planned.is_stored) {
-                if is_stored && projection.is_drawn() {
+            let segments = block.projections.len() / planned.is_stored.len().max(1);
+            for (nth, projection) in block.projections.iter_mut().enumerate() {
+                if planned.is_stored[nth / segments] && projection.is_drawn() {
                     tasks.push(projection);
                     *is_stale = true;
                 }

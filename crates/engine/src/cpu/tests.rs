@@ -116,6 +116,20 @@ fn plastic_synapses_are_not_built_again_however_many_neurons_come() {
 }
 
 #[test]
+fn only_blocks_that_learn_have_several_segments() {
+    let largest = |synapse_model: &str| {
+        let model = json!({"populations": [{"name": "E", "size": 50_000, "model": "iaf_psc_exp"}],
+            "projections": [{"source": "E", "target": "E", "rule": {"fixed_indegree": 5}, "weight": 1, "delay": 1, "synapse_model": synapse_model}]});
+        let (network, mut layout) =
+            (Model::from_tree(model).unwrap().check().unwrap(), EngineLayout::default());
+        layout.assign(&network, &[0..50_000; 1], &Config::default());
+        layout.blocks.iter().map(|block| block.neurons.len()).max().unwrap()
+    };
+    assert!(largest("stdp_synapse") > crate::sums::SEGMENT);
+    assert_eq!(["static_synapse", "tsodyks_synapse"].map(largest), [crate::sums::SEGMENT; 2]);
+}
+
+#[test]
 fn a_hot_spot_is_spread_over_the_threads_and_even_shares_are_left_alone() {
     let populations = Vec::from_iter(
         (0..16).map(|nth| json!({"name": format!("P{nth}"), "size": 4096, "model": "iaf_psc_exp"})),

@@ -26,8 +26,9 @@ use crate::BuildError;
 /// Synapses that follow no rule are stored for so many sources at a time.
 const GROUP: u32 = 256;
 
-/// The synapses of one projection onto one block.
+/// The synapses of one projection onto one [segment](crate::sums::SEGMENT) of a block.
 pub struct BlockProjection {
+    pub(super) segment: Range<NeuronId>,
     pub(super) common: Arc<ProjectionCommon>,
     /// `None` once all synapses are stored.
     pub(super) drawn: Option<Rows>,
@@ -192,7 +193,7 @@ impl SynapseBuilder {
             .extend(run.numbers.zip(tiles).map(|(number, tile)| ((run.projection, number), Arc::new(tile))));
     }
 
-    /// A projection's synapses onto a `block`, with as few of them stored as can be. Their tiles must be there.
+    /// A projection's synapses onto a `block` of one segment, with as few of them stored as can be. Their tiles must be there.
     pub fn wire(
         &self,
         network: &Network,
@@ -204,6 +205,7 @@ impl SynapseBuilder {
         let (common, targets) = (&self.commons[&spec.projection], spec.targets_in(block));
         let projection = &network.projections[spec.projection];
         let mut wired = BlockProjection {
+            segment: block.clone(),
             common: Arc::clone(common),
             drawn: None,
             near: None,

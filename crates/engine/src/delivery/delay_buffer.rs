@@ -56,14 +56,20 @@ impl DelayBuffer {
 
     /// For about so many `events` a step onto so many `neurons`, which are due at most `reach` steps ahead.
     pub fn new(neurons: usize, reach: Step, events: f64) -> Self {
-        let buckets = (reach as usize).next_power_of_two();
+        Self::with_buckets_a_step(neurons, reach, events, 1)
+    }
+
+    /// The same where each step has several consecutive buckets, and each of those so many `events`.
+    pub fn with_buckets_a_step(neurons: usize, reach: Step, events: f64, each: u32) -> Self {
+        let buckets = (reach as usize * each as usize).next_power_of_two();
         let (chunk_len, most_entries) = (Self::chunk_len(events, reach), Self::most_entries(neurons));
         Self {
             ends: vec![0; buckets],
             chunk_counts: vec![0; buckets],
             // Reserved room takes no memory until it is written, but counts towards a limit on addresses.
             lines: hints::with_huge_pages(
-                (events as usize).min(most_entries) * reach.min(MOST_RESERVED_STEPS) as usize / LANES,
+                (events as usize).min(most_entries) * (reach.min(MOST_RESERVED_STEPS) * each) as usize
+                    / LANES,
             ),
             chunk_bits: chunk_len.ilog2(),
             links: Vec::new(),

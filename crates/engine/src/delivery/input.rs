@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::Level;
-use ranvier_model::{End, Receptor, Step};
+use ranvier_model::{End, Step};
 use ranvier_simd::hints::CacheLines;
 use ranvier_wiring::{BATCH, Detail, Patch, Request, RowBatch, SpatialScratch, SynapseBatch, Tile};
 
@@ -15,7 +15,7 @@ use super::spike_ring::Spikes;
 use super::stored::StoredRows;
 use super::weights::{Entries, Weights};
 use super::{DeliveryScratch, RowScratch};
-use crate::sums::Sums;
+use crate::sums::{Destination, Sums};
 
 #[derive(Clone)]
 pub enum Rows {
@@ -62,7 +62,7 @@ pub struct Input {
     pub memory: CacheLines,
     pub weights: Arc<Weights>,
     pub scaling: Option<Arc<Scaling>>,
-    pub receptor: Receptor,
+    pub destination: Destination,
 }
 
 /// Some events, in one of their two forms.
@@ -148,7 +148,7 @@ impl Input {
         // A small part of a tile keeps few synapses of each batch. Their weights are quicker to draw together.
         let thin = if spikes.len() > THIN_BATCH { THIN_BATCH } else { 0 };
         let mut add = |batch: &mut SynapseBatch, sums: &mut Sums| {
-            self.weights.add(level, Entries::of(batch), self.receptor, sums, weights);
+            self.weights.add(level, Entries::of(batch), self.destination, sums, weights);
             batch.len = 0;
         };
         self.events(level, histories, spikes, step, rows, &mut |events| match events {
@@ -162,7 +162,7 @@ impl Input {
             Events::Entries(batch) => add(batch, sums),
             Events::Lines(lines, _) => {
                 sums.events += lines.len() as u64;
-                Weights::add_lines(lines.iter().copied(), self.receptor, sums);
+                Weights::add_lines(lines.iter().copied(), self.destination, sums);
             }
         });
         if joined.len > 0 {

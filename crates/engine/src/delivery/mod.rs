@@ -31,10 +31,11 @@ mod stored;
 mod weights;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::Level;
-use ranvier_model::{Network, Step};
+use ranvier_model::{Network, NeuronId, Step};
 use ranvier_wiring as wiring;
 
 pub use self::build::{BlockProjection, SynapseBuilder, TileRun};
@@ -52,7 +53,7 @@ pub use self::spec::{InputKind, InputSpec};
 pub use self::stored::{DelayFormat, Format};
 use self::weights::WeightScratch;
 pub use self::weights::Weights;
-use crate::sums::{Sums, SumsPool};
+use crate::sums::{Destination, Sums, SumsPool};
 
 /// Input is gathered for at most this many steps after a block's last.
 pub const STEPS_AHEAD: Step = 8;
@@ -137,21 +138,24 @@ struct RowScratch {
 }
 
 impl Inputs {
-    /// For a block of so many `neurons` of a `population`.
+    /// For a block of these `neurons` of a `population`.
     pub fn new(
         context: &InputsContext,
         population: usize,
-        neurons: usize,
+        neurons: &Range<NeuronId>,
         projections: &[BlockProjection],
     ) -> Self {
         let (mut direct, mut queues, mut lookaheads) =
             (Vec::new(), Vec::<QueueParts>::new(), BTreeMap::new());
         let (population, start) = (&context.network.populations[population], context.step);
         let explicit = Arc::new(Weights::Explicit);
-        for BlockProjection { common, drawn, near, stored, weights, scaling, targets, .. } in projections {
+        for BlockProjection { common, segment, drawn, near, stored, weights, scaling, targets, .. } in
+            projections
+        {
             let spec @ &InputSpec { lookahead, reach, needed_after, .. } = &common.spec;
             let (history, receptor) =
                 (context.history_of[&spec.source], context.network.projections[spec.projection].receptor);
+            let destination = Destination { receptor, first_place: (segment.start - neurons.start) as usize };
             if *targets > 0 {
                 let [to_sums, to_samples] = lookaheads.entry(history).or_insert([Step::MAX; 2]);
                 (*to_sums, *to_samples) = (lookahead.min(*to_sums), needed_after.min(*to_samples));
@@ -173,7 +177,7 @@ impl Inputs {
                     memory: rows.memory(lag.is_some()),
                     weights: Arc::clone(weights),
                     scaling: scaling.clone(),
-                    receptor,
+                    destination,
                 };
                 if bands.singles > 0 {
                     direct.push(input(lookahead, lookahead + bands.singles - 1, None));
@@ -183,7 +187,7 @@ impl Inputs {
                     let queue = QueueParts::among(
                         &mut queues,
                         if input.has_lines() { &explicit } else { weights },
-                        receptor,
+                        destination,
                     );
                     queue.inputs.push(input);
                     queue.reach = queue.reach.max(bands.delays.end() + lag + STEPS_AHEAD);
@@ -195,7 +199,7 @@ impl Inputs {
             }
         }
         let (level, receptors) = (context.level, population.receptors());
-        let shape = BlockShape { level, neurons, receptors, start };
+        let shape = BlockShape { level, neurons: neurons.len(), receptors, start };
         let queues = queues.into_iter().map(|parts| InputQueue::new(&shape, parts)).collect();
         Self { shape, direct, queues, lookaheads: lookaheads.into_iter().collect() }
     }

@@ -1,4 +1,4 @@
-//! The buffered inputs of a block that have the same weights and receptor, with their delay buffer.
+//! The buffered inputs of a block that have the same weights and destination, with their delay buffer.
 //!
 //! An event's entry does not say which distribution its weight is from, so each distribution has a buffer.
 
@@ -6,26 +6,26 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use bytemuck::Pod;
-use ranvier_model::{Receptor, Step};
+use ranvier_model::Step;
 
 use super::delay_buffer::DelayBuffer;
 use super::input::{Events, Input, Rows};
 use super::weights::{WeightScratch, Weights};
 use super::{BlockShape, DeliveryScratch, SpikeHistory};
 use crate::lock::lock;
-use crate::sums::Sums;
+use crate::sums::{Destination, Sums};
 
 pub struct InputQueue {
     inputs: Vec<Input>,
     weights: Arc<Weights>,
-    receptor: Receptor,
+    destination: Destination,
     state: Mutex<QueueState>,
 }
 
 /// A queue while its inputs are being found.
 pub struct QueueParts {
     weights: Arc<Weights>,
-    receptor: Receptor,
+    destination: Destination,
     pub inputs: Vec<Input>,
     /// The most steps ahead that an event can be due.
     pub reach: Step,
@@ -44,13 +44,18 @@ struct QueueState {
 }
 
 impl QueueParts {
-    /// The one of `queues` with these weights and this receptor, which is added if there is none.
-    pub fn among<'a>(queues: &'a mut Vec<Self>, weights: &Arc<Weights>, receptor: Receptor) -> &'a mut Self {
-        let found = queues.iter().position(|it| Arc::ptr_eq(&it.weights, weights) && it.receptor == receptor);
+    /// The one of `queues` with these weights and this destination, which is added if there is none.
+    pub fn among<'a>(
+        queues: &'a mut Vec<Self>,
+        weights: &Arc<Weights>,
+        destination: Destination,
+    ) -> &'a mut Self {
+        let found =
+            queues.iter().position(|it| Arc::ptr_eq(&it.weights, weights) && it.destination == destination);
         let at = found.unwrap_or_else(|| {
             queues.push(Self {
                 weights: Arc::clone(weights),
-                receptor,
+                destination,
                 inputs: Vec::new(),
                 reach: 0,
                 events: 0.0,
@@ -64,12 +69,12 @@ impl QueueParts {
 impl InputQueue {
     pub(super) fn new(
         block: &BlockShape,
-        QueueParts { weights, receptor, inputs, reach, events }: QueueParts,
+        QueueParts { weights, destination, inputs, reach, events }: QueueParts,
     ) -> Self {
         let buffer = DelayBuffer::new(block.neurons, reach, events);
         let buffered_through = inputs.iter().map(|input| block.start.saturating_sub(input.reach)).collect();
         let state = QueueState { buffer, overflow: BTreeMap::new(), buffered_through, horizon: 0 };
-        Self { inputs, weights, receptor, state: Mutex::new(state) }
+        Self { inputs, weights, destination, state: Mutex::new(state) }
     }
 
     /// Adds to the `sums` of `step` what the known spikes bring.
@@ -130,7 +135,8 @@ impl InputQueue {
         sums: &mut Sums,
         weights: &mut WeightScratch,
     ) {
-        buffer.drain(bucket, |entries| self.weights.add(block.level, entries, self.receptor, sums, weights));
+        buffer
+            .drain(bucket, |entries| self.weights.add(block.level, entries, self.destination, sums, weights));
     }
 
     /// Buffers the spikes of the inputs that `step` cannot do without. The others wait until it is their turn.

@@ -1,6 +1,5 @@
 //! Keeping what is still right of a block's synapses, when the network or the weights of a list have changed.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_model::{
@@ -57,16 +56,15 @@ impl SynapseBuilder {
             || wired.listed.is_some() && states.lists[&index].applied != Some(due())
     }
 
-    /// Makes the synapses onto a `block` those of the `network`. Says whether they may have changed.
+    /// Makes the `wired` synapses those of the `network`. Says whether they may have changed.
     pub fn renew(
         &self,
         network: &Network,
-        block: &Range<NeuronId>,
         scale: FixedPointScale,
         wired: &mut BlockProjection,
         states: &mut ListStates,
     ) -> Result<bool, BuildError> {
-        let common = &self.commons[&wired.common.spec.projection];
+        let (common, block) = (&self.commons[&wired.common.spec.projection], &wired.segment.clone());
         if Arc::ptr_eq(&wired.common, common) {
             return Ok(false);
         }
@@ -83,12 +81,11 @@ impl SynapseBuilder {
         Ok(true)
     }
 
-    /// Gives an open list onto a `block` the weights that it has after the step `now`. Says whether they may have changed,
+    /// Gives an open list the weights that it has after the step `now`. Says whether they may have changed,
     /// or gives the fault if an assignment does not fit.
     pub fn follow_assignments(
         &self,
         network: &Network,
-        block: &Range<NeuronId>,
         scale: FixedPointScale,
         wired: &mut BlockProjection,
         states: &mut ListStates,
@@ -132,7 +129,7 @@ impl SynapseBuilder {
                 return Err((now + 1, first + target, FaultKind::UnforeseenWeight { projection, weight }));
             }
             wired.weights = Arc::new(listed.lines(weights, scale));
-            self.scale(network, block, wired);
+            self.scale(network, &wired.segment.clone(), wired);
         }
         Ok(has_changed)
     }

@@ -7,6 +7,7 @@ use ranvier_wiring::{Bands, Tiling, Wiring};
 
 use super::near::Neighbourhood;
 use super::scaling::Scaling;
+use crate::sums::SEGMENT;
 
 /// One projection onto a population, with the numbers that its costs and formats follow from.
 #[derive(Clone)]
@@ -39,6 +40,8 @@ pub struct InputSpec {
     pub typical_weight: f64,
     /// Whether its synapses have a state of their own. They are then always stored, and not by this module.
     pub is_ordered: bool,
+    /// Whether they learn.
+    pub is_plastic: bool,
     /// If they follow equations, how much those have to do for a spike of the source.
     pub cost_of_equations: Option<f64>,
     /// If it is a modulator, the synapses of each target that one of its spikes reaches.
@@ -82,6 +85,7 @@ impl InputSpec {
             needed_after: network.lookahead_steps(projection),
             reach: network.delay_steps(projection).end() + target.input_lag_steps(),
             is_ordered: projection.has_state(),
+            is_plastic: projection.stdp().is_some(),
             cost_of_equations: projection.synapse_equations().map(|it| it.compiled.relative_cost()),
             modulated_each: modulated.map(|it| network.expected_synapses(it)).sum::<f64>()
                 / f64::from(targets),
@@ -120,6 +124,17 @@ impl InputSpec {
         self.targets.positions(&(block.start - self.first_target..block.end - self.first_target))
     }
 
+    /// The same for each part of the `block` on which a spike looks up a row of its own, if that has any targets.
+    pub fn targets_by_row(&self, block: &Range<NeuronId>) -> impl Iterator<Item = Range<u32>> + use<'_> {
+        let most = if self.is_ordered { block.len() } else { SEGMENT };
+        segments(block, self.first_target, most).map(|it| self.targets_in(&it)).filter(|it| !it.is_empty())
+    }
+
+    /// The [segments](SEGMENT) of a `block` of its targets' population.
+    pub fn segments(&self, block: &Range<NeuronId>) -> impl Iterator<Item = Range<NeuronId>> {
+        segments(block, self.first_target, SEGMENT)
+    }
+
     /// How many of its sources are near enough to have synapses on so many consecutive `targets`.
     pub fn sources_near(&self, targets: usize) -> f64 {
         f64::from(self.sources) * self.share_near(targets)
@@ -148,4 +163,18 @@ impl InputSpec {
             InputKind::Tiles(_) | InputKind::List => 1.0,
         }
     }
+}
+
+/// A `block` that has more than the `most` neurons is cut where the widest tiles end, in a population that begins with the `first`.
+fn segments(
+    block: &Range<NeuronId>,
+    first: NeuronId,
+    most: usize,
+) -> impl Iterator<Item = Range<NeuronId>> + use<> {
+    let (end, is_cut) = (block.end, block.len() > most);
+    let from = move |start: NeuronId| {
+        let edge = start.saturating_add(SEGMENT as u32 - (start - first) % SEGMENT as u32);
+        (start < end).then_some(start..if is_cut { edge.min(end) } else { end })
+    };
+    std::iter::successors(from(block.start), move |last| from(last.end))
 }

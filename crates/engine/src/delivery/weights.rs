@@ -3,7 +3,7 @@
 //! An *entry* is a synapse without its delay, in the 32 bits that it has in buffers and in memory:
 //!
 //! ```text
-//! [ 19 random bits, which stand for the weight ][ the target in the block : 13 ]
+//! [ 19 random bits, which stand for the weight ][ the target in its segment : 13 ]
 //! ```
 //!
 //! The weights of a list come from no distribution, and nor does one that has been scaled for its spike. Such a weight and
@@ -17,7 +17,7 @@ use ranvier_wiring::{
     BATCH, ComputedWeights, FixedPointScale, MOST_NEURONS, SynapseBatch, TARGET_MASK, weight_inverse_cdf,
 };
 
-use crate::sums::Sums;
+use crate::sums::{Destination, Sums};
 
 pub enum Weights {
     Constant(i64),
@@ -112,16 +112,17 @@ impl Weights {
 
     /// Adds the count of each line to its target's sum.
     #[inline(always)]
-    pub fn add_lines(lines: impl Iterator<Item = i64>, receptor: Receptor, sums: &mut Sums) {
+    pub fn add_lines(lines: impl Iterator<Item = i64>, to: Destination, sums: &mut Sums) {
+        let Destination { receptor, first_place } = to;
         match receptor {
             Receptor::Index(receptor) => {
-                let sums = sums.of(receptor);
+                let sums = sums.of_segment(receptor, first_place);
                 let Some(mask) = sums.len().checked_sub(1) else { return };
                 lines.for_each(|line| sums[line as usize & mask] += Self::of_line(line).1);
             }
-            Receptor::BySign => lines
-                .map(Self::of_line)
-                .for_each(|(target, count)| sums.of(receptor.index(count < 0))[target as usize] += count),
+            Receptor::BySign => lines.map(Self::of_line).for_each(|(target, count)| {
+                sums.of(receptor.index(count < 0))[first_place + target as usize] += count
+            }),
         }
     }
 
@@ -130,15 +131,15 @@ impl Weights {
         &self,
         level: Level,
         batch: Entries,
-        receptor: Receptor,
+        to: Destination,
         sums: &mut Sums,
         scratch: &mut WeightScratch,
     ) {
         let (entries, len) = (&batch.room[..batch.len], batch.len);
         sums.events += if matches!(self, Self::Explicit) { len / 2 } else { len } as u64;
-        match (self, receptor) {
+        match (self, to.receptor) {
             (&Self::Constant(count), _) => add_each(
-                sums.at(receptor.index(count < 0), entries),
+                sums.at(to.receptor.index(count < 0), to.first_place, entries),
                 batch,
                 move |_| count,
                 &mut scratch.prefetcher,
@@ -146,19 +147,20 @@ impl Weights {
             (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {
                 draw_counts(level, inverse_cdf, batch, scratch);
                 let counts = &*scratch.counts;
-                add_each(sums.at(receptor, entries), batch, move |at| counts[at], &mut scratch.prefetcher);
+                add_each(
+                    sums.at(receptor, to.first_place, entries),
+                    batch,
+                    move |at| counts[at],
+                    &mut scratch.prefetcher,
+                );
             }
             (Self::Explicit, _) => {
                 batch.prefetch_next(0);
-                Self::add_lines(
-                    entries.as_chunks::<2>().0.iter().map(|&pair| bytemuck::cast(pair)),
-                    receptor,
-                    sums,
-                )
+                Self::add_lines(entries.as_chunks::<2>().0.iter().map(|&pair| bytemuck::cast(pair)), to, sums)
             }
             (Self::Drawn(_) | Self::Computed(_) | Self::Listed(_), _) => {
                 batch.prefetch_next(0);
-                Self::add_lines(self.lines(level, batch, scratch).iter().copied(), receptor, sums)
+                Self::add_lines(self.lines(level, batch, scratch).iter().copied(), to, sums)
             }
         }
     }

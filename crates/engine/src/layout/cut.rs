@@ -7,6 +7,7 @@ use ranvier_wiring::MOST_NEURONS;
 
 use super::balance::{self, sum_ns};
 use super::{BlockLayout, EngineLayout, FINEST_GRAIN, Target};
+use crate::delivery::InputSpec;
 
 /// Cuts fall on multiples of one of these within a population. Coarser ones give less
 /// even shares, but cut through fewer tiles, each of which both neighbours have to draw.
@@ -19,6 +20,18 @@ const MANY_BLOCKS: usize = 8;
 const ORDERED_BLOCKS_A_SHARE: f64 = 4.0;
 /// ...unless that leaves a source fewer synapses than this on one of them.
 const LEAST_ORDERED_ROW: f64 = 16.0;
+
+/// A plastic row is read from memory and written back, at a price for each row. So where rows are thin, a block may have several
+/// segments. With more neurons than this, its own state would no longer stay in a core's cache.
+const LARGEST_PLASTIC_BLOCK: u32 = 2 * MOST_NEURONS;
+
+/// The most neurons in a block of a population with these `inputs`. Only tiles can be drawn for a block of several segments.
+pub fn largest_block(inputs: &[InputSpec]) -> u32 {
+    let learns = inputs.iter().any(|spec| spec.is_plastic);
+    let can_be_large =
+        inputs.iter().all(|spec| spec.tiling().is_some() && spec.is_ordered == spec.is_plastic);
+    if learns && can_be_large { LARGEST_PLASTIC_BLOCK } else { MOST_NEURONS }
+}
 
 impl EngineLayout {
     /// Makes its blocks cover just these `pieces`, which are in order.
@@ -71,14 +84,21 @@ impl EngineLayout {
     fn shares(&self, pieces: &[PopulationRange], most_ns: f64, grain: u32) -> Vec<BlockLayout> {
         let (mut blocks, mut thread, mut used_ns) = (Vec::new(), 0, 0.0);
         for &(population, Range { mut start, end }) in pieces {
-            let Target { first_neuron, inputs, .. } = &self.targets[&population];
+            let Target { first_neuron, inputs, largest_block, .. } = &self.targets[&population];
             while start < end {
                 let ns_until = |end| self.estimate_ns(population, &(start..end));
                 let multiple_after = |of: u32| start.saturating_add(of - (start - first_neuron) % of);
-                let furthest = end.min(start.saturating_add(MOST_NEURONS));
+                let furthest = end.min(start.saturating_add(*largest_block));
                 let (cut, is_full) = if used_ns + ns_until(furthest) <= most_ns {
                     // A share of several blocks is cut where the widest tiles end.
-                    (Some(if furthest == end { end } else { multiple_after(MOST_NEURONS) }), false)
+                    (
+                        Some(if furthest == end {
+                            end
+                        } else {
+                            furthest - (furthest - first_neuron) % MOST_NEURONS
+                        }),
+                        false,
+                    )
                 } else {
                     let cuts = Vec::from_iter(
                         (multiple_after(grain)..furthest).step_by(grain as usize).chain([furthest]),

@@ -47,6 +47,8 @@ pub struct Target {
     pub inputs: Vec<InputSpec>,
     first_neuron: NeuronId,
     neuron_ns: f64,
+    /// The most neurons in one of its blocks.
+    largest_block: u32,
 }
 
 /// Consecutive neurons of one population, which take their steps together.
@@ -70,10 +72,16 @@ impl EngineLayout {
         pieces.sort_by_key(|(_, neurons)| neurons.start);
         let (mut known, incoming) = (std::mem::take(&mut self.targets), wiring::incoming(network));
         for &(population, _) in &pieces {
-            let new = || Target {
-                inputs: incoming[population].iter().map(|&index| InputSpec::new(network, index)).collect(),
-                first_neuron: network.populations[population].neurons.start,
-                neuron_ns: PRICES.update_ns(&network.populations[population]),
+            let new = || {
+                let inputs =
+                    Vec::from_iter(incoming[population].iter().map(|&index| InputSpec::new(network, index)));
+                let population = &network.populations[population];
+                Target {
+                    first_neuron: population.neurons.start,
+                    neuron_ns: PRICES.update_ns(population),
+                    largest_block: cut::largest_block(&inputs),
+                    inputs,
+                }
             };
             self.targets.entry(population).or_insert_with(|| known.remove(&population).unwrap_or_else(new));
         }
@@ -104,27 +112,25 @@ impl EngineLayout {
         &self.targets[&block.population].inputs
     }
 
-    /// Each input that has targets in a block, with their positions and whether it is stored.
+    /// Each input that has targets in a block, with their positions and whether it is stored. A static one comes once for each segment.
     fn inputs_onto<'a>(
         &'a self,
         block: &'a BlockLayout,
     ) -> impl Iterator<Item = (&'a InputSpec, Range<u32>, bool)> {
         let inputs = self.inputs(block).iter().zip(&block.is_stored);
-        inputs
-            .map(|(spec, &is_stored)| (spec, spec.targets_in(&block.neurons), is_stored))
-            .filter(|input| !input.1.is_empty())
+        inputs.flat_map(|(spec, &is_stored)| {
+            spec.targets_by_row(&block.neurons).map(move |targets| (spec, targets, is_stored))
+        })
     }
 
     /// A step of a block of these `neurons`, with each input in the form that it is likely to end up in.
     fn estimate_ns(&self, population: usize, neurons: &Range<NeuronId>) -> f64 {
         let Target { inputs, neuron_ns, .. } = &self.targets[&population];
-        let input_ns = |spec: &InputSpec| {
-            let targets = spec.targets_in(neurons);
+        let input_ns = |spec: &InputSpec, targets: Range<u32>| {
             let spikes = spec.spikes(&self.spikes_each, targets.len());
             let stored_ns = PRICES.stored_ns(spec, spikes, targets.len());
             PRICES.input_ns
                 + match self.config.synapses {
-                    _ if targets.is_empty() => return 0.0,
                     _ if spec.is_ordered => stored_ns,
                     SynapseMode::Stored => stored_ns,
                     SynapseMode::Drawn => PRICES.drawn_ns(spec, spikes, &targets),
@@ -135,7 +141,9 @@ impl EngineLayout {
                     ),
                 }
         };
-        PRICES.block_ns + neuron_ns * neurons.len() as f64 + inputs.iter().map(input_ns).sum::<f64>()
+        let inputs =
+            inputs.iter().flat_map(|spec| spec.targets_by_row(neurons).map(move |it| input_ns(spec, it)));
+        PRICES.block_ns + neuron_ns * neurons.len() as f64 + inputs.sum::<f64>()
     }
 
     /// The populations that feed the engine's neurons, each with the fewest steps from one of its spikes to a step that

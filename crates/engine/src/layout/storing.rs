@@ -46,15 +46,18 @@ impl EngineLayout {
                 if !is_wanted(spec) || !can_store(spec, targets.len()) {
                     continue;
                 }
-                let spikes = spec.spikes(&self.spikes_each, targets.len());
-                // Where storing is dearer than its estimate, so is each wait for the memory that it fills.
-                let margin_ns = spikes * PRICES.miss_ns * (self.storing_factor - 1.0).min(1.0);
-                let stored_ns = PRICES.stored_ns(spec, spikes, targets.len()) + margin_ns;
-                let gain_ns = PRICES.drawn_ns(spec, spikes, &targets) - stored_ns;
-                let storing_ns = self.storing_factor * PRICES.storing_ns(spec, &targets);
+                let [mut gain_ns, mut storing_ns, mut bytes] = [0.0; 3];
+                for targets in spec.targets_by_row(&block.neurons) {
+                    let spikes = spec.spikes(&self.spikes_each, targets.len());
+                    // Where storing is dearer than its estimate, so is each wait for the memory that it fills.
+                    let margin_ns = spikes * PRICES.miss_ns * (self.storing_factor - 1.0).min(1.0);
+                    let stored_ns = PRICES.stored_ns(spec, spikes, targets.len()) + margin_ns;
+                    gain_ns += PRICES.drawn_ns(spec, spikes, &targets) - stored_ns;
+                    storing_ns += self.storing_factor * PRICES.storing_ns(spec, &targets);
+                    bytes += memory::stored_bytes(network, spec, targets.len());
+                }
                 let saved_ns = gain_ns * f64::from(steps) - storing_ns;
                 if saved_ns > 0.0 {
-                    let bytes = memory::stored_bytes(network, spec, targets.len());
                     candidates.push((saved_ns / bytes, bytes, storing_ns, at, input));
                     block_saved_ns += saved_ns;
                 }

@@ -10,7 +10,7 @@ use ranvier_model::{ElementType, NeuronStates, Receptor, StateColumn, Step};
 use crate::StateError;
 use crate::columns::{list_column, missing, read_lists};
 use crate::delivery::{DelayBuffer, Weights};
-use crate::sums::Sums;
+use crate::sums::{Destination, SEGMENT, Sums};
 
 /// The buffer's chunks are sized for sources that fire so often in a step.
 const TYPICAL_SPIKES_EACH: f64 = 2e-4;
@@ -20,14 +20,41 @@ pub struct PendingEvents {
     pub receptor: Receptor,
     /// Of its two columns: the steps and the weights.
     names: [String; 2],
+    pub buckets: Buckets,
     buffer: DelayBuffer,
-    /// The number by which the buffer knows the coming step.
+    /// The number by which the buffer knows the first bucket of the coming step.
     coming: Step,
     len: usize,
     quantum: f64,
     /// Loaded events whose weights are no whole number of quanta. They are rounded only when a step is taken, so a network
     /// that takes none hands the state on as it got it.
     unrounded: Vec<SavedEvent>,
+}
+
+/// Numbers the buckets in which the events of a block wait. A line has bits only for a place within a [segment](SEGMENT), so each
+/// step has a bucket for each segment.
+#[derive(Clone, Copy)]
+pub struct Buckets {
+    segments: u32,
+}
+
+impl Buckets {
+    /// For a block of so many `neurons`.
+    pub fn new(neurons: usize) -> Self {
+        Self { segments: neurons.div_ceil(SEGMENT).max(1) as u32 }
+    }
+
+    /// The line and the bucket of an event with a `count` for the target at a `place`, which is due so many steps `later` than the coming one.
+    #[inline(always)]
+    pub fn file(self, place: u32, count: i64, later: Step) -> (i64, u32) {
+        let bucket = later.wrapping_mul(self.segments).wrapping_add(place / SEGMENT as u32);
+        (Weights::line(place % SEGMENT as u32, count), bucket)
+    }
+
+    /// Whether events that are in the order of their steps are also in that of their buckets.
+    pub fn follow_steps(self) -> bool {
+        self.segments == 1
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -45,31 +72,39 @@ impl PendingEvents {
     /// How many columns they are saved in.
     pub const COLUMNS: usize = 2;
 
-    /// An empty queue for the events of so many `synapses`, which wait for at most so many `steps`. The names of its columns
-    /// begin with the `prefix`.
-    pub fn new(prefix: &str, receptor: Receptor, quantum: f64, synapses: usize, steps: Step) -> Self {
-        let buffer = DelayBuffer::new(synapses, steps + 1, 2.0 * TYPICAL_SPIKES_EACH * synapses as f64);
+    /// An empty queue for the events of so many `synapses` onto so many `neurons`, which wait for at most so many `steps`. The names
+    /// of its columns begin with the `prefix`.
+    pub fn new(
+        prefix: &str,
+        receptor: Receptor,
+        quantum: f64,
+        [synapses, neurons]: [usize; 2],
+        steps: Step,
+    ) -> Self {
+        let buckets = Buckets::new(neurons);
+        let events = 2.0 * TYPICAL_SPIKES_EACH * synapses as f64 / f64::from(buckets.segments);
+        let buffer = DelayBuffer::with_buckets_a_step(synapses, steps + 1, events, buckets.segments);
         let names = ["steps", "weights"].map(|quantity| format!("{prefix}pending_{quantity}"));
-        Self { receptor, names, buffer, coming: 0, len: 0, quantum, unrounded: Vec::new() }
+        Self { receptor, names, buckets, buffer, coming: 0, len: 0, quantum, unrounded: Vec::new() }
     }
 
-    /// Adds events that are each due so many steps `later` than the coming one. It overwrites those steps.
+    /// Adds events to their [`buckets`](Buckets::file), which it overwrites.
     #[inline(always)]
-    pub fn push(&mut self, lines: &[i64], later: &mut [Step]) {
-        later.iter_mut().for_each(|step| *step = step.wrapping_add(self.coming));
-        self.buffer.push_each(lines, later);
+    pub fn push(&mut self, lines: &[i64], buckets: &mut [u32]) {
+        buckets.iter_mut().for_each(|bucket| *bucket = bucket.wrapping_add(self.coming));
+        self.buffer.push_each(lines, buckets);
         // They are saved one by one, so none is added up ahead of its time.
         self.buffer.overfull.clear();
         self.len += lines.len();
     }
 
-    /// The same for events that are in the order of their steps, and many of which share one.
-    pub fn push_sorted(&mut self, mut lines: &[i64], mut later: &[Step]) {
+    /// The same for events that are in the order of their buckets, and many of which share one.
+    pub fn push_sorted(&mut self, mut lines: &[i64], mut buckets: &[u32]) {
         self.len += lines.len();
-        while let Some(&first) = later.first() {
-            let len = later.partition_point(|&step| step == first);
+        while let Some(&first) = buckets.first() {
+            let len = buckets.partition_point(|&bucket| bucket == first);
             self.buffer.push_all(&lines[..len], first.wrapping_add(self.coming));
-            (lines, later) = (&lines[len..], &later[len..]);
+            (lines, buckets) = (&lines[len..], &buckets[len..]);
         }
         self.buffer.overfull.clear();
     }
@@ -78,23 +113,34 @@ impl PendingEvents {
     #[inline]
     pub fn deliver(&mut self, sums: &mut Sums) {
         for event in std::mem::take(&mut self.unrounded) {
-            self.push(&[self.line(event)], &mut [event.later]);
+            let (line, bucket) = self.file(event);
+            self.push(&[line], &mut [bucket]);
         }
-        let (bucket, before) = (self.buffer.bucket_of(self.coming), sums.events);
-        self.buffer.drain(bucket, |entries| {
-            let lines = bytemuck::cast_slice(&entries.room[..entries.len]);
-            entries.prefetch_next(0);
-            add(self.receptor, lines, sums);
-        });
+        let before = sums.events;
+        for segment in 0..self.buckets.segments {
+            let to = self.destination(segment);
+            self.buffer.drain(self.buffer.bucket_of(self.coming), |entries| {
+                let lines = bytemuck::cast_slice(&entries.room[..entries.len]);
+                entries.prefetch_next(0);
+                add(to, lines, sums);
+            });
+            self.coming = self.coming.wrapping_add(1);
+        }
         self.len -= (sums.events - before) as usize;
-        self.coming = self.coming.wrapping_add(1);
     }
 
     /// Adds the same, and keeps them.
     pub fn preview(&self, sums: &mut Sums) {
-        self.due(0).for_each(|lines| add(self.receptor, lines, sums));
-        let due = self.unrounded.iter().filter(|event| event.later == 0);
-        due.for_each(|&event| add(self.receptor, &[self.line(event)], sums));
+        for segment in 0..self.buckets.segments {
+            self.lines_in(segment).for_each(|lines| add(self.destination(segment), lines, sums));
+        }
+        self.add_due(self.unrounded.iter().map(|&event| self.file(event)), sums);
+    }
+
+    /// Adds those of some other `events`, each a line and a bucket, that are due in the coming step.
+    pub fn add_due(&self, events: impl Iterator<Item = (i64, u32)>, sums: &mut Sums) {
+        let due = events.filter(|&(_, bucket)| bucket < self.buckets.segments);
+        due.for_each(|(line, segment)| add(self.destination(segment), &[line], sums));
     }
 
     pub fn clear(&mut self) {
@@ -111,7 +157,7 @@ impl PendingEvents {
     pub fn save(&self, places: &Range<usize>) -> [StateColumn; Self::COLUMNS] {
         let mut lists = vec![Vec::<(Step, f64)>::new(); places.len()];
         let queued = (0..self.buffer.buckets() as Step)
-            .flat_map(|later| self.due(later).flatten().map(move |&line| self.event(line, later)));
+            .flat_map(|bucket| self.lines_in(bucket).flatten().map(move |&line| self.event(line, bucket)));
         for event in queued.chain(self.unrounded.iter().copied()) {
             let list = lists.get_mut((event.place as usize).wrapping_sub(places.start));
             list.into_iter().for_each(|list| list.push((event.later, event.weight)));
@@ -132,41 +178,46 @@ impl PendingEvents {
         let steps = read_lists(states, &self.names[0], u32::from_le_bytes)?;
         let weights = read_lists(states, &self.names[1], f64::from_le_bytes)?;
         for (place, (later, weights)) in (first as u32..).zip(steps.into_iter().zip(weights)) {
-            if later.len() != weights.len() || later.iter().any(|&it| it as usize >= self.buffer.buckets()) {
+            let steps = self.buffer.buckets() as Step / self.buckets.segments;
+            if later.len() != weights.len() || later.iter().any(|&it| it >= steps) {
                 return Err(missing(states, &self.names[0]));
             }
-            let (mut lines, mut steps) = (Vec::new(), Vec::new());
+            let (mut lines, mut buckets) = (Vec::new(), Vec::new());
             for (later, weight) in later.into_iter().zip(weights) {
                 let event = SavedEvent { place, later, weight };
-                let line = self.line(event);
-                if self.event(line, later).weight == weight {
+                let (line, bucket) = self.file(event);
+                if self.event(line, bucket).weight == weight {
                     lines.push(line);
-                    steps.push(later);
+                    buckets.push(bucket);
                 } else {
                     self.unrounded.push(event);
                 }
             }
-            self.push(&lines, &mut steps);
+            self.push(&lines, &mut buckets);
         }
         Ok(())
     }
 
-    fn line(&self, SavedEvent { place, weight, .. }: SavedEvent) -> i64 {
-        Weights::line(place, (weight / self.quantum).round_ties_even() as i64)
+    fn file(&self, SavedEvent { place, later, weight }: SavedEvent) -> (i64, u32) {
+        self.buckets.file(place, (weight / self.quantum).round_ties_even() as i64, later)
     }
 
-    fn event(&self, line: i64, later: Step) -> SavedEvent {
-        let (place, count) = Weights::of_line(line);
-        SavedEvent { place, later, weight: count as f64 * self.quantum }
+    fn event(&self, line: i64, bucket: u32) -> SavedEvent {
+        let ((place, count), segments) = (Weights::of_line(line), self.buckets.segments);
+        let place = place + bucket % segments * SEGMENT as u32;
+        SavedEvent { place, later: bucket / segments, weight: count as f64 * self.quantum }
     }
 
-    fn due(&self, later: Step) -> impl Iterator<Item = &[i64]> {
-        self.buffer.entries(self.buffer.bucket_of(self.coming.wrapping_add(later))).map(bytemuck::cast_slice)
+    fn lines_in(&self, bucket: u32) -> impl Iterator<Item = &[i64]> {
+        self.buffer.entries(self.buffer.bucket_of(self.coming.wrapping_add(bucket))).map(bytemuck::cast_slice)
+    }
+
+    fn destination(&self, segment: u32) -> Destination {
+        Destination { receptor: self.receptor, first_place: segment as usize * SEGMENT }
     }
 }
 
-/// Adds events to the `sums` of a `receptor`.
-pub fn add(receptor: Receptor, lines: &[i64], sums: &mut Sums) {
-    Weights::add_lines(lines.iter().copied(), receptor, sums);
+fn add(to: Destination, lines: &[i64], sums: &mut Sums) {
+    Weights::add_lines(lines.iter().copied(), to, sums);
     sums.events += lines.len() as u64;
 }

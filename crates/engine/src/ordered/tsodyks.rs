@@ -8,11 +8,10 @@ use ranvier_model::{
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::drawn::draw_parameter;
-use super::pending::{self, PendingEvents};
+use super::pending::PendingEvents;
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::StateError;
 use crate::columns::ColumnNames;
-use crate::delivery::Weights;
 use crate::short_term::ResourceColumns;
 use crate::sums::Sums;
 
@@ -56,7 +55,7 @@ impl TsodyksInput {
                 &ColumnNames(listing.index).of(""),
                 projection.receptor,
                 listing.scale.quantum(),
-                len,
+                [len, table.neurons.len()],
                 network.delay_steps(projection).end() - table.least_delay,
             ),
             table,
@@ -89,12 +88,16 @@ impl TsodyksInput {
         spikes.into_iter().flatten().flat_map(|spike| self.table.row(spike.neuron)).collect()
     }
 
-    /// Takes that spike through a synapse. Gives the line of its event, and so many steps later that is due.
+    /// Takes that spike through a synapse. Gives the line and the bucket of its event.
     fn transmit(&mut self, synapse: usize, step: Step) -> (i64, Step) {
         let params = self.params_of(synapse);
         let factor = self.resources.spike(synapse, &params, step - self.lookahead, self.dt_ms);
         let count = (self.table.records.value(synapse, 0) * factor * self.counts_a_weight) as i64;
-        (Weights::line(self.table.place(synapse) as u32, count), self.table.records.extra_delay(synapse))
+        self.pending.buckets.file(
+            self.table.place(synapse) as u32,
+            count,
+            self.table.records.extra_delay(synapse),
+        )
     }
 
     /// What so many `synapses` onto so many `targets` take in a checkpoint, without their pending events.
@@ -111,18 +114,17 @@ impl OrderedInput for TsodyksInput {
     }
 
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, _: &mut OrderedScratch) {
-        let (lines, mut later): (Vec<_>, Vec<_>) =
+        let (lines, mut buckets): (Vec<_>, Vec<_>) =
             self.reached(step, sources).into_iter().map(|synapse| self.transmit(synapse, step)).unzip();
-        self.pending.push(&lines, &mut later);
+        self.pending.push(&lines, &mut buckets);
         self.pending.deliver(sums);
     }
 
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, _: &mut OrderedScratch) {
         let held = |synapse: usize| (synapse, self.resources.values.each_ref().map(|column| column[synapse]));
         let before = Vec::from_iter(self.reached(step, sources).into_iter().map(held));
-        let events = before.iter().map(|&(synapse, _)| self.transmit(synapse, step));
-        let due = Vec::from_iter(events.filter(|&(_, later)| later == 0).map(|(line, _)| line));
-        pending::add(self.pending.receptor, &due, sums);
+        let events = Vec::from_iter(before.iter().map(|&(synapse, _)| self.transmit(synapse, step)));
+        self.pending.add_due(events.into_iter(), sums);
         self.pending.preview(sums);
         for (synapse, values) in before {
             self.resources.values.iter_mut().zip(values).for_each(|(column, value)| column[synapse] = value);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use ranvier_engine::{Config, CpuEngine, Engine, FaultKind, awaited_ms_each};
+use ranvier_engine::{Config, CpuEngine, Engine, FaultKind, SynapseMode, awaited_ms_each};
 use ranvier_model::{Network, NeuronStates, arbitrary};
 use serde_json::{Value as Json, json};
 
@@ -47,6 +47,44 @@ fn no_update_is_lost_or_repeated_at_any_cut() {
     let frozen =
         run_alone(&feedforward(1e3, json!({"params": {"tau_plus": 0.5}, "learning": false})), 3, 600);
     assert!(frozen.state_bytes() != whole.state_bytes());
+}
+
+#[test]
+fn a_block_of_several_segments_gives_the_bits_of_small_ones() {
+    let projection = |source, keys| {
+        let delay = json!({"uniform": {"min": 0.3, "max": 4}});
+        with(
+            json!({"source": source, "target": "out", "rule": {"fixed_indegree": 3}, "weight": 30, "delay": delay}),
+            keys,
+        )
+    };
+    let network = network(json!({
+        "populations": [
+            {"name": "in", "size": 5000, "model": "poisson_source", "params": {"rate": 40}},
+            {"name": "out", "size": 21_000, "model": "iaf_psc_exp", "params": {"I_e": {"uniform": {"min": 300, "max": 900}}},
+                "record": {"I_syn_ex": {"neurons": [0, 8191, 8192, 16_000, 20_999]}}}],
+        "projections": [
+            projection("in", json!({"synapse_model": "stdp_synapse"})),
+            projection("in", json!({"synapse_model": "stdp_nn_symm_synapse"})),
+            projection("out", json!({"synapse_model": "stdp_pl_synapse_hom", "delay": 0.5})),
+            projection("in", json!({"weight": {"normal": {"mean": 0, "std": 40}}})),
+            projection("out", json!({"weight": -20, "delay": 0.4, "rule": {"fixed_outdegree": 2}})),
+            projection("in", json!({"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.5}}))]}));
+    let members = |edges: &[u32], synapses| {
+        let sole = Member::sole(&network, Config { synapses, ..Config::default() });
+        Vec::from_iter(edges.windows(2).map(|it| Member { owned: vec![it[0]..it[1]; 1], ..sole.clone() }))
+    };
+    let small = Record::default().continued(
+        &network,
+        5,
+        &members(&[0, 12_000, 19_000, 26_000], SynapseMode::Drawn),
+        400,
+    );
+    // The second engine's first segment is a short one.
+    let large = Record::default()
+        .continued(&network, 5, &members(&[0, 26_000], SynapseMode::Stored), 213)
+        .continued(&network, 5, &members(&[0, 9000, 26_000], SynapseMode::Drawn), 400);
+    large.assert_same(&small, "in large blocks");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::rows::{Column, Rows, Slots, Words, column};
 use super::synapses::PlasticSynapses;
 use super::target_variables::TargetVariables;
 use crate::FaultKind;
-use crate::delivery::Weights;
+use crate::ordered::pending::Buckets;
 
 /// The part of a thread's working space that all rules use.
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub struct Batch {
     lines: Column<i64>,
 }
 
-/// Takes the [lines](Weights::line) of some events, each with how many steps after the coming one it is due.
+/// Takes the lines of some events, and their [buckets](Buckets::file).
 pub type PassOn<'a> = dyn FnMut(&[i64], &mut [Step]) + 'a;
 
 impl Default for Batch {
@@ -69,12 +69,13 @@ impl PlasticSynapses {
             let Batch { slots, lines, weights, words, fired, .. } = &mut *batch;
             // An event is due after its delay, and after the lag of the targets' input.
             let (counts_a_weight, offset) = (self.counts_a_weight, self.input_lag.wrapping_sub(coming));
+            let buckets = Buckets::new(self.table.neurons.len());
             for at in 0..slots.len.next_multiple_of(LANES).min(SLOTS) {
                 // No weight has 2⁵¹ quanta, so adding this rounds it and leaves the count in the low bits.
                 const ROUNDER: f64 = (3u64 << 51) as f64;
                 let count = ((weights[at] * counts_a_weight + ROUNDER).to_bits() as i64).wrapping_sub(ROUNDER.to_bits() as i64);
-                lines[at] = Weights::line(words.place(at) as u32, count);
-                fired[at] = fired[at].wrapping_add(words.delay(at)).wrapping_add(offset);
+                let later = fired[at].wrapping_add(words.delay(at)).wrapping_add(offset);
+                (lines[at], fired[at]) = buckets.file(words.place(at) as u32, count, later);
             }
         });
         pass_on(&batch.lines[..batch.slots.len], &mut batch.fired[..batch.slots.len]);

@@ -56,7 +56,7 @@ pub use self::projection::StdpScratch;
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
 pub use self::saving::{SPIKE_BYTES, SavedSynapses};
 pub use self::target_variables::{ReadVariable, TargetVariables};
-use super::pending::{self, PendingEvents};
+use super::pending::PendingEvents;
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::columns::ColumnNames;
 use crate::fault::first_fault;
@@ -127,7 +127,13 @@ impl StdpInput {
                 } else {
                     prefix.clone()
                 };
-                pending.push(PendingEvents::new(&name, receptor, quantum, synapses, steps));
+                pending.push(PendingEvents::new(
+                    &name,
+                    receptor,
+                    quantum,
+                    [synapses, projections[0].synapses.table.neurons.len()],
+                    steps,
+                ));
             }
         }
         let neurons = projections[0].synapses.table.neurons.clone();
@@ -200,9 +206,11 @@ impl OrderedInput for StdpInput {
                 .find(|it| it.receptor == projection.receptor)
                 .expect("each receptor has a queue");
             let has_one_delay = projection.synapses.longest_delay == projection.synapses.table.least_delay;
-            projection.transmit(&targets, scratch, &mut |lines, later| match has_one_delay {
-                true => pending.push_sorted(lines, later),
-                false => pending.push(lines, later),
+            projection.transmit(&targets, scratch, &mut |lines, buckets| match has_one_delay
+                && pending.buckets.follow_steps()
+            {
+                true => pending.push_sorted(lines, buckets),
+                false => pending.push(lines, buckets),
             });
         }
         for projection in
@@ -221,15 +229,17 @@ impl OrderedInput for StdpInput {
             if projection.synapses.lookahead
                 == projection.synapses.table.least_delay + projection.synapses.input_lag
             {
-                let receptor = projection.receptor;
+                let pending = self
+                    .pending
+                    .iter()
+                    .find(|it| it.receptor == projection.receptor)
+                    .expect("each receptor has a queue");
                 projection.preview(
                     sources,
                     &self.targets.before(step),
                     scratch.stdp(),
-                    &mut |lines, later| {
-                        let due =
-                            lines.iter().zip(later).filter(|(_, later)| **later == 0).map(|(&line, _)| line);
-                        pending::add(receptor, &Vec::from_iter(due), sums);
+                    &mut |lines, buckets| {
+                        pending.add_due(lines.iter().copied().zip(buckets.iter().copied()), sums);
                     },
                 );
             }
