@@ -47,7 +47,7 @@ impl<S: Simd> Doubles<S> {
         });
         let bits = [a, b, c, d];
         let vectors =
-            unrolled!(for nth in [0, 1, 2, 3] S::f64s::from_bits(bits[nth] | OFFSET.to_bits()) - OFFSET);
+            unrolled!(for nth in [0, 1, 2, 3] (bits[nth] | OFFSET.to_bits()).bitcast::<S::f64s>() - OFFSET);
         Self { simd, vectors }
     }
 

@@ -43,7 +43,9 @@ pub(crate) fn exp2<S: Simd>(x: Doubles<S>, factor: f64) -> Doubles<S> {
     power.zip(
         rounded,
         #[inline(always)]
-        |power, rounded| S::f64s::from_bits(power.to_bits() + (rounded.to_bits() << 52)),
+        |power, rounded| {
+            (power.bitcast::<S::u64s>() + (rounded.bitcast::<S::u64s>() << 52)).bitcast::<S::f64s>()
+        },
     )
 }
 
@@ -54,15 +56,15 @@ fn log2<S: Simd>(x: Doubles<S>) -> Doubles<S> {
     const FRACTION: u64 = (1 << 52) - 1;
     let shifted = x.map(
         #[inline(always)]
-        |x| S::f64s::from_bits(x.to_bits() + (1f64.to_bits() - FRAC_1_SQRT_2.to_bits())),
+        |x| (x.bitcast::<S::u64s>() + (1f64.to_bits() - FRAC_1_SQRT_2.to_bits())).bitcast::<S::f64s>(),
     );
     let doublings = shifted.map(
         #[inline(always)]
-        |it| S::f64s::from_bits((it.to_bits() >> 52) + ROUNDER.to_bits()),
+        |it| ((it.bitcast::<S::u64s>() >> 52) + ROUNDER.to_bits()).bitcast::<S::f64s>(),
     ) - (ROUNDER + 1023.0);
     let m = shifted.map(
         #[inline(always)]
-        |it| S::f64s::from_bits((it.to_bits() & FRACTION) + FRAC_1_SQRT_2.to_bits()),
+        |it| ((it.bitcast::<S::u64s>() & FRACTION) + FRAC_1_SQRT_2.to_bits()).bitcast::<S::f64s>(),
     );
     // The logarithm of m is 2 atanh(s), which is an odd function.
     let s = (m - 1.0) / (m + 1.0);
