@@ -5,12 +5,14 @@ BIN := $(CURDIR)/.venv/bin
 RANVIER := target/release/ranvier
 PYNN_VERSION := 0.13.0
 PYNN := $(CURDIR)/target/pynn-$(PYNN_VERSION)
+BRIAN_VERSION := 2.9.0
+BRIAN := $(CURDIR)/target/brian-$(BRIAN_VERSION)
 CORES ?= $(shell nproc)
 
 # With FEATURES=mpi the Rust tests include those of MPI, which take Open MPI and libclang.
 TEST_BUILD := --locked --workspace --features '$(FEATURES)'
 PYTEST := $(BIN)/pytest -p no:cacheprovider
-SUITES := test-rust test-python test-pynn test-pynest test-faults test-known-issues
+SUITES := test-rust test-python test-pynn test-pynest test-brian test-faults test-known-issues
 # Most Python tests start a simulation with several threads.
 WORKERS := $(shell echo $$(( ($(CORES) + 3) / 4 )))
 
@@ -35,7 +37,7 @@ demo: build
 
 # First all that the suites need is built, on all cores. Then they run side by side. Each prints its output when it has ended.
 test:
-	$(MAKE) --jobs $(JOBS) --output-sync --keep-going build package build-tests $(PYNN) $(BESIDE_BUILDS)
+	$(MAKE) --jobs $(JOBS) --output-sync --keep-going build package build-tests $(PYNN) $(BRIAN)/examples $(BESIDE_BUILDS)
 	$(MAKE) --jobs $(JOBS) --output-sync --keep-going --assume-old build --assume-old package $(SUITES) $(BESIDE_SUITES)
 
 build-tests:
@@ -53,7 +55,7 @@ soak:
 	done
 
 test-python: build package
-	$(SHARED_CORES) $(PYTEST) --ignore tests/under_faults --ignore tests/known_issues --ignore tests/pynest --numprocesses $(WORKERS) --dist loadfile
+	$(SHARED_CORES) $(PYTEST) --ignore tests/under_faults --ignore tests/known_issues --ignore tests/pynest --ignore tests/brian --numprocesses $(WORKERS) --dist loadfile
 
 test-faults: build package
 	$(QUIET_CORES) $(PYTEST) tests/under_faults
@@ -74,6 +76,22 @@ test-pynn: package $(PYNN)
 $(PYNN): | $(BIN)/maturin
 	$(BIN)/pip download --quiet --no-deps --no-binary PyNN --dest target PyNN==$(PYNN_VERSION)
 	tar --extract --file $(PYNN).tar.gz --directory target
+
+# The device for Brian 2: our own tests, Brian's examples, and Brian's tests. Those two print how many pass and are refused.
+BRIAN_PYTEST := $(SHARED_CORES) $(BRIAN)/bin/pytest -p no:cacheprovider --numprocesses $(WORKERS) --dist worksteal
+test-brian: package $(BRIAN)/examples
+	BRIAN_EXAMPLES=$(BRIAN)/examples $(BRIAN_PYTEST) tests/brian $(ARGS)
+	cd $(BRIAN) && PYTHONPATH=$(CURDIR)/tests/brian $(BRIAN_PYTEST) -p brians_tests \
+		--config-file lib/python*/site-packages/brian2/tests/pytest.ini --confcutdir . lib/python*/site-packages/brian2/tests
+
+# Brian gets an environment of its own, so that the other tests keep the latest NumPy. That finds the package in python/,
+# where `make package` puts its native module. Only Brian's source distribution has the examples.
+$(BRIAN)/examples:
+	$(PYTHON) -m venv $(BRIAN)
+	$(BRIAN)/bin/pip install --quiet brian2==$(BRIAN_VERSION) 'numpy<2.3' matplotlib pandas pytest pytest-xdist scipy tqdm
+	echo $(CURDIR)/python > $$(echo $(BRIAN)/lib/python*/site-packages)/ranvier.pth
+	$(BRIAN)/bin/pip download --quiet --no-deps --no-binary brian2 --dest $(BRIAN) brian2==$(BRIAN_VERSION)
+	tar --extract --file $(BRIAN)/brian2-$(BRIAN_VERSION).tar.gz --directory $(BRIAN) --strip-components 1 brian2-$(BRIAN_VERSION)/examples
 
 # Apart from `make test`, since they take Ceph from Debian's packages. Each has a Ceph of its own.
 test-s3: test-s3-store test-s3-paused test-s3-python test-s3-faults
@@ -147,11 +165,9 @@ validate: build package
 bench: build package
 	$(BIN)/python -m tools.benchmarks.bench $(ARGS)
 
-# Brian 2 gets an environment of its own, since for Python 3.11 it needs an older NumPy. It also takes a C++ compiler.
-bench-brian: build
-	$(PYTHON) -m venv scratch/brian
-	scratch/brian/bin/pip install --quiet brian2 'numpy<2.3'
-	scratch/brian/bin/python -m tools.benchmarks.bench_brian $(ARGS)
+# It takes a C++ compiler.
+bench-brian: build $(BRIAN)/examples
+	$(BRIAN)/bin/python -m tools.benchmarks.bench_brian $(ARGS)
 
 # What encryption costs: for a frame and a handshake, and in a run whose ranks talk only through sockets.
 bench-encryption: build package

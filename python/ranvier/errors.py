@@ -21,7 +21,8 @@ class RanvierError(Exception):
         self.message = printable(message)
         super().__init__(self.message)
         frame = inspect.currentframe()
-        while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in (__package__, "contextlib"):
+        passed_over = __package__, "contextlib", "brian2"
+        while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in passed_over:
             frame = frame.f_back
         self.filename = frame.f_code.co_filename if frame else None
         self.lineno = frame.f_lineno if frame else None

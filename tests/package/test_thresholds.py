@@ -11,6 +11,7 @@ NUMBERS = re.compile(r"^([A-Z_][A-Z_, ]*) = \d[\d_*,. ]*$", re.MULTILINE)
 
 # These choose no code by the size of a script.
 OTHERS = {
+    "brian2._running._PARTS_OF_A_REPORT",
     "nest._difference_checks._LAZY_SILENCE_MS",
     "nest._network.NEVER",
     "nest._network._NESTS_SEED",
@@ -27,7 +28,7 @@ OTHERS = {
 
 def test_each_limit_of_a_front_is_moved_by_the_tests_or_only_refuses() -> None:
     package = Path(ranvier.__file__).parent
-    files = [file for front in ("nest", "pynn") for file in (package / front).glob("*.py")]
+    files = [file for front in ("brian2", "nest", "pynn") for file in (package / front).glob("*.py")]
     limits = {
         f"{it.parent.name}.{it.stem}.{name}"
         for it in files

@@ -1,4 +1,4 @@
-"""The sizes at which the fronts for NEST and PyNN switch to other code.
+"""The sizes at which the fronts for Brian, NEST and PyNN switch to other code.
 
 A small script meets only one side of each. So the random comparisons also run with these constants moved to
 where a small script meets the other side.
@@ -12,6 +12,8 @@ import pytest
 
 # For each constant, the values that put a small script on its other side, or on both.
 THRESHOLDS: dict[str, tuple[float, ...]] = {
+    "brian2._expressions._LONGEST_TERM": (0, 6),
+    "brian2._rules._FEWEST_IN_A_RULE": (1,),
     "nest._connecting._FEWEST_IN_A_RULE": (1, 6),
     "nest._connecting._FEWEST_AT_AN_END": (1, 3),
     "nest._rules._MOST_PAIRS_TRIED": (0,),
@@ -40,6 +42,9 @@ THRESHOLDS: dict[str, tuple[float, ...]] = {
 
 # Beyond these a call is refused, so no other code computes a result.
 REFUSALS = {
+    "brian2._expressions._MOST_COUNTED",
+    "brian2._plastic._ROOM_TO_GROW",
+    "brian2._schedule._MOST_SUBDIVISIONS",
     "nest._parameters._MOST_REDRAWS",
     "nest._projections._MOST_KINDS",
     "nest._synapses.MOST_LISTED",
@@ -51,7 +56,7 @@ REFUSALS = {
 
 
 def move_thresholds(monkeypatch: pytest.MonkeyPatch, front: str, seed: int) -> None:
-    """Move three in four of the thresholds of a front, which is "nest" or "pynn", and print them."""
+    """Move three in four of the thresholds of a front, such as "nest", and print them."""
     random = Random(seed)
     for name, values in THRESHOLDS.items():
         if name.startswith(f"{front}.") and random.random() < 0.75:

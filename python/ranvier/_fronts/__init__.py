@@ -1,1 +1,1 @@
-"""What `ranvier.nest` and `ranvier.pynn` share. Both note what a script asks for, and make a model of it."""
+"""What the fronts for Brian, NEST and PyNN share. Each makes a model of what a script asks for."""

@@ -1,0 +1,253 @@
+"""The device, which Brian calls through its own interface for devices."""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from brian2 import Synapses, check_units, have_same_dimensions, second, set_device
+from brian2.codegen.runtime.numpy_rt import NumpyCodeObject
+from brian2.core.namespace import get_local_namespace
+from brian2.core.variables import VariableView
+from brian2.devices.device import Device, RuntimeDevice
+from brian2.equations.unitcheck import check_units_statements
+from brian2.utils.stringtools import get_identifiers
+
+from ranvier import launch
+from ranvier._fronts import segments
+from ranvier._fronts.spelling import mixed
+from ranvier.brian2._code import TEMPLATES_OF_STEPS, Code
+from ranvier.brian2._errors import refusal
+from ranvier.brian2._expressions import evaluate, is_known
+from ranvier.brian2._in_flight import Queue
+from ranvier.brian2._rules import Rule, pairs_of
+from ranvier.brian2._running import NetworkRun
+from ranvier.brian2._translation import Translation
+from ranvier.errors import UsageError
+from ranvier.reading import Run
+from ranvier.simulation import Simulation
+
+
+class RanvierDevice(RuntimeDevice):
+    """Simulates each `run` on Ranvier. Brian itself keeps the arrays, and sets and reads them with NumPy.
+
+    `set_device("ranvier", ...)` takes `out`, `progress` and the options of `Simulation`. Each `run` gets a
+    store of its own below `out`.
+
+    Attributes:
+        on_access: Is told of each array that the script asks for while a run stands still.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.on_access: Callable[[Any], None] | None = None
+        # For each array of a `Synapses` object that follows a rule, that rule.
+        self._rules: WeakKeyDictionary[Any, Rule] = WeakKeyDictionary()
+        self._simulation: Simulation | None = None
+        self._simulation_key: object = None
+        self._segments: dict[str | None, int] = {}
+        self._first_store: str | None = None
+
+    def activate(self, build_on_run: bool = True, **options: Any) -> None:
+        """Take the options of `set_device`. Each `run` is simulated at once, whatever `build_on_run` is."""
+        for name in options.keys() & {"start_from", "change_at"}:
+            raise refusal(None, f"{name} would replace the state of Brian's objects", "use store and restore")
+        if "directory" in options:
+            raise UsageError("no code is compiled, so there is no directory; to keep the results, give `out`")
+        launch._sorted_out(self._of_simulation(options), options.get("out"))
+        super().activate(build_on_run, **options)
+        if options.get("seed") is not None:
+            self.seed(options["seed"])
+
+    @property
+    def results(self) -> Run:
+        """The store of the last `run`, as Ranvier reads it."""
+        if self._simulation is None:
+            raise UsageError("nothing has been simulated yet; call `run` first")
+        return self._simulation.results
+
+    def close(self) -> None:
+        """End the processes, which otherwise stay for the next `run`."""
+        simulation, self._simulation = self._simulation, None
+        if simulation:
+            simulation.close()
+
+    def build(self, run: bool = True, run_args: object = None, **_: object) -> None:
+        """Do nothing, since each `run` has been simulated. The other arguments are about compiling C++."""
+        if run_args or not run:
+            self.run()
+
+    def run(self, *_: object, **__: object) -> None:
+        """Refuse to run a compiled network again."""
+        raise refusal(
+            None, "there is no compiled program to run", "call store, and then restore and run each time"
+        )
+
+    def insert_code(self, *_: object) -> None:
+        """Refuse C++."""
+        raise refusal(None, "no C++ is compiled, so none can be inserted", "use a network_operation")
+
+    @check_units(duration=second, report_period=second)  # type: ignore[untyped-decorator]
+    def network_run(
+        self,
+        network: Any,
+        duration: Any,
+        report: Any = None,
+        report_period: Any = 10 * second,
+        namespace: Any = None,
+        profile: bool | None = None,
+        level: int = 0,
+    ) -> None:
+        """Stand in for `Network.run`."""
+        if profile:
+            fix = "leave out `profile`, and read get_device().results.timing()"
+            raise refusal(None, "the code of all objects runs as one, so it cannot be timed apart", fix)
+        run = NetworkRun(self, network, duration, report, report_period)
+        run.run(get_local_namespace(level + 3) if namespace is None else namespace)
+        self._last_run_time, self._last_run_completed_fraction = run.wall_s, run.completed
+
+    def simulate(self, translation: Translation) -> Simulation:
+        """Begin the simulation of a model, on the processes of the last one if the options are the same."""
+        options, out = self._of_simulation(self.build_options), self.build_options.get("out")
+        folder = None if out is None else os.fspath(out)
+        if (key := (os.getpid(), options.copy())) != self._simulation_key:
+            self._simulation, self._simulation_key = None, key
+        # NumPy's generator is the one that Brian's `seed` and `restore` set.
+        noise = int(np.random.randint(2**32)) if translation.draws else None  # noqa: NPY002
+        options |= {"trial": 0 if noise is None else mixed(noise, options.get("trial", 0))}
+        options |= {"progress": self.build_options.get("progress", False)}
+        number = self._segments[folder] = self._segments.get(folder, -1) + 1
+        store = segments.place_of(folder, number)
+        earlier, self._simulation = self._simulation, None
+        self._simulation = segments.begin(translation.model, store, options, earlier)
+        self._first_store = store if options.get("overwrite") and not number else None
+        return self._simulation
+
+    def note_commit(self) -> None:
+        """With `overwrite`, retire the other segments of an earlier script once the first is replaced."""
+        if self._first_store:
+            segments.retire_all_but(self._first_store)
+
+    def synapses_connect(
+        self,
+        synapses: Any,
+        condition: Any = None,
+        i: Any = None,
+        j: Any = None,
+        p: Any = 1.0,
+        n: Any = 1,
+        skip_if_invalid: bool = False,
+        namespace: Any = None,
+        level: int = 0,
+    ) -> None:
+        """Stand in for `Synapses.connect`."""
+        arguments = {"condition": condition, "i": i, "j": j, "p": p, "n": n}
+        namespace = get_local_namespace(level + 2) if namespace is None else namespace
+        pairs = None if synapses._connect_called else pairs_of(synapses, arguments, namespace)
+        if pairs is None:
+            connect = Synapses.connect.original_function
+            connect(synapses, **arguments, skip_if_invalid=skip_if_invalid, namespace=namespace)
+            return
+        synapses._connect_called, rule = True, Rule(synapses, pairs)
+        counts = (synapses.variables[it] for it in ("N", "N_incoming", "N_outgoing"))
+        self._rules |= dict.fromkeys([*synapses._registered_variables, *counts], rule)
+
+    def rule_of(self, synapses: Any) -> Rule | None:
+        """Return the rule of a `Synapses` object, if it has one."""
+        return self._rules.get(synapses.variables["N"])
+
+    def variableview_set_with_index_array(self, view: Any, item: Any, value: Any, check_units: bool) -> None:
+        """Stand in for setting values. One for all synapses of a rule does not need their list."""
+        is_for_all = isinstance(item, slice) and item == slice(None) and np.ndim(value) == 0
+        fits = not check_units or have_same_dimensions(value, view.variable.dim)
+        if is_for_all and fits and (rule := self._unlisted_rule(view.variable)):
+            rule.values[view.variable] = float(value)
+            rule.learnt.pop(view.variable, None)
+            return
+        VariableView.set_with_index_array.original_function(view, item, value, check_units)
+
+    def variableview_set_with_expression_conditional(
+        self, view: Any, condition: str, code: str, run_namespace: Any, check_units: bool = True
+    ) -> None:
+        """The same for a string."""
+        if condition == "True" and self._unlisted_rule(view.variable):
+            variables = view.group.resolve_all(get_identifiers(code), run_namespace)
+            if is_known(code, variables, {}):
+                if check_units:
+                    check_units_statements(f"{view.name} = {code}", variables | {view.name: view.variable})
+                value = evaluate(code, variables, {}, view.group)
+                self.variableview_set_with_index_array(view, slice(None), value, check_units=False)
+                return
+        setter = VariableView.set_with_expression_conditional.original_function
+        setter(view, condition, code, run_namespace, check_units)
+
+    def get_value(self, var: Any, access_data: bool = True) -> Any:
+        """Return an array, once it is up to date."""
+        self._bring_up_to_date(var)
+        return super().get_value(var, access_data)
+
+    def fill_with_array(self, var: Any, arr: Any) -> None:
+        """Set all of an array."""
+        self._bring_up_to_date(var)
+        super().fill_with_array(var, arr)
+
+    def resize(self, var: Any, new_size: Any) -> None:
+        """Change the length of an array."""
+        self._bring_up_to_date(var)
+        super().resize(var, new_size)
+
+    def is_viewed(self, array: Any) -> bool:
+        """Tell whether the script holds an array's memory, and so could use it without asking the device."""
+        # Each count includes the argument of `getrefcount`, and the reference of the device or of Brian.
+        if not array.dynamic:
+            return sys.getrefcount(self.arrays[array]) > 2
+        growing = self.arrays[array]
+        return sys.getrefcount(growing.data) > 2 or sys.getrefcount(growing._data) > 3
+
+    def spike_queue(self, source_start: int, source_end: int) -> Queue:
+        """Return what keeps a pathway's spikes between runs."""
+        return Queue(source_start, source_end)
+
+    def code_object_class(self, codeobj_class: Any = None, fallback_pref: str = "") -> Any:
+        """Choose NumPy for all that Brian computes itself, since that needs no compiler."""
+        return NumpyCodeObject
+
+    def code_object(self, **arguments: Any) -> Any:
+        """Keep the code of a step for its translation. Brian compiles any other."""
+        compile_for_numpy = partial(super().code_object, **arguments)
+        is_of_step = arguments["template_name"] in TEMPLATES_OF_STEPS
+        return Code(arguments, compile_for_numpy) if is_of_step else compile_for_numpy()
+
+    def _unlisted_rule(self, array: Any) -> Rule | None:
+        rule = self._rules.get(array)
+        return rule if rule and not rule.is_listed and not self.on_access else None
+
+    def _bring_up_to_date(self, array: Any) -> None:
+        on_access = self.on_access
+        if (rule := self._rules.get(array)) and not rule.is_listed:
+            self.on_access = None
+            rule.list()
+            self.on_access = on_access
+        if on_access:
+            on_access(array)
+
+    @staticmethod
+    def _of_simulation(options: dict[str, Any]) -> Any:
+        return {name: it for name, it in options.items() if name not in ("out", "progress", "seed")}
+
+
+class StandIn(Device):
+    """Takes the place of another device, and chooses Ranvier's when a script asks for that."""
+
+    def __init__(self, options: dict[str, Any]) -> None:
+        super().__init__()
+        self._options = {name: it for name, it in options.items() if name != "seed"}
+
+    def activate(self, build_on_run: bool = True, **_: object) -> None:
+        """Switch to Ranvier. The other device's options are about compiling."""
+        set_device("ranvier", build_on_run, **self._options)

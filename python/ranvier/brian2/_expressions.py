@@ -1,0 +1,254 @@
+"""Brian's expressions, as terms for the engine or as numbers."""
+
+from __future__ import annotations
+
+import ast
+import math
+from collections.abc import Callable, Iterator, Mapping
+from itertools import count
+from typing import Any
+
+import numpy as np
+from brian2 import DEFAULT_FUNCTIONS, BinomialFunction, Function, TimedArray
+from brian2.codegen.runtime.numpy_rt import NumpyCodeObject
+from brian2.core.variables import Constant
+from brian2.parsing.rendering import NumpyNodeRenderer
+from brian2.utils.stringtools import get_identifiers
+
+from ranvier.brian2._errors import refusal
+from ranvier.brian2._terms import Program, Term, choice, form, number
+
+# The engine takes expressions of a limited length, so longer parts get names.
+_LONGEST_TERM = 40
+
+# A count that is drawn leaves out a tail with this chance. The engine's uniform numbers have 32 bits.
+_NEGLIGIBLE_CHANCE = 2.0**-34
+
+# A count is drawn by a comparison for each value that it can have.
+_MOST_COUNTED = 1000
+
+_BUILT_IN = dict(DEFAULT_FUNCTIONS)
+_OPERATORS: dict[type, str] = {
+    **{ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.FloorDiv: "//", ast.Mod: "%"},
+    **{ast.Pow: "**", ast.USub: "-", ast.UAdd: "+", ast.Not: "not ", ast.And: "and", ast.Or: "or"},
+    **{ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">=", ast.Eq: "==", ast.NotEq: "!="},
+}
+
+
+def parse(expression: str) -> ast.expr:
+    """Return the tree of an expression."""
+    return ast.parse(expression.strip(), mode="eval").body
+
+
+class Translator:
+    """Turns the expressions of one object's code into terms.
+
+    Args:
+        runner: The object.
+        program: Gets the names and the tables that the terms need.
+        read: Gives the term for an array of the code.
+        draws_by_spike: Whether each spike draws its own random numbers, as in a receptor. They then have to
+            stand in the statement itself, and not in a named expression.
+
+    Attributes:
+        temporaries: The terms for the code's temporary variables and subexpressions so far.
+    """
+
+    def __init__(
+        self, runner: Any, program: Program, read: Callable[[str], Term], *, draws_by_spike: bool = False
+    ) -> None:
+        self._runner, self._program, self._read = runner, program, read
+        self._variables, self._draws_by_spike = runner.codeobj.variables, draws_by_spike
+        self._is_shared = False
+        self.temporaries: dict[str, Term] = {}
+
+    def assigned_by(self, statement: Any) -> Term:
+        """Return the value that a `Statement` gives its variable."""
+        value = self.right_side(statement)
+        if statement.inplace:
+            old = self.name(statement.var)
+            value = _operation(statement.op[:-1], old, value)
+        if statement.dtype is bool or np.dtype(statement.dtype).kind == "b":
+            return value if statement.op == ":=" and value.is_whole else form("{} != 0", value, is_whole=True)
+        if np.dtype(statement.dtype).kind in "iu" and not value.is_whole:
+            return form("int({})", value, is_whole=True)
+        return value
+
+    def right_side(self, statement: Any) -> Term:
+        """Return the expression of a `Statement`."""
+        self._is_shared = statement.scalar
+        cases = statement.boolean_simplified_expressions
+        if not statement.used_boolean_variables or len(statement.used_boolean_variables) > 1:
+            return self.term(parse(statement.expr))
+        # Brian has simplified it for both values of a boolean, which keeps functions of constants constant.
+        [condition] = statement.used_boolean_variables
+        true, false = (self.term(parse(cases[((condition, it),)])) for it in (True, False))
+        return choice(self.name(condition), true, false)
+
+    def name(self, name: str) -> Term:
+        """Return what a name stands for."""
+        if name in self.temporaries:
+            return self.temporaries[name]
+        if isinstance(constant := self._variables.get(name), Constant):
+            return number(constant.value)
+        return self._read(name)
+
+    def term(self, node: ast.expr) -> Term:
+        """Translate an expression."""
+        term = self._whole_term(node)
+        if term.draws and self._draws_by_spike:
+            return term
+        is_named = term.draws or term.size > _LONGEST_TERM
+        return self._program.named(term, is_shared=self._is_shared) if is_named else term
+
+    def _whole_term(self, node: ast.expr) -> Term:
+        match node:
+            case ast.Constant(value):
+                return number(value)
+            case ast.Name(name):
+                return self.name(name)
+            case ast.UnaryOp(operator, operand):
+                term = self.term(operand)
+                is_whole = term.is_whole or isinstance(operator, ast.Not)
+                return form(_OPERATORS[type(operator)] + "{}", term, is_whole=is_whole)
+            case ast.BinOp(left, operator, right):
+                return _operation(_OPERATORS[type(operator)], self.term(left), self.term(right))
+            case ast.Compare(left, [comparison], [right]):
+                template = f"{{}} {_OPERATORS[type(comparison)]} {{}}"
+                return form(template, self.term(left), self.term(right), is_whole=True)
+            case ast.BoolOp(operator, operands):
+                template = f" {_OPERATORS[type(operator)]} ".join("{}" for _ in operands)
+                return form(template, *map(self.term, operands), is_whole=True)
+            case ast.Call(ast.Name(name), arguments):
+                return self._call(name, arguments)
+        raise refusal(self._runner, f"{ast.unparse(node)} cannot be translated", "write it in simpler steps")
+
+    def _call(self, name: str, nodes: list[ast.expr]) -> Term:
+        function = self._variables[name]
+        if isinstance(function, BinomialFunction):
+            return self._binomial(function)
+        if function is _BUILT_IN["poisson"]:
+            return self._poisson(nodes[0])
+        arguments = [self.term(it) for it in nodes]
+        if isinstance(function, TimedArray):
+            return self._look_up(function, *arguments)
+        if function is not _BUILT_IN.get(name):
+            fix = "write its formula as a subexpression in the equations, or give its values as a TimedArray"
+            raise refusal(self._runner, f"{name}() is written in Python or C, which ranks cannot run", fix)
+        if name in ("rand", "randn"):
+            return self._draw(name)
+        if name == "int" and arguments[0].is_whole:
+            return arguments[0]
+        is_whole = name in ("int", "floor", "ceil", "sign", "timestep")
+        return form(f"{name}({', '.join('{}' for _ in arguments)})", *arguments, is_whole=is_whole)
+
+    def _draw(self, function: str) -> Term:
+        self._program.draws = True
+        return Term(f"{function}()", draws=True)
+
+    def _look_up(self, array: Any, time: Term, *column: Term) -> Term:
+        # Brian rounds the time to a fraction of the samples' interval that is finer than a step.
+        parts = max(int(2 ** np.ceil(np.log2(8 / self._runner.group.clock.dt_ * array.dt))), 1)
+        row = form("floor(floor({} / {} + 0.5) / {})", time, array.dt / parts, parts)
+        return form(f"{self._program.table(array)}({{}}*ms{', {}' * len(column)})", row, *column)
+
+    def _binomial(self, function: Any) -> Term:
+        # Only the function that samples it for NumPy knows its parameters.
+        sample = function.implementations[NumpyCodeObject].get_code(None)
+        known = dict(
+            zip(sample.__code__.co_freevars, (it.cell_contents for it in sample.__closure__), strict=True)
+        )
+        if "scale" in known:
+            return form("{} * {} + {}", self._draw("randn"), known["scale"], known["loc"])
+        trials, chance = int(known["n"]), float(known["p"])
+        if chance > 0.5:
+            return form("{} - {}", trials, self._count(_binomial_chances(trials, 1 - chance)), is_whole=True)
+        return self._count(_binomial_chances(trials, chance))
+
+    def _poisson(self, mean: ast.expr) -> Term:
+        text = ast.unparse(mean)
+        constants = constants_of(self._runner.codeobj)
+        if not is_known(text, self._variables, constants):
+            fix = "give it a constant, or use PoissonInput or a PoissonGroup"
+            raise refusal(self._runner, f"the mean of poisson({text}) is not one constant", fix)
+        return self._count(_poisson_chances(float(evaluate(text, self._variables, constants, self._runner))))
+
+    def _count(self, chances: Iterator[float]) -> Term:
+        """Draw a whole number from 0 on, with these chances."""
+        if self._draws_by_spike:
+            raise refusal(self._runner, "a synapse cannot draw a count", "use rand() or randn()")
+        uniform, total, below = (
+            self._program.named(self._draw("rand"), is_shared=self._is_shared),
+            number(0),
+            0.0,
+        )
+        for value, chance in enumerate(chances):
+            if (below := below + chance) > 1 - _NEGLIGIBLE_CHANCE:
+                break
+            if value == _MOST_COUNTED:
+                fix = "draw it from a normal distribution with randn()"
+                raise refusal(self._runner, f"a count that it draws can pass {_MOST_COUNTED}", fix)
+            total = form("{} + ({} > {})", total, uniform, below, is_whole=True)
+            total = self._program.named(total) if total.size > _LONGEST_TERM // 2 else total
+        return total
+
+
+def _operation(operator: str, left: Term, right: Term) -> Term:
+    is_whole = operator == "//" or (operator in ("+", "-", "*", "%") and left.is_whole and right.is_whole)
+    return form(f"{{}} {operator} {{}}", left, right, is_whole=is_whole)
+
+
+def _binomial_chances(trials: int, chance: float) -> Iterator[float]:
+    if chance == 0:
+        yield 1.0
+        return
+    logarithm = trials * math.log1p(-chance)
+    for successes in range(trials):
+        yield math.exp(logarithm)
+        logarithm += math.log((trials - successes) / (successes + 1) * chance / (1 - chance))
+
+
+def _poisson_chances(mean: float) -> Iterator[float]:
+    for events in count():
+        yield math.exp(events * math.log(mean) - mean - math.lgamma(events + 1)) if mean else 1.0
+
+
+def is_known(expression: str, variables: Mapping[str, Any], values: Mapping[str, Any]) -> bool:
+    """Tell whether an expression follows from constants and these `values`, with no random numbers."""
+    return all(
+        name in values
+        or isinstance(it := variables.get(name), Constant)
+        or (
+            isinstance(it, Function)
+            and it.stateless
+            and (it is _BUILT_IN.get(name) or isinstance(it, TimedArray))
+        )
+        for name in get_identifiers(expression)
+    )
+
+
+def evaluate(expression: str, variables: Mapping[str, Any], values: Mapping[str, Any], owner: Any) -> Any:
+    """Work out an expression that `is_known`, as Brian does with NumPy. The `values` may be arrays."""
+    namespace: dict[str, Any] = {"logical_not": np.logical_not, "int_": np.int32, "_numpy": np}
+    for name in get_identifiers(expression):
+        if name in values:
+            namespace[name] = values[name]
+        elif isinstance(it := variables[name], Constant):
+            namespace[name] = it.value
+        else:
+            namespace[name] = it.implementations[NumpyCodeObject].get_code(owner)
+    return eval(NumpyNodeRenderer().render_expr(expression), namespace)
+
+
+def constants_of(code: Any) -> dict[str, Any]:
+    """Return the values of the step's length, and of those of a code's temporaries that are constant."""
+    values = {
+        name: it.get_value()[0]
+        for name, it in code.variables.items()
+        if code.is_array(name) and it.name == "dt"
+    }
+    assigned = [it.var for it in code.statements]
+    for it in code.statements:
+        if it.op == ":=" and assigned.count(it.var) == 1 and is_known(it.expr, code.variables, values):
+            values[it.var] = evaluate(it.expr, code.variables, values, code.owner)
+    return values

@@ -1,0 +1,136 @@
+"""Filling Brian's monitors with what the engine has recorded."""
+
+from __future__ import annotations
+
+from typing import Any, Protocol
+
+import numpy as np
+from brian2.core.variables import ArrayVariable
+from numpy.typing import NDArray
+
+from ranvier.brian2._populations import Indices, Population, Probe
+from ranvier.brian2._schedule import Timeline, ticks_between
+
+
+class Records(Protocol):
+    """What a simulation has recorded so far."""
+
+    def spikes(self, population: str, first: int, end: int) -> tuple[Indices, Indices]:
+        """Return the steps of Brian and the neurons of the spikes in some of Brian's steps."""
+
+    def samples(self, population: str, probe: Probe, indices: Indices) -> NDArray[np.float64]:
+        """Return a row for each of these evenly spaced steps of the engine, with a column for each neuron."""
+
+
+class Recorder:
+    """Appends to one monitor.
+
+    Attributes:
+        arrays: Those of the monitor.
+    """
+
+    def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
+        self._monitor, self._population, self._timeline = monitor, population.name, timeline
+        self._phase, self._period = timeline.schedule.phase(monitor), timeline.schedule.period(monitor.clock)
+        self._next = timeline.first(self._phase)
+        self._start, self._stop = monitor.source.start, monitor.source.stop
+        own = (it for it in monitor.variables.values() if isinstance(it, ArrayVariable))
+        self.arrays = [it for it in own if it.owner.name == monitor.name]
+
+    def catch_up(self, records: Records, taken: int) -> None:
+        """Append what has happened up to the end of so many steps of the engine."""
+        end = self._timeline.reached(taken, self._phase)
+        if len(steps := ticks_between(self._next, end, self._period)):
+            self._append(records, steps)
+        self._next = end
+
+    def _append(self, records: Records, steps: Indices) -> None:
+        raise NotImplementedError
+
+    def _times(self, steps: Indices) -> Any:
+        return steps // self._period * self._monitor.clock.dt_
+
+    def _spikes(self, records: Records, steps: Indices) -> tuple[Indices, Indices]:
+        """Return the steps of the source's spikes, and their neurons within the source."""
+        fired, neurons = records.spikes(self._population, int(steps[0]), int(steps[-1]) + 1)
+        is_ours = (neurons >= self._start) & (neurons < self._stop)
+        return fired[is_ours], neurons[is_ours] - self._start
+
+    def _samples(self, records: Records, probe: Probe, steps: Indices) -> NDArray[np.float64]:
+        return records.samples(self._population, probe, self._timeline.index(steps, self._phase))
+
+    def _extend(self, count: int, columns: dict[str, Any]) -> None:
+        variables = self._monitor.variables
+        before = int(variables["N"].get_value()[0])
+        self._monitor.resize(before + count)
+        variables["N"].set_value(before + count)
+        for name, values in columns.items():
+            variables[name].get_value()[before:] = values
+
+
+class StateRecorder(Recorder):
+    """For a `StateMonitor` of neurons."""
+
+    def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
+        super().__init__(monitor, population, timeline)
+        neurons, self._columns = np.unique(monitor.record.astype(np.int64) + self._start, return_inverse=True)
+        self._probes = (
+            population.probe(monitor, sorted(monitor.record_variables), neurons) if len(neurons) else {}
+        )
+
+    def _append(self, records: Records, steps: Indices) -> None:
+        columns = {
+            name: self._samples(records, it, steps)[:, self._columns] for name, it in self._probes.items()
+        }
+        self._extend(len(steps), columns | {"t": self._times(steps)})
+
+
+class EventRecorder(Recorder):
+    """For a `SpikeMonitor` or an `EventMonitor`.
+
+    The engine keeps only spikes. So any other event, and any variable, is sampled in each step.
+    """
+
+    def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
+        super().__init__(monitor, population, timeline)
+        neurons, names = np.arange(self._start, self._stop), sorted(monitor.record_variables - {"i", "t"})
+        self._probes = population.probe(monitor, names, neurons) if names else {}
+        self._flag = None if monitor.event == "spike" else population.probe_event(monitor, neurons)
+        population.keeps_spikes |= not self._flag
+
+    def _append(self, records: Records, steps: Indices) -> None:
+        if self._flag:
+            rows, neurons = np.nonzero(self._samples(records, self._flag, steps))
+        else:
+            fired, neurons = self._spikes(records, steps)
+            rows = (fired - steps[0]) // self._period
+        columns: dict[str, Any] = {
+            name: self._samples(records, it, steps)[rows, neurons] for name, it in self._probes.items()
+        }
+        columns |= {"i": neurons, "t": self._times(steps[rows])}
+        self._extend(len(rows), {name: columns[name] for name in self._monitor.record_variables})
+        self._monitor.variables["count"].get_value()[:] += np.bincount(
+            neurons, minlength=self._stop - self._start
+        )
+
+
+class RateRecorder(Recorder):
+    """For a `PopulationRateMonitor`."""
+
+    def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
+        super().__init__(monitor, population, timeline)
+        population.keeps_spikes = True
+
+    def _append(self, records: Records, steps: Indices) -> None:
+        fired, _ = self._spikes(records, steps)
+        counts = np.bincount((fired - steps[0]) // self._period, minlength=len(steps))
+        rates = counts / self._monitor.clock.dt_ / (self._stop - self._start)
+        self._extend(len(steps), {"t": self._times(steps), "rate": rates})
+
+
+RECORDERS: dict[str, type[Recorder]] = {
+    "statemonitor": StateRecorder,
+    "spikemonitor": EventRecorder,
+    "ratemonitor": RateRecorder,
+}
+"""By the name of Brian's template for the monitor."""

@@ -1,0 +1,269 @@
+"""One of Brian's groups as a population of a model.
+
+Its neuron model has no differential equations. Brian's own statements for each integration step, threshold
+and reset become the model's `update`, so every method and every order of the schedule gives Brian's numbers.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from brian2 import Subgroup
+from numpy.typing import NDArray
+
+from ranvier.brian2._code import clock_of
+from ranvier.brian2._errors import refusal
+from ranvier.brian2._expressions import Translator
+from ranvier.brian2._schedule import Timeline
+from ranvier.brian2._terms import Program, Term, both, choice, form, number, variable
+from ranvier.equations import NeuronModel
+from ranvier.model import Model
+from ranvier.rules import FromArrays
+
+Indices = NDArray[np.int64]
+
+
+class Probe(NamedTuple):
+    """A variable of the engine that holds what a monitor last saw, and how it is recorded.
+
+    Attributes:
+        neurons: Whose samples are kept, in ascending order.
+        interval: The engine's steps between samples.
+    """
+
+    name: str
+    neurons: Indices
+    interval: int
+
+
+class Population:
+    """Gathers all that a group does in a step, and then adds it to a model.
+
+    Receptors are added first, and then the code of the group in the order in which the engine runs it.
+
+    Args:
+        group: A whole `NeuronGroup`, `PoissonGroup` or `SpikeGeneratorGroup`.
+        changing: The arrays that change in the course of the run. The others become constants.
+
+    Attributes:
+        state: The engine's name for each of the group's arrays that it holds as a variable.
+        fixed: The arrays whose present values are built into the model.
+        given_spikes: Pairs of the engine's step indices and the neurons that have to fire then.
+    """
+
+    def __init__(self, group: Any, timeline: Timeline, changing: set[Any]) -> None:
+        self.group, self.name, self.size = group, str(group.name), len(group)
+        self._timeline, self._changing, self.program = timeline, changing, Program()
+        self.program.equations.append("index = t_in_timesteps : 1 (constant over dt)")
+        self.state: dict[Any, str] = {}
+        self.fixed: set[Any] = set()
+        self.given_spikes: list[tuple[Indices, Indices]] = []
+        self.keeps_spikes = False
+        self._params: dict[str, Any] = {}
+        self._receptors: list[Callable[[], str]] = []
+        self._probes: list[Probe] = []
+        # The arrays that receptors change, and the values that the code so far has given to variables.
+        self.receiving: set[Any] = set()
+        self._values: dict[str, Term] = {}
+        self._fires: Term | None = None
+
+    def gate(self, runner: Any, skipped: int = 0) -> Term:
+        """Return the condition under which an object runs in the engine's present step."""
+        phase = self._timeline.schedule.phase(runner)
+        return self.program.named(self._timeline.gate(Term("index"), phase, runner.clock, skipped))
+
+    def present(self, array: Any, runner: Any) -> Term:
+        """Return the value of an array, as a receptor for the object `runner` sees it."""
+        if clock_of(array):
+            phase = self._timeline.schedule.phase(runner)
+            return self.program.named(self._timeline.time(array, Term("index"), phase))
+        if array.owner.name != self.name or (not array.scalar and array.size != self.size):
+            problem = f"{array.name} is not a variable of the neurons of {self.name}"
+            raise refusal(runner, problem, "use only the group's own variables")
+        is_whole = np.dtype(array.dtype).kind in "biu"
+        if array in self._changing:
+            return variable(self._held(array), is_whole=is_whole)
+        if array.name == "i":
+            return Term("i", is_whole=True)
+        self.fixed.add(array)
+        values = array.get_value()
+        if (values == values[0]).all():
+            return number(values[0])
+        self.program.params[f"{array.name}_"], self._params[f"{array.name}_"] = 0, values.astype(np.float64)
+        return Term(f"{array.name}_", is_whole=is_whole)
+
+    def add_receptor(self, statements: Callable[[], str]) -> str:
+        """Add one that acts after those so far, and return its name. Its text is asked for at the end."""
+        self._receptors.append(statements)
+        return f"input{len(self._receptors):04}"
+
+    def run(self, runner: Any) -> None:
+        """Add the code of a state updater, a reset, a `run_regularly` or a `PoissonInput`."""
+        code, condition = runner.codeobj, self.gate(runner)
+        if code.template == "reset":
+            condition = self.program.named(form("{} and {}", condition, self._flag(runner.event)))
+        before = dict(self._values)
+        self._statements(runner)
+        for array in (code.variables[it] for it in code.written):
+            name, where = self._held(array), None
+            if array.scalar and code.template == "reset":
+                raise refusal(
+                    runner, f"a reset changes the shared variable {array.name}", "make it not shared"
+                )
+            if isinstance(part := runner.group, Subgroup) and not array.scalar:
+                where = form("i >= {} and i < {}", part.start, part.stop)
+            old = before.get(name) or self._before(array, runner)
+            self._values[name] = self.program.named(choice(both(condition, where), self._values[name], old))
+
+    def test_threshold(self, runner: Any) -> None:
+        """Add the condition of an event. If that is the spike, the neuron fires."""
+        gate, holds = self.gate(runner), self._statements(runner)["_cond"]
+        happens = self.program.named(form("{} and {}", gate, holds, is_whole=True))
+        flag = self._held(self.group.variables[f"_{runner.event}space"])
+        schedule = self._timeline.schedule
+        # An event has to be remembered until the group's next tick, unless that is the next step.
+        is_kept = schedule.stride * schedule.period(runner.clock) > 1
+        self._values[flag] = choice(gate, holds, self._flag(runner.event)) if is_kept else happens
+        if runner.event == "spike":
+            self._fires = form("{} and {} != 0", gate, variable(flag))
+        if runner.template_kwds["_uses_refractory"]:
+            time = self.present(self.group.variables["t"], runner)
+            for name, value in ("not_refractory", number(0)), ("lastspike", time):
+                array = self.group.variables[name]
+                old = self._value(array, runner)
+                self._values[self._held(array)] = self.program.named(choice(happens, value, old))
+
+    def probe(self, monitor: Any, names: list[str], neurons: Indices) -> dict[str, Probe]:
+        """Record these of a monitor's variables where it stands in the schedule."""
+        seen = self._statements(monitor)
+        return {name: self._probe(monitor, seen[f"_to_record_{name}"], neurons) for name in names}
+
+    def probe_event(self, monitor: Any, neurons: Indices) -> Probe:
+        """Record in each step whether the event of a monitor has happened."""
+        return self._probe(monitor, self._flag(monitor.event), neurons)
+
+    def add_to(self, model: Model) -> None:
+        """Add the population, and any source that it needs for its given spikes."""
+        indices, neurons = (np.concatenate([np.empty(0, np.int64), *it]) for it in _unzip(self.given_spikes))
+        if len(indices) and not (self._values or self._receptors):
+            trains = self._trains(indices, neurons, self.size)
+            model.add_spike_source(self.name, trains, record_spikes=self.keeps_spikes)
+            return
+        receptors = {f"input{nth:04}": it() for nth, it in enumerate(self._receptors, 1)}
+        conditions = [self._fires.text] if self._fires else []
+        if len(indices):
+            conditions.append(f"{self.program.declare('prompted').text} != 0")
+            receptors["prompt"] = "prompted += weight"
+        if not self.state:
+            self.program.declare("unused")
+        update = self.program.assignments(self._values)
+        neuron_model = NeuronModel(
+            f"{self.name}_model",
+            "\n".join(self.program.equations),
+            params=self.program.params or None,
+            threshold=" or ".join(conditions) or None,
+            reset="prompted = 0" if len(indices) else None,
+            receptors=receptors or None,
+            update="\n".join(update) or None,
+        )
+        initial = {name: self.values_of(array) for array, name in self.state.items()}
+        population = model.add_population(
+            self.name, self.size, neuron_model, self._params, initial=initial, record_spikes=self.keeps_spikes
+        )
+        for probe in self._probes:
+            population[probe.neurons].record(probe.name, interval=probe.interval * model.dt)
+        if len(indices):
+            prompted, sources = np.unique(neurons, return_inverse=True)
+            source = model.add_spike_source(
+                f"{self.name} prompts", self._trains(indices - 1, sources, len(prompted)), record_spikes=False
+            )
+            pairs = FromArrays(np.arange(len(prompted)), prompted)
+            model.connect(source, population, pairs, weight=1, delay=model.dt, receptor="prompt")
+
+    def values_of(self, array: Any) -> Any:
+        """Return what the engine's variable for an array has to hold: one number, or one for each neuron."""
+        values = array.get_value()
+        if _is_event_space(array):
+            values = np.isin(np.arange(self.size), values[: values[-1]]) if values[-1] else np.zeros(1)
+        if not np.isfinite(values).all():
+            problem = f"{array.name} is infinite or NaN, which Ranvier takes for a failure"
+            raise refusal(
+                self.group, problem, "give it a finite value, such as -1e4*second for a time long ago"
+            )
+        return float(values[0]) if (values == values[0]).all() else values.astype(np.float64)
+
+    def put(self, array: Any, values: NDArray[np.float64]) -> None:
+        """Give an array the values of the engine's variable for it."""
+        held = array.get_value()
+        if _is_event_space(array):
+            neurons = np.flatnonzero(values)
+            held[: len(neurons)], held[-1] = neurons, len(neurons)
+        else:
+            held[:] = values[: len(held)]
+
+    def _trains(self, indices: Indices, neurons: Indices, size: int) -> list[list[float]]:
+        order = np.argsort(neurons, kind="stable")
+        # A spike's time is rounded up to the end of its step.
+        times = ((indices[order] + 0.5) * self._timeline.dt_ms).tolist()
+        bounds = np.searchsorted(neurons[order], np.arange(size + 1)).tolist()
+        return [times[bounds[it] : bounds[it + 1]] for it in range(size)]
+
+    def _statements(self, runner: Any) -> dict[str, Term]:
+        """Apply an object's statements whether or not it runs in this step, and return its temporaries."""
+        code = runner.codeobj
+        translator = Translator(runner, self.program, lambda name: self._value(code.variables[name], runner))
+        for statement in code.statements:
+            value = self.program.named(translator.assigned_by(statement), is_shared=statement.scalar)
+            if not code.is_array(statement.var):
+                translator.temporaries[statement.var] = value
+                continue
+            array = code.variables[statement.var]
+            if (condition := code.condition_of(statement.var)) is not None:
+                old = self._value(array, runner)
+                value = self.program.named(choice(self._value(condition, runner), value, old))
+            self._values[self._held(array)] = value
+        return translator.temporaries
+
+    def _value(self, array: Any, runner: Any) -> Term:
+        return self._values.get(self.state.get(array, "")) or self._before(array, runner)
+
+    def _before(self, array: Any, runner: Any) -> Term:
+        """Return an array's value before the update. `previous` spares the update an order of assignments."""
+        present = self.present(array, runner)
+        if array not in self.state or array in self.receiving:
+            return present
+        return Term(f"previous({present.text})", is_whole=present.is_whole)
+
+    def _flag(self, event: str) -> Term:
+        name = self._held(self.group.variables[f"_{event}space"])
+        return self._values.get(name) or Term(f"previous({name})", is_whole=True)
+
+    def _held(self, array: Any) -> str:
+        if array not in self.state:
+            if np.dtype(array.dtype) == np.float32:
+                problem = f"{array.name} has single precision, and Ranvier computes in double"
+                raise refusal(
+                    self.group, problem, "leave its dtype, and core.default_float_dtype, at float64"
+                )
+            # The underscore keeps Brian's names apart from those that mean something to the engine.
+            self.state[array] = f"had{array.name}" if _is_event_space(array) else f"{array.name}_"
+            self.program.declare(self.state[array], is_shared=array.scalar)
+        return self.state[array]
+
+    def _probe(self, monitor: Any, value: Term, neurons: Indices) -> Probe:
+        schedule, name = self._timeline.schedule, f"probe{len(self._probes)}"
+        self.program.declare(name)
+        self._values[name] = choice(self.gate(monitor), value, Term(f"previous({name})"))
+        self._probes.append(Probe(name, neurons, schedule.stride * schedule.period(monitor.clock)))
+        return self._probes[-1]
+
+
+def _is_event_space(array: Any) -> bool:
+    """Tell whether an array lists the neurons that have had an event, with their number at its end."""
+    return bool(array.name.startswith("_") and array.name.endswith("space"))
+
+
+def _unzip(pairs: list[tuple[Indices, Indices]]) -> tuple[list[Indices], list[Indices]]:
+    return [it[0] for it in pairs], [it[1] for it in pairs]

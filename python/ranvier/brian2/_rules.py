@@ -1,0 +1,242 @@
+"""Calls of `Synapses.connect` that become a rule of Ranvier, which the ranks draw for themselves.
+
+Brian's arrays for such synapses stay empty until the script reads them, or gives the synapses values that
+differ.
+"""
+
+from __future__ import annotations
+
+import ast
+import math
+import weakref
+import zlib
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from brian2 import SpikeSource
+from brian2.core.variables import ArrayVariable
+from brian2.parsing.expressions import is_boolean_expression, parse_expression_dimensions
+from brian2.synapses.parse_synaptic_generator_syntax import parse_synapse_generator
+from brian2.utils.stringtools import get_identifiers
+from numpy.typing import NDArray
+
+from ranvier import _connecting, rules
+from ranvier.brian2._code import clock_of, whole_group
+from ranvier.brian2._expressions import evaluate, is_known, parse
+from ranvier.model import Model
+
+Indices = NDArray[np.int64]
+
+# Brian makes fewer synapses than this itself, so that its seed gives the network that it gives with NumPy.
+_FEWEST_IN_A_RULE = 20_000
+
+
+class Pairs(NamedTuple):
+    """A rule between some neurons of two whole groups."""
+
+    sources: Indices
+    targets: Indices
+    rule: rules.Rule
+    allow_autapses: bool = True
+
+    @property
+    def expected(self) -> float:
+        """About how many synapses it makes."""
+        match self.rule:
+            case rules.PairwiseBernoulli(float(p)):
+                return p * len(self.sources) * len(self.targets)
+            case rules.FixedIndegree(degree):
+                return degree * len(self.targets)
+            case rules.FixedOutdegree(degree):
+                return degree * len(self.sources)
+            case rules.OneToOne():
+                return len(self.sources)
+        return len(self.sources) * len(self.targets)
+
+
+class Rule:
+    """All synapses of one `Synapses` object.
+
+    Attributes:
+        is_listed: Whether Brian's arrays have them by now.
+        values: Until then, the value that all have in an array. The default is 0.
+        learnt: For an array that a run has changed, what reads its values, by target and then by source.
+    """
+
+    def __init__(self, synapses: Any, pairs: Pairs) -> None:
+        self._synapses, self._pairs = weakref.proxy(synapses), pairs
+        self._ends = [(it.name, len(it)) for it in map(whole_group, (synapses.source, synapses.target))]
+        # NumPy's generator is the one that Brian's `seed` and `restore` set.
+        self.stream = int(np.random.randint(2**32))  # noqa: NPY002
+        self.is_listed, self._checksum = False, 0
+        self.values: weakref.WeakKeyDictionary[Any, float] = weakref.WeakKeyDictionary()
+        self.learnt: weakref.WeakKeyDictionary[Any, Callable[[], Any]] = weakref.WeakKeyDictionary()
+
+    @property
+    def holds(self) -> bool:
+        """Whether it still describes the synapses. The script may have added others."""
+        return not self.is_listed or self._checksum == checksum_of_pairs(self._synapses)
+
+    def connect(self, model: Model, keys: dict[str, Any], own: dict[str, Any] | None = None) -> None:
+        """Add its projection to a model, with these further keys and perhaps a synapse model of its own."""
+        pairs = self._pairs
+        source, target = (
+            model.populations[name][_part(neurons)]
+            for (name, _), neurons in zip(self._ends, (pairs.sources, pairs.targets), strict=True)
+        )
+        keys = keys | {"stream": {"pairs": self.stream}}
+        if not pairs.allow_autapses:
+            keys["allow_autapses"] = False
+        if isinstance(pairs.rule, rules.FixedIndegree | rules.FixedOutdegree):
+            keys["allow_multapses"] = False
+        _connecting.connect(model, source, target, pairs.rule, keys, own=own)
+
+    def list(self) -> None:
+        """Fill Brian's arrays with the synapses that the ranks draw, in the order that Brian would give."""
+        self.is_listed, model, synapses = True, Model(), self._synapses
+        for name, size in dict(self._ends).items():
+            model.add_population(name, size, "iaf_psc_delta")
+        self.connect(model, {"weight": 1, "delay": model.dt})
+        drawn = model.synapses()
+        sources, targets = (
+            neurons.astype(np.int32) - model.populations[name].first
+            for (name, _), neurons in zip(self._ends, (drawn.source, drawn.target), strict=True)
+        )
+        is_by_target = isinstance(self._pairs.rule, rules.FixedIndegree)
+        order = order_by(targets, sources) if is_by_target else order_by(sources, targets)
+        synapses._resize(len(order))
+        synapses.variables["_synaptic_pre"].set_value(sources[order])
+        synapses.variables["_synaptic_post"].set_value(targets[order])
+        synapses._update_synapse_numbers(0)
+        self._checksum = checksum_of_pairs(synapses)
+        for array, value in self.values.items():
+            array.set_value(value)
+        rows = order_by(targets[order], sources[order]) if self.learnt else None
+        for array, read in self.learnt.items():
+            array.get_value()[rows] = read()
+        self.learnt.clear()
+
+
+def order_by(major: NDArray[Any], minor: NDArray[Any]) -> Indices:
+    """Return the stable order of pairs of neurons."""
+    return np.argsort(major.astype(np.int64) << 32 | minor, kind="stable")
+
+
+def checksum_of_pairs(synapses: Any) -> int:
+    """Return a number that changes with who is connected to whom."""
+    sources, targets = (synapses.variables[it].get_value() for it in ("_synaptic_pre", "_synaptic_post"))
+    return zlib.crc32(targets, zlib.crc32(sources))
+
+
+def pairs_of(synapses: Any, arguments: Mapping[str, Any], namespace: Mapping[str, Any]) -> Pairs | None:
+    """Return the rule that the arguments of `connect` amount to, unless Brian has to work them out.
+
+    That includes all arguments with a mistake, so that Brian reports it.
+    """
+    condition, i, j, p, n = (arguments[it] for it in ("condition", "i", "j", "p", "n"))
+    if not (isinstance(n, int) and n == 1 and isinstance(p, int | float | str)):
+        return None
+    if not all(isinstance(it, SpikeSource) for it in (synapses.source, synapses.target)):
+        return None
+    reader = _Reader(synapses, namespace)
+    try:
+        if i is None and j is None and (condition is None or condition is True or isinstance(condition, str)):
+            pairs = reader.with_condition(str(condition is None or condition), reader.constant(str(p)))
+        elif condition is None and p == 1 and {type(i), type(j)} == {str, type(None)}:
+            pairs = reader.with_generator("i" if i else "j", i or j)
+        else:
+            return None
+    except (_NoRuleError, SyntaxError, KeyError, TypeError):
+        return None
+    return pairs if pairs.expected >= _FEWEST_IN_A_RULE and pairs.expected else None
+
+
+class _NoRuleError(Exception):
+    """No rule of Ranvier expresses this."""
+
+
+class _Reader:
+    """Reads the strings of one call of `connect`."""
+
+    def __init__(self, synapses: Any, namespace: Mapping[str, Any]) -> None:
+        self._synapses, self._namespace = synapses, namespace
+        self._neurons = {
+            index: np.arange(group.start, group.stop)
+            for index, group in (("i", synapses.source), ("j", synapses.target))
+        }
+
+    def constant(self, expression: str) -> float:
+        variables = self._resolved(expression)
+        if not is_known(expression, variables, {}):
+            raise _NoRuleError
+        if not parse_expression_dimensions(expression, variables).is_dimensionless:
+            raise _NoRuleError
+        return float(evaluate(expression, variables, {}, self._synapses))
+
+    def with_condition(self, condition: str, p: float) -> Pairs:
+        """Read a condition whose parts, joined by `and`, are `i != j` or about only one of the two ends."""
+        variables, tree = self._resolved(condition), parse(condition)
+        parse_expression_dimensions(condition, variables)
+        if not (0 < p <= 1 and is_boolean_expression(condition, variables)):
+            raise _NoRuleError
+        is_chosen = {index: np.ones(len(it), bool) for index, it in self._neurons.items()}
+        allow_autapses = True
+        is_conjunction = isinstance(tree, ast.BoolOp) and isinstance(tree.op, ast.And)
+        for part in map(ast.unparse, tree.values if is_conjunction else [tree]):  # type: ignore[attr-defined]
+            if part in ("i != j", "j != i") and self._has_one_numbering():
+                allow_autapses = False
+                continue
+            for index in "ij":
+                values = self._values_of_end(index, part, variables)
+                if is_known(part, variables, values):
+                    is_chosen[index] &= evaluate(part, variables, values, self._synapses)
+                    break
+            else:
+                raise _NoRuleError
+        rule = rules.AllToAll() if p == 1 else rules.PairwiseBernoulli(p)
+        sources, targets = (self._neurons[it][is_chosen[it]] for it in "ij")
+        return Pairs(sources, targets, rule, allow_autapses)
+
+    def with_generator(self, index: str, expression: str) -> Pairs:
+        """Read `j="i"`, or a generator that samples from all neurons of the end with this `index`."""
+        sources, targets = self._neurons.values()
+        if expression.strip() == "ij".replace(index, "") and len(sources) == len(targets):
+            return Pairs(sources, targets, rules.OneToOne())
+        generator = parse_synapse_generator(expression)
+        sample, size = generator["iterator_kwds"], len(self._neurons[index])
+        if (
+            (generator["iterator_func"], generator["if_expression"]) != ("sample", "True")
+            or generator["element"] != generator["inner_variable"]
+            or [self.constant(sample[it]) for it in ("low", "high", "step")] != [0, size, 1]
+        ):
+            raise _NoRuleError
+        if sample["size"] is None:
+            return self.with_condition("True", self.constant(sample["p"]))
+        if not (0 < (degree := self.constant(sample["size"])) <= size and degree == math.floor(degree)):
+            raise _NoRuleError
+        return Pairs(
+            sources, targets, (rules.FixedIndegree if index == "i" else rules.FixedOutdegree)(int(degree))
+        )
+
+    def _resolved(self, expression: str) -> dict[str, Any]:
+        return dict(self._synapses.resolve_all(get_identifiers(expression), self._namespace))
+
+    def _has_one_numbering(self) -> bool:
+        source, target = self._synapses.source, self._synapses.target
+        return bool(whole_group(source).id == whole_group(target).id and source.start == target.start)
+
+    def _values_of_end(self, index: str, expression: str, variables: Mapping[str, Any]) -> dict[str, Any]:
+        neurons, wanted = self._neurons[index], "_presynaptic_idx" if index == "i" else "_postsynaptic_idx"
+        values = {index: np.arange(len(neurons), dtype=np.int32)}
+        for name in get_identifiers(expression) - {"i", "j"}:
+            array = variables[name]
+            is_of_end = isinstance(array, ArrayVariable) and self._synapses.variables.indices[name] == wanted
+            if is_of_end and not clock_of(array) and not array.dynamic:
+                values[name] = array.get_value()[neurons]
+        return values
+
+
+def _part(neurons: Indices) -> Any:
+    is_unbroken = neurons[-1] - neurons[0] == len(neurons) - 1
+    return slice(int(neurons[0]), int(neurons[-1]) + 1) if is_unbroken else neurons

@@ -1,0 +1,189 @@
+"""One call of Brian's `run`."""
+
+from __future__ import annotations
+
+import gc
+import sys
+import time
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from brian2 import Group, Network, second
+from brian2.core.network import TextReport
+
+from ranvier.brian2._rules import Rule
+from ranvier.brian2._schedule import Position, Schedule
+from ranvier.brian2._segment import Segment
+from ranvier.brian2._translation import Translation, check_objects
+from ranvier.simulation import Simulation
+
+# A run that reports its progress is taken in so many parts.
+_PARTS_OF_A_REPORT = 10
+
+
+class Host(Protocol):
+    """What a run needs of the device."""
+
+    on_access: Callable[[Any], None] | None
+
+    def rule_of(self, synapses: Any) -> Rule | None:
+        """Return the rule of a `Synapses` object, if it has one."""
+
+    def simulate(self, translation: Translation) -> Simulation:
+        """Begin the simulation of a model."""
+
+    def note_commit(self) -> None:
+        """Take note that this simulation has been committed."""
+
+    def is_viewed(self, array: Any) -> bool:
+        """Tell whether the script holds an array's memory, and so could use it without asking the device."""
+
+
+class NetworkRun:
+    """Takes a network through a duration, with a pause wherever a part of it runs in the script's process.
+
+    Attributes:
+        wall_s: How long that took.
+    """
+
+    def __init__(self, host: Host, network: Any, duration: Any, report: Any, report_period: Any) -> None:
+        if duration < 0:
+            raise ValueError(f"Function 'run' expected a non-negative duration but got '{duration}'")
+        self._host, self._network, self._duration = host, network, duration
+        self._report, self._report_period = _callback(report), float(report_period)
+        self._start = network.t
+        self._segment: Segment | None = None
+        self._set_by_script: set[Any] = set()
+        self._viewed: set[Any] = set()
+        self.wall_s = 0.0
+
+    def run(self, namespace: Any) -> None:
+        """Do what Brian's own `Network.run` does."""
+        network, objects, end_time = self._network, self._network.sorted_objects, self._start + self._duration
+        check_objects(objects)
+        network._clocks = {it.clock for it in objects}
+        for clock in network._clocks:
+            clock.set_interval(self._start, end_time)
+        network.before_run(namespace)
+        if not objects:
+            return
+        self._schedule = schedule = Schedule(objects)
+        self._first, self._end = schedule.step_at(float(self._start)), schedule.step_at(float(end_time))
+        self._position, self._began = Position(self._first, 0), time.monotonic()
+        self._tell(0.0)
+        Network._globally_running = True
+        try:
+            is_stopped = self._take_steps()
+        finally:
+            Network._globally_running, self._host.on_access = False, None
+        self._show_time(self._position.step)
+        network.t_ = min(it.t_ for it in network._clocks) if is_stopped else float(end_time)
+        self.wall_s = time.monotonic() - self._began
+        for group in (it for it in objects if isinstance(it, Group)):
+            group._check_for_invalid_states()
+        self._tell(self.completed)
+        network.after_run()
+        network._profiling_info = None
+
+    @property
+    def completed(self) -> float:
+        """The share of the duration that has been simulated."""
+        return float((self._network.t - self._start) / self._duration) if self._duration > 0 else 1.0
+
+    def _take_steps(self) -> bool:
+        """Go to the end, and return whether the script has called `stop` on the way."""
+        end, is_stopped = self._end, False
+        for position, scripted in self._schedule.pauses(self._first, self._end):
+            if position.step >= end:
+                break
+            self._go_to(position)
+            self._pause_for(scripted)
+            if is_stopped := self._network._stopped or Network._globally_stopped:
+                end = position.step + 1
+        parts = _PARTS_OF_A_REPORT if self._report and not self._schedule.scripted else 1
+        for part in range(1, parts + 1):
+            self._go_to(Position(self._first + (end - self._first) * part // parts, 0))
+        self._finish_segment()
+        return is_stopped
+
+    def _go_to(self, position: Position) -> None:
+        segment, schedule = self._segment, self._schedule
+        if position.phase == schedule.phases:
+            position = Position(position.step + 1, 0)
+        if position <= self._position:
+            return
+        if segment:
+            lent, built_in = segment.take_back()
+            self._viewed = {it for it in lent if self._host.is_viewed(it)}
+            if built_in:
+                self._set_by_script |= built_in
+                self._finish_segment()
+        if not self._segment:
+            self._begin_segment()
+        if self._segment:
+            self._segment.go_to(position)
+        self._position = position
+        if self._report and position.step < self._end and time.monotonic() > self._next_report:
+            self._tell((position.step - self._first) / (self._end - self._first))
+
+    def _begin_segment(self) -> None:
+        translation = Translation(
+            self._schedule, self._position, self._end, self._host.rule_of, self._set_by_script
+        )
+        if translation.populations:
+            self._segment = Segment(translation, self._host.simulate(translation))
+        if self._segment and self._schedule.scripted:
+            # Brian's code objects for setting values hold arrays until they are collected.
+            gc.collect()
+            self._viewed = {it for it in self._segment.arrays if self._host.is_viewed(it)}
+
+    def _finish_segment(self) -> None:
+        segment, self._segment = self._segment, None
+        if segment:
+            segment.finish()
+            self._host.note_commit()
+
+    def _pause_for(self, scripted: Any) -> None:
+        host, segment = self._host, self._segment
+
+        def lend(array: Any) -> None:
+            # The segment itself asks for arrays, too.
+            host.on_access = None
+            assert segment
+            segment.lend(array)
+            host.on_access = lend
+
+        self._show_time(self._position.step - (self._schedule.phase(scripted) == self._schedule.phases))
+        if segment:
+            for array in sorted(self._viewed, key=lambda it: (it.owner.name, it.name)):
+                segment.lend(array)
+            host.on_access = lend
+        try:
+            scripted.run()
+        except Exception:
+            host.on_access = None
+            self._finish_segment()
+            raise
+        host.on_access = None
+
+    def _show_time(self, step: int) -> None:
+        self._network.t_ = step * self._schedule.dt
+        for clock in self._schedule.clocks.values():
+            ticks = -(-step // self._schedule.period(clock))
+            clock.variables["timestep"].set_value(ticks)
+            clock.variables["t"].set_value(ticks * clock.dt_)
+
+    def _tell(self, completed: float) -> None:
+        self._next_report = time.monotonic() + self._report_period
+        if self._report:
+            elapsed = time.monotonic() - self._began if completed else 0
+            self._report(elapsed * second, completed, self._start, self._duration)
+
+
+def _callback(report: Any) -> Callable[..., None] | None:
+    if report is None or callable(report):
+        return report  # type: ignore[no-any-return]
+    if report in ("text", "stdout", "stderr"):
+        return TextReport(sys.stderr if report == "stderr" else sys.stdout)  # type: ignore[no-any-return]
+    wrong = ValueError if isinstance(report, str) else TypeError
+    raise wrong(f'report={report!r} is unknown; give "text", "stdout", "stderr" or a function')

@@ -1,0 +1,171 @@
+"""The simulation of one translation, and the exchange of values between it and Brian's arrays."""
+
+from __future__ import annotations
+
+import re
+from bisect import bisect_left
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier.activity import Spikes
+from ranvier.brian2._code import whole_group
+from ranvier.brian2._errors import refusal
+from ranvier.brian2._populations import Indices, Population, Probe
+from ranvier.brian2._schedule import Position
+from ranvier.brian2._translation import Translation
+from ranvier.errors import RunError
+from ranvier.simulation import Simulation
+
+_NOT_FINITE = re.compile(r'neuron (\d+) of "(\w+)".*?: (\w+) became (NaN|-?inf)')
+
+
+class Segment:
+    """Takes a simulation forward. While it stands still, the script can borrow arrays and change them.
+
+    Most runs are one segment. Another begins where a `network_operation` changes what was built into the
+    model.
+    """
+
+    def __init__(self, translation: Translation, simulation: Simulation) -> None:
+        self._translation, self._timeline, self._simulation = translation, translation.timeline, simulation
+        self._taken, self._fixed = 0, translation.fixed
+        # The spikes of each call of `advance` that had any.
+        self._advanced: list[Spikes] = []
+        # The arrays that are up to date, each with a copy from before the script got it.
+        self._lent: dict[Any, NDArray[Any]] = {}
+        self._takers: dict[Any, Callable[[], None]] = {}
+        self._givers: dict[Any, Callable[[], None]] = {}
+        for population in translation.populations.values():
+            for array in population.state:
+                self._takers[array] = partial(self._take, population, array)
+                self._givers[array] = partial(self._give, population, array)
+        for synapses in translation.plastic:
+            synapses.begin(simulation)
+            for array in synapses.state:
+                self._takers[array] = partial(synapses.take, simulation, array)
+                self._givers[array] = partial(synapses.give, simulation, array)
+        for array, generator in translation.generators.items():
+            self._takers[array] = lambda it=generator: it.catch_up(self._taken)  # type: ignore[misc]
+        self._recorders = {array: it for it in translation.recorders for array in it.arrays}
+
+    @property
+    def arrays(self) -> set[Any]:
+        """Those whose values it uses or changes, apart from the monitors'."""
+        return self._fixed | self._takers.keys()
+
+    def go_to(self, position: Position) -> None:
+        """Simulate up to a position."""
+        steps = self._timeline.steps_to(position) - self._taken
+        try:
+            if not self._timeline.schedule.scripted:
+                self._simulation.run(steps * self._timeline.dt_ms)
+            elif len(spikes := self._simulation.advance(steps * self._timeline.dt_ms)):
+                self._advanced.append(spikes)
+        except RunError as error:
+            if not (found := _NOT_FINITE.match(error.message)):
+                raise
+            neuron, group, name, value = found.groups()
+            subject = name[:-1] if name.endswith("_") else "a recorded value or a condition"
+            problem = f"{subject} became {value} in neuron {neuron}, which ends a run on Ranvier"
+            fix = "check the equations and their parameters, or shorten dt"
+            raise refusal(self._translation.populations[group].group, problem, fix) from error
+        self._taken += steps
+        self._lent.clear()
+
+    def lend(self, array: Any) -> None:
+        """Bring an array up to date, since the script is about to read or change it."""
+        if recorder := self._recorders.get(array):
+            recorder.catch_up(self, self._taken)
+        elif array not in self._lent and (array in self._takers or array in self._fixed):
+            if take := self._takers.get(array):
+                take()
+            self._lent[array] = array.get_value().copy()
+
+    def take_back(self) -> tuple[set[Any], set[Any]]:
+        """Pass on the script's changes, unless some need another model.
+
+        Returns:
+            The arrays that were lent, and those among them whose changes need another model.
+        """
+        changed = {
+            array
+            for array, before in self._lent.items()
+            if not np.array_equal(before, array.get_value(), equal_nan=True)
+        }
+        built_in = {it for it in changed if it in self._fixed or it not in self._givers}
+        # A rerun of the script has to give its inputs in the same order.
+        for array in () if built_in else sorted(changed, key=lambda it: (it.owner.name, it.name)):
+            self._givers[array]()
+        return set(self._lent), built_in
+
+    def finish(self) -> None:
+        """Commit, and leave all state and all records with Brian's objects."""
+        translation, simulation = self._translation, self._simulation
+        _ = simulation.results
+        for recorder in translation.recorders:
+            recorder.catch_up(self, self._taken)
+        for generator in translation.generators.values():
+            generator.catch_up(self._taken)
+        for population in translation.populations.values():
+            for array in (it for it in population.state if it not in self._lent):
+                self._take(population, array)
+        for synapses in translation.plastic:
+            for array in (it for it in synapses.state if it not in self._lent):
+                synapses.take_last(simulation, array)
+        self._keep_spikes_in_flight()
+
+    def spikes(self, population: str, first: int, end: int) -> tuple[Indices, Indices]:
+        """Return the steps of Brian and the neurons of the spikes in some of Brian's steps."""
+        timeline, phase = self._timeline, self._timeline.schedule.fire_phase
+        low, high = max(timeline.index(first, phase), 0), min(timeline.index(end, phase), self._taken)
+        neurons = self._translation.model.populations[population]
+        start, stop = low * timeline.dt_ms, high * timeline.dt_ms
+        if low >= high:
+            parts = []
+        elif timeline.schedule.scripted:
+            parts = self._advanced[bisect_left(self._advanced, low + 1, key=lambda it: it.steps[-1]) :]
+        else:
+            parts = [self._simulation.results.spikes(population, start, stop)]
+        indices = np.concatenate([np.empty(0, np.int64), *(it.steps for it in parts)]) - 1
+        own = np.concatenate([np.empty(0, np.int64), *(it.neurons for it in parts)]) - neurons.first
+        is_wanted = (indices >= low) & (indices < high) & (own >= 0) & (own < neurons.size)
+        return (indices[is_wanted] - timeline.index(0, phase)) // timeline.schedule.stride, own[is_wanted]
+
+    def samples(self, population: str, probe: Probe, indices: Indices) -> NDArray[np.float64]:
+        """Return a row for each of these evenly spaced steps of the engine, with a column for each neuron."""
+        # The engine samples at the multiples of the interval. The probe keeps its value until the next one.
+        sampled_at = (indices // probe.interval + 1) * probe.interval
+        stored, dt_ms = sampled_at[sampled_at <= self._taken], self._timeline.dt_ms
+        rows = []
+        if len(stored):
+            span = float((stored[0] - 1) * dt_ms), float(stored[-1] * dt_ms)
+            values = self._simulation.results.samples(probe.name, population, *span).values
+            rows.append(values.reshape(len(stored), len(probe.neurons)))
+        if len(stored) < len(indices):
+            neurons = self._translation.model.populations[population][probe.neurons]
+            rows.append(self._simulation.get(neurons, probe.name)[np.newaxis])
+        return np.concatenate(rows) if len(rows) > 1 else rows[0]
+
+    def _take(self, population: Population, array: Any) -> None:
+        population.put(array, self._simulation.get(population.name, population.state[array]))
+
+    def _give(self, population: Population, array: Any) -> None:
+        self._simulation.set(population.name, {population.state[array]: population.values_of(array)})
+
+    def _keep_spikes_in_flight(self) -> None:
+        timeline = self._timeline
+        next_delivery = timeline.reached(self._taken, timeline.schedule.fire_phase + 1)
+        for pathway, longest, fingerprint in self._translation.longest_delays:
+            group = self._translation.populations[whole_group(pathway.source).name]
+            if group.keeps_spikes:
+                end = timeline.reached(self._taken, timeline.schedule.fire_phase)
+                steps, neurons = self.spikes(group.name, next_delivery - longest, end)
+                spikes = np.column_stack([next_delivery - steps, neurons])
+                pathway.queue.spikes, pathway.queue.fingerprint = (
+                    pathway.queue.among(spikes, longest),
+                    fingerprint,
+                )

@@ -1,0 +1,79 @@
+"""The synapses of one `Synapses` object: who they join, their delays, and their fixed values."""
+
+from __future__ import annotations
+
+import zlib
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier.brian2._code import whole_group
+from ranvier.brian2._errors import refusal
+from ranvier.brian2._rules import Rule, checksum_of_pairs
+from ranvier.brian2._schedule import Schedule
+
+SOURCE, TARGET = "_presynaptic_idx", "_postsynaptic_idx"
+"""Brian's names for the index arrays of the two ends."""
+
+
+class Wiring:
+    """Reads what a projection needs, without listing the synapses of a rule unless their values differ.
+
+    Attributes:
+        fixed: The arrays whose present values are built into the model.
+    """
+
+    def __init__(self, synapses: Any, rule: Rule | None, schedule: Schedule) -> None:
+        self.synapses, self._schedule = synapses, schedule
+        self.rule = rule if rule and rule.holds else None
+        self.fixed: set[Any] = {synapses.variables["_synaptic_pre"]}
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether there are no synapses."""
+        return not self.rule and not len(self.synapses)
+
+    def group(self, end: str) -> Any:
+        """Return the whole group at an end."""
+        return whole_group(self.synapses.source if end == SOURCE else self.synapses.target)
+
+    def neurons(self, end: str) -> NDArray[np.int32]:
+        """Return each synapse's neuron at an end, counted within the whole group."""
+        return np.asarray(self.synapses.variables[end].get_value())
+
+    def values(self, array: Any, index: str = "_idx") -> Any:
+        """Return what an array holds for the synapses: one number if that is the same for all."""
+        rule = self.rule
+        is_unlisted = rule and not rule.is_listed and array in self.synapses._registered_variables
+        if rule and is_unlisted and not array.read_only and array not in rule.learnt:
+            return np.dtype(array.dtype).type(rule.values.get(array, 0))
+        values = array.get_value()
+        if index in (SOURCE, TARGET) and (values != values[0]).any():
+            values = values[self.neurons(index)]
+        return values if (values != values[0]).any() else values[0]
+
+    def fixed_values(self, array: Any, index: str) -> Any:
+        """The same, for an array that the engine does not change."""
+        self.fixed.add(array)
+        return self.values(array, index)
+
+    def delays(self, pathway: Any) -> Any:
+        """Return the delays in Brian's steps, rounded as in Brian: one number if that is the same for all."""
+        ticks = np.floor(self.values(pathway.variables["delay"]) / pathway.clock.dt_ + 0.5)
+        if not (np.min(ticks) >= 0 and np.max(ticks) < 2**31):
+            raise refusal(
+                self.synapses, "a delay is negative or has no finite value", "give it one from 0 on"
+            )
+        steps = ticks.astype(np.int64) * self._schedule.period(pathway.clock)
+        return steps if np.ptp(steps) else int(np.max(steps))
+
+    def fingerprint(self, pathway: Any) -> tuple[float, int, int]:
+        """Return what has to stay the same for a spike on its way to arrive as it would have."""
+        pairs = self.rule.stream if self.rule else checksum_of_pairs(self.synapses)
+        return self._schedule.dt, pairs, zlib.crc32(np.atleast_1d(self.delays(pathway)).data)
+
+
+def sender_of(pathway: Any) -> str:
+    """Return the end whose spikes a pathway delivers."""
+    return SOURCE if pathway.prepost == "pre" else TARGET

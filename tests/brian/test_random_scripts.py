@@ -1,0 +1,40 @@
+"""Random scripts give Brian's spikes, times, traces and weights. BRIAN_SEEDS=1000:2000 tries others."""
+
+import os
+import re
+from typing import Any
+
+import pytest
+
+from tools.simulators.thresholds import move_thresholds
+
+from .comparing import assert_as_in_brian, assert_same, outcome_of, run_script
+from .random_scripts import Script
+
+SEEDS = range(*map(int, os.environ.get("BRIAN_SEEDS", "0:40").split(":")))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_random_script_gives_what_brian_gives(seed: int) -> None:
+    print(text := str(Script(seed)))
+    layout: dict[str, Any] = {"ranks": 2, "threads": 2} if seed % 8 == 0 else {}
+    assert_as_in_brian(text, **layout)
+
+
+@pytest.mark.parametrize("seed", SEEDS[: len(SEEDS) // 2])
+def test_it_does_so_too_with_rules_and_other_thresholds(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    move_thresholds(monkeypatch, "brian2", seed)
+    print(text := str(Script(-1 - seed)))
+    # A rule draws other synapses than Brian, and takes other numbers from NumPy's generator.
+    text = re.sub(r"(?m)^(S\d)\.connect\(.*", r"\g<0>; seed(2)", text)
+    drawn = run_script(text[: re.search(r"(?m)^(store|run)\(", text).start()])  # type: ignore[union-attr]
+    pairs = {
+        name: (it.i[:].tolist(), it.j[:].tolist()) for name, it in drawn.items() if re.fullmatch(r"S\d", name)
+    }
+    del drawn
+
+    def listed(call: re.Match[str]) -> str:
+        sources, targets = pairs[call[1]]
+        return f"{call[1]}.connect({f'i={sources}, j={targets}' if sources else False}); seed(2)"
+
+    assert_same(outcome_of(text), outcome_of(re.sub(r"(?m)^(S\d)\.connect\(.*", listed, text), "runtime"))
