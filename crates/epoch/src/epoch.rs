@@ -69,6 +69,9 @@ pub struct EpochMetadata {
     /// Set in an epoch without members that tells all machines of the run why it cannot go on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dead_end: Option<DeadEnd>,
+    /// A window has to end at this step, with a stretch that an earlier epoch has found to pass the rate limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runaway_end: Option<Step>,
     /// The last step of the longest launch in this epoch, or in those that it goes on from, if that is beyond its own end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_until: Option<Step>,
@@ -326,7 +329,8 @@ impl Epoch {
     }
 
     pub(crate) fn first_schedule(&self) -> Schedule {
-        let ends = self.metadata.recovery.as_ref().map(|recovery| recovery.ends.clone()).unwrap_or_default();
+        let ends = self.metadata.recovery.as_ref().map(|recovery| recovery.ends.clone());
+        let ends = ends.unwrap_or_else(|| Vec::from_iter(self.metadata.runaway_end));
         Schedule { epoch: self.number, ends, limit: self.until, ..Schedule::default() }
     }
 

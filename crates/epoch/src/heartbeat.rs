@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_crypto::PublicKey;
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
-use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, Trial};
+use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, StretchCounts, Trial};
 use serde::{Deserialize, Serialize};
 
 use crate::effort::Efforts;
@@ -122,6 +122,9 @@ pub(crate) struct Heartbeat {
     #[serde(default)]
     pub last_write: LastWrite,
     pub saved: Vec<Saved>,
+    /// With a rate limit, the counts so far of the windows that it has yet to save, each after the window's start.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsaved_counts: Vec<(Step, StretchCounts)>,
     /// Its durable output of the window in progress, up to where its ranks last stood still for a handover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved_so_far: Option<Saved>,
@@ -241,6 +244,7 @@ impl Heartbeat {
             last_write: LastWrite::default(),
             saved: Vec::new(),
             saved_so_far: None,
+            unsaved_counts: Vec::new(),
             awaits_first_neurons: false,
             store_trouble: None,
             has_slow_calls: false,

@@ -1,17 +1,19 @@
 //! The model's `rate_limit`: whether a population has run away.
 //!
 //! The clock, stops and failures decide where commits end, and must not decide whether a run fails. So rates are taken over
-//! *stretches*: the steps between two multiples of the windows' fixed length, where a commit always ends.
+//! *stretches*: the steps between two multiples of 500 ms, or of the windows' fixed length if there is one. A commit either lies
+//! within one stretch, or has its [counts by stretch](StretchCounts).
 //!
-//! A commit has one count of spikes for each population, so the count can only begin where a commit does. It begins anew
-//! where the fixed length changes, as when a launch adds a limit, and at a change of the model that follows a runaway.
+//! The count begins anew where the length of the stretches changes, as when a launch adds a limit, and at a change of the model that
+//! follows a runaway.
 
+use std::iter::successors;
 use std::ops::Range;
 
 use ranvier_model::{Network, Step, TimeGrid};
-use ranvier_store::{Commit, LogSummary, ModelChange, Store, StoreError};
+use ranvier_store::{Commit, LogSummary, ModelChange, Store, StoreError, StretchCounts};
 
-use crate::windows::{multiple_after, rate_limit_window};
+use crate::windows::multiple_after;
 use crate::{Error, Settings};
 
 /// From this numerics version on, the change that follows a runaway says so itself.
@@ -29,18 +31,20 @@ pub enum Verdicts {
 }
 
 /// Checks each commit of a launch. Every machine reads the same commits, and so they all stop.
+#[derive(Clone)]
 pub(crate) struct RateLimit {
     limit_hz: f64,
     verdicts: Verdicts,
     /// From where the count begins to the end of this launch.
     run: Range<Step>,
-    /// The fixed length of the windows of the `recent` commits.
+    /// The length of the stretches of the `recent` commits. `None` if they were made without a limit.
     window: Option<Step>,
     /// As far back as a check looks.
     recent: Vec<Tally>,
 }
 
-/// The spikes of one commit.
+/// The spikes of one commit within one stretch.
+#[derive(Clone)]
 struct Tally {
     steps: Range<Step>,
     /// The run's totals by population, before those steps and after them.
@@ -49,15 +53,49 @@ struct Tally {
 }
 
 impl Tally {
-    fn of(commit: &Commit) -> Self {
-        let after = commit.totals.counts.clone();
+    /// In the order of time.
+    fn all_of(network: &Network, commit: &Commit) -> Vec<Self> {
+        let (steps, after) = (commit.start..commit.end(), commit.totals.counts.clone());
         let before = after.iter().zip(&commit.activity.counts).map(|(total, own)| total - own).collect();
-        Self { steps: commit.start..commit.end(), before, after }
+        if has_all_counts(commit) {
+            Self::by_stretch(network, steps, before, &commit.stretches)
+        } else {
+            vec![Self { steps, before, after }]
+        }
+    }
+
+    /// One for each stretch of some `steps`, which begin with these `totals`.
+    fn by_stretch(
+        network: &Network,
+        steps: Range<Step>,
+        mut totals: Vec<u64>,
+        counts: &StretchCounts,
+    ) -> Vec<Self> {
+        let stretch_end = |start: &Step| multiple_after(*start, network.rate_limit_steps());
+        let starts = successors(Some(steps.start), |start| Some(stretch_end(start)));
+        let tally = |start| {
+            let (before, end) = (totals.clone(), stretch_end(&start));
+            for (&population, &count) in counts.counts.get(&end).into_iter().flatten() {
+                totals.get_mut(population).into_iter().for_each(|total| *total = total.saturating_add(count));
+            }
+            Self { steps: start..end.min(steps.end), before, after: totals.clone() }
+        };
+        starts.take_while(|&start| start < steps.end).map(tally).collect()
     }
 }
 
-/// Fails if a run that is to end at `until` ran away at its last commit, unless its model has been changed since. That
-/// window counts, so each new launch would otherwise take the run one window further, until it seemed to be finished.
+/// Whether a commit has all its spikes by stretch. A machine that was launched without a limit has not counted its own.
+fn has_all_counts(commit: &Commit) -> bool {
+    !commit.stretches.is_uncounted() && commit.stretches.spikes() == commit.activity.spikes()
+}
+
+/// The length of the stretches by which a commit can be judged, if its epoch has windows of this fixed length.
+fn stretch_steps_of(network: &Network, commit: &Commit, window: Option<Step>) -> Option<Step> {
+    window.or(has_all_counts(commit).then(|| network.rate_limit_steps()))
+}
+
+/// Fails if a run that is to end at `until` ran away in its last commit and by then, unless its model has been changed since.
+/// That window counts, so each new launch would otherwise take the run one window further, until it seemed to be finished.
 pub async fn check_rate_limit(
     store: &Store,
     log: &LogSummary,
@@ -65,11 +103,14 @@ pub async fn check_rate_limit(
     until: Step,
     verdicts: Verdicts,
 ) -> Result<(), Error> {
-    let Some(limit_hz) = network.rate_limit_hz.filter(|_| log.model_since() < log.committed()) else {
-        return Ok(());
-    };
+    let is_judged =
+        log.model_since() < log.committed() && log.last_commit().is_some_and(|it| it.start < until);
+    let Some(limit_hz) = network.rate_limit_hz.filter(|_| is_judged) else { return Ok(()) };
     let run = count_start(log, log.change())..until;
-    RateLimit::new(limit_hz, verdicts, run).with_last_commits(store, log, network).await?.check(network)
+    RateLimit::new(limit_hz, verdicts, run)
+        .with_last_commits(store, log, network)
+        .await?
+        .check_again(network, log)
 }
 
 /// The [`ModelChange::calmed_at`] of a change to this `network` at the last commit.
@@ -87,7 +128,7 @@ pub(crate) async fn calmed_at(
     let has_run_away = match network.rate_limit_hz {
         Some(limit_hz) if settings.verdicts == Verdicts::AtAnyCommit => {
             let limit = RateLimit::new(limit_hz, settings.verdicts, count_start(log, earlier.as_ref())..step);
-            limit.with_last_commits(store, log, network).await?.check(network).is_err()
+            limit.with_last_commits(store, log, network).await?.check_again(network, log).is_err()
         }
         _ => settings.follows_runaway,
     };
@@ -128,19 +169,35 @@ impl RateLimit {
             Ok::<_, StoreError>(store.epoch(log, commit.epoch).await?.and_then(|epoch| epoch.window_steps))
         };
         let Some(last) = log.last_commit() else { return Ok(self) };
-        self.window = window_of(last).await?;
-        let mut epoch = last.epoch;
-        let needed = self.interval(network, last.end()).start..last.end();
+        let (mut epoch, mut window) = (last.epoch, window_of(last).await?);
+        self.window = stretch_steps_of(network, last, window);
+        let needed = self.interval(network, last.start + 1).start..last.end();
         for commit in store.commits(log, needed).await?.iter().rev() {
-            if self.window.is_none() || (commit.epoch != epoch && window_of(commit).await? != self.window) {
+            if commit.epoch != epoch {
+                (epoch, window) = (commit.epoch, window_of(commit).await?);
+            }
+            if self.window.is_none() || stretch_steps_of(network, commit, window) != self.window {
                 self.run.start = self.run.start.max(commit.end());
                 break;
             }
-            epoch = commit.epoch;
-            self.recent.push(Tally::of(commit));
+            self.recent.extend(Tally::all_of(network, commit).into_iter().rev());
         }
         self.recent.reverse();
         Ok(self)
+    }
+
+    /// Judges the last commit of a `log`, which it has taken in, as far as the launch goes.
+    fn check_again(mut self, network: &Network, log: &LogSummary) -> Result<(), Error> {
+        let Some(last) = log.last_commit() else { return Ok(()) };
+        let own = self.recent.split_off(self.recent.partition_point(|it| it.steps.start < last.start));
+        // The clock has decided how far back the commit reaches, so a lower limit must find nothing new before its last stretch.
+        let (limit_hz, earlier_hz) = (self.limit_hz, last.stretches.limit_hz.unwrap_or(0.0));
+        for tally in own.into_iter().filter(|it| it.steps.end <= self.run.end) {
+            self.limit_hz = if tally.steps.end < last.end() { limit_hz.max(earlier_hz) } else { limit_hz };
+            self.recent.push(tally);
+            self.check(network)?;
+        }
+        Ok(())
     }
 
     /// `window` is the fixed length of a window in the commit's epoch.
@@ -149,16 +206,40 @@ impl RateLimit {
         if commit.end() > self.run.end {
             return Ok(());
         }
-        if window != self.window {
-            (self.window, self.run.start) = (window, self.run.start.max(commit.start));
-        }
-        let first_needed = self.interval(network, commit.end()).start;
-        self.recent.retain(|old| old.steps.end > first_needed);
-        self.recent.push(Tally::of(commit));
-        self.check(network)
+        self.go_on_with(stretch_steps_of(network, commit, window), commit.start);
+        Tally::all_of(network, commit).into_iter().try_for_each(|tally| {
+            self.push(network, tally);
+            self.check(network)
+        })
     }
 
-    /// Judges the stretch that the last commit is in, and the end of the launch if that has come.
+    /// The end of the first stretch that has too many spikes, if the steps after the `committed` one have at least these `counts`.
+    pub fn first_excess(&self, network: &Network, committed: Step, counts: &StretchCounts) -> Option<Step> {
+        let end = self.run.end.min(*counts.counts.keys().next_back()?);
+        let mut ahead = self.clone();
+        ahead.go_on_with(Some(network.rate_limit_steps()), committed);
+        let totals = self.recent.last().map_or(vec![0; network.populations.len()], |it| it.after.clone());
+        Tally::by_stretch(network, committed..end, totals, counts).into_iter().find_map(|tally| {
+            let stretch_end = multiple_after(tally.steps.start, network.rate_limit_steps());
+            ahead.push(network, tally);
+            ahead.judge(network, ahead.interval(network, stretch_end)).err().map(|_| stretch_end)
+        })
+    }
+
+    /// The steps after `start` have stretches of this length.
+    fn go_on_with(&mut self, window: Option<Step>, start: Step) {
+        if window != self.window {
+            (self.window, self.run.start) = (window, self.run.start.max(start));
+        }
+    }
+
+    fn push(&mut self, network: &Network, tally: Tally) {
+        let first_needed = self.interval(network, tally.steps.end).start;
+        self.recent.retain(|old| old.steps.end > first_needed);
+        self.recent.push(tally);
+    }
+
+    /// Judges the stretch that the last tally is in, and the end of the launch if that has come.
     fn check(&self, network: &Network) -> Result<(), Error> {
         let Some(end) = self.recent.last().map(|last| last.steps.end) else { return Ok(()) };
         let stretch_end = multiple_after(end - 1, self.stretch_steps(network));
@@ -171,9 +252,9 @@ impl RateLimit {
         Ok(())
     }
 
-    /// An epoch has no fixed windows if its leader was launched without a limit.
+    /// A commit of machines that were launched without a limit has no length of its own.
     fn stretch_steps(&self, network: &Network) -> Step {
-        self.window.unwrap_or_else(|| rate_limit_window(network))
+        self.window.unwrap_or_else(|| network.rate_limit_steps())
     }
 
     /// The steps over which the rate at `end` is taken. A rate over a very short time means nothing: one spike in one step

@@ -27,6 +27,8 @@ pub struct Settings {
     pub is_store_tested: bool,
     /// The leader's value holds.
     pub window: WindowLength,
+    /// About how large one neuron's state is, for each population. That bounds the length of a window. Without it nothing does.
+    pub state_bytes_each: Option<Vec<f64>>,
     /// The steps whose state stays in the store. The leader's value holds.
     pub keep: KeepSchedule,
     /// The size of the files in which this machine saves. It holds a few of them at a time.
@@ -79,6 +81,7 @@ impl Settings {
             invitation: None,
             is_store_tested: false,
             window,
+            state_bytes_each: None,
             keep: KeepSchedule::default(),
             part_bytes: PART_BYTES,
             parts_in_flight: PARTS_IN_FLIGHT,

@@ -208,6 +208,15 @@ impl Plan {
         owned
     }
 
+    /// The most that any machine has of something, of which one neuron of `each` population has so much.
+    pub fn largest_share(&self, network: &Network, each: &[f64]) -> f64 {
+        let (hosts, mut sums) = (crate::machine::hosts(&self.machines), vec![0.0; self.machines.len()]);
+        for (neurons, rank) in self.pieces(network) {
+            sums[hosts[rank as usize]] += neurons.len() as f64 * each[network.population_of(neurons.start)];
+        }
+        greatest(sums.into_iter())
+    }
+
     /// The channels of `rank`.
     pub fn routes(&self, network: &Network, rank: Rank) -> Routes {
         self.scheme.routes(&PopulationGraph::new(network), &self.ownership(network), &self.machines, rank)

@@ -9,7 +9,7 @@ use ranvier_model::{Digest, Network, NeuronId, NeuronStates, Population, Sample,
 use serde::{Deserialize, Serialize};
 
 use crate::part::{RecordedEvent, Section, SectionKind};
-use crate::{Activity, Coverage, EditSummary, Input};
+use crate::{Activity, Coverage, EditSummary, Input, StretchCounts};
 
 /// The most state in one section. A resuming machine fetches whole sections, so this bounds what it reads beyond its
 /// own neurons.
@@ -45,6 +45,7 @@ pub struct Piece {
     /// What it stands for.
     pub coverage: Coverage,
     pub(crate) activity: Activity,
+    pub(crate) stretches: StretchCounts,
     /// Each with the index of its population.
     pub(crate) spikes: Vec<(usize, Section)>,
     pub(crate) samples: Vec<Section>,
@@ -71,11 +72,13 @@ impl RankOutput {
     /// Counts, digests and compresses the output. Each rank does this itself, so that the work is spread.
     pub fn encode(&self, network: &Network) -> Piece {
         let mut encoded = Piece { step: self.step, coverage: self.coverage(), ..Piece::default() };
+        encoded.stretches = StretchCounts::new(network);
         let activity = &mut encoded.activity;
         for (index, runs) in by_population(network, &in_order(&self.spikes)).into_iter().enumerate() {
             let digest = Digest::of_spikes(runs.iter().copied().flatten());
             activity.counts.push(runs.iter().map(|run| run.len() as u64).sum());
             activity.digest = activity.digest + digest;
+            encoded.stretches.count(network, index, &runs);
             let Population { record_spikes: true, recorded_part, neurons, .. } = &network.populations[index]
             else {
                 continue;
@@ -154,6 +157,7 @@ impl Piece {
         self.step = self.step.max(other.step);
         self.coverage = self.coverage + other.coverage;
         self.activity += &other.activity;
+        self.stretches += &other.stretches;
         self.spikes.extend(other.spikes);
         self.samples.extend(other.samples);
         self.state.extend(other.state);

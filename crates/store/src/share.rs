@@ -6,7 +6,10 @@ use ranvier_model::{Spike, Step};
 
 use crate::layout::{INPUTS, SPIKES, STATE, part_name};
 use crate::part::Section;
-use crate::{Activity, Author, Coverage, EditSummary, EncodedPart, Part, Piece, Result, RunId, Share, Store};
+use crate::{
+    Activity, Author, Coverage, EditSummary, EncodedPart, Part, Piece, Result, RunId, Share, Store,
+    StretchCounts,
+};
 
 /// Large enough that a store's latency hardly counts, and small enough that several can be on their way at once.
 pub const PART_BYTES: u64 = 16 << 20;
@@ -49,6 +52,7 @@ impl ShareBuilder {
             state,
             lacks_state: false,
             activity,
+            stretches: StretchCounts::default(),
             inputs: Vec::new(),
             edits: None,
         };
@@ -92,6 +96,7 @@ impl ShareBuilder {
         self.share.end = self.share.end.max(piece.step);
         self.share.coverage = self.share.coverage + piece.coverage;
         self.share.activity += &piece.activity;
+        self.share.stretches += &piece.stretches;
         let events = piece.spikes.iter().map(|(_, section)| section).chain(&piece.samples);
         self.event_bytes += events.map(Section::memory_bytes).sum::<u64>();
         self.spikes.extend(piece.spikes);
@@ -113,6 +118,11 @@ impl ShareBuilder {
             full.extend(self.pack_inputs());
         }
         full
+    }
+
+    /// The counts of all pieces so far.
+    pub fn stretches(&self) -> &StretchCounts {
+        &self.share.stretches
     }
 
     /// The share as it is now, without its state, and the parts that have yet to be written for that. It takes more pieces
@@ -169,6 +179,7 @@ impl Share {
         self.inputs.extend_from_slice(&next.inputs);
         self.coverage = self.coverage + next.coverage;
         self.activity += &next.activity;
+        self.stretches += &next.stretches;
         let edits = EditSummary::of_all([self.edits, next.edits]);
         Self { end: next.end, state: next.state.clone(), lacks_state: next.lacks_state, edits, ..self }
     }

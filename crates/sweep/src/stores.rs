@@ -112,8 +112,8 @@ impl Sweep {
     ) -> Result<Option<Commit>, Error> {
         let Some((experiment, end)) = run.experiment()? else { return Ok(None) };
         experiment.recognise(store, log, end).await?;
+        check_rate_limit(store, log, &experiment.network, end, Verdicts::AtAnyCommit).await?;
         if log.committed() <= end {
-            check_rate_limit(store, log, &experiment.network, end, Verdicts::AtAnyCommit).await?;
             return Ok(log.last_commit().filter(|commit| commit.end() == end).cloned());
         }
         match store.commits(log, end - 1..end).await?.pop().filter(|commit| commit.end() == end) {

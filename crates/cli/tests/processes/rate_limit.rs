@@ -29,3 +29,28 @@ fn later_changes_do_not_bring_back_the_spikes_that_stopped_a_run() {
     lab.run("store", 450.0, &change(400, 1));
     lab.run("store", 460.0, &change(450, 2));
 }
+
+/// Its 1.2 million weights make a large state. `A` fires at 135 Hz from 1.2 s to 1.4 s, which is 54 Hz over that stretch.
+const LEARNING: &str = r#"{"populations": [
+    {"name": "A", "size": 1100, "model": "iaf_psc_exp", "currents": [{"amplitude": 900, "start": 1200, "stop": 1400}]},
+    {"name": "B", "size": 1100, "model": "iaf_psc_exp"}],
+    "projections": [{"source": "B", "target": "B", "rule": "all_to_all", "weight": 1, "delay": 1, "synapse_model": "stdp_synapse"}]}"#;
+
+#[test]
+fn a_large_state_is_not_saved_for_each_stretch_and_is_judged_by_each_all_the_same() {
+    let lab = Lab::with_model(LEARNING);
+    let line = |store, ms, hz| {
+        format!("run model --out {store} --duration {ms} --ranks 2 --threads 1 --set rate_limit={hz}")
+    };
+    let plan = lab.json("plan model --duration 100000 --threads 1 --set rate_limit=60 --json");
+    assert_eq!(lab.json("plan model --duration 100000 --threads 1 --window 500 --json")["window_ms"], 500.0);
+    assert_ne!(plan["window_ms"], 500.0);
+    lab.stdout(&line("calm", 3000, 60));
+    // A lower limit does not look back beyond the last stretch, however long the last window was.
+    lab.stdout(&line("calm", 3000, 10));
+    // Neither a second launch nor a shorter one gets past the runaway, wherever the clock has ended its window.
+    for ms in [3000, 3000, 1600] {
+        assert!(lab.refusal(&line("wild", ms, 50)).contains("A fired at"));
+    }
+    lab.stdout(&line("wild", 3000, 60));
+}

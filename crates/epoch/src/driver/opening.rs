@@ -280,9 +280,7 @@ impl<'a, S> Opening<'a, S> {
         let Self { store, experiment, settings, host, .. } = self;
         let network = &experiment.network;
         let mut warnings = [self.warnings.borrow().clone(), resumption.warnings].concat();
-        if log.committed() <= settings.until {
-            check_rate_limit(store, &log, network, settings.until, settings.verdicts).await?;
-        }
+        check_rate_limit(store, &log, network, settings.until, settings.verdicts).await?;
         if log.committed() >= settings.until {
             // Whoever may only read a store still gets its results.
             if resumption.has_unasked_end

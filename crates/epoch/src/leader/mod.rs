@@ -7,6 +7,7 @@ mod diagnosis;
 mod lost_messages;
 mod next_epoch;
 mod quarantine;
+mod runaway;
 mod selection;
 mod survivors;
 mod turns;
@@ -24,6 +25,7 @@ use self::closing::Closing;
 use self::diagnosis::{Diagnosis, FailureDiagnosis};
 pub(crate) use self::lost_messages::check_for_lost_messages;
 use self::quarantine::{Eligibility, Quarantine};
+use self::runaway::RunawayWatch;
 use self::selection::MemberSelection;
 pub(crate) use self::survivors::surviving_place;
 pub(crate) use self::view::LeaderView;
@@ -31,8 +33,8 @@ use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 use crate::planning::Question;
-use crate::windows::{Situation, WindowScheduler};
-use crate::{Recovery, Schedule, Settings};
+use crate::windows::{Situation, WindowScheduler, longest_window};
+use crate::{Recovery, Schedule, Verdicts};
 
 /// Commits can be minutes apart, so the leader also looks this often for machines that want to join.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -108,6 +110,7 @@ pub(crate) struct Leader {
     closing: Option<Closing>,
     /// Of the latest epoch that it has led.
     scheduler: Option<WindowScheduler>,
+    runaway: RunawayWatch,
 }
 
 impl Leader {
@@ -118,7 +121,9 @@ impl Leader {
     }
 
     /// No work has been committed or dropped since `uncommitted_since`.
-    pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings, uncommitted_since: Instant) {
+    pub fn epoch_began(&mut self, view: &LeaderView, epoch: &Epoch, uncommitted_since: Instant) {
+        let settings = view.settings;
+        self.runaway = RunawayWatch::default();
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
         (self.opportunity, self.change, self.closing, self.looked) = (None, None, None, None);
         (self.planned_for, self.must_roll_back, self.is_closed) = (None, false, false);
@@ -126,6 +131,9 @@ impl Leader {
         let mut scheduler =
             WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier)
                 .keeping(epoch.keep.clone());
+        if let Some((plan, each)) = epoch.metadata.plan.as_ref().zip(settings.state_bytes_each.as_ref()) {
+            scheduler = scheduler.at_most(longest_window(plan.largest_share(view.network, each)));
+        }
         if epoch.metadata.recovery.is_some() || epoch.handover.is_some() {
             scheduler.continue_window(uncommitted_since);
         }
@@ -140,6 +148,12 @@ impl Leader {
     /// The ranks stood still for at most `stall` to save the window.
     pub fn committed(&mut self, end: Step, stall: Duration, now: Instant) {
         self.scheduler.iter_mut().for_each(|scheduler| scheduler.committed(end, stall, now));
+        self.runaway = RunawayWatch::default();
+    }
+
+    /// The end of the first uncommitted stretch that is known to pass the rate limit.
+    pub fn runaway_end(&self) -> Option<Step> {
+        self.runaway.stretch_end
     }
 
     /// The running epoch has committed a window, or the balancer has made a `proposal` from one.
@@ -179,6 +193,8 @@ impl Leader {
             position: view.position(epoch),
             delay: if is_alone { Duration::ZERO } else { view.intervals.linked_heartbeat() },
             has_store_trouble: epoch.workers().map(|it| it.process.id).chain([view.me.id()]).any(has_trouble),
+            has_run_away: self.runaway.stretch_end.is_some()
+                && view.settings.verdicts == Verdicts::AtAnyCommit,
         });
         Some(scheduler.schedule())
     }
@@ -243,7 +259,18 @@ impl Leader {
                 Poll::Pending => self.opportunity = Some(proposal),
             }
         }
-        if let Some(shares) = view.next_shares() {
+        self.runaway.look(view, epoch);
+        let (shares, schedule) = (view.next_shares(), self.scheduler.as_ref().map(WindowScheduler::schedule));
+        let has_run_away = match &shares {
+            Some(shares) => self.runaway.is_passed_by(view, epoch, shares),
+            None if self.closing.is_some() => false,
+            None => schedule.is_some_and(|it| self.runaway.needs_another_end(view, epoch, &it.ends)),
+        };
+        if has_run_away {
+            self.must_roll_back = true;
+            return Err("the rate limit was passed, and the run has to end with that stretch".into());
+        }
+        if let Some(shares) = shares {
             let end = shares[0].1.share.end;
             let is_agreed = shares.iter().all(|(_, saved)| saved.share.end == end);
             return if is_agreed {

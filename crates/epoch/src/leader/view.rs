@@ -4,7 +4,7 @@ use std::iter::{successors, zip};
 use std::ops::Range;
 use std::time::Duration;
 
-use ranvier_model::Step;
+use ranvier_model::{Network, Step};
 use ranvier_plan::{Carrier, Rank};
 use ranvier_store::Author;
 use tokio::time::Instant;
@@ -13,11 +13,14 @@ use crate::detector::{FailureDetector, Liveness, StoreAccess};
 use crate::epoch::{Epoch, Member};
 use crate::heartbeat::{Heartbeat, Saved};
 use crate::intervals::Intervals;
+use crate::rate_limit::RateLimit;
 use crate::{DeadEnd, Position, Settings};
 
 /// All that a decision depends on.
 pub(crate) struct LeaderView<'a> {
     pub settings: &'a Settings,
+    pub network: &'a Network,
+    pub rate_limit: Option<&'a RateLimit>,
     pub intervals: Intervals,
     /// The leader's own heartbeat, which it need not read.
     pub me: &'a Heartbeat,

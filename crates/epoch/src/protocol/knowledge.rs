@@ -15,6 +15,7 @@ use crate::heartbeat::{Heartbeat, HeartbeatNews, MachineRole};
 use crate::intervals::Intervals;
 use crate::keys::Keys;
 use crate::leader::LeaderView;
+use crate::rate_limit::RateLimit;
 use crate::{Command, EpochMetadata, Event, Probe, Settings};
 
 pub(crate) struct Knowledge<'a> {
@@ -24,6 +25,7 @@ pub(crate) struct Knowledge<'a> {
     pub past: RunPast,
     pub launched: Instant,
     pub log: LogView,
+    pub(super) rate_limit: Option<RateLimit>,
     /// What this machine will next say of itself in the store.
     pub heartbeat: Heartbeat,
     pub news: HeartbeatNews,
@@ -70,6 +72,7 @@ impl<'a> Knowledge<'a> {
             network,
             launched,
             log: LogView::new(log),
+            rate_limit: None,
             detector: FailureDetector::new(
                 heartbeat.id(),
                 Intervals::new(settings.timeouts, settings.machines),
@@ -139,6 +142,8 @@ impl<'a> Knowledge<'a> {
         let (committed, epoch) = (self.log.committed, self.log.epoch.as_ref());
         LeaderView {
             settings: self.settings,
+            network: self.network,
+            rate_limit: self.rate_limit.as_ref(),
             intervals: self.intervals(),
             me: &self.heartbeat,
             detector: &self.detector,

@@ -86,7 +86,7 @@ impl<'a> Leadership<'a> {
         }
         self.leader = known.leads().then(|| self.leader.take().unwrap_or_else(first));
         if let Some(leader) = self.leader.as_mut().filter(|_| !epoch.members.is_empty()) {
-            leader.epoch_began(epoch, known.settings, known.log.uncommitted_since);
+            leader.epoch_began(&known.view(), epoch, known.log.uncommitted_since);
             if !std::mem::replace(&mut self.has_led, true)
                 && self.has_short_jobs
                 && epoch.metadata.recovery.is_none()
@@ -324,6 +324,7 @@ impl<'a> Leadership<'a> {
                 has_short_jobs: self.has_short_jobs && until != OPEN_END,
                 carried_costs: Vec::new(),
                 dead_end: None,
+                runaway_end: None,
                 keys,
                 longest_until: (longest > until).then_some(longest),
                 furthest_until: Some(furthest.unwrap_or(0)),
@@ -340,6 +341,10 @@ impl<'a> Leadership<'a> {
                 let copies = recovery::copies(known.network, earlier, last, &epoch);
                 epoch.metadata.recovery = Some(Recovery { copies, ..recovery });
                 epoch.carry(last, log.committed, &[]);
+            }
+            (Succession::Rollback, _) => {
+                let end = self.leader.as_ref().and_then(Leader::runaway_end);
+                epoch.metadata.runaway_end = end.filter(|&end| start < end && end < until);
             }
             _ => {}
         }

@@ -180,6 +180,7 @@ impl Membership {
         known.actions.push(Action::CancelTransfers);
         self.saver.roll_back(known.log.committed);
         (known.heartbeat.saved, known.heartbeat.saved_so_far) = (Vec::new(), None);
+        known.heartbeat.unsaved_counts.clear();
         known.news.saved.clear();
     }
 
@@ -310,6 +311,9 @@ impl Membership {
             (RankEvent::Piece(piece), current) => {
                 if let Some((end, current)) = self.saver.push(*piece).zip(current) {
                     current.note_step(known, end);
+                }
+                if known.log.epoch.as_ref().is_some_and(|epoch| epoch.window.is_none()) {
+                    known.heartbeat.unsaved_counts = self.saver.unsaved_counts();
                 }
             }
             (RankEvent::Reply(_), _) | (_, None) => {}

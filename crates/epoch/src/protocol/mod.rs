@@ -49,7 +49,6 @@ pub(crate) struct Protocol<'a> {
     pub membership: Membership,
     pub leadership: Leadership<'a>,
     pub maintenance: Maintenance,
-    rate_limit: Option<RateLimit>,
     /// When to leave, once it has been asked to stop, unless the last commit comes nearer by then.
     pub stop_deadline: Option<Instant>,
     closing_progress: ClosingProgress,
@@ -64,12 +63,11 @@ impl<'a> Protocol<'a> {
             membership: Membership::new(known.log.summary.run(), known.settings),
             leadership: Leadership::new(&known),
             maintenance: Maintenance::new(&known.log.summary),
-            rate_limit,
             stop_deadline: None,
             dead_end_heard: None,
             closing_progress: ClosingProgress::default(),
             last_account: LastAccount::new(),
-            known,
+            known: Knowledge { rate_limit, ..known },
         }
     }
 
@@ -141,7 +139,7 @@ impl<'a> Protocol<'a> {
         let (known, timing) = (&mut self.known, Timing::of(commit));
         known.log.commit(commit, &timing, known.launched);
         known.report(Event::Committed { step: commit.end(), spikes: commit.totals.spikes() });
-        if let Some(limit) = &mut self.rate_limit {
+        if let Some(limit) = &mut known.rate_limit {
             limit.add(known.network, commit, window)?;
         }
         known.detector.note_commit();

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
-use ranvier_store::{Author, EncodedPart, RunId, ShareBuilder};
+use ranvier_store::{Author, EncodedPart, RunId, ShareBuilder, StretchCounts};
 use tokio::time::Instant;
 
 use super::upload_limit::UploadLimit;
@@ -184,6 +184,15 @@ impl Saver {
         let (end, timing) = (share.end, timing.inheriting(open.inherited));
         self.windows.insert(start, Window::Finished(Box::new(Saved { share, timing })));
         Some(end)
+    }
+
+    /// See [`Heartbeat::unsaved_counts`](crate::heartbeat::Heartbeat::unsaved_counts).
+    pub fn unsaved_counts(&self) -> Vec<(Step, StretchCounts)> {
+        let counts = self.windows.iter().map(|(&start, window)| match window {
+            Window::Open(open) => (start, open.builder.stretches().clone()),
+            Window::Finished(saved) => (start, saved.share.stretches.clone()),
+        });
+        counts.filter(|(_, counts)| !counts.is_uncounted()).collect()
     }
 
     /// Oldest first, each with its number.

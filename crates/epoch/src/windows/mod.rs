@@ -25,7 +25,7 @@ mod tracker;
 
 use std::time::Duration;
 
-use ranvier_model::{Network, Step};
+use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::scheduler::{Situation, WindowScheduler};
@@ -41,8 +41,8 @@ const TIME_OVER_STALL: u32 = 25;
 /// state is on its way for at most one part in this many of the time.
 const TIME_OVER_SAVING: u32 = 5;
 
-/// A rate limit is checked on windows, and a runaway must not hide in the mean of a long one.
-const RATE_LIMIT_WINDOW_MS: f64 = 500.0;
+/// A window lasts at most so long for each GB of a machine's state, unless saving it takes longer. That bounds the work at risk.
+const LONGEST_S_PER_GB: f64 = 100.0;
 
 /// With a fixed length, a rank may finish this many windows that are not committed. Short ones pass in less time
 /// than a store takes to answer.
@@ -58,15 +58,9 @@ pub struct WindowLength {
 }
 
 impl WindowLength {
-    /// Windows of `window_ms` if the user has chosen that, and otherwise the default.
-    pub fn new(network: &Network, window_ms: Option<f64>) -> Self {
-        match window_ms {
-            Some(ms) => Self::fixed(network.round_to_steps(ms).max(1)),
-            None => Self {
-                steps: network.rate_limit_hz.map(|_| rate_limit_window(network)),
-                time: Some(WINDOW_TIME),
-            },
-        }
+    /// Windows by the clock, which also end at the multiples of any `steps`.
+    pub fn by_clock(steps: Option<Step>) -> Self {
+        Self { steps, time: Some(WINDOW_TIME) }
     }
 
     /// The same for a run that is expected to lose so much time with each save. It is needed before the first is measured.
@@ -194,9 +188,9 @@ fn steps_in(time: Duration, steps_per_s: f64) -> Step {
     (time.as_secs_f64() * steps_per_s) as Step
 }
 
-/// The fixed length of a window where there is a rate limit and the user has chosen none.
-pub(crate) fn rate_limit_window(network: &Network) -> Step {
-    network.round_to_steps(RATE_LIMIT_WINDOW_MS).max(1)
+/// The longest that a window may last if a machine has so many `bytes` of state, and the store keeps up.
+pub(crate) fn longest_window(bytes: f64) -> Duration {
+    Duration::try_from_secs_f64(LONGEST_S_PER_GB * bytes / 1e9).unwrap_or(Duration::MAX).max(WINDOW_TIME)
 }
 
 /// The first multiple of `steps` after `step`.

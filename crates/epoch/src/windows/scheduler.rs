@@ -27,6 +27,8 @@ pub(crate) struct Situation {
     pub delay: Duration,
     /// The calls of some machine on the store are failing.
     pub has_store_trouble: bool,
+    /// The uncommitted steps have passed the rate limit, and their commit will stop the run.
+    pub has_run_away: bool,
 }
 
 /// Keeps the [`Schedule`] of one epoch.
@@ -58,6 +60,10 @@ pub(crate) struct WindowScheduler {
     least_time: Duration,
     /// No window by the clock is longer, whatever a save costs. It doubles with each commit.
     most_time: Duration,
+    /// No window by the clock is longer, the last one included, unless the store is too slow for that.
+    longest: Duration,
+    /// How long the ranks stood still to save the last window.
+    stall: Duration,
     hold: Hold,
     /// Whether the ranks are held to hand neurons over, and not only until their window is committed.
     is_for_handover: bool,
@@ -119,6 +125,8 @@ impl WindowScheduler {
             cycle_time: earlier.map(|earlier| earlier.cycle_time).unwrap_or_default(),
             least_time: earlier.map_or(Duration::ZERO, |earlier| earlier.least_time),
             most_time: earlier.map_or(Duration::MAX, |earlier| earlier.most_time),
+            longest: Duration::MAX,
+            stall: earlier.map_or(Duration::ZERO, |earlier| earlier.stall),
             was_disturbed: false,
             hold: Hold::No,
             is_for_handover: false,
@@ -128,6 +136,11 @@ impl WindowScheduler {
     /// The same for ranks that also end windows at these steps. Those saves stand in for the ones by the clock.
     pub fn keeping(self, keep: KeepSchedule) -> Self {
         Self { keep, ..self }
+    }
+
+    /// The same for windows that last no longer than this, whatever a save costs.
+    pub fn at_most(self, longest: Duration) -> Self {
+        Self { longest, ..self }
     }
 
     /// The ranks have kept a window that they `began` in an earlier epoch, so it is due no later than it was there.
@@ -186,6 +199,7 @@ impl WindowScheduler {
     /// A window was committed, for which the ranks stood still for at most `stall`.
     pub fn committed(&mut self, end: Step, stall: Duration, now: Instant) {
         (self.last_commit, self.most_time) = (Some(now), self.most_time.saturating_mul(2));
+        self.stall = stall;
         let is_telling = !std::mem::take(&mut self.was_disturbed);
         if let Some(requested) = self.window_began.filter(|_| is_telling && self.schedule.ends == [end]) {
             self.cycle_time.add(now - requested);
@@ -269,14 +283,25 @@ impl WindowScheduler {
         let ends_early = position.has_spilled && !self.is_saving(situation, position);
         let time = self.length.time.or(ends_early.then_some(WINDOW_TIME));
         let Some(time) = time.filter(|_| is_store_free) else { return false };
+        if situation.has_run_away {
+            return true;
+        }
+        // However slow the store is, the ranks compute for as long as they stand still for it.
+        let longest = self.longest.max(self.saving_time.get()).saturating_add(self.stall).max(time);
         // Just after a commit, the ranks' word on their room is out of date.
         let is_pressing = position.is_short_of_room
             && self.last_commit.is_none_or(|at| situation.now - at > WINDOW_TIME + 2 * situation.delay);
-        let time =
-            if is_pressing { time.min(WINDOW_TIME) } else { time.max(self.least_time).min(self.most_time) };
+        let time = if is_pressing {
+            time.min(WINDOW_TIME)
+        } else {
+            time.max(self.least_time).min(self.most_time).min(longest)
+        };
         // A window that would still be on its way to the store when the run ends only delays the last commit. And if saves
-        // are dear, the last window has to repay one like any other. The same goes for a window before a kept state.
-        let (age, repaying) = (situation.now - window_began, time.saturating_sub(WINDOW_TIME));
+        // are dear, the last window has to repay one like any other, as far as the longest window allows. The same goes for a
+        // window before a kept state.
+        let age = situation.now - window_began;
+        let may_wait = longest.saturating_sub(age).max(self.length.time_of_a_save());
+        let repaying = time.saturating_sub(WINDOW_TIME).min(may_wait);
         let least_rest = self.cycle_time.get().max(self.saving_time.get()).max(repaying);
         // A moment's stall must not bring on a dear save, so the mean speed of the window counts too.
         let steps_per_s = f64::from(self.reached.saturating_sub(situation.committed)) / age.as_secs_f64();
@@ -368,6 +393,7 @@ mod tests {
                 }),
                 delay: Duration::ZERO,
                 has_store_trouble: false,
+                has_run_away: false,
             });
         }
         scheduler.schedule.ends.clone()
@@ -446,6 +472,7 @@ mod tests {
             }),
             delay: Duration::ZERO,
             has_store_trouble: false,
+            has_run_away: false,
         };
         let (mut now, mut times_s) = (Instant::now(), Vec::new());
         for (step, &stall_ms) in (0..).zip(stalls_ms.iter().chain(&[0])) {

@@ -135,6 +135,24 @@ fn a_large_state_is_on_its_way_for_a_fifth_of_the_time_once_a_save_has_been_time
 }
 
 #[test]
+fn no_window_lasts_over_100_s_for_each_gb_of_a_machines_state_not_even_the_last() {
+    // Without the bound, saves of 3 s would be 15 s apart, and the last window could be twice as long.
+    for until in (5500..=8000).step_by(250) {
+        scenario(QUICK, async |world| {
+            world.medium.disk().weather.part_time = 3 * SECOND;
+            let network = &world.experiment.network;
+            let each = vec![1e8 / f64::from(network.neuron_count()); network.populations.len()];
+            let window = by_clock(1).window.with_saves_that_take(2 * SECOND);
+            computing_time(world, &Settings { window, until, state_bytes_each: Some(each), ..by_clock(1) })
+                .await;
+            let gaps = gaps_after(world, 0).await;
+            // A window is not ended if the run would be over before its save is.
+            assert!(!gaps.is_empty() && gaps.iter().all(|&gap| gap < 14 * SECOND), "{until}: {gaps:?}");
+        });
+    }
+}
+
+#[test]
 fn a_rank_that_depends_on_no_other_stays_a_few_seconds_ahead_of_the_slowest() {
     scenario(QUICK, async |world| {
         // With more machines than neurons, some have nothing to wait for.

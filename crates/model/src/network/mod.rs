@@ -284,6 +284,12 @@ impl Network {
         projection.rule.expected_synapses(CandidatePairs::new(sources.size, targets.size, &overlap))
     }
 
+    /// The length of the stretches over which a rate limit is judged, unless a launch has windows of a fixed length. It is
+    /// 500 ms, so that a runaway cannot hide in the mean of a long time.
+    pub fn rate_limit_steps(&self) -> Step {
+        self.round_to_steps(500.0).max(1)
+    }
+
     /// Rounds a delay to the nearest step. Halves go up, also those that division left a hair short.
     pub fn round_to_steps(&self, ms: f64) -> Step {
         ranvier_equations::nearest_steps(ms, self.dt_ms) as Step

@@ -18,6 +18,7 @@ use self::dry_run::DryRunTask;
 pub use self::dry_run::{DRY_RUN_COMMAND, DryRun, serve_dry_run};
 use crate::resources::{
     LayoutRequest, Need, Resources, cost_of_saving_s, end_step, s3_bytes_per_s, window_for_state,
+    window_length,
 };
 use crate::results::mib;
 use crate::{Error, host};
@@ -116,7 +117,7 @@ impl RunEstimate {
         round_trip_ms: Option<f64>,
     ) -> Result<Self, Error> {
         let steps = end_step(&network, duration_ms)?;
-        let window = WindowLength::new(&network, window_ms);
+        let window = window_length(&network, window_ms, false);
         let resources =
             Resources::new(&network, layout, window.steps.unwrap_or(Step::MAX).min(steps), steps)?;
         let plan = resources.first_plan(&network, layout, round_trip_ms);

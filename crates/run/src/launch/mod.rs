@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ranvier_epoch::{OPEN_END, Settings, Timeouts, Verdicts, WindowLength};
+use ranvier_epoch::{OPEN_END, Settings, Timeouts, Verdicts};
 use ranvier_model::{Network, Step};
 use ranvier_plan::Carrier;
 use ranvier_request::{ResolvedRequest, RunRequest};
@@ -36,7 +36,7 @@ use crate::host::address;
 use crate::local_ranks::MpiNode;
 use crate::resources::{
     HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes, parts_in_flight,
-    s3_bytes_per_s, window_for_state,
+    s3_bytes_per_s, state_bytes_each, window_for_state, window_length,
 };
 
 /// How often a store that is away is asked again.
@@ -100,6 +100,7 @@ impl Launch {
             self.layout.machines,
             (!store.is_directory()).then(|| s3_bytes_per_s(self.layout.machines)),
         );
+        settings.state_bytes_each = Some(state_bytes_each(&network));
         settings.part_bytes = part_bytes(&resources.machine);
         settings.parts_in_flight = parts_in_flight(&resources.machine, self.layout.machines);
         // The plan counts the memory of a lone machine's parts, however many machines there are.
@@ -155,9 +156,8 @@ impl Launch {
                 "--min-machines {min_machines} exceeds --machines {machines}; {fix}"
             )));
         }
-        let window = WindowLength::new(network, self.window_ms);
         let until = self.request.duration_ms.map_or(Ok(OPEN_END), |ms| end_step(network, ms))?;
-        let defaults = Settings::new(until, window);
+        let defaults = Settings::new(until, window_length(network, self.window_ms, until == OPEN_END));
         Ok(Settings {
             keep: self.keep.schedule(network)?,
             machines,

@@ -21,6 +21,9 @@ use crate::resources::{piece_bytes, streamed_bytes};
 /// A keeper's copy may lack so many of a lost rank's last steps, and the heirs have to take those in step with each other.
 const CHUNK_STEPS: Step = 128;
 
+/// With a rate limit, the machine gets the spikes at least this often, so that the leader hears of a runaway within a long window.
+const COUNT_EVERY: Duration = Duration::from_millis(500);
+
 pub struct Computation {
     pub epoch: u64,
     pub rank: Rank,
@@ -47,6 +50,8 @@ pub struct Computation {
     outbox_bytes: usize,
     /// When it took its last step.
     pub stepped_at: Instant,
+    /// When it last handed over any output.
+    handed_over_at: Instant,
     /// When it began to end the window, while it is at that.
     saving_since: Option<Instant>,
 }
@@ -95,6 +100,7 @@ impl Computation {
             steps_so_far: 0,
             spikes_for_reply: Vec::new(),
             stepped_at: Instant::now(),
+            handed_over_at: Instant::now(),
             saving_since: None,
         }
     }
@@ -150,7 +156,7 @@ impl Computation {
         }
     }
 
-    /// Hands over the spikes and samples so far if they fill a piece, or drops them if the log has them.
+    /// Hands over the spikes and samples so far if they fill a piece or are due to be counted, or drops them if the log has them.
     pub fn stream(&mut self, context: &RankContext) {
         if self.engine.step() <= self.windows.carried() {
             // No output may reach across the last carried step, since a signal's sums could not be divided there.
@@ -158,6 +164,11 @@ impl Computation {
             self.stopwatch.skip_events(self.tally());
         } else if let Some(output) = self.recorder.take_if_full(&mut *self.engine) {
             self.hand_over(context, output, None);
+            self.lap(Phase::Commit);
+        } else if context.setup.network.rate_limit_hz.is_some()
+            && self.stepped_at.saturating_duration_since(self.handed_over_at) >= COUNT_EVERY
+        {
+            self.flush(context, false);
             self.lap(Phase::Commit);
         }
     }
@@ -239,6 +250,7 @@ impl Computation {
     }
 
     fn hand_over(&mut self, context: &RankContext, output: RankOutput, phase_times: Option<PhaseTimes>) {
+        self.handed_over_at = self.stepped_at;
         context.outbox.push(Unencoded { phase_times, ..self.unencoded(context, output) });
     }
 

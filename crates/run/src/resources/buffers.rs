@@ -7,11 +7,9 @@
 //! ```
 
 use std::ops::Range;
-use std::slice;
-use std::time::Duration;
 
 use ranvier_engine::{ARCHIVED_SPIKE_BYTES, TracedSources};
-use ranvier_epoch::{PARTS_IN_FLIGHT, WindowLength};
+use ranvier_epoch::PARTS_IN_FLIGHT;
 use ranvier_model::{Network, NeuronId, Payload, Sample, Spike, Step};
 use ranvier_plan::Machine;
 use ranvier_store::PART_BYTES;
@@ -50,46 +48,8 @@ const KEPT_SPIKE_SHARE: f64 = 0.3;
 /// The payloads of the steps that are taken at once lie in the blocks, the histories, the engine, the rank's loop and the exchange.
 const PAYLOAD_COPIES: f64 = 6.0;
 
-/// Saving a byte takes so much processor time in all, for its copies, its checksum and the kernel's work...
-const SAVING_CORE_S: f64 = 2e-9;
-/// ...and so much more of the run, since all threads wait for one that saving has pushed off its core.
-const SAVING_DELAY_S: f64 = 0.1e-9;
-
 /// A store takes this share of the bytes of a state's doubles.
 const NARROWED: f64 = 0.875;
-
-/// Until it is measured, S3 is taken to give each machine the first rate, and a few machines the second together.
-const S3_BYTES_PER_S: [f64; 2] = [5e7, 4e8];
-
-/// Lengthens a `window` by what a save will cost, if so many `machines` like this one share the state. A store has no
-/// rate here if it is about as quick as a disk.
-pub fn window_for_state(
-    window: WindowLength,
-    network: &Network,
-    machine: &Machine,
-    machines: u32,
-    store_bytes_per_s: Option<f64>,
-) -> WindowLength {
-    let silent = vec![0.0; network.populations.len()];
-    let bytes = StateSizes::of(network, &silent, &silent)
-        .bytes(network, slice::from_ref(&(0..network.neuron_count())));
-    let window = window.with_saves_that_cost(Duration::from_secs_f64(cost_of_saving_s(
-        machine,
-        bytes / f64::from(machines),
-    )));
-    let saving_s = store_bytes_per_s.map_or(0.0, |rate| bytes / rate);
-    window.with_saves_that_take(Duration::from_secs_f64(saving_s))
-}
-
-/// What the steps of a `machine` lose while it saves so many `bytes` beside them.
-pub fn cost_of_saving_s(machine: &Machine, bytes: f64) -> f64 {
-    bytes * (SAVING_DELAY_S + SAVING_CORE_S / f64::from(machine.cores.max(1)))
-}
-
-/// The rate to expect of S3 for so many `machines` together.
-pub fn s3_bytes_per_s(machines: u32) -> f64 {
-    (S3_BYTES_PER_S[0] * f64::from(machines)).max(S3_BYTES_PER_S[1])
-}
 
 /// The size of a machine's files.
 pub fn part_bytes(machine: &Machine) -> u64 {

@@ -7,6 +7,7 @@ mod kept_spikes;
 mod lead;
 mod memory;
 mod steps;
+mod windows;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,8 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
 pub use self::buffers::{
-    cost_of_saving_s, kept_state_bytes, part_bytes, parts_in_flight, piece_bytes, s3_bytes_per_s,
-    sample_bytes_a_step, streamed_bytes, window_for_state,
+    kept_state_bytes, part_bytes, parts_in_flight, piece_bytes, sample_bytes_a_step, streamed_bytes,
 };
 use self::description::DescriptionMemory;
 pub use self::handover::HandoverEstimate;
@@ -29,6 +29,9 @@ pub use self::lead::lead_bytes;
 use self::lead::waiting_bytes;
 pub use self::memory::{DOES_NOT_FIT, RankMemory};
 pub use self::steps::end_step;
+pub use self::windows::{
+    cost_of_saving_s, s3_bytes_per_s, state_bytes_each, window_for_state, window_length,
+};
 use crate::{Error, host};
 
 const MOST_RANKS: u32 = 1 << 20;

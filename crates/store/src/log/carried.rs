@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use ranvier_model::Step;
 
-use crate::{Activity, Author, EditSummary, LogSummary, Part, Share};
+use crate::{Activity, Author, EditSummary, LogSummary, Part, Share, StretchCounts};
 
 /// All spikes, samples and inputs from the last commit through some step. It has no state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,9 @@ pub struct CarriedOutput {
     pub edits: Option<EditSummary>,
     /// What all neurons did.
     pub activity: Activity,
+    /// The same counts by stretch, if there is a rate limit.
+    #[serde(default, skip_serializing_if = "StretchCounts::is_uncounted")]
+    pub stretches: StretchCounts,
 }
 
 impl CarriedOutput {
@@ -34,18 +37,21 @@ impl CarriedOutput {
         self.spikes.extend(share.spikes.iter().map(placed));
         self.inputs.extend(share.inputs.iter().map(placed));
         self.activity += &share.activity;
+        self.stretches += &share.stretches;
         Self { end: share.end, edits: EditSummary::of_all([self.edits, share.edits]), ..self }
     }
 
     /// The first `share` of its window, as the commit has it.
     pub(super) fn ahead_of(&self, share: &Share) -> Share {
-        let mut activity = self.activity.clone();
+        let (mut activity, mut stretches) = (self.activity.clone(), self.stretches.clone());
         activity += &share.activity;
+        stretches += &share.stretches;
         Share {
             spikes: [&self.spikes[..], &share.spikes].concat(),
             inputs: [&self.inputs[..], &share.inputs].concat(),
             edits: EditSummary::of_all([self.edits, share.edits]),
             activity,
+            stretches,
             ..share.clone()
         }
     }

@@ -8,7 +8,7 @@ use ranvier_model::{
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
-use crate::{Author, EditSummary, KeepSchedule, KeptStates, RunId};
+use crate::{Author, EditSummary, KeepSchedule, KeptStates, RunId, StretchCounts};
 
 /// The version of `docs/store-format.md` that new runs have. The earlier ones are read too.
 pub const FORMAT_VERSION: u32 = 6;
@@ -326,6 +326,9 @@ pub struct Commit {
     pub edits: Option<EditSummary>,
     /// What happened in the window.
     pub activity: Activity,
+    /// The same counts by stretch, if there is a rate limit and the epoch has no windows of a fixed length.
+    #[serde(default, skip_serializing_if = "StretchCounts::is_uncounted")]
+    pub stretches: StretchCounts,
     /// What has happened from the run's start through this window.
     pub totals: Activity,
     /// What the window cost. The crate `epoch` interprets it, and the store does not.
@@ -432,6 +435,9 @@ pub struct Share {
     pub edits: Option<EditSummary>,
     /// What its neurons did.
     pub activity: Activity,
+    /// The same counts by stretch, if there is a rate limit.
+    #[serde(default, skip_serializing_if = "StretchCounts::is_uncounted")]
+    pub stretches: StretchCounts,
 }
 
 /// Spike counts and digests. Both can be summed over neurons and over time, in any order.

@@ -195,7 +195,12 @@ impl LogSummary {
             .iter()
             .any(|share| !share.inputs.is_empty())
             .then(|| Parts { shares: shares.iter().map(|share| share.inputs.clone()).collect(), ..spikes });
+        let mut stretches = crate::StretchCounts::default();
+        if self.epoch().is_some_and(|epoch| epoch.window_steps.is_none()) {
+            shares.iter().for_each(|share| stretches += &share.stretches);
+        }
         let commit = Commit {
+            stretches,
             inputs,
             edits: EditSummary::of_all(shares.iter().map(|share| share.edits).chain([self.edits()])),
             epoch,

@@ -19,6 +19,7 @@ fn share(member: usize, end: Step) -> Share {
         spikes,
         state,
         activity,
+        stretches: Default::default(),
         inputs: Vec::new(),
         edits: None,
     }
