@@ -3,8 +3,10 @@
     python -m tools.benchmarks.losses MODEL --duration 5000 --machines 4 --kill-at 20
     python -m tools.benchmarks.losses MODEL --duration 20000 --machines 16 --kill-every 30 --back-after 3
     python -m tools.benchmarks.losses MODEL --duration 2000 --machines 8 --window 2000 --kill-in-save
+    python -m tools.benchmarks.losses MODEL --duration 3000 --machines 16 --harshness 4 --kill-at-ms 2000
 
 It makes an undisturbed run and one with losses, and compares their times, spikes and weights.
+Only working machines are killed. With a `--harshness`, packets are delayed as in `tools.benchmarks.cloud`.
 Other options go to `ranvier run`.
 """
 
@@ -17,10 +19,13 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
+
+from .cloud import prepared_cloud
 
 ROOT = Path(__file__).parents[2]
 RANVIER = os.environ.get("RANVIER", str(ROOT / "target/release/ranvier"))
@@ -50,10 +55,46 @@ def costs(commit: dict[str, Any]) -> str:
     )
 
 
+@dataclass
+class Host:
+    """Where a machine is launched: the words that go before its command, and its address."""
+
+    prefix: list[str]
+    address: str
+
+
+@contextmanager
+def test_hosts(count: int, harshness: float | None) -> Iterator[list[Host]]:
+    if harshness is None:
+        yield [Host([], "127.0.0.1")] * count
+        return
+    with prepared_cloud() as cloud:
+        script = 'echo "$$ $ADDRESS"; exec sleep infinity'
+        network = subprocess.Popen(cloud.command(count, harshness, 0, script), stdout=subprocess.PIPE, text=True)
+        try:
+            hosts = []
+            for pid, address in map(str.split, itertools.islice(network.stdout or [], count)):
+                cores = ",".join(map(str, os.sched_getaffinity(int(pid))))
+                hosts.append(Host(["nsenter", "--net", "--uts", "-t", pid, "taskset", "-c", cores], address))
+            yield hosts
+        finally:
+            network.kill()
+            network.wait()
+
+
+def records(store: Path) -> list[dict[str, Any]]:
+    return [json.loads(path.read_text())["body"]["record"] for path in sorted(store.glob("log/*.json"))]
+
+
+def working_pids(store: Path) -> set[int]:
+    """Those of the latest epoch that has members."""
+    members = [record["epoch"]["members"] for record in records(store) if record.get("epoch", {}).get("members")]
+    return {member["details"]["process"]["pid"] for member in members[-1]} if members else set()
+
+
 def history(store: Path, began_s: float) -> Iterator[tuple[float, str]]:
     """The log's epochs and commits, each with its time since the launch."""
-    for path in sorted(store.glob("log/*.json")):
-        record = json.loads(path.read_text())["body"]["record"]
+    for record in records(store):
         if commit := record.get("commit"):
             text = f"step {commit['state']['end']} is committed; {costs(commit)}"
             yield commit["timing"]["unix_ms"] / 1000 - began_s, text
@@ -62,7 +103,7 @@ def history(store: Path, began_s: float) -> Iterator[tuple[float, str]]:
             kind = "a handover" if "handover" in epoch else "from the last commit"
             if "recovery" in details:
                 kind = f"a recovery through step {details['recovery']['reached']}"
-            text = f"{len(epoch['members'])} machines, {kind}: {details['reason']}"
+            text = f"{len(epoch['members'])} machines work, {kind}: {details['reason']}"
             yield details["unix_ms"] / 1000 - began_s, text
 
 
@@ -86,16 +127,23 @@ def standstill(progress: list[tuple[float, float]], killed_s: float, epochs_s: l
 
 
 def run(
-    args: argparse.Namespace, options: list[str], kills_s: Iterator[float], kills_in_save: bool
+    args: argparse.Namespace, options: list[str], kills_s: Iterator[float], is_first_kill_due: Callable[[Path, list[tuple[float, float]]], bool]
 ) -> Result:
-    with tempfile.TemporaryDirectory() as folder:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        test_hosts(args.machines + args.spares, args.harshness) as free_hosts,
+    ):
         store, rng = Path(folder, "store"), random.Random(args.victims)
         command = [RANVIER, "run", args.model, "--out", str(store), "--duration", args.duration, *options]
-        command += ["--machines", str(args.machines), "--address", "127.0.0.1", "--progress", "json"]
+        command += ["--machines", str(args.machines), "--progress", "json"]
         began_s, progress = time.time(), list[tuple[float, float]]()
+        hosts = dict[int, Host]()
 
         def launch(*more: str) -> subprocess.Popen[bytes]:
-            machine = subprocess.Popen([*command, *more], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+            host = free_hosts.pop()
+            words = [*host.prefix, *command, "--address", host.address, *more]
+            machine = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+            hosts[machine.pid] = host
             threading.Thread(target=follow, args=(machine.stderr, began_s, progress), daemon=True).start()
             return machine
 
@@ -108,10 +156,13 @@ def run(
                 now_s = time.time() - began_s
                 if now_s > args.give_up_after:
                     raise SystemExit(f"not finished after {now_s:.0f} s: {output('status', str(store))}")
-                if kills_in_save and not killed and any(store.glob("state/*/*")):
+                if not killed and is_first_kill_due(store, progress):
                     next_kill_s = now_s
                 if next_kill_s is not None and now_s >= next_kill_s:
-                    victim = machines.pop(rng.randrange(len(machines)))
+                    working = working_pids(store)
+                    victim = rng.choice([it for it in machines if it.pid in working] or machines)
+                    machines.remove(victim)
+                    free_hosts.append(hosts[victim.pid])
                     victim.kill()
                     victim.wait()
                     killed.append((now_s, victim.pid))
@@ -147,15 +198,22 @@ def main() -> None:
     parser.add_argument("--kill-at", type=float, nargs="*", default=[], metavar="S")
     parser.add_argument("--kill-every", type=float, metavar="S")
     parser.add_argument("--kill-in-save", action="store_true", help="once the first state is being written")
+    parser.add_argument("--kill-at-ms", type=float, default=float("inf"), help="of the model's time")
+    parser.add_argument("--harshness", type=float, help="of the delays; it needs root and at most 16 machines")
     parser.add_argument("--back-after", type=float, default=float("inf"), metavar="S")
     parser.add_argument("--victims", type=int, default=0, metavar="SEED")
     parser.add_argument("--give-up-after", type=float, default=600, metavar="S")
     args, options = parser.parse_known_args()
     kills_s = itertools.count(args.kill_every, args.kill_every) if args.kill_every else iter(args.kill_at)
+
+    def is_first_kill_due(store: Path, progress: list[tuple[float, float]]) -> bool:
+        is_saving = args.kill_in_save and any(store.glob("state/*/*"))
+        return is_saving or any(time_ms >= args.kill_at_ms for _, time_ms in progress[-1:])
+
     print("undisturbed")
-    calm = run(args, options, iter([]), kills_in_save=False)
+    calm = run(args, options, iter([]), lambda *_: False)
     print("with losses")
-    rough = run(args, options, kills_s, args.kill_in_save)
+    rough = run(args, options, kills_s, is_first_kill_due)
     if calm.digests != rough.digests:
         raise SystemExit(f"THE DIGESTS DIFFER: {calm.digests} and {rough.digests}")
     speed = calm.took_s / rough.took_s
