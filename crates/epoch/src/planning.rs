@@ -31,6 +31,8 @@ pub(crate) enum Question {
     },
     /// Whether another plan would pay, after this `window` of a run that ends at `until`.
     Proposal { plan: Plan, window: Measured, until: Step },
+    /// Whether another plan would pay once the heirs of a recovery have `reached` the others.
+    AfterRecovery { plan: Plan, reached: Step, until: Step },
     /// Whether the machines have room for a handover. `places` has the place of each `old` machine in the `new` plan.
     Room { old: Plan, new: Plan, places: Vec<Option<usize>> },
 }
@@ -50,6 +52,7 @@ pub(crate) enum Answer {
     /// Or why those machines cannot hold the model.
     Plan(Result<Plan, String>),
     Proposal(Option<ProposedPlan>),
+    AfterRecovery(Option<ProposedPlan>),
     Room(bool),
 }
 
@@ -143,6 +146,10 @@ impl Attempts<'_> {
             }
             Question::Proposal { plan, window, until } => {
                 Answer::Proposal(self.attempt(|| balancer.observe(&plan, &window, until, survey)).flatten())
+            }
+            Question::AfterRecovery { plan, reached, until } => {
+                let next = self.attempt(|| balancer.plan_after_recovery(&plan, until - reached, survey));
+                Answer::AfterRecovery(next.flatten().map(|plan| ProposedPlan { plan, at: reached + 1 }))
             }
             Question::Room { old, new, places } => {
                 let has_room = || memory.is_none_or(|memory| memory.has_room(&old, &new, &places));

@@ -20,7 +20,38 @@ pub(crate) struct Vacancy {
     spans: Vec<(usize, Range<u32>, Rank)>,
 }
 
+impl Vacancy {
+    /// The `held` segments after a machine with this `first_rank` has taken all that the lost one had.
+    fn filled_by(&self, first_rank: Rank, held: &[Segment]) -> Vec<Segment> {
+        let segment = |(group, span, place)| Segment { group, span, rank: first_rank + place };
+        let taken = Vec::from_iter(self.spans.iter().cloned().map(segment));
+        let rest = held.iter().flat_map(|had| {
+            let gaps = gaps(&had.span, taken.iter().filter(|it| it.group == had.group));
+            gaps.into_iter().map(|span| Segment { span, ..*had })
+        });
+        rest.chain(taken.iter().cloned()).collect()
+    }
+}
+
 impl Plan {
+    /// Its machines with the lost ones after them, and the layout from before those were lost. `None` if it has no vacancy.
+    pub(crate) fn before_losses(&self) -> Option<(Vec<Machine>, Layout)> {
+        let (mut machines, mut held) = (self.machines.clone(), Vec::from_iter(self.layout.segments()));
+        for vacancy in self.vacancies.iter().rev() {
+            held = vacancy.filled_by(machines.iter().map(|it| it.ranks).sum(), &held);
+            machines.push(vacancy.machine);
+        }
+        (!self.vacancies.is_empty()).then(|| (machines, Layout::new(self.layout.groups.clone(), held)))
+    }
+
+    /// Its segments in order, without what the machine had that was lost last.
+    pub(crate) fn without_last_inheritance(&self) -> Vec<Segment> {
+        let held = Vec::from_iter(self.layout.segments());
+        let mut held = self.vacancies.last().map(|last| last.filled_by(self.ranks(), &held)).unwrap_or(held);
+        held.retain(|it| it.rank < self.ranks());
+        held
+    }
+
     pub(crate) fn leaving(mut self, vacancies: Vec<Vacancy>) -> Self {
         self.vacancies = vacancies;
         self
@@ -56,13 +87,8 @@ impl Plan {
         for newcomer in (0..members.len()).filter(|&nth| members[nth].1.is_none()) {
             let vacancy =
                 left.remove(left.iter().rposition(|it| size(&it.machine) == size(&machines[newcomer]))?);
-            let segment = |(group, span, place)| Segment { group, span, rank: ranks[newcomer].start + place };
-            let taken = Vec::from_iter(vacancy.spans.into_iter().map(segment));
-            let rest = held.iter().flat_map(|had| {
-                let gaps = gaps(&had.span, taken.iter().filter(|it| it.group == had.group));
-                gaps.into_iter().map(|span| Segment { span, ..*had })
-            });
-            (held, are_to_work[newcomer]) = (rest.chain(taken.iter().cloned()).collect(), true);
+            held = vacancy.filled_by(ranks[newcomer].start, &held);
+            are_to_work[newcomer] = true;
         }
         let length = |it: Segment| it.span.len();
         let is_whole = held.iter().cloned().map(length).sum::<usize>()

@@ -65,7 +65,13 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
         ),
         ("synapses", storage),
         ("memory", memory),
-        ("window", format!("{} ms between commits", forecast.window_ms)),
+        (
+            "window",
+            format!(
+                "{} ms between commits, or roughly {:.1} s on the clock; {} in all",
+                forecast.window_ms, forecast.window_s, forecast.commits
+            ),
+        ),
         (
             "state",
             format!(

@@ -108,9 +108,10 @@ impl<'a> Leadership<'a> {
 
     pub fn handle_answer(&mut self, known: &Knowledge, answer: Answer) {
         match (&mut self.leader, self.planner.handle_answer(answer, known.log.epoch.as_ref())) {
-            (Some(leader), Some(Answer::Proposal(Some(proposal)))) => {
-                leader.look_for_better_epoch(Some(proposal))
-            }
+            (
+                Some(leader),
+                Some(Answer::Proposal(Some(proposal)) | Answer::AfterRecovery(Some(proposal))),
+            ) => leader.look_for_better_epoch(Some(proposal)),
             (Some(leader), Some(Answer::Room(has_room))) => leader.note_room(has_room),
             _ => {}
         }
@@ -195,6 +196,9 @@ impl<'a> Leadership<'a> {
             return self.note_refusal(known, &fault).map(|()| None);
         }
         self.planner.ask(view.epoch, || leader.question(&view));
+        if let Some(epoch) = view.epoch.filter(|_| !leader.needs_new_epoch()) {
+            self.planner.follow_recovery(epoch);
+        }
         if known.settings.replan && !leader.needs_new_epoch() {
             self.planner.observe_efforts(&view);
         }

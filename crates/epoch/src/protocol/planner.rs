@@ -45,6 +45,8 @@ pub(crate) struct Planner<'a> {
     measured: (u64, Step),
     /// Where the next stretch of that epoch begins.
     efforts: Efforts,
+    /// The latest recovery of which it has asked what should follow.
+    followed_recovery: u64,
 }
 
 struct OpenQuestion {
@@ -71,6 +73,7 @@ impl<'a> Planner<'a> {
             unweighed: None,
             measured: (0, 0),
             efforts: Efforts::new(),
+            followed_recovery: 0,
         }
     }
 
@@ -130,6 +133,20 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Asks once in a recovery whether its heirs should hand their neurons on. That is worked out while they catch up.
+    pub(super) fn follow_recovery(&mut self, epoch: &Epoch) {
+        let (Some(plan), Some(recovery)) = (&epoch.metadata.plan, &epoch.metadata.recovery) else { return };
+        let (reached, until) = (recovery.reached, epoch.until);
+        if self.open.is_none()
+            && self.followed_recovery < epoch.number
+            && reached < until
+            && plan.turns.is_none()
+        {
+            self.followed_recovery = epoch.number;
+            self.ask(Some(epoch), || Some(Question::AfterRecovery { plan: plan.clone(), reached, until }));
+        }
+    }
+
     /// Keeps a plan. Any other answer is given back, if it is about the `present` epoch.
     pub(super) fn handle_answer(&mut self, answer: Answer, present: Option<&Epoch>) -> Option<Answer> {
         let OpenQuestion { since, epoch, ids, in_turns } = self.open.take()?;
@@ -141,7 +158,7 @@ impl<'a> Planner<'a> {
                 }
                 self.plans.insert((ids, in_turns), plan);
             }
-            Answer::Proposal(_) | Answer::Room(_) => {
+            Answer::Proposal(_) | Answer::AfterRecovery(_) | Answer::Room(_) => {
                 if matches!(answer, Answer::Proposal(_)) {
                     self.rests_until = since + REST * since.elapsed();
                 }

@@ -23,6 +23,7 @@ mod scheduler;
 mod speedometer;
 mod tracker;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ranvier_model::Step;
@@ -87,10 +88,20 @@ impl WindowLength {
         Self { steps: Some(steps), time: None }
     }
 
-    /// The steps of a window in a run of this speed, whose state takes so long for `saving`.
-    pub fn expected_steps(&self, steps_per_s: f64, saving: Duration) -> Step {
-        let by_clock = self.time.map(|time| steps_in(time.max(saving), steps_per_s).max(1));
-        self.steps.into_iter().chain(by_clock).min().unwrap_or(Step::MAX)
+    /// How long the clock lets a window last in a run whose state takes so long for `saving`, with a `stall` of the ranks, and of
+    /// which a machine has at most so many `bytes`. The range ends with the longest that the last window may be.
+    pub fn expected_times(&self, saving: Duration, stall: Duration, bytes: f64) -> Option<Range<Duration>> {
+        let (time, longest) = (self.time?, longest_window(bytes).max(saving).saturating_add(stall));
+        let usual = self.repaying(stall, saving).min(longest).max(time).max(saving);
+        let last = usual + usual.saturating_sub(WINDOW_TIME);
+        Some(usual..last.min(longest).max(usual + saving))
+    }
+
+    /// How long a window has to be to repay a save that has stalled the ranks and has been `on_its_way` for so long.
+    fn repaying(self, stall: Duration, on_its_way: Duration) -> Duration {
+        // A small state costs nothing while it waits for a slow store.
+        let on_its_way = if self.time_of_a_save().is_zero() { Duration::ZERO } else { on_its_way };
+        stall.saturating_mul(TIME_OVER_STALL).max(on_its_way.saturating_mul(TIME_OVER_SAVING))
     }
 }
 

@@ -6,9 +6,7 @@ use ranvier_model::Step;
 use ranvier_store::KeepSchedule;
 use tokio::time::Instant;
 
-use super::{
-    Position, Schedule, TIME_OVER_SAVING, TIME_OVER_STALL, WINDOW_TIME, WindowLength, multiple_after,
-};
+use super::{Position, Schedule, WINDOW_TIME, WindowLength, multiple_after};
 use crate::OPEN_END;
 
 /// A stall that came from a passing fault of the store must not make the next window last for hours.
@@ -212,10 +210,7 @@ impl WindowScheduler {
             self.saving_time.add(now - began);
         }
         let last_time = self.least_time.max(self.length.time.unwrap_or_default());
-        // A small state costs nothing while it waits for a slow store.
-        let saving =
-            if self.length.time_of_a_save().is_zero() { Duration::ZERO } else { self.cycle_time.latest() };
-        let wanted = (TIME_OVER_STALL * stall).max(TIME_OVER_SAVING * saving);
+        let wanted = self.length.repaying(stall, self.cycle_time.latest());
         self.least_time = wanted.min(MOST_GROWTH * last_time.max(self.saving_time.get()));
     }
 

@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_model::{NeuronId, Payload, Spike, Step};
-use ranvier_plan::{has_neuron, neurons_among};
+use ranvier_plan::neurons_among;
 use serde::{Deserialize, Serialize};
 
 use super::encoded::Encoded;
@@ -105,24 +106,38 @@ impl Chunk {
         self.split(sets, (self.after, self.through.min(step)), 0)
     }
 
-    /// Chunks for the steps `(after, through]`, without the spikes up to the step `skipped`.
+    /// Chunks for the steps `(after, through]`, without the spikes up to the step `skipped`. No two `sets` overlap.
     fn split<'a>(
         &'a self,
         sets: impl Iterator<Item = &'a [Range<NeuronId>]>,
         (after, through): (Step, Step),
         skipped: Step,
     ) -> impl Iterator<Item = Option<Self>> {
-        let all = std::cell::LazyCell::new(|| self.fired());
-        sets.map(move |set| {
-            let neurons = Some(neurons_among(&self.neurons, set)).filter(|it| !it.is_empty())?;
-            if (after, through, count(&neurons)) == (self.after, self.through, count(&self.neurons)) {
-                return Some(self.clone());
-            }
-            let mut part = Fired::default();
-            part.add(&all.spikes, &all.payloads, |spike| {
-                has_neuron(&neurons, spike.neuron) && skipped < spike.step && spike.step <= through
-            });
-            Some(Self::new(neurons.into(), (after, through), &part))
+        let own = Vec::from_iter(sets.map(|set| neurons_among(&self.neurons, set)));
+        let whole = (self.after, self.through, count(&self.neurons));
+        let is_whole = move |neurons: &[Range<NeuronId>]| (after, through, count(neurons)) == whole;
+        // There may be dozens of sets, so the spikes are sorted out in one pass.
+        let cut = own.iter().enumerate().filter(|(_, neurons)| !is_whole(neurons));
+        let mut owners =
+            Vec::from_iter(cut.flat_map(|(nth, own)| own.iter().map(move |it| (it.clone(), nth))));
+        owners.sort_unstable_by_key(|(neurons, _)| neurons.start);
+        assert!(owners.is_sorted_by(|a, b| a.0.end <= b.0.start), "a neuron has one owner");
+        let owner = |spike: &Spike| {
+            let (neurons, nth) = owners.get(owners.partition_point(|(it, _)| it.end <= spike.neuron))?;
+            (neurons.start <= spike.neuron && skipped < spike.step && spike.step <= through).then_some(*nth)
+        };
+        let mut parts = vec![Fired::default(); own.len()];
+        let all = if owners.is_empty() { Fired::default() } else { self.fired() };
+        for spike in all.spikes {
+            owner(&spike).into_iter().for_each(|nth| parts[nth].spikes.push(spike));
+        }
+        for payload in all.payloads {
+            owner(&payload.spike).into_iter().for_each(|nth| parts[nth].payloads.push(payload));
+        }
+        zip(own, parts).map(move |(neurons, part)| match &neurons[..] {
+            [] => None,
+            all if is_whole(all) => Some(self.clone()),
+            _ => Some(Self::new(neurons.into(), (after, through), &part)),
         })
     }
 

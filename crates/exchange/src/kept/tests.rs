@@ -49,7 +49,8 @@ fn an_heir_knows_its_part_of_a_burst_and_notices_if_that_comes_out_otherwise() {
     assert!(keeper.bytes > 2 * MAX_FRAME_BYTES);
 
     let inherited = 500..700;
-    let from_two_keepers = keeper.copies_for(&[vec![500..600, 600..650], vec![inherited.clone()]], 0);
+    let from_two_keepers =
+        [vec![500..600, 600..650], vec![inherited.clone()]].map(|it| keeper.copies_for(&[it], 0).remove(0));
     let mut heir = rank(&inherited, &from_two_keepers, usize::MAX);
     assert_eq!(heir.0.known, 3, "so many spikes end a chunk at once");
     let mut known = heir.0.to_publish.clone().take_through(1);

@@ -14,6 +14,7 @@ mod calibration;
 mod dear_moves;
 mod evidence;
 mod history;
+mod losses;
 mod profile;
 mod regression;
 mod stragglers;
@@ -30,7 +31,7 @@ use crate::cost::Burdens;
 use crate::forecast::Forecaster;
 use crate::graph::PopulationGraph;
 use crate::lasting::Outlook;
-use crate::phases::{Phase, Phases};
+use crate::phases::Phases;
 use crate::placement::{Group, Layout, Segment, grouping};
 use crate::search::Moving;
 use crate::{Carrier, Costs, Machine, Memory, Options, Plan, Unlimited};
@@ -44,8 +45,6 @@ const RETRY_S: f64 = 200.0;
 /// An announced change is planned for when it is at most this many windows ahead, so that no rank has passed it.
 const WINDOWS_OF_NOTICE: Step = 3;
 
-/// After a loss, neurons that are cheap to move get a better plan within about so many seconds of catching up.
-const SETTLING_S: f64 = 5.0;
 /// A lasting plan is dear to correct if a machine turns out slow or an area hot. So until it is measured, it is made for
 /// this many times the work.
 const CAUTION: f64 = 1.25;
@@ -155,32 +154,6 @@ impl<'a> Balancer<'a> {
             members.iter().filter(|(_, place)| place.is_none()).map(|(it, _)| it.power()).sum();
         let new_share = new_power / machines.iter().map(Machine::power).sum::<f64>();
         self.search(&groups, &machines, &costs, (&held, new_share), memory)
-    }
-
-    /// A plan for the `members` in which each keeps all its neurons of the `last` one, unless none fits. Those that have lost
-    /// their owner are `behind` the others by so many steps, and so many more are `left` after that.
-    pub fn plan_after_loss(
-        &self,
-        members: &[(Machine, Option<usize>)],
-        last: &Plan,
-        behind: Step,
-        left: Step,
-        memory: &dyn Memory,
-    ) -> Option<Plan> {
-        let last = self.learnt(last);
-        let (machines, held) = last.carried_over(members);
-        let phases = if self.must_last(&machines) {
-            self.phases.outlook(self.rest.end.saturating_sub(left)..self.rest.end, None)
-        } else {
-            let settling = SETTLING_S / last.forecaster(&self.graph).step_s(&last.layout);
-            let steps = f64::from(left).min(3.0 * f64::from(behind) + settling);
-            vec![Phase { steps, rates_hz: last.rates_hz().to_vec() }]
-        };
-        let outlook = Outlook::new(&cautious(&last.costs), phases);
-        let mut forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
-        forecaster.is_loading_free = behind.saturating_add(left) == self.rest.end;
-        let plan = forecaster.plan_after_loss(behind.into(), &self.options, memory)?;
-        Some(plan.leaving(last.vacancies_among(members)))
     }
 
     /// Machines that have just joined have the `new_share` of the power.

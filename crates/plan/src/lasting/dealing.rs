@@ -44,6 +44,11 @@ impl RunForecaster<'_> {
         options: &Options,
         memory: &dyn Memory,
     ) -> Option<Plan> {
+        self.quickest_recovery(self.dealings(is_heir, options), steps_behind, options, memory)
+    }
+
+    /// The layouts that are worth a forecast, for heirs that are among the machines for which it `is_heir`.
+    pub fn dealings(&self, is_heir: &dyn Fn(usize) -> bool, options: &Options) -> Vec<Layout> {
         let (mean, orphans) = (&self.mean, self.orphans());
         let loads_s = self.loads_s();
         let is_quick = |&machine: &usize| is_heir(machine);
@@ -52,7 +57,7 @@ impl RunForecaster<'_> {
             loads_s[a].total_cmp(&loads_s[b]).then(mean.power(b).total_cmp(&mean.power(a)))
         });
         let idle = least_loaded.iter().take_while(|&&machine| loads_s[machine] == 0.0).count();
-        let counts = (0..=least_loaded.len().checked_ilog2()?)
+        let counts = (0..=least_loaded.len().max(1).ilog2())
             .flat_map(|bits| [1 << bits, 3 << bits])
             .filter(|&count| count < least_loaded.len())
             .chain([idle, least_loaded.len()]);
@@ -62,6 +67,12 @@ impl RunForecaster<'_> {
         let kin = BTreeSet::from_iter(kin.map(|it| mean.hosts[it.rank as usize]).filter(is_quick));
         let with_kin = |count| Vec::from_iter(&kin | &least_loaded.iter().copied().take(count).collect());
         choices.extend([0, 1, 2, 4].map(with_kin));
+        // All who work share the lost neurons with no further machine to wait for, or with few.
+        if idle > 0 {
+            let with_workers =
+                |count: usize| [&least_loaded[..count.min(idle)], &least_loaded[idle..]].concat();
+            choices.extend([0, 1, 4].map(with_workers));
+        }
         // A user who chooses the placement wants every machine to work.
         let employs_all = |heirs: &Vec<usize>| least_loaded[..idle].iter().all(|it| heirs.contains(it));
         choices.retain(|heirs| {
@@ -69,29 +80,46 @@ impl RunForecaster<'_> {
         });
 
         let layerings = self.layerings();
-        let layouts = choices.iter().flat_map(|heirs| {
-            layerings.iter().map(|layers| {
-                let dealt = layers.iter().flat_map(|groups| {
-                    self.deal(
-                        orphans.iter().filter(|(group, _)| groups.contains(group)).cloned().collect(),
-                        heirs,
-                        &loads_s,
-                    )
-                });
-                self.layout(self.held.iter().cloned().chain(dealt).collect())
-            })
-        });
-        let score =
-            |layout: &Layout| self.catching_up_s(&self.new_in(layout), steps_behind) + self.run_s(layout);
-        self.least(layouts.collect(), score, options, memory)
+        let (no_loads_s, mut layouts) = (vec![0.0; loads_s.len()], Vec::new());
+        for heirs in &choices {
+            let mut dealings =
+                Vec::from_iter(layerings.iter().map(|layers| self.deal_in_layers(layers, heirs, &loads_s)));
+            // Even shares catch up soonest, though they leave the machines that work already with the most to do.
+            if heirs.iter().any(|&it| loads_s[it] == 0.0) && heirs.iter().any(|&it| loads_s[it] > 0.0) {
+                dealings.push(self.deal(orphans.iter().cloned().collect(), heirs, &no_loads_s));
+            }
+            if (2..=orphans.len()).contains(&heirs.len()) {
+                dealings.push(self.deal_uncut(heirs, &loads_s));
+            }
+            layouts.extend(dealings.into_iter().map(|dealt| self.layout([self.held, &dealt].concat())));
+        }
+        layouts
     }
 
-    /// How long heirs take for so many `steps` of the segments that they have `inherited`, and to build those again in their
-    /// own engines.
-    pub(super) fn catching_up_s(&self, inherited: &[Segment], steps: f64) -> f64 {
-        let step_s =
-            greatest(self.mean.machines_s(&self.mean.segments_s(inherited.iter().cloned())).into_iter());
-        self.building_s(&self.burdens_by_rank(inherited)) + steps * step_s
+    /// Gives the `heirs` a part of each of the `layers` of groups.
+    fn deal_in_layers(&self, layers: &[Vec<usize>], heirs: &[usize], loads_s: &[f64]) -> Vec<Segment> {
+        let orphans = self.orphans();
+        let spans = |groups: &Vec<usize>| {
+            orphans.iter().filter(|(group, _)| groups.contains(group)).cloned().collect()
+        };
+        layers.iter().flat_map(|groups| self.deal(spans(groups), heirs, loads_s)).collect()
+    }
+
+    /// Gives each lost span to one of the `heirs` as a whole, so that the short delays inside it tie no further machines
+    /// together. The largest goes first, to the heir that then has the least to do.
+    fn deal_uncut(&self, heirs: &[usize], loads_s: &[f64]) -> Vec<Segment> {
+        let mean = &self.mean;
+        let mut spans = Vec::from_iter(self.orphans().into_iter().map(|it| (mean.work_s(it.0, &it.1), it)));
+        spans.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut shares = Vec::from_iter(heirs.iter().map(|&heir| (heir, loads_s[heir], VecDeque::new())));
+        for (work_s, span) in spans {
+            let after_s = |&(heir, load_s, _): &(usize, f64, _)| load_s + work_s / mean.power(heir);
+            if let Some(share) = shares.iter_mut().min_by(|a, b| after_s(a).total_cmp(&after_s(b))) {
+                share.1 = after_s(share);
+                share.2.push_back(span);
+            }
+        }
+        shares.into_iter().flat_map(|(heir, _, spans)| self.deal(spans, &[heir], loads_s)).collect()
     }
 
     /// How long each machine computes what it holds, in the phase in which it comes nearest to the busiest. The times are

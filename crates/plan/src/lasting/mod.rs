@@ -5,12 +5,14 @@
 mod dealing;
 mod layers;
 mod pools;
+mod recovery;
 mod ties;
 mod times;
 
 use std::iter::zip;
 use std::ops::Range;
 
+pub(crate) use self::recovery::LEAST_SAVING_S;
 use self::ties::{Ties, USUAL_STALLS};
 pub use self::times::RunTimes;
 use crate::cost::{Burden, Burdens, moving_s, sending_s, transfer_s};
@@ -245,11 +247,7 @@ impl RunForecaster<'_> {
 
     /// What the ranks have in a `layout` and do not hold now.
     pub fn new_in(&self, layout: &Layout) -> Vec<Segment> {
-        let unheld = layout.segments().flat_map(|segment| {
-            let own = self.held.iter().filter(|it| (it.group, it.rank) == (segment.group, segment.rank));
-            gaps(&segment.span, own).into_iter().map(move |span| Segment { span, ..segment })
-        });
-        unheld.collect()
+        recovery::without(&Vec::from_iter(layout.segments()), self.held)
     }
 
     /// The spans that nobody holds, each with its group.

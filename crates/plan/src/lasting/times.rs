@@ -9,7 +9,7 @@ use super::Outlook;
 use crate::cost::Burdens;
 use crate::graph::PopulationGraph;
 use crate::phases::Phases;
-use crate::{Costs, Options, Plan, Unlimited};
+use crate::{Balancer, Carrier, Costs, Options, Plan, Unlimited};
 
 /// It takes about so long until the others go on without a lost machine.
 const DETECTION_S: f64 = 2.0;
@@ -44,7 +44,7 @@ impl Plan {
         work_factor: f64,
     ) -> Option<f64> {
         let (graph, groups) = (PopulationGraph::new(network), &self.layout.groups);
-        let has_commit = rest.start > behind;
+        let (has_commit, end, left) = (rest.start > behind, rest.end, rest.len() as Step);
         let [past, future] = [rest.start.saturating_sub(behind)..rest.start, rest]
             .map(|steps| self.outlook(&graph, steps, work_factor));
         let undisturbed = future.forecaster(&graph, groups, &self.machines, &[]);
@@ -52,19 +52,23 @@ impl Plan {
         let (_, lost) =
             zip(machines_s, 0..).max_by(|a, b| a.0.total_cmp(&b.0)).filter(|_| self.machines.len() > 1)?;
         let survivors = zip(self.machines.iter().copied(), (0..).map(Some)).filter(|it| it.1 != Some(lost));
-        let (machines, held) = self.carried_over(&Vec::from_iter(survivors));
+        let survivors = Vec::from_iter(survivors);
+        let (machines, held) = self.carried_over(&survivors);
+
+        let balancer = Balancer::new(network, Options::default(), Carrier::Tcp).until(end);
+        let mut last = self.clone();
+        last.costs.work_factor = work_factor;
+        let dealt = balancer.plan_after_loss(&survivors, &last, behind, left, &Unlimited)?;
+        let settled = balancer.plan_after_recovery(&dealt, left, &Unlimited);
 
         let [past, mut future] = [&past, &future].map(|it| it.forecaster(&graph, groups, &machines, &held));
         future.is_loading_free = !has_commit;
-        let layout = future.plan_after_loss(behind.into(), &Options::default(), &Unlimited)?.layout;
-        let inherited = future.new_in(&layout);
-        let slowdown_s = (future.stepping_s(&layout) - undisturbed.stepping_s(&self.layout)).max(0.0);
-        Some(
-            DETECTION_S
-                + future.taking_up_s(&inherited)
-                + past.catching_up_s(&inherited, behind.into())
-                + slowdown_s,
-        )
+        let inherited = future.new_in(&dealt.layout);
+        let moving_s = settled.as_ref().map_or(0.0, |it| future.handover_s(&dealt.layout, &it.layout));
+        let layout = &settled.as_ref().unwrap_or(&dealt).layout;
+        let slowdown_s = (future.stepping_s(layout) - undisturbed.stepping_s(&self.layout)).max(0.0);
+        let replay_s = future.taking_up_s(&inherited) + past.catching_up_s(&inherited, behind.into());
+        Some(DETECTION_S + replay_s + moving_s + slowdown_s)
     }
 
     fn outlook(&self, graph: &PopulationGraph, steps: Range<Step>, work_factor: f64) -> Outlook {

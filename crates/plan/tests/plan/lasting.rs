@@ -155,6 +155,38 @@ fn a_loss_costs_more_the_longer_ago_the_last_commit_was_and_less_among_more_mach
     assert_eq!(loss_s(1, 1000), None);
 }
 
+/// The plans of a run through step `until` on 4 machines, of which the last is lost `behind` steps after a commit, while 12 more
+/// stand by: before the loss, in the recovery, and any after that.
+fn plans_with_idle_machines(network: &Network, behind: u32, until: u32) -> (Plan, Plan, Option<Plan>) {
+    let balancer = Balancer::new(network, Options::default(), Carrier::Tcp).until(until);
+    let members = Vec::from_iter(machines(4, 1, 8, 8).into_iter().map(|it| (it, None)));
+    let mut before = balancer.plan_for(&members, None, Some(3e-3), &Unlimited);
+    (0..12).for_each(|_| before.add_idle_machine(members[0].0));
+    let left = until - behind;
+    let dealt = balancer.plan_after_loss(&without(&before, 3).0, &before, behind, left, &Unlimited).unwrap();
+    let next = balancer.plan_after_recovery(&dealt, left, &Unlimited);
+    (before, dealt, next)
+}
+
+#[test]
+fn idle_machines_replay_side_by_side_and_keep_their_neurons_if_the_end_is_near() {
+    let (before, dealt, next) = plans_with_idle_machines(&learning_network(2, 13, 4), 99_000, 100_000);
+    assert_eq!((working(&before), next), (4, None));
+    assert!(working(&dealt) >= 3 + 8, "{}", working(&dealt));
+}
+
+#[test]
+fn a_long_run_is_no_slower_after_a_recovery_and_a_loss_costs_it_no_more_than_a_short_one() {
+    let network = learning_network(2, 13, 4);
+    for until in [1_000_000, 10_000_000] {
+        let (before, dealt, next) = plans_with_idle_machines(&network, 99_000, until);
+        assert!(working(&dealt) >= 3 + 8, "{}", working(&dealt));
+        let [before_s, after_s] = [&before, next.as_ref().unwrap_or(&dealt)]
+            .map(|plan| plan.times(&network, until, 1.0).stepping_s);
+        assert!(after_s < 1.03 * before_s, "{after_s} s for {before_s} s");
+    }
+}
+
 #[test]
 fn it_stays_even_after_losses() {
     let network = learning_network(2, 13, 4);

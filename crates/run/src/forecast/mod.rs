@@ -17,8 +17,8 @@ use self::calibration::measure_work_factor;
 use self::dry_run::DryRunTask;
 pub use self::dry_run::{DRY_RUN_COMMAND, DryRun, serve_dry_run};
 use crate::resources::{
-    LayoutRequest, Need, Resources, cost_of_saving_s, end_step, s3_bytes_per_s, window_for_state,
-    window_length,
+    LayoutRequest, Need, Resources, cost_of_saving_s, end_step, s3_bytes_per_s, state_bytes_each,
+    window_for_state, window_length,
 };
 use crate::results::mib;
 use crate::{Error, host};
@@ -67,6 +67,10 @@ pub struct Forecast {
     pub always_stored_share: f64,
     /// The simulated time between commits. Unless it was given, that is a forecast, for an ordinary store.
     pub window_ms: f64,
+    /// The same on the clock. A failure of all machines loses up to this and `saving_s`, or near the end twice this.
+    pub window_s: f64,
+    /// How many commits the run would make.
+    pub commits: u64,
     /// The state that each window saves, of all ranks. Plastic weights are most of it, if there are any.
     pub state_mib: f64,
     /// How many states the run would keep for forks and replays.
@@ -185,17 +189,21 @@ impl RunEstimate {
             plan.machines().len() as u32,
             *store_bytes_per_s,
         );
-        let window_steps =
-            window.expected_steps(step_s.recip(), Duration::from_secs_f64(saving_s)).min(*steps);
-        // The clock ends no window unless about as long again is left.
-        let last_window = if window.steps == Some(window_steps) { 1 } else { window_steps };
-        let earlier_saves =
-            f64::from((steps - last_window) / window_steps).max(kept_states.saturating_sub(1) as f64);
         // Ranks stand still for the part of their state that they have no room to copy.
         let uncopied = total(|need| need.state_bytes.saturating_sub(need.snapshot_bytes) as f64)
             / total(|need| need.state_bytes as f64).max(1.0);
-        let machine_bytes = total(|need| need.state_bytes as f64) / summary.working_machines.max(1) as f64;
+        let machine_bytes = plan.largest_share(network, &state_bytes_each(network));
         let save_cost_s = cost_of_saving_s(&resources.machine, machine_bytes).max(uncopied * saving_s);
+        let time = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX / 8);
+        let times_by_clock = window.expected_times(time(saving_s), time(uncopied * saving_s), machine_bytes);
+        let steps_in = |time: Duration| ((time.as_secs_f64() / step_s) as Step).max(1);
+        let by_clock = times_by_clock.map(|times| [times.start, times.end].map(steps_in));
+        let [window_steps, last_steps] = by_clock
+            .unwrap_or([Step::MAX; 2])
+            .map(|it| it.min(window.steps.unwrap_or(Step::MAX)).min(*steps));
+        let earlier_windows = (steps - last_steps).div_ceil(window_steps);
+        let window_steps = if earlier_windows == 0 { *steps } else { window_steps };
+        let earlier_saves = f64::from(earlier_windows).max(kept_states.saturating_sub(1) as f64);
         let until_last_save_s =
             (times.stepping_s + earlier_saves * save_cost_s).max(earlier_saves * saving_s);
 
@@ -221,6 +229,8 @@ impl RunEstimate {
             stored_share,
             always_stored_share: share(|need| need.always_stored_synapses),
             window_ms: network.time_ms(window_steps),
+            window_s: (until_last_save_s / f64::from(*steps) * f64::from(window_steps)),
+            commits: earlier_saves as u64 + 1,
             state_mib,
             kept_states: *kept_states,
             kept_states_mib: state_mib * *kept_states as f64,
