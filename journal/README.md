@@ -124,6 +124,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Telling a lost peer from a busy one](lost-or-busy.md)
 - [A thread that hangs in a process that lives](hung-threads.md)
 - [Survivors keep their work, and replay the lost neurons](replaying-the-lost-neurons.md)
+- [What a loss costs: idle machines replay side by side, and windows are bounded](what-a-loss-costs.md)
 - [Everyone rolls back, which is now the fallback](rollback.md)
 - [What the simulation found](simulating-faults.md)
 - [Mutation testing: can the tests fail?](mutation-testing.md)
@@ -175,7 +176,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
 - [Machines in lock step](lock-step.md)
 - [The whole learning target, on real machines](the-whole-target.md)
-- [The rate limit looks back over short windows](rate-limit.md)
+- [The rate limit looks back over short windows](rate-limit.md), and [forces no save of a large state](rate-limit-without-saves.md)
 - [A script's rate limit is judged only where a stretch ends](verdicts-at-stretch-ends.md)
 
 **A lab's many runs**

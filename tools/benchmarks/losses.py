@@ -70,7 +70,9 @@ def test_hosts(count: int, harshness: float | None) -> Iterator[list[Host]]:
         return
     with prepared_cloud() as cloud:
         script = 'echo "$$ $ADDRESS"; exec sleep infinity'
-        network = subprocess.Popen(cloud.command(count, harshness, 0, script), stdout=subprocess.PIPE, text=True)
+        network = subprocess.Popen(
+            cloud.command(count, harshness, 0, script), stdout=subprocess.PIPE, text=True
+        )
         try:
             hosts = []
             for pid, address in map(str.split, itertools.islice(network.stdout or [], count)):
@@ -88,7 +90,9 @@ def records(store: Path) -> list[dict[str, Any]]:
 
 def working_pids(store: Path) -> set[int]:
     """Those of the latest epoch that has members."""
-    members = [record["epoch"]["members"] for record in records(store) if record.get("epoch", {}).get("members")]
+    members = [
+        record["epoch"]["members"] for record in records(store) if record.get("epoch", {}).get("members")
+    ]
     return {member["details"]["process"]["pid"] for member in members[-1]} if members else set()
 
 
@@ -127,7 +131,10 @@ def standstill(progress: list[tuple[float, float]], killed_s: float, epochs_s: l
 
 
 def run(
-    args: argparse.Namespace, options: list[str], kills_s: Iterator[float], is_first_kill_due: Callable[[Path, list[tuple[float, float]]], bool]
+    args: argparse.Namespace,
+    options: list[str],
+    kills_s: Iterator[float],
+    is_first_kill_due: Callable[[Path, list[tuple[float, float]]], bool],
 ) -> Result:
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -199,7 +206,9 @@ def main() -> None:
     parser.add_argument("--kill-every", type=float, metavar="S")
     parser.add_argument("--kill-in-save", action="store_true", help="once the first state is being written")
     parser.add_argument("--kill-at-ms", type=float, default=float("inf"), help="of the model's time")
-    parser.add_argument("--harshness", type=float, help="of the delays; it needs root and at most 16 machines")
+    parser.add_argument(
+        "--harshness", type=float, help="of the delays; it needs root and at most 16 machines"
+    )
     parser.add_argument("--back-after", type=float, default=float("inf"), metavar="S")
     parser.add_argument("--victims", type=int, default=0, metavar="SEED")
     parser.add_argument("--give-up-after", type=float, default=600, metavar="S")

@@ -26,6 +26,7 @@ ONE_RUN = {
     "hidden-losses": Settings(LOSSES, "unrecorded", spares=1, options=f"{SLICES} --window 900", changes=1),
     "sheet-losses": Settings(LOSSES, "sheet", machines=5, ranks=(1, 2), fork=True),
     "heavy-losses": Settings(f"{LOSSES} full stall", "heavy", machines=5),
+    "idle-heirs": Settings(f"{LOSSES} stop", "heavy", machines=10, options="--set rate_limit=2000"),
     "moves": Settings("lose_around_a_move", "rewarded", ranks=(1, 2), options=f"{SLICES} --window 2500"),
     "hidden-moves": Settings(
         "lose_around_a_move lose_around_a_move kill stop blackout",
