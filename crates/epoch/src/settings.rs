@@ -33,7 +33,7 @@ pub struct Settings {
     pub keep: KeepSchedule,
     /// The size of the files in which this machine saves. It holds a few of them at a time.
     pub part_bytes: u64,
-    /// It writes at most so many full parts side by side, and takes no more from its ranks meanwhile.
+    /// It writes at most so many full parts side by side, or fewer if many machines save, and takes no more from its ranks meanwhile.
     pub parts_in_flight: u64,
     /// The state that it is loading takes at most the memory of so many parts.
     pub parts_while_loading: u64,

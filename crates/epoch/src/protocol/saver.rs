@@ -8,17 +8,23 @@ use ranvier_plan::Rank;
 use ranvier_store::{Author, EncodedPart, RunId, ShareBuilder, StretchCounts};
 use tokio::time::Instant;
 
-use super::upload_limit::UploadLimit;
+use super::upload_limit::{PARTS_IN_FLIGHT, UploadLimit};
 use crate::heartbeat::{LastWrite, Saved};
 use crate::{PhaseTimes, RankPiece, Settings, Timing};
 
 /// Small parts take mostly latency, so more of them go side by side.
 const MOST_WRITES: usize = 32;
 
+/// One connection to S3 moves a small part of what a store can take. So the machines that save write about so many full parts
+/// side by side in all, as far as their memory allows.
+const PARTS_IN_FLIGHT_TOGETHER: u64 = 128;
+
 /// Packs the ranks' pieces into parts, and tells when all parts of a window are durable.
 pub(crate) struct Saver {
     run: RunId,
     limit: UploadLimit,
+    /// See [`Settings::parts_in_flight`].
+    most_parts: u64,
     pub(super) last_write: LastWrite,
     kept_state_bytes: u64,
     /// By epoch. There are several after a recovery.
@@ -66,12 +72,11 @@ impl Saver {
         &Settings { part_bytes, parts_in_flight, kept_state_bytes, timeouts, .. }: &Settings,
     ) -> Self {
         let (roles, windows, unwritten, kept) = Default::default();
-        let mut limit = UploadLimit::new(part_bytes, timeouts.store);
-        limit.most_parts = parts_in_flight;
         Self {
             last_write: LastWrite::default(),
             run,
-            limit,
+            limit: UploadLimit::new(part_bytes, timeouts.store),
+            most_parts: parts_in_flight,
             so_far: None,
             kept_state_bytes,
             roles,
@@ -85,6 +90,8 @@ impl Saver {
     /// From now on it takes the pieces of these ranks in this epoch, for one of so many `shares`.
     pub fn join(&mut self, epoch: u64, share: usize, shares: usize, ranks: Range<Rank>) {
         self.limit.is_alone = shares == 1;
+        self.limit.most_parts =
+            (PARTS_IN_FLIGHT_TOGETHER / shares as u64).max(PARTS_IN_FLIGHT).min(self.most_parts);
         self.roles.insert(epoch, Role { epoch, share, ranks });
     }
 

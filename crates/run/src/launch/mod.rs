@@ -102,9 +102,8 @@ impl Launch {
         );
         settings.state_bytes_each = Some(state_bytes_each(&network));
         settings.part_bytes = part_bytes(&resources.machine);
-        settings.parts_in_flight = parts_in_flight(&resources.machine, self.layout.machines);
-        // The plan counts the memory of a lone machine's parts, however many machines there are.
-        settings.parts_while_loading = parts_in_flight(&resources.machine, 1);
+        settings.parts_in_flight = parts_in_flight(&resources.machine);
+        settings.parts_while_loading = settings.parts_in_flight;
         settings.handover_memory =
             Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));
         if !self.is_alone() {

@@ -21,9 +21,8 @@ const PARTS_SHARE: f64 = 0.1;
 /// ...and so may the saved state that it keeps for a rollback.
 const KEPT_STATE_SHARE: f64 = 0.05;
 
-/// One connection to S3 moves a small part of what a disk or a network can. So a few machines write more parts side by side
-/// than usual, up to so many each and so many together...
-const MOST_PARTS_IN_FLIGHT: [u64; 2] = [16, 64];
+/// One connection to S3 moves a small part of what a disk or a network can. So a machine may write up to so many parts side by side...
+const MOST_PARTS_IN_FLIGHT: u64 = 16;
 /// ...if those take at most this share of their memory.
 const AMPLE_PARTS_SHARE: f64 = 0.01;
 
@@ -56,10 +55,10 @@ pub fn part_bytes(machine: &Machine) -> u64 {
     PART_BYTES.min((machine.memory_bytes as f64 * PARTS_SHARE) as u64 / parts_held(PARTS_IN_FLIGHT))
 }
 
-/// How many of those it writes side by side, as one of so many `machines`.
-pub fn parts_in_flight(machine: &Machine, machines: u32) -> u64 {
-    let ([each, together], room) = (MOST_PARTS_IN_FLIGHT, machine.memory_bytes as f64 * AMPLE_PARTS_SHARE);
-    (room as u64 / PART_BYTES).min(together / u64::from(machines)).clamp(PARTS_IN_FLIGHT, each)
+/// How many of those it may write or read side by side.
+pub fn parts_in_flight(machine: &Machine) -> u64 {
+    let room = machine.memory_bytes as f64 * AMPLE_PARTS_SHARE;
+    (room as u64 / PART_BYTES).clamp(PARTS_IN_FLIGHT, MOST_PARTS_IN_FLIGHT)
 }
 
 /// Beside the parts that are `in_flight`, a machine fills one with spikes and one with state. A directory also copies a
@@ -183,7 +182,7 @@ impl OutputMemory {
                 + 2.0 * in_flight_bytes
                 + SAMPLE_COPIES_IN_RANK * sampled_at_once
                 + PAYLOAD_COPIES * payload_bytes) as u64,
-            machine_bytes: (parts_held(parts_in_flight(machine, 1)) as f64 * part_bytes
+            machine_bytes: (parts_held(parts_in_flight(machine)) as f64 * part_bytes
                 + SAMPLE_COPIES_IN_MACHINE * sampled_at_once) as u64,
             snapshot_bytes: state_bytes as u64,
             saved_bytes: sizes.packed_bytes(network, owned) as u64,
