@@ -26,6 +26,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Threads without a barrier](scheduling-blocks.md)
 - [What threads wait for, and how near the neurons are to their floor](waiting-and-the-neurons-floor.md)
 - [Equations become machine code](machine-code.md)
+- [Silent neurons take a step in one loop](silent-neurons.md)
 - [The adaptive solver tries the whole step first](trying-the-whole-step.md)
 - [Where a whole run on 32 threads spends its time](whole-runs-on-32-threads.md)
 - [A signal is saved as partial sums](signals.md)

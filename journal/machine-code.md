@@ -41,7 +41,7 @@ The last column also has the cheaper generator, and only the first was optimized
 **The roofline.** One try of AdEx is 645 arithmetic instructions for each vector, of which 136 compare and choose. The estimate had been 420. Moves and spills make it 820 with
 AVX-512 and 900 with AVX2. The code has about three quarters of the time, which comes to 7 instructions a ns on a thread whose sibling is busy. So what is left is the count
 of operations. To try next: clamp the argument of `exp` in place of two choices, a polynomial of degree 11, and skip the new length where all lanes are far below their tolerance.
-Short programs spend more on copying slots in and out than in their code, and would gain from working on the state in place.
+Short programs spent more on copying slots in and out than in their code, so most neurons now [take their step in place](silent-neurons.md).
 
 **What went wrong.**
 

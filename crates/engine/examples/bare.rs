@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [update, deliver] = [after.update - before.update, after.deliver - before.deliver];
     println!(
         "{:.2} Hz, digest {:.8}, {:.0}% stored, build {build_s:.3} s; in the second half {:.2} ns an event, and \
-         update {:.3}, deliver {:.3}, all {:.3} s a biological second",
+         update {:.4}, deliver {:.4}, all {:.4} s a biological second",
         fired.len() as f64 / f64::from(network.neuron_count()) / (2.0 * bio_s),
         Digest::of_spikes(&fired).to_string(),
         100.0 * after.stored_synapses as f64 / after.synapses as f64,

@@ -91,6 +91,17 @@ impl Sums {
         }
     }
 
+    /// A receptor's sums, for taking them. If they are sparse, also the only neurons whose sums may not be 0.
+    #[inline(always)]
+    pub(crate) fn with_sparse_targets(
+        &mut self,
+        receptor: usize,
+    ) -> (&mut [i64], Option<impl ExactSizeIterator<Item = usize>>) {
+        let (added, are_all) = &self.added[receptor];
+        let sums = &mut bytemuck::cast_slice_mut(&mut self.lines)[receptor * self.stride..][..self.stride];
+        (sums, are_all.then(|| added.iter().map(|&place| place as usize)))
+    }
+
     pub(crate) fn clear(&mut self) {
         self.lines.fill(CacheLine([0; 8]));
     }

@@ -66,6 +66,7 @@ macro_rules! builders {
 
 impl Graph {
     builders! {
+        seldom(a) = Seldom;
         negate(a) = Negate;
         abs(a) = Abs;
         sqrt(a) = Sqrt;

@@ -3,12 +3,13 @@
 //! When no register is free, the value that is needed last gives way (Belady's rule). It is *spilled* to memory, unless it
 //! is there already. An instruction can take one operand straight from memory, so many values never come back.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use crate::register::{Constant, Register};
+use crate::register::Constant;
 use crate::trace::{NodeKind, TraceNode};
-use crate::vector::Binary;
-use crate::x86::{Address, Area, Assembler, FusedForm, InstructionSet, Location};
+use crate::vector::{Binary, Comparison};
+use crate::x86::{Address, Area, Assembler, FusedForm, Guard, InstructionSet, Location};
 
 #[derive(Clone, Default)]
 struct LiveValue {
@@ -20,11 +21,14 @@ struct LiveValue {
 
 struct RegisterAllocator<'a> {
     assembler: &'a mut Assembler,
-    vector_bytes: usize,
+    set: InstructionSet,
     /// By the place of the node that gives each.
     values: Vec<LiveValue>,
-    /// The value in each of the CPU's registers.
+    /// The place of the node that reads each address of the trace's registers.
+    inputs: HashMap<Address, usize>,
+    /// The value in each of the CPU's registers, and how many of those have ever had one.
     held: Vec<Option<usize>>,
+    most_held: usize,
     /// The bytes for spills so far, and the offsets among them that are free again.
     spilled_bytes: usize,
     free_offsets: Vec<usize>,
@@ -41,52 +45,103 @@ pub fn emit(
     assembler: &mut Assembler,
     constants: &mut Vec<u64>,
 ) {
-    let mut values = vec![LiveValue::default(); nodes.len()];
-    for (place, (node, _)) in nodes.iter().enumerate().rev() {
-        node.operands().iter().for_each(|&operand| values[operand].readers.push(place));
-    }
-    let (held, vector_bytes) = (vec![None; set.registers()], set.vector_bytes());
-    let (spilled_bytes, free_offsets, last_read_offsets, now) = Default::default();
-    let mut this = RegisterAllocator {
-        assembler,
-        vector_bytes,
-        values,
-        held,
-        spilled_bytes,
-        free_offsets,
-        last_read_offsets,
-        now,
-    };
+    RegisterAllocator::new(set, nodes, assembler, constants).emit(nodes);
+}
 
-    let lanes_of = |register, vector| (Area::Lanes, register * size_of::<Register>() + vector * vector_bytes);
-    let mut inputs = HashMap::new();
-    for (place, &(node, vector)) in nodes.iter().enumerate() {
-        if let NodeKind::Input(register) = node.kind {
-            this.values[place].address = Some(lanes_of(register, vector));
-            inputs.insert((register, vector), place);
-        }
+/// The same as the body of a loop over so many `vectors` at a time. The registers that the body does not need get its
+/// most used constants and shared numbers, ahead of the loop.
+pub fn emit_loop(
+    set: InstructionSet,
+    nodes: &[(TraceNode, usize)],
+    vectors: usize,
+    assembler: &mut Assembler,
+    constants: &mut Vec<u64>,
+) {
+    let mut discarded = Assembler::new(set);
+    discarded.begin_loop();
+    let needed = RegisterAllocator::new(set, nodes, &mut discarded, constants).emit(nodes);
+
+    let mut this = RegisterAllocator::new(set, nodes, assembler, constants);
+    let is_constant = |&place: &usize| nodes[place].0.kind.is_invariant();
+    let mut places = Vec::from_iter((0..nodes.len()).filter(is_constant));
+    places.sort_by_key(|&place| Reverse(this.values[place].readers.len()));
+    for (register, place) in (needed..set.registers()).rev().zip(places) {
+        this.assembler.load(register, this.location(place));
+        this.values[place].register = Some(register);
+        // The next turn of the loop will read it too.
+        this.values[place].readers.insert(0, usize::MAX);
+        this.held.truncate(register);
     }
-    for (place, &(node, vector)) in nodes.iter().enumerate() {
-        this.now = place;
-        this.free_offsets.append(&mut this.last_read_offsets);
-        match node.kind {
-            NodeKind::Input(_) => {}
-            NodeKind::Constant(bits) => {
+    this.assembler.begin_loop();
+    this.emit(nodes);
+    assembler.end_loop(vectors);
+}
+
+impl<'a> RegisterAllocator<'a> {
+    fn new(
+        set: InstructionSet,
+        nodes: &[(TraceNode, usize)],
+        assembler: &'a mut Assembler,
+        constants: &mut Vec<u64>,
+    ) -> Self {
+        let mut values = vec![LiveValue::default(); nodes.len()];
+        for (place, (node, _)) in nodes.iter().enumerate().rev() {
+            node.operands().iter().for_each(|&operand| values[operand].readers.push(place));
+        }
+        let mut inputs = HashMap::new();
+        for (place, &(node, vector)) in nodes.iter().enumerate() {
+            if let NodeKind::Input(register) = node.kind {
+                let address = (Area::Lanes(register), vector * set.vector_bytes());
+                values[place].address = Some(address);
+                inputs.insert(address, place);
+            } else if let NodeKind::Shared(nth) = node.kind {
+                values[place].address = Some((Area::Shared, nth * size_of::<Constant>()));
+            } else if let NodeKind::Constant(bits) = node.kind {
                 let nth = constants.iter().position(|&known| known == bits).unwrap_or_else(|| {
                     constants.push(bits);
                     constants.len() - 1
                 });
-                this.values[place].address = Some((Area::Constants, nth * size_of::<Constant>()));
+                values[place].address = Some((Area::Constants, nth * size_of::<Constant>()));
             }
-            NodeKind::Output(register) => {
-                this.output(node.operands()[0], lanes_of(register, vector), inputs.get(&(register, vector)));
-            }
-            _ => this.operation(&node),
+        }
+        let held = vec![None; set.registers()];
+        let (most_held, spilled_bytes, free_offsets, last_read_offsets, now) = Default::default();
+        Self {
+            assembler,
+            set,
+            values,
+            inputs,
+            held,
+            most_held,
+            spilled_bytes,
+            free_offsets,
+            last_read_offsets,
+            now,
         }
     }
-}
 
-impl RegisterAllocator<'_> {
+    /// Gives how many of the CPU's registers it has used. They are the first ones.
+    fn emit(mut self, nodes: &[(TraceNode, usize)]) -> usize {
+        for (place, &(node, vector)) in nodes.iter().enumerate() {
+            self.now = place;
+            self.free_offsets.append(&mut self.last_read_offsets);
+            match node.kind {
+                NodeKind::Input(_) | NodeKind::Constant(_) | NodeKind::Shared(_) => {}
+                NodeKind::Output(register) => self.output(register, vector, node.operands()),
+                NodeKind::Require(comparison, outcome) => {
+                    self.require((comparison, outcome), vector, node.operands())
+                }
+                NodeKind::Report => {
+                    let guard = self.guard(node.operands()[0], vector);
+                    self.assembler.report(vector, guard);
+                    self.have_read(node.operands());
+                }
+                _ => self.operation(&node),
+            }
+        }
+        self.most_held
+    }
+
     fn operation(&mut self, node: &TraceNode) {
         match (node.kind, node.operands()) {
             (NodeKind::Unary(operation), &[a]) => {
@@ -150,16 +205,43 @@ impl RegisterAllocator<'_> {
         self.hold(self.now, to);
     }
 
-    /// Stores a `value`. If the `old` one at that `address` is still needed, it is taken out first.
-    fn output(&mut self, value: usize, address: Address, old: Option<&usize>) {
-        let from = self.load(value);
-        if let Some(&old) = old.filter(|&&old| !self.values[old].readers.is_empty()) {
+    /// Stores a value in one `vector` of a trace's `register`. If the old one there is still needed, it is taken out first.
+    fn output(&mut self, register: usize, vector: usize, operands: &[usize]) {
+        let (value, address) = (operands[0], (Area::Lanes(register), vector * self.set.vector_bytes()));
+        let (from, guard) = (self.load(value), operands.get(1).map(|&guard| self.guard(guard, vector)));
+        if let Some(&old) = self.inputs.get(&address).filter(|&&old| !self.values[old].readers.is_empty()) {
             self.load(old);
             self.values[old].address = None;
         }
-        self.assembler.store(address, from);
+        match guard {
+            Some(guard) => self.assembler.store_guarded(address, from, guard),
+            None => self.assembler.store(address, from),
+        }
+        // After a guarded store the rejected lanes there are wrong, but nothing that follows from those is stored.
         self.values[value].address.get_or_insert(address);
-        self.have_read(&[value]);
+        self.have_read(operands);
+    }
+
+    fn require(&mut self, test: (Comparison, bool), vector: usize, operands: &[usize]) {
+        let swapped = self.is_better_in_memory(operands[0], operands[1]);
+        let sides = self.pair([operands[0], operands[1]], swapped);
+        let earlier = operands.get(2).map(|&earlier| self.guard(earlier, vector));
+        let guard = match self.set {
+            InstructionSet::Avx2 => Guard::Rejected(self.result_after(operands)),
+            InstructionSet::Avx512 => {
+                self.have_read(operands);
+                Guard::Passed(vector)
+            }
+        };
+        self.assembler.require(test, swapped, sides, earlier, guard);
+    }
+
+    /// Makes sure that a guard is in a register. With AVX-512 a vector has a mask register to itself, for its newest guard.
+    fn guard(&mut self, value: usize, vector: usize) -> Guard {
+        match self.set {
+            InstructionSet::Avx2 => Guard::Rejected(self.load(value)),
+            InstructionSet::Avx512 => Guard::Passed(vector),
+        }
     }
 
     /// The place of the first node after this one that reads a `value`.
@@ -205,6 +287,7 @@ impl RegisterAllocator<'_> {
 
     fn hold(&mut self, value: usize, register: usize) -> usize {
         (self.held[register], self.values[value].register) = (Some(value), Some(register));
+        self.most_held = self.most_held.max(register + 1);
         register
     }
 
@@ -233,7 +316,7 @@ impl RegisterAllocator<'_> {
             value.register = None;
             if value.address.is_none() {
                 let offset = self.free_offsets.pop().unwrap_or(self.spilled_bytes);
-                self.spilled_bytes = self.spilled_bytes.max(offset + self.vector_bytes);
+                self.spilled_bytes = self.spilled_bytes.max(offset + self.set.vector_bytes());
                 self.assembler.store(*value.address.insert((Area::Spills, offset)), register);
             }
         }

@@ -8,10 +8,10 @@ use memmap2::{Mmap, MmapMut};
 use crate::allocator;
 use crate::register::{Constant, LANES, Register};
 use crate::trace::Trace;
-use crate::x86::{Assembler, InstructionSet};
+use crate::x86::{Assembler, Extents, InstructionSet};
 
 /// Four copies of more operations than this are slower than two, which need less code and fewer spills.
-const LONG_TRACE: usize = 1200;
+pub(crate) const LONG_TRACE: usize = 1200;
 
 /// A [`Trace`], compiled for this CPU.
 pub struct MachineCode {
@@ -27,6 +27,7 @@ pub struct MachineCode {
 impl MachineCode {
     /// `None` if the `level` has neither AVX2 nor AVX-512, or if the system lets no program make machine code.
     pub fn new(trace: &Trace, level: Level) -> Option<Self> {
+        assert!(!trace.needs_loop(), "only a loop over columns has requirements and shared numbers");
         let set = InstructionSet::of(level)?;
         let (mut assembler, mut constants, mut bytes) = (Assembler::new(set), Vec::new(), Vec::new());
         let most_vectors = if trace.side_by_side(1).len() > LONG_TRACE { 2 } else { 4 };
@@ -37,10 +38,8 @@ impl MachineCode {
             bytes.extend(assembler.finish());
             (vectors * set.vector_bytes() / size_of::<f64>(), start)
         });
-        let constants = Vec::from_iter(constants.into_iter().map(|bits| Constant([bits; 8])));
-        let [named, spare, _] = assembler.extents.map(|bytes| bytes.div_ceil(size_of::<Register>()));
-        assert!(assembler.extents[2] <= size_of_val(&constants[..]));
-
+        let (constants, spare) = constants_and_spare(constants, &assembler.extents);
+        let named = assembler.extents.used.last().map_or(0, |last| last + 1);
         Some(Self { memory: executable(&bytes)?, functions, constants, named, spare })
     }
 
@@ -71,9 +70,16 @@ impl MachineCode {
     }
 }
 
+/// The table of constants with these `bits`, and how many registers code with these `extents` needs for its spills.
+pub(crate) fn constants_and_spare(bits: Vec<u64>, extents: &Extents) -> (Vec<Constant>, usize) {
+    let constants = Vec::from_iter(bits.into_iter().map(|bits| Constant([bits; 8])));
+    assert!(extents.constant_bytes <= size_of_val(&constants[..]));
+    (constants, extents.spill_bytes.div_ceil(size_of::<Register>()))
+}
+
 /// Executable memory with these `bytes`. Traces that differ only in their constants mostly have the same, and share it.
 /// A thousand populations would otherwise fetch their instructions from main memory in each step.
-fn executable(bytes: &[u8]) -> Option<Arc<Mmap>> {
+pub(crate) fn executable(bytes: &[u8]) -> Option<Arc<Mmap>> {
     static IN_USE: Mutex<Vec<Weak<Mmap>>> = Mutex::new(Vec::new());
     let mut in_use = IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
     in_use.retain(|memory| memory.strong_count() > 0);

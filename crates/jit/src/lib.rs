@@ -8,15 +8,18 @@
 //! ```
 //!
 //! The machine code has no branch and no call, and all its addresses are fixed distances from its three arguments.
+//! A [`ColumnLoop`] repeats such code along columns of any length, and can reject the lanes that need other treatment.
 
 mod allocator;
 mod code;
+mod column_loop;
 mod register;
 mod trace;
 mod vector;
 mod x86;
 
 pub use code::MachineCode;
+pub use column_loop::{ColumnLoop, LoopScratch};
 pub use register::{LANES, Register};
 pub use trace::{Trace, Traced};
 pub use vector::{Binary, Comparison, Condition, Term, Unary, Vector};

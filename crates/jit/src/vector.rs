@@ -51,6 +51,18 @@ pub enum Comparison {
     Unordered,
 }
 
+impl Comparison {
+    pub(crate) fn holds(self, a: f64, b: f64) -> bool {
+        match self {
+            Self::Less => a < b,
+            Self::LessOrEqual => a <= b,
+            Self::Equal => a == b,
+            Self::Unequal => a.partial_cmp(&b).is_some_and(|order| order.is_ne()),
+            Self::Unordered => a.is_nan() || b.is_nan(),
+        }
+    }
+}
+
 /// A comparison of two vectors, by which to choose between two others.
 #[derive(Clone, Copy)]
 pub struct Condition<V>(pub Comparison, pub [V; 2]);

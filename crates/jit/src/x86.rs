@@ -1,5 +1,7 @@
 //! The instructions of AVX2 and AVX-512 for each operation. `iced_x86` encodes them.
 
+use std::collections::BTreeSet;
+
 use fearless_simd::Level;
 use iced_x86::Code::{self, *};
 use iced_x86::{Encoder, Instruction, MemoryOperand, Register};
@@ -10,6 +12,22 @@ use crate::vector::{Binary, Comparison, Unary};
 const ROUND_DOWN: u32 = 9;
 /// AVX2 has no registers for masks, so its last vector register is kept for them.
 const AVX2_MASK: Register = Register::YMM15;
+
+/// With AVX-512, these hold the guards of the vectors that go side by side.
+const GUARDS: [Register; 4] = [Register::K2, Register::K3, Register::K4, Register::K5];
+
+/// The arguments of all machine code. The first points to the registers, or to a loop's table of its columns' addresses.
+const LANES: Register = Register::RDI;
+const SPILLS: Register = Register::RSI;
+const CONSTANTS: Register = Register::RDX;
+/// A loop has three more: the bytes of each column to go through, where to report its next guards, and its shared numbers.
+const END: Register = Register::RCX;
+const REPORTS: Register = Register::R8;
+const SHARED: Register = Register::R9;
+/// How many bytes of each column a loop has done.
+const DONE: Register = Register::R11;
+/// The address of the column that a loop has used last.
+const COLUMN: Register = Register::RAX;
 
 /// The numbers are places in each pair of [`Code`]s below.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,18 +48,26 @@ impl InstructionSet {
         [32, 64][self as usize]
     }
 
+    /// What a loop reports for a vector in which no lane is rejected. A rejected lane has the other bit.
+    pub fn report_of_no_rejection(self) -> u8 {
+        [0, u8::MAX][self as usize]
+    }
+
     /// How many of the CPU's registers can hold values.
     pub fn registers(self) -> usize {
         [15, 32][self as usize]
     }
 }
 
-/// The memory that each of the machine code's arguments points to.
+/// The memory that machine code works on.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Area {
-    Lanes = 0,
-    Spills = 1,
-    Constants = 2,
+    /// The lanes of the trace's register with this number.
+    Lanes(usize),
+    Spills,
+    Constants,
+    /// The numbers that the caller of a loop gives for all lanes.
+    Shared,
 }
 
 /// So many bytes into an area.
@@ -52,6 +78,15 @@ pub type Address = (Area, usize);
 pub enum Location {
     Cpu(usize),
     Memory(Address),
+}
+
+/// Where the outcome of one vector's requirements is kept.
+#[derive(Clone, Copy)]
+pub enum Guard {
+    /// With AVX2: the vector register with this number has all bits set in the rejected lanes.
+    Rejected(usize),
+    /// With AVX-512: the mask register of the vector with this number has a bit for each lane that has passed.
+    Passed(usize),
 }
 
 /// Which of `a * b + c` a fused instruction overwrites, and which is at a [`Location`].
@@ -65,8 +100,24 @@ pub enum FusedForm {
 pub struct Assembler {
     set: InstructionSet,
     encoder: Encoder,
-    /// For each [`Area`], the end of the bytes that any instruction touches.
-    pub extents: [usize; 3],
+    /// The bytes so far.
+    len: usize,
+    /// Within a loop: where its body begins.
+    loop_start: Option<usize>,
+    /// The column whose address is in [`COLUMN`].
+    column: Option<usize>,
+    pub extents: Extents,
+}
+
+/// All the memory that any instruction touches.
+#[derive(Default)]
+pub struct Extents {
+    /// The numbers of the trace's registers that are read or written, and of those that are written.
+    pub used: BTreeSet<usize>,
+    pub written: BTreeSet<usize>,
+    pub spill_bytes: usize,
+    pub constant_bytes: usize,
+    pub shared_bytes: usize,
 }
 
 /// An instruction with one of a pair of `codes`. The operand in brackets is a [`Location`].
@@ -85,13 +136,34 @@ const FITS: &str = "the operands fit the instruction";
 
 impl Assembler {
     pub fn new(set: InstructionSet) -> Self {
-        Self { set, encoder: Encoder::new(64), extents: [0; 3] }
+        let (len, loop_start, column, extents) = Default::default();
+        Self { set, encoder: Encoder::new(64), len, loop_start, column, extents }
+    }
+
+    /// What follows is the body of a loop, in which each of the trace's registers is a column of any length.
+    pub fn begin_loop(&mut self) {
+        self.emit(Instruction::with2(Xor_r64_rm64, DONE, DONE).expect(FITS));
+        (self.loop_start, self.column) = (Some(self.len), None);
+    }
+
+    /// Ends a body that has worked on so many `vectors` of each column.
+    pub fn end_loop(&mut self, vectors: usize) {
+        let (start, vectors) = (self.loop_start.take().expect("a loop has begun"), vectors as i32);
+        for instruction in [
+            Instruction::with2(Add_rm64_imm32, REPORTS, vectors),
+            Instruction::with2(Add_rm64_imm32, DONE, vectors * self.set.vector_bytes() as i32),
+            Instruction::with2(Cmp_r64_rm64, DONE, END),
+            Instruction::with_branch(Jb_rel32_64, start as u64),
+        ] {
+            self.emit(instruction.expect(FITS));
+        }
     }
 
     /// Ends a function, and gives its bytes.
     pub fn finish(&mut self) -> Vec<u8> {
         self.emit(Instruction::with(VEX_Vzeroupper));
         self.emit(Instruction::with(Retnq));
+        self.len = 0;
         self.encoder.take_buffer()
     }
 
@@ -102,10 +174,77 @@ impl Assembler {
     }
 
     pub fn store(&mut self, to: Address, from: usize) {
-        assert!(to.0 != Area::Constants, "threads share the constants");
+        let instruction = self.storing(to, self.register(from));
+        self.emit(instruction);
+    }
+
+    /// Stores only the lanes that have passed a `guard`.
+    pub fn store_guarded(&mut self, to: Address, from: usize, guard: Guard) {
+        let instruction = match guard {
+            // AMD's CPUs take a dozen times as long over AVX2's masked store as over a blend and a plain one.
+            Guard::Rejected(mask) => {
+                let (new, old, mask) = (self.register(from), self.memory(to), self.register(mask));
+                let blend = Instruction::with4(VEX_Vblendvpd_ymm_ymm_ymmm256_ymm, AVX2_MASK, new, old, mask);
+                self.emit(blend.expect(FITS));
+                self.storing(to, AVX2_MASK)
+            }
+            Guard::Passed(vector) => {
+                let mut instruction = self.storing(to, self.register(from));
+                instruction.set_op_mask(GUARDS[vector]);
+                instruction
+            }
+        };
+        self.emit(instruction);
+    }
+
+    fn storing(&mut self, to: Address, from: Register) -> Instruction {
+        match to.0 {
+            Area::Lanes(register) => drop(self.extents.written.insert(register)),
+            Area::Spills => {}
+            Area::Constants | Area::Shared => unreachable!("constants and shared numbers are only read"),
+        }
         let code = [VEX_Vmovupd_ymmm256_ymm, EVEX_Vmovupd_zmmm512_k1z_zmm][self.set as usize];
-        let instruction = Instruction::with2(code, self.memory(to), self.register(from));
-        self.emit(instruction.expect(FITS));
+        Instruction::with2(code, self.memory(to), from).expect(FITS)
+    }
+
+    /// Makes a `guard` of a comparison with the `outcome` that passes, and of any `earlier` guard. The operands may be `swapped`, as for [`Self::compare`].
+    pub fn require(
+        &mut self,
+        (comparison, outcome): (Comparison, bool),
+        swapped: bool,
+        (a, b): (usize, Location),
+        earlier: Option<Guard>,
+        guard: Guard,
+    ) {
+        let (to, inverted) = match guard {
+            Guard::Rejected(_) if earlier.is_some() => (AVX2_MASK, outcome),
+            Guard::Rejected(mask) => (self.register(mask), outcome),
+            Guard::Passed(vector) => (GUARDS[vector], !outcome),
+        };
+        let mut instruction = self.comparing(to, predicate(comparison, swapped, inverted), a, b);
+        if let Some(Guard::Passed(_)) = earlier {
+            instruction.set_op_mask(to);
+        }
+        self.emit(instruction);
+        if let (Some(Guard::Rejected(earlier)), Guard::Rejected(mask)) = (earlier, guard) {
+            let (mask, earlier) = (self.register(mask), self.register(earlier));
+            self.emit(Instruction::with3(VEX_Vorpd_ymm_ymm_ymmm256, mask, earlier, AVX2_MASK).expect(FITS));
+        }
+    }
+
+    /// Writes a byte with a bit for each lane of a `guard`, which is that of this `vector` of a loop's body.
+    pub fn report(&mut self, vector: usize, guard: Guard) {
+        assert!(self.loop_start.is_some(), "only a loop has room for reports");
+        let byte = MemoryOperand::with_base_displ(REPORTS, vector as i64);
+        let store = match guard {
+            Guard::Rejected(mask) => {
+                let signs = Instruction::with2(VEX_Vmovmskpd_r32_ymm, Register::R10D, self.register(mask));
+                self.emit(signs.expect(FITS));
+                Instruction::with2(Mov_rm8_r8, byte, Register::R10L)
+            }
+            Guard::Passed(_) => Instruction::with2(VEX_Kmovb_m8_kr, byte, GUARDS[vector]),
+        };
+        self.emit(store.expect(FITS));
     }
 
     pub fn unary(&mut self, operation: Unary, to: usize, a: usize) {
@@ -178,19 +317,14 @@ impl Assembler {
     /// Makes the mask for the next [`Self::blend`]. If the operands are `swapped`, it compares `b` with `a`. If it is
     /// `inverted`, the mask has the lanes in which the comparison fails.
     pub fn compare(&mut self, comparison: Comparison, swapped: bool, inverted: bool, a: usize, b: Location) {
-        let predicate = match (comparison, swapped) {
-            (Comparison::Equal, _) => 0,
-            (Comparison::Less, false) => 1,
-            (Comparison::LessOrEqual, false) => 2,
-            (Comparison::Unordered, _) => 3,
-            (Comparison::Unequal, _) => 12,
-            (Comparison::LessOrEqual, true) => 13,
-            (Comparison::Less, true) => 14,
-        } ^ (u32::from(inverted) << 2);
-        let codes = [VEX_Vcmppd_ymm_ymm_ymmm256_imm8, EVEX_Vcmppd_kr_k1_zmm_zmmm512b64_imm8_sae];
         let mask = [AVX2_MASK, Register::K1][self.set as usize];
-        let instruction = instruction!(self, with4, codes, mask, self.register(a); [b], predicate);
+        let instruction = self.comparing(mask, predicate(comparison, swapped, inverted), a, b);
         self.emit(instruction);
+    }
+
+    fn comparing(&mut self, mask: Register, predicate: u32, a: usize, b: Location) -> Instruction {
+        let codes = [VEX_Vcmppd_ymm_ymm_ymmm256_imm8, EVEX_Vcmppd_kr_k1_zmm_zmmm512b64_imm8_sae];
+        instruction!(self, with4, codes, mask, self.register(a); [b], predicate)
     }
 
     /// Takes the lanes of the mask from `inside`, and the others from `outside`.
@@ -214,13 +348,51 @@ impl Assembler {
 
     /// Every access to memory is made here, so the extents cover them all.
     fn memory(&mut self, (area, offset): Address) -> MemoryOperand {
-        let extent = &mut self.extents[area as usize];
-        *extent = (offset + self.set.vector_bytes()).max(*extent);
-        let argument = [Register::RDI, Register::RSI, Register::RDX][area as usize];
-        MemoryOperand::with_base_displ(argument, i32::try_from(offset).expect(FITS).into())
+        let (end, distance) = (offset + self.set.vector_bytes(), |it| i32::try_from(it).expect(FITS).into());
+        let (argument, offset) = match area {
+            Area::Lanes(register) => {
+                self.extents.used.insert(register);
+                if self.loop_start.is_some() {
+                    if self.column.replace(register) != Some(register) {
+                        let entry = MemoryOperand::with_base_displ(LANES, distance(8 * register));
+                        self.emit(Instruction::with2(Mov_r64_rm64, COLUMN, entry).expect(FITS));
+                    }
+                    let (distance, size) = (distance(offset), u32::from(offset > 0));
+                    return MemoryOperand::with_base_index_scale_displ_size(COLUMN, DONE, 1, distance, size);
+                }
+                (LANES, register * size_of::<crate::Register>() + offset)
+            }
+            Area::Spills => {
+                self.extents.spill_bytes = end.max(self.extents.spill_bytes);
+                (SPILLS, offset)
+            }
+            Area::Constants => {
+                self.extents.constant_bytes = end.max(self.extents.constant_bytes);
+                (CONSTANTS, offset)
+            }
+            Area::Shared => {
+                self.extents.shared_bytes = end.max(self.extents.shared_bytes);
+                (SHARED, offset)
+            }
+        };
+        MemoryOperand::with_base_displ(argument, distance(offset))
     }
 
     fn emit(&mut self, instruction: Instruction) {
-        self.encoder.encode(&instruction, 0).expect(FITS);
+        self.len += self.encoder.encode(&instruction, self.len as u64).expect(FITS);
     }
+}
+
+/// The number by which an instruction names a comparison.
+fn predicate(comparison: Comparison, swapped: bool, inverted: bool) -> u32 {
+    let plain = match (comparison, swapped) {
+        (Comparison::Equal, _) => 0,
+        (Comparison::Less, false) => 1,
+        (Comparison::LessOrEqual, false) => 2,
+        (Comparison::Unordered, _) => 3,
+        (Comparison::Unequal, _) => 12,
+        (Comparison::LessOrEqual, true) => 13,
+        (Comparison::Less, true) => 14,
+    };
+    plain ^ (u32::from(inverted) << 2)
 }

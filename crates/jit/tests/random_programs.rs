@@ -4,10 +4,17 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, f64x8};
 use proptest::prelude::*;
 use proptest::sample::select;
-use ranvier_jit::{Binary, Comparison, Condition, LANES, MachineCode, Register, Trace, Unary, Vector};
+use ranvier_jit::{
+    Binary, ColumnLoop, Comparison, Condition, LANES, LoopScratch, MachineCode, Register, Trace, Unary,
+    Vector,
+};
 use ranvier_simd::Instructions;
 
 const REGISTERS: usize = 40;
+/// A loop may change so many of them, and only reads the others.
+const CHANGED: usize = 30;
+/// So many of the last are the same in all lanes.
+const SHARED: usize = 3;
 
 #[derive(Clone, Debug)]
 enum Operation {
@@ -15,6 +22,7 @@ enum Operation {
     Unary(Unary),
     Binary(Binary),
     Negate,
+    DivideBy(f64),
     Fused,
     Choose(Comparison),
     /// A comparison as 1, 0 or NaN, which a trace may see through.
@@ -38,6 +46,7 @@ fn program() -> impl Strategy<Value = Program> {
         1 => select(&[Sqrt, Floor, ShiftLeft(52), ShiftRight(1)]).prop_map(Operation::Unary),
         6 => select(&[Add, Subtract, Multiply, Divide, Lesser, Greater, And, Xor, AddBits]).prop_map(Operation::Binary),
         2 => Just(Operation::Negate),
+        2 => number().prop_map(Operation::DivideBy),
         6 => Just(Operation::Fused),
         3 => comparison().prop_map(Operation::Choose),
         1 => comparison().prop_map(Operation::Truth),
@@ -63,6 +72,7 @@ fn run<V: Vector>(program: &Program, mut values: Vec<V>, mut output: impl FnMut(
             }
             Operation::Binary(operation) => a.binary(operation, b),
             Operation::Negate => -a,
+            Operation::DivideBy(number) => a / a.constant(number),
             Operation::Fused => a.fused(b, c),
             Operation::Choose(comparison) => Condition(comparison, [a, b]).select(c, d),
             Operation::Truth(comparison) => {
@@ -79,12 +89,71 @@ fn run<V: Vector>(program: &Program, mut values: Vec<V>, mut output: impl FnMut(
     }
 }
 
-fn bits(registers: &[Register], lanes: usize) -> Vec<Option<u64>> {
-    let numbers = registers[..REGISTERS].iter().flat_map(|register| &register.0[..lanes]);
-    numbers.map(|number| (!number.is_nan()).then(|| number.to_bits())).collect()
+/// The registers after a `program` that may change only the first few, and the values that are required to be 0. Each of
+/// the `requirements` is one of four kinds of test on one of those registers.
+fn results<V: Vector>(program: &Program, requirements: &[(usize, usize)], old: Vec<V>) -> (Vec<V>, Vec<V>) {
+    let mut new = old.clone();
+    run(program, old.clone(), |nth, value| new[nth] = value);
+    let required = requirements.iter().map(|&(kind, nth)| {
+        let (value, limit) = (new[nth], new[nth].constant(2.0));
+        let nan_or_zero = limit.unordered_with(value).select(f64::NAN, 0.0);
+        match kind {
+            0 => limit.below(value).select(1.0, nan_or_zero),
+            1 => limit.at_most(value).select(1.0, nan_or_zero),
+            2 => limit.below(value).select(1.0, 0.0),
+            _ => value.constant(0.0) + value * 0.0,
+        }
+    });
+    ([&new[..CHANGED], &old[CHANGED..]].concat(), required.collect())
+}
+
+fn bits<'a>(registers: impl Iterator<Item = &'a [f64]>) -> Vec<Option<u64>> {
+    registers.flatten().map(|number| (!number.is_nan()).then(|| number.to_bits())).collect()
 }
 
 proptest! {
+    #[test]
+    fn a_loop_has_those_bits_or_leaves_a_lane_as_it_was(
+        program in program(),
+        requirements in proptest::collection::vec((0..4usize, 0..REGISTERS), 0..4),
+        numbers in proptest::collection::vec(number(), REGISTERS * 2 * LANES),
+        lanes in 1..=2 * LANES,
+    ) {
+        let before = numbers.as_chunks::<{ 2 * LANES }>().0;
+        let (mut expected, mut expected_rejections) = (before.to_vec(), Vec::new());
+        dispatch!(Level::baseline(), simd => for lane in 0..lanes {
+            let old = (0..REGISTERS).map(|nth| f64x8::splat(simd, before[nth][if nth < REGISTERS - SHARED { lane } else { 0 }]));
+            let (new, required) = results(&program, &requirements, old.collect());
+            match required.iter().all(|value| value[0] == 0.0) {
+                true => expected[..CHANGED].iter_mut().zip(new).for_each(|(column, value)| column[lane] = value[0]),
+                false => expected_rejections.push(lane as u32),
+            }
+        });
+
+        let trace = Trace::default();
+        let old = (0..REGISTERS - SHARED).map(|nth| trace.input(nth)).chain((0..SHARED).map(|nth| trace.shared(nth)));
+        let (new, required) = results(&program, &requirements, old.collect());
+        required.into_iter().for_each(|value| trace.require_zero(value));
+        new.into_iter().take(CHANGED).enumerate().for_each(|(nth, value)| trace.output(nth, value));
+        for level in [Instructions::Best, Instructions::Avx2].map(Instructions::level) {
+            for (trace, has_shortcuts) in [(&trace, false), (&trace.with_shortcuts(), true)] {
+                let Some(code) = ColumnLoop::new(trace, level) else { continue };
+                let (mut columns, mut rejections, mut scratch) = (before.to_vec(), Vec::new(), LoopScratch::default());
+                scratch.share(before[REGISTERS - SHARED..].iter().map(|column| column[0]));
+                let changed = columns[..CHANGED].iter_mut().map(|column| &mut column[..]);
+                code.run(changed, |nth| &before[nth], lanes, &mut scratch, &mut rejections);
+                prop_assert!(expected_rejections.iter().all(|lane| rejections.contains(lane)), "{level:?}");
+                prop_assert!(has_shortcuts || rejections == expected_rejections, "{level:?}");
+                let mut expected = expected.clone();
+                for lane in rejections.iter().map(|&lane| lane as usize) {
+                    expected.iter_mut().zip(before).for_each(|(column, old)| column[lane] = old[lane]);
+                }
+                let [found, expected] = [&columns, &expected].map(|it| bits(it.iter().map(|column| &column[..lanes])));
+                prop_assert!(found == expected, "{level:?}");
+            }
+        }
+    }
+
     #[test]
     fn machine_code_has_the_bits_of_plain_vectors(
         program in program(),
@@ -107,7 +176,8 @@ proptest! {
             if let Some(code) = code {
                 let mut registers = before.clone();
                 code.run(&mut registers, REGISTERS, lanes);
-                prop_assert!(bits(&registers, lanes) == bits(&expected, lanes), "{level:?}");
+                let [found, expected] = [&registers, &expected].map(|it| bits(it[..REGISTERS].iter().map(|register| &register.0[..lanes])));
+                prop_assert!(found == expected, "{level:?}");
             }
         }
     }

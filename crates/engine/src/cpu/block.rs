@@ -74,8 +74,9 @@ pub struct BlockState {
     /// Whether the samples of its last step wait for the input of the next. They never do where the threads meet.
     owes_samples: bool,
     advances: u32,
-    /// Of the advances that were divided.
+    /// Of the advances that were divided, and the share of that which went to the neurons.
     sampled: Work,
+    update_share: f64,
 }
 
 /// What has been done for a block, by any thread.
@@ -137,8 +138,19 @@ impl BlockState {
         lists: ListStates,
         factors: Option<SourceFactors>,
     ) -> Self {
-        let (payloads, work, owes_samples, advances, sampled) = Default::default();
-        Self { neurons, ordered, lists, factors, payloads, work, owes_samples, advances, sampled }
+        let (payloads, work, owes_samples, advances, sampled, update_share) = Default::default();
+        Self {
+            neurons,
+            ordered,
+            lists,
+            factors,
+            payloads,
+            work,
+            owes_samples,
+            advances,
+            sampled,
+            update_share,
+        }
     }
 
     /// The state of those of its neurons that are `wanted`.
@@ -161,7 +173,9 @@ impl BlockState {
     /// The first step of any of its neurons that had no valid result.
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
         let of_inputs = self.ordered.iter().filter_map(|input| input.fault());
-        first_fault(of_inputs.chain(self.neurons.fault()))
+        // There is hardly ever one, and finding the first among none takes as long as the step of a few dozen neurons.
+        let has_any = self.neurons.fault().is_some() || of_inputs.clone().next().is_some();
+        has_any.then(|| first_fault(of_inputs.chain(self.neurons.fault())))?
     }
 
     /// The same, once its synapses have taken the events that they had put off until after the step `now`.
@@ -260,8 +274,14 @@ impl Block {
 
     /// Whether it can take a step, at most `until`, and nobody is doing so.
     pub fn is_ready(&self, histories: &[SpikeHistory], until: Step) -> bool {
+        self.ready_through(histories, until).is_some()
+    }
+
+    /// If so, the last step that it can take.
+    fn ready_through(&self, histories: &[SpikeHistory], until: Step) -> Option<Step> {
         let step = self.step();
-        step < until && !self.progress.is_advancing() && step < self.inputs.last_step(histories, until)
+        let is_free = step < until && !self.progress.is_advancing();
+        is_free.then(|| self.inputs.last_step(histories, until)).filter(|&last| step < last)
     }
 
     /// Takes all steps through `until` that the known spikes allow. `false` if there are none, or if another
@@ -273,10 +293,10 @@ impl Block {
         meeting: impl Fn() -> Step,
         scratch: &mut ThreadScratch,
     ) -> bool {
-        if !self.is_ready(histories, until) || !self.progress.try_begin() {
+        let Some(last) = self.ready_through(histories, until).filter(|_| self.progress.try_begin()) else {
             return false;
-        }
-        let (first, last) = (self.step() + 1, self.inputs.last_step(histories, until));
+        };
+        let first = self.step() + 1;
         if first <= last {
             let meeting = meeting();
             let (began, mut state) = (Instant::now(), self.state());
@@ -297,12 +317,13 @@ impl Block {
                 }
             }
 
-            let BlockState { work: total, advances, sampled, .. } = &mut *state;
+            let BlockState { work: total, advances, sampled, update_share, .. } = &mut *state;
             let busy = work.deliver + began.elapsed();
             if is_divided {
                 *sampled += Work { deliver: busy.saturating_sub(work.update), ..work };
+                *update_share = sampled.update.div_duration_f64(sampled.busy()).min(1.0);
             }
-            let update = busy.mul_f64(sampled.update.div_duration_f64(sampled.busy()).min(1.0));
+            let update = Duration::from_nanos((busy.as_nanos() as u64 as f64 * *update_share) as u64);
             *total += Work { update, deliver: busy.saturating_sub(update), ..work };
             *advances = advances.wrapping_add(1);
             let events = work.synaptic_events / u64::from(last + 1 - first);

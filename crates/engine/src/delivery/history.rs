@@ -112,11 +112,13 @@ impl SpikeHistory {
     /// The spikes stamped later than `after` and at most `through`, which must be complete.
     #[inline]
     pub fn between(&self, after: Step, through: Step) -> Spikes<'_> {
-        if self.head.last_active.load(Relaxed) > after {
-            self.merged.between(after, through)
-        } else {
-            Spikes::NONE
-        }
+        if self.has_spikes_after(after) { self.merged.between(after, through) } else { Spikes::NONE }
+    }
+
+    /// Whether any spike is stamped later than `step`. That holds for the steps that the caller has seen to be complete.
+    #[inline]
+    pub fn has_spikes_after(&self, step: Step) -> bool {
+        self.head.last_active.load(Relaxed) > step
     }
 
     /// The spikes of one complete step.

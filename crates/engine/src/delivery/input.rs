@@ -96,11 +96,16 @@ impl Input {
         }
     }
 
-    /// Asks for what each of some `inputs` will read first of the spikes that are [due](Self::due) after its step in `afters`.
+    /// Asks for what each of some `inputs` will read first of the spikes that are [due](Self::due) after the step beside it.
     /// They then wait for memory together, and not one after the other.
-    pub fn prefetch(inputs: &[Self], histories: &[SpikeHistory], afters: &[Step], step: Step) {
+    #[inline]
+    pub fn prefetch<'a>(
+        inputs: impl Iterator<Item = (&'a Self, Step)> + Clone,
+        histories: &[SpikeHistory],
+        step: Step,
+    ) {
         let mut has_stored = false;
-        for (input, &after) in inputs.iter().zip(afters) {
+        for (input, after) in inputs.clone() {
             let spikes = input.due(histories, after, step).1;
             if spikes.len() > 0 {
                 spikes.prefetch();
@@ -111,7 +116,7 @@ impl Input {
                 }
             }
         }
-        for (input, &after) in inputs.iter().zip(afters).take_while(|_| has_stored) {
+        for (input, after) in inputs.take_while(|_| has_stored) {
             if let Some(rows) = input.stored_by_neuron() {
                 let sources = input.due(histories, after, step).1.sources().take(EARLY_ROWS);
                 sources.for_each(|source| rows.prefetch(rows.index.of(source)));

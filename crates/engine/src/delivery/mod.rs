@@ -63,6 +63,8 @@ pub const STEPS_AHEAD: Step = 8;
 pub struct Inputs {
     shape: BlockShape,
     direct: Vec<Input>,
+    /// The history and the reach of each of those, in little memory. In a quiet network that is mostly all that a step reads.
+    reaches: Vec<(u32, Step)>,
     queues: Vec<InputQueue>,
     /// Each history that feeds the block, and the fewest steps from one of its spikes to the block's sums and to its samples.
     lookaheads: Vec<(usize, [Step; 2])>,
@@ -125,6 +127,8 @@ pub struct DeliveryScratch {
     rows: RowScratch,
     /// The entries of several thin batches. It is empty between two inputs.
     joined: wiring::SynapseBatch,
+    /// The numbers of a block's direct inputs whose sources have fired lately.
+    active: Vec<usize>,
     pub weights: WeightScratch,
     pub sums: SumsPool,
 }
@@ -201,7 +205,8 @@ impl Inputs {
         let (level, receptors) = (context.level, population.receptors());
         let shape = BlockShape { level, neurons: neurons.len(), receptors, start };
         let queues = queues.into_iter().map(|parts| InputQueue::new(&shape, parts)).collect();
-        Self { shape, direct, queues, lookaheads: lookaheads.into_iter().collect() }
+        let reaches = direct.iter().map(|input| (input.history as u32, input.reach)).collect();
+        Self { shape, direct, reaches, queues, lookaheads: lookaheads.into_iter().collect() }
     }
 
     /// The last step for which all spikes that matter are known.
@@ -303,11 +308,24 @@ impl Inputs {
         if partial.sums.is_none() {
             partial.added_through.fill(0);
         }
-        Input::prefetch(&self.direct, histories, &partial.added_through, partial.step);
         let mut sums = partial.sums.take().unwrap_or_else(|| self.shape.sums(&mut scratch.sums));
-        for (input, added_through) in self.direct.iter().zip(&mut partial.added_through) {
-            input.add(self.shape.level, histories, partial.step, added_through, &mut sums, scratch);
+        let (step, mut active) = (partial.step, std::mem::take(&mut scratch.active));
+        active.clear();
+        for (nth, &(history, reach)) in self.reaches.iter().enumerate() {
+            if histories[history as usize].has_spikes_after(step.saturating_sub(reach + 1)) {
+                active.push(nth);
+            }
         }
+        Input::prefetch(
+            active.iter().map(|&nth| (&self.direct[nth], partial.added_through[nth])),
+            histories,
+            step,
+        );
+        for &nth in &active {
+            let added_through = &mut partial.added_through[nth];
+            self.direct[nth].add(self.shape.level, histories, step, added_through, &mut sums, scratch);
+        }
+        scratch.active = active;
         sums
     }
 }

@@ -157,7 +157,7 @@ impl InputQueue {
                 self.add_up(block, buffer, bucket, early_sums, weights);
             }
         };
-        Input::prefetch(&self.inputs, histories, buffered_through, step);
+        Input::prefetch(self.inputs.iter().zip(buffered_through.iter().copied()), histories, step);
         *horizon = Step::MAX;
         let mut cold_ends = buffer.buckets();
         for (input, after) in self.inputs.iter().zip(buffered_through) {

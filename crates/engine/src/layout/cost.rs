@@ -19,8 +19,9 @@ impl Prices {
         let model_ns = match &population.dynamics {
             Dynamics::Equations(model) => {
                 let step = &model.compiled.step;
-                // Most neurons need no substep. The others take several, in vectors that are far from full.
-                let substep = step.substep().map_or(0.0, |(program, _)| program.cost() / 4.0);
+                // Most neurons need no substep. The others take several, in vectors that are far from full, and outside the
+                // loop over the silent neurons.
+                let substep = step.substep().map_or(0.0, |(program, _)| 0.75 * program.cost());
                 self.instruction_ns * (step.begin().cost() + substep + step.end().cost())
             }
             Dynamics::Iaf(iaf) if !iaf.are_alike() => self.neuron_ns,

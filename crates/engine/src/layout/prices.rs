@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Prices {
     /// One neuron for one step. Each thing that differs from neuron to neuron costs as much again.
     pub neuron_ns: f64,
-    /// One interpreted addition for one neuron.
+    /// One addition in the compiled step of one neuron.
     pub instruction_ns: f64,
     /// Taking up a block for a step.
     pub block_ns: f64,
@@ -49,7 +49,7 @@ pub struct Prices {
 /// `python -m tools.benchmarks.prices --write` fits these anew.
 pub const PRICES: Prices = Prices {
     neuron_ns: 1.3,
-    instruction_ns: 0.083,
+    instruction_ns: 0.04,
     block_ns: 600.0,
     input_ns: 150.0,
     add_ns: 1.2,

@@ -133,12 +133,19 @@ impl DriveColumns {
     }
 
     #[inline(always)]
-    fn of_mut(&mut self, receptor: usize) -> &mut StripColumn<f64> {
-        let (column, is_used) = &mut self.columns[receptor];
-        if !std::mem::replace(is_used, true) {
-            column[..self.neurons].fill(0.0);
+    pub fn of_mut(&mut self, receptor: usize) -> &mut StripColumn<f64> {
+        let (neurons, (column, has_weights)) = (self.neurons, self.claim(receptor));
+        if !has_weights {
+            column[..neurons].fill(0.0);
         }
         column
+    }
+
+    /// A receptor's column, and whether it has any weights yet. If not, the caller has to write all of the strip's.
+    #[inline(always)]
+    pub fn claim(&mut self, receptor: usize) -> (&mut StripColumn<f64>, bool) {
+        let (column, is_used) = &mut self.columns[receptor];
+        (column, std::mem::replace(is_used, true))
     }
 
     /// Adds the `counts` of events of the neurons from the place `at` in the strip on. Their `weights` begin at `first`.

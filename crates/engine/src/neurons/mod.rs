@@ -22,7 +22,6 @@ mod summing;
 mod values;
 mod varying;
 mod words;
-mod workspace;
 
 use std::ops::Range;
 use std::sync::Arc;

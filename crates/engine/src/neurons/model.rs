@@ -6,8 +6,8 @@ use ranvier_equations::Register;
 use ranvier_model::{Dynamics, Network, Spike, Step};
 
 use super::drive::DriveColumns;
+use super::equations::EquationScratch;
 use super::state::{StateArrays, StripColumn};
-use super::workspace::Workspace;
 use crate::FaultKind;
 use crate::sums::Sums;
 
@@ -103,7 +103,7 @@ pub struct StepOutput {
     /// The first neuron whose step has no valid result.
     pub fault: Option<(u32, FaultKind)>,
     /// For models that are made of equations.
-    pub workspace: Workspace,
+    pub equations: EquationScratch,
 }
 
 /// What reaches a strip of neurons in one step.
@@ -117,6 +117,6 @@ pub struct StripInput<'a> {
     pub sums: &'a mut Sums,
     /// The weight that one count of them stands for.
     pub quantum: f64,
-    /// The weights of the Poisson drive's events in this very step.
-    pub drive: &'a DriveColumns,
+    /// The weights of the Poisson drive's events in this very step. The model may change them.
+    pub drive: &'a mut DriveColumns,
 }

@@ -79,6 +79,13 @@ impl StateArrays {
         })
     }
 
+    /// Each variable's column, from the neuron `first` on.
+    #[inline(always)]
+    pub fn columns_from(&mut self, first: usize) -> impl Iterator<Item = &mut [f64]> {
+        let (mut rest, stride): (&mut [f64], _) = (bytemuck::cast_slice_mut(&mut self.batches), self.stride);
+        std::iter::from_fn(move || Some(&mut rest.split_off_mut(..stride)?[first..]))
+    }
+
     #[inline(always)]
     pub fn variable(&self, neuron: usize, variable: usize) -> f64 {
         bytemuck::cast_slice(&self.batches)[variable * self.stride + neuron]

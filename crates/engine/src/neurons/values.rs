@@ -46,6 +46,13 @@ impl Members {
         Some(Self { view: view.clone(), positions, first_index, places })
     }
 
+    /// Their places in the block, if at least a third of the neurons between the first and the last are others.
+    pub fn places_if_scattered(&self) -> Option<Vec<u32>> {
+        let place = |position| self.view.index(position) - self.first_index + self.places.start as u32;
+        (3 * self.positions.len() <= 2 * self.places.len())
+            .then(|| self.positions.clone().map(place).collect())
+    }
+
     /// Their numbers. `key` is that of the value.
     pub fn draw(&self, value: &NeuronValue, key: Key) -> Values {
         match value.as_constant() {
@@ -77,6 +84,14 @@ impl Values {
         match self {
             Self::Shared(shared) => std::slice::from_mut(shared),
             Self::Each(each) => each,
+        }
+    }
+
+    /// The numbers at some `places`, one after the other, or the one that they share.
+    pub fn pick(&self, places: impl Iterator<Item = usize>) -> Self {
+        match Vec::from_iter(places.map(|place| self.at(place))) {
+            each if each.iter().any(|&it| it != each[0]) => Self::Each(each),
+            alike => Self::Shared(alike.first().copied().unwrap_or(0.0)),
         }
     }
 

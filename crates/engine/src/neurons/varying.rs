@@ -7,10 +7,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, f64x8};
+use fearless_simd::{Level, f64x8, u32x16};
 use ranvier_model::{Current, Drive, Receptor, Span, Step};
 use ranvier_random::{Key, Purpose};
-use ranvier_simd::{Aligned, LANES, dispatch, wide};
+use ranvier_simd::{Aligned, LANES, dispatch, set_bits, wide};
 
 use super::drive::{Counts, DriveColumns};
 use super::keys::PopulationKeys;
@@ -43,7 +43,10 @@ pub struct VaryingInput {
 
 struct VaryingDrive {
     rate_hz: Signal,
-    /// While it is on: the mean number of events in a step, and the probability of none.
+    /// The places of its members in the block, if many other neurons lie between them. Only these are then drawn for.
+    scattered: Option<Vec<u32>>,
+    /// While it is on: the mean number of events in a step, and the probability of none. There is one of each for each of the
+    /// `scattered` members, or else for each place from the first member to the last.
     counts: Option<[Values; 2]>,
     dt_ms: f64,
     key: Key,
@@ -78,6 +81,7 @@ impl VaryingInput {
             let own = Members::of(&drive.neurons, block).filter(|_| !drive.is_uniform()).map(|members| {
                 let keys = keys.child(Purpose::Drive, index);
                 VaryingDrive {
+                    scattered: members.places_if_scattered(),
                     weights: members.draw(&drive.weight, keys.fixed.child(Purpose::Parameter, 0)),
                     rate_hz: Signal::new(*level, Arc::clone(&spans), members, keys.fixed, *dt_ms),
                     counts: None,
@@ -198,9 +202,19 @@ impl VaryingInput {
             let Some([means, chances_of_none]) = drive.counts.as_ref().filter(|_| !places.is_empty()) else {
                 continue;
             };
-            let (first, len) = (places.start - members.places.start, places.len());
+            let (first, len, scattered) = match &drive.scattered {
+                Some(all) => {
+                    let [first, end] =
+                        [places.start, places.end].map(|it| all.partition_point(|&at| (at as usize) < it));
+                    (first, end - first, Some(&all[first..end]))
+                }
+                None => (places.start - members.places.start, places.len(), None),
+            };
             dispatch!(self.level, simd => {
-                let words = words.draw(simd, drive.key, members.first_index + first as u32, len, step);
+                let words = match scattered {
+                    Some(places) => words.draw_scattered(simd, drive.key, self.block.start, places, step),
+                    None => words.draw(simd, drive.key, members.first_index + first as u32, len, step),
+                };
                 if let (&Values::Shared(mean), &Values::Shared(chance)) = (means, chances_of_none) {
                     alike_counts(words, mean, chance, &mut counts[..words.len()]);
                 } else {
@@ -211,17 +225,47 @@ impl VaryingInput {
                         counts.as_chunks_mut().0[nth] = own_counts(simd, words, &own[0].as_chunks().0[nth], &own[1].as_chunks().0[nth]);
                     }
                 }
-                inputs.add(drive.receptor, &drive.weights, first, places.start - strip.start, &counts[..len]);
+                match scattered {
+                    Some(places) => drive.add_scattered(simd, places, &counts[..words.len()], strip.start, inputs),
+                    None => inputs.add(drive.receptor, &drive.weights, first, places.start - strip.start, &counts[..len]),
+                }
             });
         }
     }
 }
 
 impl VaryingDrive {
+    /// Adds the `counts` of the members at some `places` to the `inputs` of the strip that begins at the place `first`.
+    /// There are more counts to fill the last vector.
+    #[inline(always)]
+    fn add_scattered<S: Simd>(
+        &self,
+        simd: S,
+        places: &[u32],
+        counts: &[u32],
+        first: usize,
+        inputs: &mut DriveColumns,
+    ) {
+        for (places, &counts) in places.chunks(LANES).zip(counts.as_chunks().0) {
+            let lanes = set_bits(u32x16::load_array(simd, counts).simd_gt(0).to_bitmask());
+            for lane in lanes.take_while(|&lane| lane < places.len()) {
+                let place = places[lane] as usize;
+                let weight = self.weights.at(place - self.rate_hz.members.places.start);
+                inputs.of_mut(self.receptor.index(weight < 0.0))[place - first] +=
+                    f64::from(counts[lane]) * weight;
+            }
+        }
+    }
+
     fn enter(&mut self, step: Step) {
         if self.rate_hz.enter(step) {
             self.counts = self.rate_hz.values().map(|rates_hz| {
-                let means = rates_hz.map(|hz| hz.max(0.0) * self.dt_ms / 1000.0);
+                let first = self.rate_hz.members.places.start;
+                let picked = self
+                    .scattered
+                    .as_ref()
+                    .map(|places| rates_hz.pick(places.iter().map(|&it| it as usize - first)));
+                let means = picked.as_ref().unwrap_or(rates_hz).map(|hz| hz.max(0.0) * self.dt_ms / 1000.0);
                 let chances_of_none = means.map(|mean| libm::exp(-mean));
                 [means, chances_of_none]
             });

@@ -21,4 +21,23 @@ impl<const ROOM: usize> Words<ROOM> {
         }
         words
     }
+
+    /// The same words for the neurons at some `places`, which are counted from the neuron `first`.
+    #[inline(always)]
+    pub fn draw_scattered<S: Simd>(
+        &mut self,
+        simd: S,
+        key: Key,
+        first: u32,
+        places: &[u32],
+        time: u32,
+    ) -> &[u32] {
+        let words = &mut self.0[..places.len().next_multiple_of(LANES)];
+        words[..places.len()].copy_from_slice(places);
+        for words in words.as_chunks_mut::<LANES>().0 {
+            let neurons = u32x16::load_array(simd, *words) + first;
+            *words = key.mixed([u32x16::splat(simd, time), neurons])[0].to_array();
+        }
+        words
+    }
 }

@@ -110,7 +110,7 @@ pub(super) fn apply(instruction: &Instruction, [a, b, c]: [Interval; 3]) -> Inte
     let is_square = instruction.operands[0] == instruction.operands[1];
     let product = || if is_square { a.abs().rising(|x| x * x) } else { times(a, b) };
     match instruction.operation {
-        Operation::Copy => a,
+        Operation::Copy | Operation::Seldom => a,
         Operation::Negate => a.negated(),
         Operation::Abs => a.abs(),
         Operation::Sqrt => a.at_least_zero().rising(f64::sqrt),

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use fearless_simd::Level;
-use ranvier_jit::{MachineCode, Trace};
+use ranvier_jit::{MachineCode, Trace, Traced};
 
 use super::meaning::with_formula;
-use super::{Operand, Program, Register, Routine};
+use super::{Instruction, Operand, Program, Register, Routine};
 
 /// One program of a routine, in the form that is quickest on this CPU. It gives the interpreter's bits.
 pub struct Executable {
@@ -44,25 +44,34 @@ fn trace(program: &Program, slots: usize) -> Option<Trace> {
     let last_writes = BTreeMap::from_iter(numbered().map(|(at, instruction)| (instruction.result, at)));
     let (trace, mut written) = (Trace::default(), BTreeMap::new());
     for (at, instruction) in numbered() {
-        let operands = instruction.operands.map(|operand| match operand {
-            Operand::Register(register) => {
-                written.get(&register).copied().unwrap_or_else(|| trace.input(register as usize))
-            }
-            Operand::Constant(constant) => trace.constant(constant),
-        });
-        macro_rules! traced {
-            ($($name:ident),* => $value:expr) => {{
-                let [$($name,)* ..] = operands;
-                $value
-            }};
-        }
-        let value = with_formula! { instruction.operation, traced,
-            Operation::Sample | Operation::Remainder | Operation::IntegralOfExponential => return None,
-        };
+        let old =
+            |register| written.get(&register).copied().unwrap_or_else(|| trace.input(register as usize));
+        let value = traced(instruction, &trace, old)?;
         written.insert(instruction.result, value);
         if (instruction.result as usize) < slots && last_writes[&instruction.result] == at {
             trace.output(instruction.result as usize, value);
         }
     }
     (!last_writes.is_empty()).then_some(trace)
+}
+
+/// The result of an `instruction`, given the value in each register. `None` if its operation goes lane by lane.
+pub(super) fn traced<'a>(
+    instruction: &Instruction,
+    trace: &'a Trace,
+    value_in: impl Fn(u32) -> Traced<'a>,
+) -> Option<Traced<'a>> {
+    let operands = instruction.operands.map(|operand| match operand {
+        Operand::Register(register) => value_in(register),
+        Operand::Constant(constant) => trace.constant(constant),
+    });
+    macro_rules! traced {
+        ($($name:ident),* => $value:expr) => {{
+            let [$($name,)* ..] = operands;
+            Some($value)
+        }};
+    }
+    with_formula! { instruction.operation, traced,
+        Operation::Sample | Operation::Remainder | Operation::IntegralOfExponential => None,
+    }
 }

@@ -9,7 +9,7 @@ macro_rules! with_formula {
         use ranvier_jit::{Binary, Unary, Vector};
         use $crate::machine::{Operation, math};
         match $operation {
-            Operation::Copy => $each!(a => a),
+            Operation::Copy | Operation::Seldom => $each!(a => a),
             Operation::Negate => $each!(a => -a),
             Operation::Abs => $each!(a => a.magnitude()),
             Operation::Sqrt => $each!(a => a.unary(Unary::Sqrt)),

@@ -9,6 +9,7 @@ mod integral;
 mod interpreter;
 pub mod math;
 mod meaning;
+mod silent;
 
 pub use ranvier_jit::{LANES, Register};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::executable::Executable;
 pub use self::integral::{Arithmetic, LaneArithmetic};
 pub use self::math::HIGHEST_WHOLE_POWER;
+pub use self::silent::{SilentScratch, SilentStep};
 
 /// A number with a meaning outside a program, which the caller puts into its register or takes from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -124,6 +126,8 @@ pub enum Operand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
     Copy,
+    /// A copy of a condition that seldom holds. A [`SilentStep`] takes it for 0, and rejects the lanes in which it is not.
+    Seldom,
     Negate,
     Abs,
     Sqrt,
@@ -184,6 +188,7 @@ impl Operation {
             Self::Exprel | Self::FusedInverseExprel => 20.0,
             Self::Power | Self::Arctan => 45.0,
             Self::Remainder => 100.0,
+            Self::Seldom => 0.0,
             _ => 1.0,
         }
     }

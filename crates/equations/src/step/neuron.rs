@@ -174,7 +174,10 @@ impl<'a> SymbolicNeuron<'a> {
     /// threshold is NaN.
     pub fn fire(&mut self, may_fire: Id, is_within_step: bool) -> Id {
         let is_above = self.evaluate(&[self.system.threshold])[0];
+        // Without a reset a neuron stays above its threshold for a while. With one, that simpler condition is just as rare.
+        let is_above = if self.system.reset.is_empty() { is_above } else { self.graph.seldom(is_above) };
         let fires = self.graph.select(may_fire, is_above, 0.0);
+        let fires = self.graph.seldom(fires);
 
         let before = self.values.clone();
         for &(variable, value) in &self.system.reset {

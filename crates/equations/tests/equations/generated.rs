@@ -11,7 +11,8 @@ use crate::{Neuron, equations};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 /// Whole numbers and their multiples show a last bit that is wrong, by way of `floor` and `==`.
-const NUMBERS: [f64; 14] = [0.0, 1.0, -1.0, 2.0, -2.0, 3.0, -3.0, 49.0, 98.0, 1000.0, 0.5, 0.1, -0.7, 1e-9];
+pub const NUMBERS: [f64; 14] =
+    [0.0, 1.0, -1.0, 2.0, -2.0, 3.0, -3.0, 49.0, 98.0, 1000.0, 0.5, 0.1, -0.7, 1e-9];
 
 type Unary = (&'static str, fn(f64) -> f64);
 type Binary = (&'static str, fn(f64, f64) -> f64);
@@ -68,7 +69,7 @@ fn remainder(a: f64, b: f64) -> f64 {
 }
 
 #[derive(Clone, Debug)]
-enum Tree {
+pub enum Tree {
     Number(f64),
     Name(usize),
     Unary(Unary, Box<Tree>),
@@ -76,7 +77,7 @@ enum Tree {
     If(Box<[Tree; 3]>),
 }
 
-fn tree() -> impl Strategy<Value = Tree> {
+pub fn tree() -> impl Strategy<Value = Tree> {
     // A quotient that should be exactly 1 or 2 is where a wrong last bit shows best.
     let quotient = |nth| Tree::Binary(OPERATORS[3], Box::new([Tree::Name(nth), Tree::Number(49.0)]));
     let leaf = prop_oneof![1 => select(&NUMBERS).prop_map(Tree::Number), 3 => (0..NAMES.len()).prop_map(Tree::Name), 1 => (0..NAMES.len()).prop_map(quotient)];
@@ -94,7 +95,7 @@ fn tree() -> impl Strategy<Value = Tree> {
 }
 
 impl Tree {
-    fn text(&self) -> String {
+    pub fn text(&self) -> String {
         match self {
             Self::Number(number) => format!("({number})"),
             Self::Name(nth) => NAMES[*nth].to_owned(),

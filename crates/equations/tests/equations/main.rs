@@ -6,6 +6,7 @@ mod generated;
 mod language;
 mod math;
 mod methods;
+mod silent;
 mod time;
 mod units;
 

@@ -1,7 +1,9 @@
 //! Vectors that record their operations in the place of doing them.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+mod shortcuts;
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::{HashMap, HashSet};
 use std::ops::{Add, Div, Mul, Neg, Sub};
 
 use crate::vector::{Binary, Comparison, Condition, Term, Unary, Vector};
@@ -14,6 +16,8 @@ pub enum NodeKind {
     Input(usize),
     /// The bits of a number.
     Constant(u64),
+    /// The number at this place among those that the caller of a loop gives for all lanes.
+    Shared(usize),
     Unary(Unary),
     Binary(Binary),
     /// `±(a * b) ± c`, rounded once.
@@ -23,8 +27,20 @@ pub enum NodeKind {
     },
     /// Compares the first two operands, and gives the third if that holds and else the fourth.
     Choose(Comparison),
-    /// Leaves its operand in the register with this number.
+    /// A guard: the lanes in which the comparison of the first two operands has this outcome, among those of any earlier
+    /// guard, which is the third.
+    Require(Comparison, bool),
+    /// Leaves its first operand in the register with this number. If a guard is the second, only its lanes change.
     Output(usize),
+    /// Tells the caller which lanes have passed a guard.
+    Report,
+}
+
+impl NodeKind {
+    /// Whether it is the same in all vectors and in all turns of a loop.
+    pub fn is_invariant(self) -> bool {
+        matches!(self, Self::Constant(_) | Self::Shared(_))
+    }
 }
 
 /// An operation. Its operands are the places of earlier nodes.
@@ -56,6 +72,10 @@ impl TraceNode {
 pub struct Trace {
     nodes: RefCell<Vec<TraceNode>>,
     places: RefCell<HashMap<TraceNode, usize>>,
+    /// The place of the guard that stands for all requirements so far.
+    guard: Cell<Option<usize>>,
+    /// Each of those requirements, so that none is tested twice.
+    required: RefCell<HashSet<(Comparison, [usize; 2], bool)>>,
 }
 
 /// A vector in a [`Trace`].
@@ -76,12 +96,52 @@ impl Trace {
         self.record(NodeKind::Constant(value.to_bits()), [])
     }
 
-    /// Says what a `register` holds at the end. Call it at most once for each.
-    pub fn output(&self, register: usize, value: Traced) {
-        self.record(NodeKind::Output(register), [value.place]);
+    /// The `nth` of the numbers that the caller of a [`ColumnLoop`](crate::ColumnLoop) gives for all lanes.
+    pub fn shared(&self, nth: usize) -> Traced<'_> {
+        self.record(NodeKind::Shared(nth), [])
     }
 
-    fn record<const N: usize>(&self, kind: NodeKind, operands: [usize; N]) -> Traced<'_> {
+    /// Rejects the lanes in which `value` is anything but 0: they keep the old contents of all registers.
+    ///
+    /// Call it before any [`Self::output`]. Only a [`ColumnLoop`](crate::ColumnLoop) can run a trace with requirements.
+    pub fn require_zero(&self, value: Traced) {
+        let is_zero = |it: Traced| it.value() == Some(0.0);
+        match value.node().kind {
+            NodeKind::Binary(Binary::Add) if is_zero(value.operand(0)) => self.require_zero(value.operand(1)),
+            _ => self.require(value.opposite_comparison().unwrap_or(value.equals(0.0)), true),
+        }
+    }
+
+    /// Rejects the lanes in which a condition has not this `outcome`.
+    fn require(&self, Condition(comparison, [a, b]): Condition<Traced>, outcome: bool) {
+        let sides = [a.place, b.place];
+        let is_outcome = |a: Traced| Some(comparison.holds(a.value()?, b.value()?) == outcome);
+        if let Some((inner, branches)) = a.choice()
+            && let [Some(then), Some(otherwise)] = branches.map(is_outcome)
+            && then != otherwise
+        {
+            return self.require(inner, then);
+        }
+        if is_outcome(a) != Some(true) && self.required.borrow_mut().insert((comparison, sides, outcome)) {
+            let operands = sides.into_iter().chain(self.guard.get());
+            self.guard.set(Some(self.record(NodeKind::Require(comparison, outcome), operands).place));
+        }
+    }
+
+    /// Says what a `register` holds at the end. Call it at most once for each.
+    pub fn output(&self, register: usize, value: Traced) {
+        if value.node().kind != NodeKind::Input(register) {
+            self.record(NodeKind::Output(register), [value.place].into_iter().chain(self.guard.get()));
+        }
+    }
+
+    /// Whether it has requirements or shared numbers.
+    pub(crate) fn needs_loop(&self) -> bool {
+        self.guard.get().is_some()
+            || self.nodes.borrow().iter().any(|it| matches!(it.kind, NodeKind::Shared(_)))
+    }
+
+    fn record(&self, kind: NodeKind, operands: impl IntoIterator<Item = usize>) -> Traced<'_> {
         let (node, mut nodes) = (TraceNode::new(kind, operands), self.nodes.borrow_mut());
         let place = *self.places.borrow_mut().entry(node).or_insert_with(|| {
             nodes.push(node);
@@ -90,12 +150,18 @@ impl Trace {
         Traced { trace: self, place }
     }
 
+    fn finished_nodes(&self) -> Ref<'_, Vec<TraceNode>> {
+        if let Some(guard) = self.guard.get() {
+            self.record(NodeKind::Report, [guard]);
+        }
+        self.nodes.borrow()
+    }
+
     /// The nodes that the outputs need, each repeated for so many `vectors`, and with the number of its vector. One
     /// vector's operations mostly wait for each other, so a core needs several side by side to be busy.
     pub(crate) fn side_by_side(&self, vectors: usize) -> Vec<(TraceNode, usize)> {
-        let nodes = self.nodes.borrow();
-        // All vectors share one copy of a constant.
-        let copies = |place: usize| if let NodeKind::Constant(_) = nodes[place].kind { 1 } else { vectors };
+        let nodes = self.finished_nodes();
+        let copies = |place: usize| if nodes[place].kind.is_invariant() { 1 } else { vectors };
         let (mut repeated, mut first_copies) = (Vec::new(), vec![0; nodes.len()]);
         for place in as_needed(&nodes) {
             let node = nodes[place];
@@ -116,7 +182,8 @@ fn as_needed(nodes: &[TraceNode]) -> Vec<usize> {
     for node in nodes {
         depths.push(node.operands().iter().map(|&operand| depths[operand] + 1).max().unwrap_or(0));
     }
-    let outputs = (0..nodes.len()).rev().filter(|&place| matches!(nodes[place].kind, NodeKind::Output(_)));
+    let is_output = |&place: &usize| matches!(nodes[place].kind, NodeKind::Output(_) | NodeKind::Report);
+    let outputs = (0..nodes.len()).rev().filter(is_output);
     let (mut open, mut is_done, mut order) = (Vec::from_iter(outputs), vec![false; nodes.len()], Vec::new());
     while let Some(&place) = open.last() {
         let lacking = nodes[place].operands().iter().filter(|&&operand| !is_done[operand]);
@@ -150,6 +217,27 @@ impl Traced<'_> {
         (if is_negation { self.operand(0).place } else { self.place }, is_negation)
     }
 
+    /// If it is a choice: its condition, and what it is if that holds and if not.
+    fn choice(self) -> Option<(Condition<Self>, [Self; 2])> {
+        let NodeKind::Choose(comparison) = self.node().kind else { return None };
+        let [a, b, then, otherwise] = [0, 1, 2, 3].map(|nth| self.operand(nth));
+        Some((Condition(comparison, [a, b]), [then, otherwise]))
+    }
+
+    /// If it is `a < b` or `a <= b` as 1, 0 or NaN: the one comparison that holds just where it is 0.
+    fn opposite_comparison(self) -> Option<Condition<Self>> {
+        let opposite = match self.node().kind {
+            NodeKind::Choose(Comparison::Less) => Comparison::LessOrEqual,
+            NodeKind::Choose(Comparison::LessOrEqual) => Comparison::Less,
+            _ => return None,
+        };
+        let [a, b, then, otherwise] = [0, 1, 2, 3].map(|nth| self.operand(nth));
+        let nan_or_zero = [a, b, self.constant(f64::NAN), self.constant(0.0)].map(|it| it.place);
+        let is_truth = then.value() == Some(1.0)
+            && otherwise.node() == TraceNode::new(NodeKind::Choose(Comparison::Unordered), nan_or_zero);
+        is_truth.then_some(Condition(opposite, [b, a]))
+    }
+
     /// The outcome of a `test` of it, if it is one of a few constants that all have the same.
     fn known(self, test: &impl Fn(f64) -> bool) -> Option<bool> {
         match self.node().kind {
@@ -172,7 +260,11 @@ impl Vector for Traced<'_> {
     }
 
     fn binary(self, operation: Binary, other: impl Term<Self>) -> Self {
-        self.trace.record(NodeKind::Binary(operation), [self.place, other.like(self).place])
+        let other = other.like(self);
+        match (operation, self.value(), other.value()) {
+            (Binary::Add, Some(a), Some(b)) => self.constant(a + b),
+            _ => self.trace.record(NodeKind::Binary(operation), [self.place, other.place]),
+        }
     }
 
     fn fused(self, factor: impl Term<Self>, term: impl Term<Self>) -> Self {
@@ -182,18 +274,22 @@ impl Vector for Traced<'_> {
 
     fn choose(Condition(comparison, [a, b]): Condition<Self>, then: Self, otherwise: Self) -> Self {
         let is_number = |it: Self| it.known(&f64::is_nan) == Some(false);
-        let is_true = |it: Self| it.known(&|value| value.abs() > 0.0);
-        match (comparison, a.node().kind) {
-            (Comparison::Unordered, _) if is_number(a) && is_number(b) => otherwise,
-            // A condition that was made into 1 or 0 need not be compared with 0 again.
-            (Comparison::Unequal, NodeKind::Choose(inner))
-                if b.value() == Some(0.0)
-                    && [2, 3].map(|nth| is_true(a.operand(nth))) == [Some(true), Some(false)] =>
-            {
-                Self::choose(Condition(inner, [a.operand(0), a.operand(1)]), then, otherwise)
-            }
-            _ => a.trace.record(NodeKind::Choose(comparison), [a, b, then, otherwise].map(|it| it.place)),
+        if let (Some(a), Some(b)) = (a.value(), b.value()) {
+            return if comparison.holds(a, b) { then } else { otherwise };
         }
+        if then.place == otherwise.place
+            || comparison == Comparison::Unordered && is_number(a) && is_number(b)
+        {
+            return otherwise;
+        }
+        // A condition that was made into 1 or 0 need not be compared with 0 again.
+        if let (Some((inner, branches)), Some(b)) = (a.choice(), b.value())
+            && let [Some(first), Some(second)] = branches.map(|it| it.known(&|a| comparison.holds(a, b)))
+        {
+            let [first, second] = [first, second].map(|holds| if holds { then } else { otherwise });
+            return Self::choose(inner, first, second);
+        }
+        a.trace.record(NodeKind::Choose(comparison), [a, b, then, otherwise].map(|it| it.place))
     }
 }
 

@@ -9,7 +9,7 @@ use ranvier_equations::{Executable, LANES, Register, Routine, Slot, StepRoutine}
 use ranvier_model::Step;
 use ranvier_simd::{dispatch, set_bits, unrolled};
 
-use super::state::StateArrays;
+use crate::neurons::state::StateArrays;
 
 /// So few lanes take no longer than one does.
 const FEW_LANES: usize = 8;
@@ -49,10 +49,16 @@ pub struct Workspace {
 }
 
 impl Workspace {
+    /// Makes room for the registers of a routine.
+    #[inline(always)]
+    pub fn make_room(&mut self, routine: &Routine) {
+        self.registers.resize(self.registers.len().max(routine.registers), Register::default());
+    }
+
     /// Makes room for a routine, and lets `fill` put each slot into its register.
     #[inline(always)]
     pub fn load(&mut self, routine: &Routine, mut fill: impl FnMut(Slot, &mut [f64; LANES])) {
-        self.registers.resize(self.registers.len().max(routine.registers), Register::default());
+        self.make_room(routine);
         for (&slot, register) in routine.slots.iter().zip(&mut self.registers) {
             fill(slot, &mut register.0);
         }
@@ -111,6 +117,10 @@ impl Workspace {
         unfinished
     }
 
+    pub fn has_set_aside(&self) -> bool {
+        !self.set_aside.is_empty()
+    }
+
     /// Puts a batch of the neurons that were set aside back into the registers, and gives them.
     pub fn resume<'a>(&mut self, step: &StepPrograms, neurons: &'a mut [u32; LANES]) -> &'a [u32] {
         let (kept, width) = (self.set_aside.len().saturating_sub(LANES), step.slots.len());
@@ -125,9 +135,10 @@ impl Workspace {
     }
 }
 
-/// An assignment would call the system's library, which takes several times as long over so few bytes.
+/// Copies the first batch `from` a column. An assignment would call the system's library, which takes several times as long over so few bytes.
 #[inline(always)]
-pub fn copy<S: Simd>(simd: S, from: &[f64; LANES], to: &mut [f64; LANES]) {
+pub fn copy<S: Simd>(simd: S, from: &[f64], to: &mut [f64; LANES]) {
+    let from = &from[..LANES];
     unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] {
         to.as_chunks_mut().0[nth] = f64x8::load_array(simd, from.as_chunks().0[nth]).to_array();
     });

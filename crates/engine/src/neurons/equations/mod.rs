@@ -1,22 +1,29 @@
-//! Neurons that follow compiled equations. This feeds the programs of `ranvier_equations`, a batch at a time.
+//! Neurons that follow compiled equations. This feeds the programs of `ranvier_equations`.
+//!
+//! This file sets the neurons up and reads them. `stepping` takes their steps, with the `inputs` of a strip as columns,
+//! and in the registers of a `workspace`.
 
+mod inputs;
+mod stepping;
+mod workspace;
+
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use fearless_simd::prelude::*;
-use fearless_simd::{Level, f64x8};
-use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, Slot, StepOutcome};
-use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, SpikeTrains, Step, Value};
+use fearless_simd::Level;
+use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, SilentStep, Slot};
+use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
 use ranvier_random::Purpose;
-use ranvier_simd::{dispatch, set_bits};
 
-use super::iaf_kernel::take;
+use self::inputs::Input;
+pub use self::stepping::EquationScratch;
+use self::stepping::SilentPauses;
+use self::workspace::{StepPrograms, Workspace};
 use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
-use super::state::{STRIP, StateArrays};
+use super::state::StateArrays;
 use super::values;
-use super::words::Words;
-use super::workspace::{StepPrograms, Workspace, copy, nonzero_lanes};
 use crate::FaultKind;
 
 /// What the blocks of a population share. It has none of the values by neuron, so that an edit of those need not copy them.
@@ -24,9 +31,10 @@ pub struct Programs {
     compiled: Compiled,
     /// The threads compile those of many populations side by side, at their first steps.
     step: OnceLock<StepPrograms>,
+    /// For steps in which all neurons have the same current, and for those in which they have not.
+    silent_steps: [OnceLock<Option<SilentStep>>; 2],
     /// For each recordable, once it is read of whole strips.
     observations: Vec<OnceLock<Executable>>,
-    spike_weights: Vec<Option<f64>>,
 }
 
 pub struct EquationNeurons {
@@ -37,8 +45,11 @@ pub struct EquationNeurons {
     /// The first neuron, counted from the start of the population.
     first: u32,
     len: usize,
-    /// What follows from each neuron's own parameters: all of it for the first batch, then for the second, and so on.
-    derived: Vec<Register>,
+    /// What follows from each neuron's own parameters, as one column for each [`Slot::Derived`].
+    derived: StateArrays,
+    /// For each slot of a step, where its numbers come from.
+    inputs: Vec<Input>,
+    silent_pauses: Cell<SilentPauses>,
     /// Where a step leaves each part of the state, and its outcome.
     state_registers: Vec<usize>,
     outcome_register: usize,
@@ -50,13 +61,12 @@ pub struct EquationNeurons {
 
 impl Programs {
     pub fn of(model: &EquationModel) -> Arc<Self> {
-        let step = OnceLock::new();
         let observations = model.compiled.recordables.iter().map(|_| OnceLock::new()).collect();
         Arc::new(Self {
             compiled: model.compiled.clone(),
-            step,
+            step: OnceLock::new(),
+            silent_steps: Default::default(),
             observations,
-            spike_weights: model.spike_weights.clone(),
         })
     }
 }
@@ -79,7 +89,9 @@ impl EquationNeurons {
             dt_ms,
             first: neurons.start,
             len: neurons.len(),
-            derived: vec![Register::default(); neurons.len().div_ceil(LANES) * compiled.derived_len],
+            derived: StateArrays::new(neurons.len(), compiled.derived_len),
+            inputs: Input::all_of(model, keys),
+            silent_pauses: Cell::default(),
             state_registers: registers_of(&compiled.step.0, Slot::State, compiled.state_len),
             outcome_register: compiled.step.0.register_of(Slot::Result).expect("a step has an outcome"),
             count_register: (compiled.variables.iter().position(|it| *it == model.definition.spike_count))
@@ -97,11 +109,7 @@ impl EquationNeurons {
             (Workspace::default(), registers_of(derive, Slot::Derived, *derived_len));
         for batch in batches {
             self.set_up(model, derive, batch, &mut workspace);
-            for (derived, &register) in
-                self.derived[batch.start / LANES * derived_len..].iter_mut().zip(&registers)
-            {
-                *derived = workspace.registers[register];
-            }
+            workspace.store(self.level, &registers, batch.start, &mut self.derived);
         }
         self.misfit = self.first_misfit(model, batches, &mut workspace);
     }
@@ -160,113 +168,6 @@ impl EquationNeurons {
         });
         routine.run(self.level, &mut workspace.registers, batch.len());
     }
-
-    fn step_programs(&self) -> &StepPrograms {
-        self.programs.step.get_or_init(|| StepPrograms::new(self.level, &self.programs.compiled.step))
-    }
-
-    fn derived(&self, neuron: usize, nth: usize) -> &[f64; LANES] {
-        &self.derived[neuron / LANES * self.programs.compiled.derived_len + nth].0
-    }
-
-    /// Puts the state and the input of a `batch` of a strip into the registers.
-    fn load(
-        &self,
-        batch: &Range<usize>,
-        state: &StateArrays,
-        input: &mut StripInput,
-        workspace: &mut Workspace,
-    ) {
-        let at = batch.start % STRIP / LANES;
-        dispatch!(self.level, simd => workspace.load(&self.programs.compiled.step.0, #[inline(always)] |slot, lanes| match slot {
-            Slot::State(nth) => copy(simd, &state.column(nth).as_chunks().0[batch.start / LANES], lanes),
-            Slot::Derived(nth) => copy(simd, self.derived(batch.start, nth), lanes),
-            Slot::Weight(receptor) => {
-                let drive = input.drive.of(receptor)[at * LANES..][..LANES].as_chunks().0;
-                let sums = input.sums.of(receptor)[batch.start..][..LANES].as_chunks_mut().0;
-                for (nth, weights) in lanes.as_chunks_mut().0.iter_mut().enumerate() {
-                    *weights = take(simd, &mut sums[nth]).mul_add_precise(input.quantum, f64x8::load_array(simd, drive[nth])).to_array();
-                }
-            }
-            Slot::SpikeWeight(receptor) => lanes.fill(self.programs.spike_weights[receptor].unwrap_or(1.0)),
-            Slot::Current => match input.own_currents_pa {
-                Some(own_pa) => *lanes = own_pa.as_chunks().0[at].map(|own_pa| input.current_pa + own_pa),
-                None => lanes.fill(input.current_pa),
-            },
-            Slot::Time | Slot::StepStart => lanes.fill(f64::from(input.step - 1) * self.dt_ms),
-            Slot::Uniform(stream) => {
-                let key = self.keys.noise.child(Purpose::EquationNoise, stream as u32);
-                let mut words = Words::<LANES>::default();
-                let words = words.draw(simd, key, self.first + batch.start as u32, batch.len(), input.step);
-                for (lane, &word) in lanes.iter_mut().zip(words) {
-                    *lane = uniform(word);
-                }
-            }
-            Slot::SharedUniform(stream) => {
-                let key = self.keys.noise.child(Purpose::EquationNoise, stream as u32);
-                lanes.fill(uniform(key.words([0, input.step])[0]));
-            }
-            _ => {}
-        }));
-    }
-
-    /// Goes on with the step of the neurons in the registers. Gives a bit for each lane that was set aside.
-    fn advance(&self, workspace: &mut Workspace, lanes: usize, neuron_in: impl Fn(usize) -> u32) -> u64 {
-        let step = workspace.step;
-        let draw = |stream: usize, neuron, round| {
-            let key =
-                self.keys.noise.child(Purpose::EquationNoise, stream as u32).child(Purpose::Attempt, round);
-            uniform(key.words([self.first + neuron, step])[0])
-        };
-        workspace.advance(self.level, self.step_programs(), lanes, neuron_in, draw)
-    }
-
-    /// Notes the spikes and the faults of those of so many `lanes` that have finished their step.
-    fn note_outcomes(
-        &self,
-        lanes: usize,
-        unfinished: u64,
-        neuron_in: impl Fn(usize) -> u32,
-        output: &mut StepOutput,
-    ) {
-        let registers = &output.workspace.registers;
-        for lane in
-            set_bits(nonzero_lanes(self.level, &registers[self.outcome_register], lanes) & !unfinished)
-        {
-            let worst = || self.worst_variable(|nth| registers[self.state_registers[nth]].0[lane]);
-            let fault = match StepOutcome::of(registers[self.outcome_register].0[lane]) {
-                StepOutcome::Silent => continue,
-                StepOutcome::Fired => {
-                    let count = self.count_register.map_or(1.0, |register| registers[register].0[lane]);
-                    if (1..=SpikeTrains::ROOM_IN_A_STEP).contains(&(count as u32)) && count.fract() == 0.0 {
-                        output.fired.extend(std::iter::repeat_n(neuron_in(lane), count as usize));
-                        continue;
-                    }
-                    FaultKind::SpikeCount { count }
-                }
-                StepOutcome::FiredAgain => FaultKind::FiredTwice,
-                StepOutcome::NotFinite => match worst() {
-                    (variable, value) if !value.is_finite() => FaultKind::NotFinite { variable, value },
-                    _ => FaultKind::UndecidedFiring,
-                },
-                StepOutcome::TooStiff => {
-                    let (variable, value) = worst();
-                    FaultKind::TooStiff { variable, value }
-                }
-            };
-            if output.fault.as_ref().is_none_or(|(first, _)| neuron_in(lane) < *first) {
-                output.fault = Some((neuron_in(lane), fault));
-            }
-        }
-    }
-
-    /// The first variable that is NaN, or else the largest, with its value.
-    fn worst_variable(&self, value_of: impl Fn(usize) -> f64) -> (String, f64) {
-        let variables =
-            self.programs.compiled.variables.iter().enumerate().map(|(nth, name)| (name, value_of(nth)));
-        let worst = variables.min_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
-        worst.map_or((String::new(), 0.0), |(name, value)| (name.clone(), value))
-    }
 }
 
 impl NeuronModel for EquationNeurons {
@@ -301,36 +202,11 @@ impl NeuronModel for EquationNeurons {
         input: &mut StripInput,
         output: &mut StepOutput,
     ) {
-        let step = self.step_programs();
-        output.workspace.step = input.step;
-        let Compiled { receptors, step: routine, .. } = &self.programs.compiled;
-        for unread in (0..receptors.len()).filter(|&it| routine.0.register_of(Slot::Weight(it)).is_none()) {
-            input.sums.of(unread)[neurons.clone()].fill(0);
-        }
-        for batch in batches(neurons) {
-            let (workspace, neuron_in) = (&mut output.workspace, |lane| (batch.start + lane) as u32);
-            self.load(&batch, state, input, workspace);
-            step.begin.run(&mut workspace.registers, batch.len());
-            let unfinished = self.advance(workspace, batch.len(), neuron_in);
-            // What this writes for the unfinished neurons is overwritten when they finish.
-            workspace.store(self.level, &self.state_registers, batch.start, state);
-            self.note_outcomes(batch.len(), unfinished, neuron_in, output);
-        }
+        self.step_strip(neurons, state, input, output);
     }
 
     fn finish_step(&self, _: Step, state: &mut StateArrays, output: &mut StepOutput) {
-        let (step, mut room) = (self.step_programs(), [0; LANES]);
-        while let neurons @ [_, ..] = output.workspace.resume(step, &mut room) {
-            let unfinished = self.advance(&mut output.workspace, neurons.len(), |lane| neurons[lane]);
-            for (lane, &neuron) in neurons.iter().enumerate().filter(|(lane, _)| unfinished >> lane & 1 == 0)
-            {
-                for (variable, &register) in self.state_registers.iter().enumerate() {
-                    *state.variable_mut(neuron as usize, variable) =
-                        output.workspace.registers[register].0[lane];
-                }
-            }
-            self.note_outcomes(neurons.len(), unfinished, |lane| neurons[lane], output);
-        }
+        self.finish_put_off(state, output);
         output.fired.sort_unstable();
         if let Some((neuron, requirement)) = &self.misfit
             && output.fault.as_ref().is_none_or(|(first, _)| *neuron as u32 <= *first)
@@ -347,7 +223,7 @@ impl NeuronModel for EquationNeurons {
         }
         let value = compiled.recordables[recordable].routine.evaluate(|slot| match slot {
             Slot::State(nth) => variable(nth),
-            Slot::Derived(nth) => self.derived(neuron, nth)[neuron % LANES],
+            Slot::Derived(nth) => self.derived.variable(neuron, nth),
             _ => f64::from(step) * self.dt_ms,
         });
         // A subexpression may be NaN while the state is sound, and CPUs differ in the bits that they give a NaN.
@@ -380,7 +256,7 @@ impl NeuronModel for EquationNeurons {
             for (slot, Register(lanes)) in routine.slots.iter().zip(&mut *registers) {
                 *lanes = match *slot {
                     Slot::State(nth) => state.column(nth)[first..].as_chunks().0[at],
-                    Slot::Derived(nth) => *self.derived(first + at * LANES, nth),
+                    Slot::Derived(nth) => self.derived.column(nth)[first..].as_chunks().0[at],
                     _ => [f64::from(step) * self.dt_ms; LANES],
                 };
             }
@@ -393,12 +269,6 @@ impl NeuronModel for EquationNeurons {
 fn model_of(dynamics: &Dynamics) -> &EquationModel {
     let Dynamics::Equations(model) = dynamics else { unreachable!("a population keeps its model") };
     model
-}
-
-/// A number strictly between 0 and 1.
-#[inline(always)]
-fn uniform(word: u32) -> f64 {
-    (f64::from(word) + 0.5) / (1u64 << 32) as f64
 }
 
 fn batches(neurons: Range<usize>) -> impl Iterator<Item = Range<usize>> {

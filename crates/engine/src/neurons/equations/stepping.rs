@@ -1,0 +1,263 @@
+//! A step of neurons that follow equations.
+//!
+//! Nearly all neurons of a step stay silent, and take the model's [`SilentStep`]: one loop over their state. The few that
+//! it rejects, mostly because they fire, are gathered from all over the block, and take the model's whole routine
+//! together. Both ways give the same bits. Where very many are rejected, all neurons take the whole routine at once.
+
+use std::ops::Range;
+
+use ranvier_equations::{LANES, Register, SilentScratch, SilentStep, StepOutcome};
+use ranvier_model::SpikeTrains;
+use ranvier_random::Purpose;
+use ranvier_simd::{dispatch, set_bits};
+
+use super::inputs::{Input, InputColumns, uniform};
+use super::workspace::{StepPrograms, Workspace, copy, nonzero_lanes};
+use super::{EquationNeurons, Programs, batches};
+use crate::FaultKind;
+use crate::neurons::model::{StepOutput, StripInput};
+use crate::neurons::state::StateArrays;
+
+/// If the silent step rejects more than one neuron in so many, it costs more than it saves.
+const NEURONS_FOR_A_REJECTION: usize = 8;
+/// It is then tried again after at most so many steps.
+const LONGEST_PAUSE: u32 = 63;
+
+/// A thread's working space.
+#[derive(Default)]
+pub struct EquationScratch {
+    workspace: Workspace,
+    inputs: InputColumns,
+    silent: SilentScratch,
+    /// The neurons of a strip that the silent step has rejected, counted from its start.
+    rejected: Vec<u32>,
+    /// How many it has rejected in this step.
+    rejections: usize,
+    /// Those that wait in the lanes of the workspace for a full batch.
+    gathered: Vec<u32>,
+}
+
+/// When a block goes without the silent step. That decides only the speed, so it is no part of the neurons' state.
+#[derive(Clone, Copy, Default)]
+pub struct SilentPauses {
+    steps_left: u32,
+    /// The length of the last pause, or 0 if the silent step has paid since. A single burst then leads to a short one.
+    length: u32,
+}
+
+impl SilentPauses {
+    fn after_step(self, has_paid: bool) -> Self {
+        match self.steps_left {
+            1.. => Self { steps_left: self.steps_left - 1, ..self },
+            0 if has_paid => Self::default(),
+            0 => {
+                let length = LONGEST_PAUSE.min(2 * self.length + 1);
+                Self { steps_left: length, length }
+            }
+        }
+    }
+}
+
+impl EquationNeurons {
+    /// Takes the step of a `strip`, but for the neurons that it leaves to [`Self::finish_put_off`].
+    pub(super) fn step_strip(
+        &self,
+        strip: Range<usize>,
+        state: &mut StateArrays,
+        input: &mut StripInput,
+        output: &mut StepOutput,
+    ) {
+        let EquationScratch { workspace, inputs, .. } = &mut output.equations;
+        workspace.step = input.step;
+        inputs.add_sums(self, &strip, input);
+        match self.silent_step(input).filter(|_| self.silent_pauses.get().steps_left == 0) {
+            Some(silent_step) => self.step_silent_neurons(silent_step, strip, state, input, output),
+            None => self.step_by_batches(strip, state, input, output),
+        }
+    }
+
+    /// Finishes the step of the neurons that were rejected by the silent step, or set aside for more substeps.
+    pub(super) fn finish_put_off(&self, state: &mut StateArrays, output: &mut StepOutput) {
+        let rejections = std::mem::take(&mut output.equations.rejections);
+        let has_paid = rejections * NEURONS_FOR_A_REJECTION <= self.len;
+        self.silent_pauses.update(|pauses| pauses.after_step(has_paid));
+        self.step_gathered(state, output);
+        while output.equations.workspace.has_set_aside() {
+            let mut room = [0; LANES];
+            let neurons = output.equations.workspace.resume(self.step_programs(), &mut room);
+            self.finish_scattered(neurons, state, output);
+        }
+    }
+
+    fn silent_step(&self, input: &StripInput) -> Option<&SilentStep> {
+        let Programs { compiled, silent_steps, .. } = &*self.programs;
+        let is_shared = |slot| {
+            let source = compiled.step.0.register_of(slot).map(|register| self.inputs[register]);
+            source.is_some_and(|source| source.shared_value(self, input).is_some())
+        };
+        let silent_step = &silent_steps[usize::from(input.own_currents_pa.is_some())];
+        silent_step.get_or_init(|| SilentStep::new(compiled, is_shared, self.level)).as_ref()
+    }
+
+    fn step_programs(&self) -> &StepPrograms {
+        self.programs.step.get_or_init(|| StepPrograms::new(self.level, &self.programs.compiled.step))
+    }
+
+    fn step_silent_neurons(
+        &self,
+        silent_step: &SilentStep,
+        strip: Range<usize>,
+        state: &mut StateArrays,
+        input: &StripInput,
+        output: &mut StepOutput,
+    ) {
+        let EquationScratch { inputs, silent, rejected, rejections, .. } = &mut output.equations;
+        if strip.start == 0 {
+            let value_in = |register: usize| self.inputs[register].shared_value(self, input);
+            silent_step.begin(|register| value_in(register).expect("the slot was shared before"), silent);
+        }
+        inputs.fill(self, &strip, input, |register| silent_step.reads(register));
+        let column_of = |register| inputs.column(self, register, &strip, input);
+        silent_step.run(state.columns_from(strip.start), column_of, strip.len(), silent, rejected);
+        *rejections += rejected.len();
+
+        while !output.equations.rejected.is_empty() {
+            let EquationScratch { workspace, inputs, rejected, gathered, .. } = &mut output.equations;
+            let places = &rejected[rejected.len().saturating_sub(LANES - gathered.len())..];
+            workspace.make_room(&self.programs.compiled.step.0);
+            for (variable, &register) in self.state_registers.iter().enumerate() {
+                let (column, lanes) =
+                    (state.column(variable), &mut workspace.registers[register].0[gathered.len()..]);
+                lanes
+                    .iter_mut()
+                    .zip(places)
+                    .for_each(|(lane, &at)| *lane = column[strip.start + at as usize]);
+            }
+            for (register, Register(lanes)) in workspace.registers[..self.inputs.len()].iter_mut().enumerate()
+            {
+                inputs.gather(self, register, (&strip, input), places, &mut lanes[gathered.len()..]);
+            }
+            gathered.extend(places.iter().map(|place| strip.start as u32 + place));
+            rejected.truncate(rejected.len() - places.len());
+            if gathered.len() == LANES {
+                self.step_gathered(state, output);
+            }
+        }
+    }
+
+    fn step_gathered(&self, state: &mut StateArrays, output: &mut StepOutput) {
+        if output.equations.gathered.is_empty() {
+            return;
+        }
+        let mut neurons = std::mem::take(&mut output.equations.gathered);
+        self.step_programs().begin.run(&mut output.equations.workspace.registers, neurons.len());
+        self.finish_scattered(&neurons, state, output);
+        neurons.clear();
+        output.equations.gathered = neurons;
+    }
+
+    /// Goes on with the step of some `neurons`, one in each lane of the registers, and stores those that finish it.
+    fn finish_scattered(&self, neurons: &[u32], state: &mut StateArrays, output: &mut StepOutput) {
+        let workspace = &mut output.equations.workspace;
+        let unfinished = self.advance(workspace, neurons.len(), |lane| neurons[lane]);
+        for (variable, &register) in self.state_registers.iter().enumerate() {
+            // What this writes for the unfinished neurons is overwritten when they finish.
+            let column = state.column_mut(variable);
+            for (&neuron, &value) in neurons.iter().zip(&workspace.registers[register].0) {
+                column[neuron as usize] = value;
+            }
+        }
+        self.note_outcomes(neurons.len(), unfinished, |lane| neurons[lane], output);
+    }
+
+    /// Has all neurons of a `strip` take the model's whole routine.
+    fn step_by_batches(
+        &self,
+        strip: Range<usize>,
+        state: &mut StateArrays,
+        input: &StripInput,
+        output: &mut StepOutput,
+    ) {
+        output.equations.inputs.fill(self, &strip, input, |_| true);
+        output.equations.workspace.make_room(&self.programs.compiled.step.0);
+        for batch in batches(strip.clone()) {
+            let EquationScratch { workspace, inputs, .. } = &mut output.equations;
+            dispatch!(self.level, simd => {
+                for (variable, &register) in self.state_registers.iter().enumerate() {
+                    copy(simd, &state.column(variable)[batch.start..], &mut workspace.registers[register].0);
+                }
+                for (register, (source, Register(lanes))) in self.inputs.iter().zip(&mut workspace.registers).enumerate() {
+                    match source.shared_value(self, input) {
+                        Some(value) => lanes.fill(value),
+                        None if matches!(source, Input::None) => {}
+                        None => copy(simd, &inputs.column(self, register, &strip, input)[batch.start - strip.start..], lanes),
+                    }
+                }
+            });
+            let neuron_in = |lane| (batch.start + lane) as u32;
+            self.step_programs().begin.run(&mut workspace.registers, batch.len());
+            let unfinished = self.advance(workspace, batch.len(), neuron_in);
+            // What this writes for the unfinished neurons is overwritten when they finish.
+            workspace.store(self.level, &self.state_registers, batch.start, state);
+            self.note_outcomes(batch.len(), unfinished, neuron_in, output);
+        }
+    }
+
+    /// Goes on with the step of the neurons in the registers. Gives a bit for each lane that was set aside.
+    fn advance(&self, workspace: &mut Workspace, lanes: usize, neuron_in: impl Fn(usize) -> u32) -> u64 {
+        let step = workspace.step;
+        let draw = |stream: usize, neuron, round| {
+            let key =
+                self.keys.noise.child(Purpose::EquationNoise, stream as u32).child(Purpose::Attempt, round);
+            uniform(key.words([self.first + neuron, step])[0])
+        };
+        workspace.advance(self.level, self.step_programs(), lanes, neuron_in, draw)
+    }
+
+    /// Notes the spikes and the faults of those of so many `lanes` that have finished their step.
+    fn note_outcomes(
+        &self,
+        lanes: usize,
+        unfinished: u64,
+        neuron_in: impl Fn(usize) -> u32,
+        output: &mut StepOutput,
+    ) {
+        let registers = &output.equations.workspace.registers;
+        for lane in
+            set_bits(nonzero_lanes(self.level, &registers[self.outcome_register], lanes) & !unfinished)
+        {
+            let worst = || self.worst_variable(|nth| registers[self.state_registers[nth]].0[lane]);
+            let fault = match StepOutcome::of(registers[self.outcome_register].0[lane]) {
+                StepOutcome::Silent => continue,
+                StepOutcome::Fired => {
+                    let count = self.count_register.map_or(1.0, |register| registers[register].0[lane]);
+                    if (1..=SpikeTrains::ROOM_IN_A_STEP).contains(&(count as u32)) && count.fract() == 0.0 {
+                        output.fired.extend(std::iter::repeat_n(neuron_in(lane), count as usize));
+                        continue;
+                    }
+                    FaultKind::SpikeCount { count }
+                }
+                StepOutcome::FiredAgain => FaultKind::FiredTwice,
+                StepOutcome::NotFinite => match worst() {
+                    (variable, value) if !value.is_finite() => FaultKind::NotFinite { variable, value },
+                    _ => FaultKind::UndecidedFiring,
+                },
+                StepOutcome::TooStiff => {
+                    let (variable, value) = worst();
+                    FaultKind::TooStiff { variable, value }
+                }
+            };
+            if output.fault.as_ref().is_none_or(|(first, _)| neuron_in(lane) < *first) {
+                output.fault = Some((neuron_in(lane), fault));
+            }
+        }
+    }
+
+    /// The first variable that is NaN, or else the largest, with its value.
+    fn worst_variable(&self, value_of: impl Fn(usize) -> f64) -> (String, f64) {
+        let variables =
+            self.programs.compiled.variables.iter().enumerate().map(|(nth, name)| (name, value_of(nth)));
+        let worst = variables.min_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
+        worst.map_or((String::new(), 0.0), |(name, value)| (name.clone(), value))
+    }
+}
