@@ -5,3 +5,56 @@
 **The question,** written before the machines were borrowed. At full size, with default options and a machine destroyed: how long does each phase of the two targets take on half of the
 machines, on nine tenths and on the last, and do the machines compute, send, save or wait meanwhile? One host has neither the memory for the large target nor 32 hosts that are late
 independently of each other, so it takes the targets' own 32 machines of 8 cores, and a store of 16 small ones. The seeds were drawn first: 574592 for `learning.py`, and 488271 for `memory.py`.
+
+**How it was measured.** Each machine ran under `tools/benchmarks/record_machine.py`, which times the run's events, samples the kernel's counters four times a second, and sums up `--trace`.
+`time_table.py` made the figures from those records, and the store's come from its gateways' logs. The build was 6eb08268, whose engine and planner are those of 3e61681d.
+The machines were EPYCs with AVX-512, at least 2 ms apart, and the store was a Ceph of 16 machines of 2 cores with two copies. Each run was made once, and it all took 66 core-hours.
+In both runs the plan gave work to 28 machines, and a working one was destroyed at a moment that was drawn beforehand.
+
+| seconds after the launch | large: half | 90% | last | long: half | 90% | last | until the 90%, the cores of a working machine (large; long) |
+|---|--:|--:|--:|--:|--:|--:|---|
+| the first plan is known | 3.8 | 3.9 | 3.9 | 3.8 | 3.8 | 3.8 | 98%; 99% idle, in some 45 calls on the store, one after the other |
+| built, and the first step taken | 7.7 | 7.8 | 7.8 | 4.3 | 4.3 | 4.4 | 20% computing, 24% in the kernel for fresh pages, 54% idle; too short to sample |
+| *a machine is destroyed* | | | 76 | | | 9 | 23% computing, 7% kernel, 3% stolen, 67% idle; 27, 5, 2 and 66% |
+| the next plan is known | 78.2 | 78.2 | 78.2 | 11.3 | 11.3 | 11.3 | idle for the timeout of 2 s |
+| the lost neurons have caught up | 87.8 | 87.9 | 87.9 | 16.9 | 17.0 | 17.0 | 66%; 92% idle. Only the heirs work |
+| the last step | 183.6 | 183.6 | 183.6 | 79.3 | 79.3 | 79.3 | 40% computing, 11% kernel, 2% stolen, 46% idle; 18, 5, 3 and 75% |
+| the state is uploaded | 240.3 | 250.1 | 252.6 | 86.0 | 86.5 | 87.6 | 96% idle, at 28 to 30 MB/s a machine. None waited for a disk of its own |
+| **the last commit** | 253.4 | 253.4 | **253.5** | 88.1 | 88.3 | **88.3** | |
+| **the limit** | | | **87** | | | **12** | |
+| the target | | | 240, and the aim 150 | | | 25 | |
+
+| during the steps after the loss | large | long |
+|---|--:|--:|
+| a rank is in its engine | 43% | 19% |
+| it encodes, sends and receives spikes | 11% | 3% |
+| it waits for spikes | 46% | 76% |
+| one such wait: typical, and the slowest 1% | 0.18 and 2.6 ms | 1.0 and 15 ms |
+| a read of the log, over the whole run | 4 and 550 ms | 8 and 520 ms |
+| a heartbeat's write | 24 and 1,400 ms | 28 and 920 ms |
+| a write of 16 MB of state | 1.1 and 4.1 s | 0.9 and 3.5 s |
+| the digest of the spikes | `3f678f8e…` | `50b6f968…` |
+
+**How the limit was counted.** It is the sum of four times that cannot overlap, each at the best rate that this hardware has shown.
+
+| seconds | large | long | |
+|---|--:|--:|---|
+| build | 2 | 0.3 | the cores' busy time in that phase |
+| steps | 17 | 2.5 | The longer of two. Work: 2.5 × 10¹¹ and 9 × 10⁹ events at a probe's 10.7 ns on 256 cores take 11 and 0.4 s. Rounds: a message takes 1 ms. The large model must cut its areas, which takes a round every 0.6 ms. The long one need not, and has a round every 4 ms |
+| noticing the loss | 2 | 2 | the timeout |
+| the last save | 66 | 7.4 | 50.6 and 5.6 GB, at the 0.76 GB/s that this store took while all machines were writing |
+
+**Why the last ones were last.** No phase but the upload has a tail, since the ranks go in lock step: whoever is late makes all wait, in each round.
+
+- In the large run nobody stood out. The five machines that ended most of the others' waits ended 5 to 8% each, against a median of 3%. Four of those had engines 15 to 30% slower than the median, and three lost 0.5 to 1 core to their hosts.
+- In the long run three machines ended a third of all waits. Their engines took 22 to 30 s, against a median of 11, and two of them lost 1.4 cores to their hosts. The balancer relieved none of them in 60 s.
+- The upload's tail of 2.5 s is the store's: its servers had loads of 4 to 24 on their 2 cores.
+
+**What follows.**
+
+1. The machines mostly wait for each other, so their coordination has to change: fewer and less late machines, no region cut between machines, and relief for a machine that holds the others up.
+2. The last save is 28% of the large run, and nearly all of its limit. Only fewer bytes or a quicker store can shorten it. For the long target, the state has to shrink by more than half.
+3. The engine comes next. It is what lets a run use fewer machines.
+4. The launch takes 3.8 s before anything is computed. That is a sixth of the long target.
+
+`plan` had foretold 195 and 26 s. `--trace` drops the spans of an epoch that ends in a loss, so the second table has only the steps after it.
