@@ -142,6 +142,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Checking the fourth design from outside](checking-the-fourth-design.md)
 - [Checking recovery by replay from outside](checking-recovery.md)
 - [Joins, losses and stops within one window](losses-within-one-window.md)
+- [A stop that lacks memory lets the kernel page](paging-for-a-stop.md)
 - [Checking the upgrade to format 4 and numerics 7](checking-the-upgrade.md)
 - [Checking the tests that were loosened or deleted](checking-changed-tests.md)
 - [The promises under faults, before and during the fixes of format 4](promises-at-format-4.md)
@@ -178,6 +179,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Machines in lock step](lock-step.md)
 - [The whole learning target, on real machines](the-whole-target.md)
 - [The rate limit looks back over short windows](rate-limit.md), and [forces no save of a large state](rate-limit-without-saves.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [A script's rate limit is judged only where a stretch ends](verdicts-at-stretch-ends.md)
 
 **A lab's many runs**

@@ -236,8 +236,8 @@ impl Epoch {
     }
 
     /// Whether its machines cannot hold the model, and only save it for a stop.
-    pub(crate) fn takes_turns(&self) -> bool {
-        self.metadata.plan.as_ref().is_some_and(|plan| plan.turns.is_some())
+    pub(crate) fn is_paged(&self) -> bool {
+        self.metadata.plan.as_ref().is_some_and(|plan| plan.is_paged)
     }
 
     /// Has it carry all that the `last` epoch still does, and the `shares` so far of machines with these ids.

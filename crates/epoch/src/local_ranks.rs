@@ -46,11 +46,6 @@ pub trait LocalRanks {
 
 /// What a plan has to know of real ranks and their network.
 pub trait Survey: Memory + Send + Sync {
-    /// Whether the ranks of a `machine` can take [turns](Plan::turns) in which they have these `neurons`.
-    fn holds_in_a_turn(&self, _plan: &Plan, _machine: usize, _neurons: &[Vec<Range<NeuronId>>]) -> bool {
-        false
-    }
-
     /// How long a message takes to one of these machines, if that can be found out in a moment.
     fn latency(&self, _machines: &[Listeners]) -> Option<Duration> {
         None

@@ -8,17 +8,11 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::LocalBoxFuture;
 use ranvier_model::{Network, Step};
-use ranvier_plan::{
-    Balancer, Costs, Machine, Measured, Options, Placement, Plan, ProposedPlan, Unlimited, neurons_in_lots,
-    neurons_without,
-};
+use ranvier_plan::{Balancer, Costs, Machine, Measured, Options, Placement, Plan, ProposedPlan, Unlimited};
 
 use crate::{Event, HandoverMemory, Listeners, LocalRanks, Settings, Survey};
 
 const FAILURE: &str = "planning failed, so the run may be slower than it could be; please report this bug";
-
-/// The numbers of lots that are tried for neurons that take turns.
-const LOTS: [u32; 10] = [1, 2, 3, 4, 6, 8, 16, 64, 256, 1024];
 
 /// Each gets one [`Answer`], of the same name.
 pub(crate) enum Question {
@@ -44,8 +38,8 @@ pub(crate) struct Loss {
     /// How many steps the lost neurons have to catch up, and how many of the run are left after that.
     pub behind: Step,
     pub left: Step,
-    /// The machines cannot hold the model, and are to take [turns](Plan::turns).
-    pub in_turns: bool,
+    /// The machines cannot hold the model, and are to [page](Plan::is_paged) it.
+    pub is_paged: bool,
 }
 
 pub(crate) enum Answer {
@@ -128,20 +122,21 @@ impl Attempts<'_> {
     fn answer(&mut self, balancer: &mut Balancer, question: Question) -> Answer {
         let Self { survey, memory, .. } = *self;
         match question {
-            Question::Plan { last, loss: Some(loss @ Loss { in_turns: true, .. }), .. } => {
-                let plan = last.and_then(|last| self.plan_in_turns(balancer, &loss, &last));
-                Answer::Plan(plan.ok_or_else(|| "not even a part of the model fits in memory".into()))
+            Question::Plan { last, loss: Some(Loss { members, behind, left, is_paged: true }), .. } => {
+                let deal = || balancer.plan_after_loss(&members, &last?, behind, left, &Unlimited);
+                let plan = self.attempt(deal).flatten().map(|plan| plan.with_paging(true));
+                Answer::Plan(plan.ok_or_else(|| "no machine can take over the lost neurons".into()))
             }
             Question::Plan { members, listeners, last, loss } => {
                 if let Some((Loss { members, behind, left, .. }, last)) = loss.zip(last.as_ref())
-                    && last.turns.is_none()
+                    && !last.is_paged
                     && let Some(plan) = self
                         .attempt(|| balancer.plan_after_loss(&members, last, behind, left, survey))
                         .flatten()
                 {
                     return Answer::Plan(Ok(plan));
                 }
-                let last = last.map(|last| last.with_turns(None));
+                let last = last.map(|last| last.with_paging(false));
                 Answer::Plan(self.plan_for(balancer, &members, &listeners, last.as_ref()))
             }
             Question::Proposal { plan, window, until } => {
@@ -156,29 +151,6 @@ impl Attempts<'_> {
                 Answer::Room(self.attempt(has_room).unwrap_or(false))
             }
         }
-    }
-
-    /// The survivors keep their neurons, and take the lost ones in as few lots as they can.
-    fn plan_in_turns(&mut self, balancer: &Balancer, loss: &Loss, last: &Plan) -> Option<Plan> {
-        let Self { network, survey, .. } = *self;
-        let plan = self.attempt(|| {
-            balancer.plan_after_loss(&loss.members, last, loss.behind, loss.left, &Unlimited)
-        })??;
-        let kept = |machine: usize, slot| {
-            loss.members[machine].1.map(|place| last.owned(network, last.ranks_of(place).start + slot))
-        };
-        let holds = |machine: usize, lots| {
-            let largest_lots = plan.ranks_of(machine).zip(0..).filter_map(|(rank, slot)| {
-                let inherited =
-                    neurons_without(&plan.owned(network, rank), &kept(machine, slot).unwrap_or_default());
-                neurons_in_lots(&inherited, lots).pop()
-            });
-            let largest_lots = Vec::from_iter(largest_lots);
-            largest_lots.iter().all(Vec::is_empty) || survey.holds_in_a_turn(&plan, machine, &largest_lots)
-        };
-        let lots =
-            LOTS.into_iter().find(|&lots| (0..loss.members.len()).all(|machine| holds(machine, lots)))?;
-        Some(plan.with_turns(Some(lots)))
     }
 
     fn plan_for(

@@ -40,7 +40,7 @@ pub use cost::{Carrier, Costs, MeasuredWaits};
 pub use lasting::RunTimes;
 pub use machine::Machine;
 pub use memory::{Memory, Unlimited};
-pub use neurons::{has_neuron, neurons_among, neurons_in_lots, neurons_without};
+pub use neurons::{has_neuron, neurons_among, neurons_without};
 pub use options::{ExchangeMode, Options, Pattern, Placement, UnknownChoice};
 pub use plan::{Plan, Summary};
 pub use routes::{ChannelId, Inbound, Outbound, Routes};

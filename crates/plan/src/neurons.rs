@@ -27,15 +27,6 @@ pub fn neurons_without(set: &[Range<NeuronId>], others: &[Range<NeuronId>]) -> V
     neurons_among(set, &Vec::from_iter(starts.zip(ends).map(|(start, end)| start..end)))
 }
 
-/// Cuts some `neurons` into so many `lots`, each with an even share of every range.
-pub fn neurons_in_lots(neurons: &[Range<NeuronId>], lots: u32) -> Vec<Vec<Range<NeuronId>>> {
-    let cut =
-        |range: &Range<NeuronId>, nth| range.start + (range.len() as u64 * nth / u64::from(lots)) as NeuronId;
-    let lot =
-        |nth| neurons.iter().map(|it| cut(it, nth)..cut(it, nth + 1)).filter(|it| !it.is_empty()).collect();
-    (0..u64::from(lots)).map(lot).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -27,10 +27,10 @@ pub struct Plan {
     /// Those that losses have left since the last plan that was made afresh, the latest last.
     #[serde(default)]
     pub(crate) vacancies: Vec<Vacancy>,
-    /// Set if the machines cannot hold their neurons, and only save them for a stop. Each rank then takes turns between those
-    /// that it has kept and so many [lots](crate::neurons_in_lots) of the others.
+    /// Set if the machines cannot hold their neurons, and only save them for a stop. Each rank then keeps what it builds in a
+    /// file, which the kernel pages in and out.
     #[serde(default)]
-    pub turns: Option<u32>,
+    pub is_paged: bool,
 }
 
 /// A plan in figures, for people.
@@ -112,7 +112,7 @@ impl Plan {
                     layout,
                     scheme: *scheme,
                     vacancies: Vec::new(),
-                    turns: None,
+                    is_paged: false,
                 },
                 machine,
             )
@@ -129,13 +129,13 @@ impl Plan {
             layout,
             scheme,
             vacancies: Vec::new(),
-            turns: None,
+            is_paged: false,
         }
     }
 
-    /// The same with these [`turns`](Self::turns).
-    pub fn with_turns(self, turns: Option<u32>) -> Self {
-        Self { turns, ..self }
+    /// The same, [paged](Self::is_paged) or not.
+    pub fn with_paging(self, is_paged: bool) -> Self {
+        Self { is_paged, ..self }
     }
 
     /// Adds a machine without neurons after the others, whose ranks and routes stay as they are.

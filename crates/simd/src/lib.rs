@@ -2,6 +2,7 @@
 
 mod dispatch;
 pub mod hints;
+mod paged_heap;
 pub mod records;
 mod spreader;
 mod transpose;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 #[doc(hidden)]
 pub use self::dispatch::once;
+pub use self::paged_heap::PagedHeap;
 pub use self::spreader::Spreader;
 pub use self::transpose::transposed;
 

@@ -328,9 +328,7 @@ fn a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model() {
         });
         cluster.machines.truncate(survivors);
         cluster.stop();
-        assert!(
-            cluster.last_epoch().metadata.plan.unwrap().turns >= Some((machines - survivors).min(2) as u32)
-        );
+        assert!(cluster.last_epoch().metadata.plan.unwrap().is_paged);
         assert!(lab.committed_ms("store") >= taken_ms);
         cluster.compare();
         assert_same_samples_and_weights(&lab);

@@ -48,10 +48,10 @@ impl Closing {
         let reason = match (leaving.is_empty(), gone.is_empty()) {
             (false, _) => format!("{leaving} left"),
             (true, false) => format!("{gone} left or died"),
-            (true, true) if epoch.takes_turns() => "the machines cannot hold the model".into(),
+            (true, true) if epoch.is_paged() => "the machines cannot hold the model".into(),
             (true, true) => return None,
         };
-        let cut_short_at = (!epoch.takes_turns()).then(|| view.now + view.settings.grace / PATIENCE_DIVISOR);
+        let cut_short_at = (!epoch.is_paged()).then(|| view.now + view.settings.grace / PATIENCE_DIVISOR);
         match cut_short_at {
             Some(_) => scheduler.close(owed(&epoch), view.now),
             None => scheduler.cut_short(owed(&epoch), view.now),

@@ -6,11 +6,11 @@ mod closing;
 mod diagnosis;
 mod lost_messages;
 mod next_epoch;
+mod paging;
 mod quarantine;
 mod runaway;
 mod selection;
 mod survivors;
-mod turns;
 mod view;
 
 use std::task::{Poll, ready};
@@ -79,8 +79,8 @@ pub(crate) type PlanFor<'p> = dyn FnMut(&[&Heartbeat], Option<Kept>) -> Poll<Res
 pub(crate) struct Kept {
     /// The step that they have reached.
     pub reached: Step,
-    /// They cannot hold the model, and are to save that work in [turns](Plan::turns).
-    pub in_turns: bool,
+    /// They cannot hold the model, and are to [page](Plan::is_paged) it until that work is saved.
+    pub is_paged: bool,
 }
 
 /// What a leader remembers. Any machine can take over without it.
@@ -295,7 +295,6 @@ impl Leader {
             view.heartbeat(member.process.id).is_some_and(|it| it.epoch == epoch.number && it.must_roll_back)
         };
         self.must_roll_back |= epoch.workers().any(cannot_keep);
-        self.end_of_turns(view, epoch, plan_for).map_or(Ok(()), Err)?;
         let why = self.judge(view, epoch)?;
         if let Some((change, scheduler)) = self.change.as_mut().zip(self.scheduler.as_mut()) {
             match change.next(view, epoch, scheduler) {

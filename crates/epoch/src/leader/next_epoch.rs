@@ -87,7 +87,7 @@ impl Leader {
             )));
         }
         let kept =
-            self.recovery(view, &selection.chosen).map(|it| Kept { reached: it.reached, in_turns: false });
+            self.recovery(view, &selection.chosen).map(|it| Kept { reached: it.reached, is_paged: false });
         let mut plan = plan_with_reserve(&mut selection, plan_for, kept);
         let all = [&selection.chosen[..], &selection.reserve].concat();
         // The side that a partition left at work may be too small, and the other large enough by itself.
@@ -106,7 +106,7 @@ impl Leader {
         {
             (plan, selection.chosen) = (theirs, others);
         }
-        // Turns are slow, so a machine that may only have paused gets a moment to come back.
+        // Paging can be slow, so a machine that may only have paused gets a moment to come back.
         let has_waited =
             !may_get_more || view.detector.store_time() - since >= view.settings.grace / PATIENCE_DIVISOR;
         let sound =
@@ -134,7 +134,7 @@ impl Leader {
             }
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
             Err(lack) => {
-                // No step can be committed without the lost neurons, and a stop has found no room for those even in turns.
+                // No step can be committed without the lost neurons, and a stop has found no machine for those.
                 self.has_work_to_save &= may_get_more || !only_saves;
                 Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}")))
             }

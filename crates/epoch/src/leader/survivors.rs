@@ -55,8 +55,8 @@ pub(super) fn recovery(
     ends.retain(|&end| end > view.committed);
     ends.sort_unstable();
     ends.dedup();
-    // An end that the turns have only inherited may be that of a fixed window, and far ahead.
-    let is_last_of_turns = |end: &&Step| last.takes_turns() && !last.first_schedule().ends.contains(end);
-    let reached = ends.last().filter(is_last_of_turns).map_or(reached, |&end| end.max(reached));
+    // An end that a paged epoch has only inherited may be that of a fixed window, and far ahead.
+    let is_last_of_paging = |end: &&Step| last.is_paged() && !last.first_schedule().ends.contains(end);
+    let reached = ends.last().filter(is_last_of_paging).map_or(reached, |&end| end.max(reached));
     Some(Recovery { follows: last.number, reached, ends, copies: Vec::new() })
 }

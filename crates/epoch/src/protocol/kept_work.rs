@@ -19,28 +19,28 @@ pub(super) struct KeptWork {
     owned: Neurons,
     /// Those that the ranks are known to have built and loaded.
     held: Neurons,
-    /// Whether the ranks take turns in the latest. Only another such epoch can go on with that work.
-    in_turns: bool,
+    /// Whether the ranks page their memory in the latest. Only another such epoch can go on with that work.
+    is_paged: bool,
 }
 
 impl KeptWork {
     /// For ranks that are to have the `owned` neurons in this `epoch`. They go on from `earlier` work if they can.
     pub fn new(earlier: Option<Self>, epoch: &Epoch, owned: Neurons) -> Self {
-        let in_turns = epoch.takes_turns();
+        let is_paged = epoch.is_paged();
         let goes_on = |earlier: &Self| {
             epoch.metadata.recovery.as_ref().is_some_and(|recovery| recovery.follows == earlier.latest)
-                && (in_turns || !earlier.in_turns)
+                && (is_paged || !earlier.is_paged)
                 && earlier.owned.iter().zip(&owned).all(|(had, has)| neurons_without(had, has).is_empty())
         };
         let latest = epoch.number;
         let held = match earlier {
-            Some(earlier) if goes_on(&earlier) => return Self { latest, owned, in_turns, ..earlier },
+            Some(earlier) if goes_on(&earlier) => return Self { latest, owned, is_paged, ..earlier },
             Some(earlier) if epoch.handover.is_some() && earlier.latest + 1 == latest => {
                 earlier.held.iter().zip(&owned).map(|(had, has)| neurons_among(had, has)).collect()
             }
             _ => vec![Vec::new(); owned.len()],
         };
-        Self { first: latest, latest, held, owned, in_turns }
+        Self { first: latest, latest, held, owned, is_paged }
     }
 
     pub fn holds_no_neurons(&self) -> bool {

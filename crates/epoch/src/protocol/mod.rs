@@ -41,8 +41,8 @@ use crate::intervals::SHORTEST_POLL;
 use crate::rate_limit::RateLimit;
 use crate::{Epoch, Error, Event, OPEN_END, Timing, address};
 
-const TAKES_TURNS: &str = "the machines that are left cannot hold the model, so they save it in turns, by way of files in \
-    TMPDIR; that is slow, and Ctrl-C gives up the steps since the last commit";
+const IS_PAGING: &str = "the machines that are left cannot hold the model, so they page it to a file in TMPDIR until it is saved; \
+    that may be slow, and Ctrl-C gives up the steps since the last commit";
 
 pub(crate) struct Protocol<'a> {
     pub known: Knowledge<'a>,
@@ -174,8 +174,8 @@ impl<'a> Protocol<'a> {
                 reason: epoch.metadata.reason.clone(),
             });
         }
-        if epoch.takes_turns() && self.membership.is_member() {
-            known.report(Event::Warning(TAKES_TURNS.into()));
+        if epoch.is_paged() && self.membership.is_member() {
+            known.report(Event::Warning(IS_PAGING.into()));
         }
         self.leadership.enter(known, epoch);
         known.choose_whom_to_watch(&epoch.metadata.leader, predecessor);

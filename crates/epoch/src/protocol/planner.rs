@@ -30,7 +30,7 @@ pub(crate) struct Planner<'a> {
     pub question: Option<Question>,
     /// There is one question at a time, so that none waits until it is out of date.
     open: Option<OpenQuestion>,
-    /// By the ids of their machines, and for a recovery by whether it takes turns: those that were made to follow the epoch with
+    /// By the ids of their machines, and for a recovery by whether it is paged: those that were made to follow the epoch with
     /// the number `plans_follow`.
     plans: BTreeMap<(Vec<u64>, Option<bool>), Result<Plan, String>>,
     plans_follow: Option<u64>,
@@ -56,7 +56,7 @@ struct OpenQuestion {
     /// Of the machines for which a plan was asked.
     ids: Vec<u64>,
     /// Set for a recovery.
-    in_turns: Option<bool>,
+    is_paged: Option<bool>,
 }
 
 impl<'a> Planner<'a> {
@@ -87,21 +87,21 @@ impl<'a> Planner<'a> {
         kept: Option<Kept>,
     ) -> Poll<Result<Plan, String>> {
         let ids: Vec<_> = members.iter().map(|heartbeat| heartbeat.id()).collect();
-        let in_turns = kept.map(|kept| kept.in_turns);
-        if let Some(lack) = self.refused.get(&ids).filter(|_| in_turns != Some(true)) {
+        let is_paged = kept.map(|kept| kept.is_paged);
+        if let Some(lack) = self.refused.get(&ids).filter(|_| is_paged != Some(true)) {
             return Poll::Ready(Err(lack.clone()));
         }
         let epoch = last.map(|last| last.number);
         let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
         let is_for_them = |plan: &&Plan| plan.machines().iter().eq(members.iter().map(|it| &it.capacity));
         let first = self.first_plan.filter(|_| last_plan.is_none()).filter(is_for_them);
-        let made = self.plans.get(&(ids.clone(), in_turns)).filter(|_| self.plans_follow == epoch);
+        let made = self.plans.get(&(ids.clone(), is_paged)).filter(|_| self.plans_follow == epoch);
         if let Some(plan) = first.cloned().map(Ok).or_else(|| made.cloned()) {
             return Poll::Ready(plan);
         }
         if self.open.is_none() {
             let place = |heartbeat: &Heartbeat| last.and_then(|last| last.place_of(heartbeat.id()));
-            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids, in_turns });
+            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids, is_paged });
             self.question = Some(Question::Plan {
                 members: members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect(),
                 listeners: members.iter().filter_map(|heartbeat| heartbeat.listeners.clone()).collect(),
@@ -110,7 +110,7 @@ impl<'a> Planner<'a> {
                     members: members.iter().map(|it| (it.capacity, surviving_place(last, it))).collect(),
                     behind: kept.reached - committed,
                     left: last.until.saturating_sub(kept.reached),
-                    in_turns: kept.in_turns,
+                    is_paged: kept.is_paged,
                 }),
             });
         }
@@ -128,7 +128,7 @@ impl<'a> Planner<'a> {
             && let Some(question) = question()
         {
             let epoch = present.map(|present| present.number);
-            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids: Vec::new(), in_turns: None });
+            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids: Vec::new(), is_paged: None });
             self.question = Some(question);
         }
     }
@@ -149,14 +149,14 @@ impl<'a> Planner<'a> {
 
     /// Keeps a plan. Any other answer is given back, if it is about the `present` epoch.
     pub(super) fn handle_answer(&mut self, answer: Answer, present: Option<&Epoch>) -> Option<Answer> {
-        let OpenQuestion { since, epoch, ids, in_turns } = self.open.take()?;
+        let OpenQuestion { since, epoch, ids, is_paged } = self.open.take()?;
         match answer {
-            Answer::Plan(Err(lack)) if in_turns != Some(true) => _ = self.refused.insert(ids, lack),
+            Answer::Plan(Err(lack)) if is_paged != Some(true) => _ = self.refused.insert(ids, lack),
             Answer::Plan(plan) => {
                 if std::mem::replace(&mut self.plans_follow, epoch) != epoch {
                     self.plans.clear();
                 }
-                self.plans.insert((ids, in_turns), plan);
+                self.plans.insert((ids, is_paged), plan);
             }
             Answer::Proposal(_) | Answer::AfterRecovery(_) | Answer::Room(_) => {
                 if matches!(answer, Answer::Proposal(_)) {

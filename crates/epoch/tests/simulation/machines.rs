@@ -391,12 +391,7 @@ impl LocalRanks for Ranks {
     fn survey(&self) -> Arc<dyn Survey> {
         let (network, machines_needed) =
             (self.world.experiment.network.clone(), self.world.physics.machines_for_memory);
-        Arc::new(NeuronMemory {
-            longest_range_in_a_turn: self.world.longest_range_in_a_turn.get(),
-            network,
-            machines_needed,
-            panics: self.world.planning_panics.clone(),
-        })
+        Arc::new(NeuronMemory { network, machines_needed, panics: self.world.planning_panics.clone() })
     }
 
     /// Whenever the work has something to do, that takes the world's `planning_time`.
@@ -426,16 +421,10 @@ const NEURON_BYTES: u64 = 1 << 20;
 struct NeuronMemory {
     network: Arc<Network>,
     machines_needed: usize,
-    longest_range_in_a_turn: usize,
     panics: Arc<AtomicU32>,
 }
 
-impl Survey for NeuronMemory {
-    /// The ranks here need no memory, so only the protocol knows of the turns.
-    fn holds_in_a_turn(&self, _: &Plan, _: usize, neurons: &[Vec<std::ops::Range<u32>>]) -> bool {
-        neurons.iter().flatten().all(|range| range.len() <= self.longest_range_in_a_turn)
-    }
-}
+impl Survey for NeuronMemory {}
 
 impl Memory for NeuronMemory {
     fn holds(&self, plan: &Plan, machine: usize) -> bool {

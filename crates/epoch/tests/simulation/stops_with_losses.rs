@@ -20,7 +20,7 @@ use crate::world::{Aftermath, Physics, World, scenario, simulate};
 
 const STOPS_WITH_LOSSES: u64 = 8_000_000_000;
 /// From this seed on, the model needs the memory of all machines.
-const STOPS_IN_TURNS: u64 = 8_500_000_000;
+const PAGED_STOPS: u64 = 8_500_000_000;
 pub const ENDLESS: Physics = Physics { until: 5000, ..CLUSTER };
 
 pub fn in_one_window(machines: usize) -> Settings {
@@ -65,10 +65,8 @@ fn play(seed: u64) -> Aftermath<Option<()>> {
     if rng.bool() {
         settings.window = WindowLength { steps: None, time: Some(3600 * SECOND) };
     }
-    let physics =
-        Physics { machines_for_memory: if seed >= STOPS_IN_TURNS { machines } else { 1 }, ..physics };
+    let physics = Physics { machines_for_memory: if seed >= PAGED_STOPS { machines } else { 1 }, ..physics };
     simulate(seed, physics, None, async |world| {
-        world.longest_range_in_a_turn.set(1 + seed as usize % 9);
         world.trace(format!("{physics:?}\n{settings:?}"));
         world.planning_time.set(ms(rng.u64(..1000)));
         world.medium.disk().weather.part_time = ms(rng.u64(..3000));
@@ -305,15 +303,14 @@ fn a_stop_waits_for_ranks_that_have_become_slow_on_their_way_to_the_last_step() 
 }
 
 #[test]
-fn survivors_that_cannot_hold_the_model_commit_every_step_in_turns() {
-    assert_no_breaches(STOPS_IN_TURNS, 300, play);
+fn survivors_that_cannot_hold_the_model_commit_every_step_by_paging() {
+    assert_no_breaches(PAGED_STOPS, 300, play);
 }
 
 #[test]
-fn they_take_turns_rather_than_try_a_machine_again_that_is_cut_off_or_cannot_save() {
+fn they_page_rather_than_try_a_machine_again_that_is_cut_off_or_cannot_save() {
     for is_cut_off in [false, true] {
         scenario(Physics { machines_for_memory: 2, ..ENDLESS }, async |world| {
-            world.longest_range_in_a_turn.set(usize::MAX);
             let window = WindowLength { steps: None, time: Some(3600 * SECOND) };
             at_work(world, &Settings { window, ..in_one_window(2) }).await;
             if is_cut_off {
@@ -331,17 +328,16 @@ fn they_take_turns_rather_than_try_a_machine_again_that_is_cut_off_or_cannot_sav
 }
 
 #[test]
-fn machines_that_come_put_an_end_to_turns_in_several_lots() {
+fn machines_that_come_cost_a_paged_stop_none_of_its_work() {
     scenario(Physics { machines_for_memory: 3, build: 20 * SECOND, ..ENDLESS }, async |world| {
-        world.longest_range_in_a_turn.set(1);
         at_work(world, &in_one_window(3)).await;
         world.alive()[..2].iter().for_each(|machine| machine.end(Fate::Killed));
         let (survivor, taken) = (world.machine(2), stop(&world.alive()));
-        assert!(world.within(30 * SECOND, || survivor.has_warned("in turns")).await);
+        assert!(world.within(30 * SECOND, || survivor.has_warned("page it")).await);
         (0..2).for_each(|_| _ = world.launch(&in_one_window(3)));
         assert!(world.within(300 * SECOND, || !survivor.is_alive()).await);
         assert!(survivor.outcome().log.committed() >= taken);
-        assert_eq!(world.history().await.commits()[0].spikes.shares.len(), 3);
+        assert_eq!(world.history().await.commits()[0].spikes.shares.len(), 1);
     });
 }
 
@@ -427,15 +423,14 @@ fn a_recovery_that_begins_at_the_very_end_of_the_grace_is_waited_for() {
 }
 
 #[test]
-fn a_loss_during_turns_does_not_send_them_to_the_end_of_a_fixed_window() {
+fn a_loss_during_paging_does_not_send_the_ranks_to_the_end_of_a_fixed_window() {
     scenario(Physics { machines_for_memory: 4, ..ENDLESS }, async |world| {
-        world.longest_range_in_a_turn.set(usize::MAX);
         at_work(world, &in_one_window(4)).await;
         let leader = leader(world).await;
         let taken = stop(&world.alive());
         sleep(2 * SECOND).await;
         world.machine((leader.index + 1) % 4).end(Fate::Killed);
-        assert!(world.within(30 * SECOND, || leader.has_warned("in turns")).await);
+        assert!(world.within(30 * SECOND, || leader.has_warned("page it")).await);
         world.machine((leader.index + 2) % 4).end(Fate::Killed);
         world.settle().await;
         assert!((taken..2 * taken).contains(&world.committed()));

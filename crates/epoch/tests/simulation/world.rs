@@ -92,8 +92,6 @@ pub struct World {
     pub hint_faults: Cell<HintFaults>,
     /// A machine that is launched now has memory for no more.
     pub most_neurons_a_machine: Cell<usize>,
-    /// Of how many neurons of a population a rank can take a turn.
-    pub longest_range_in_a_turn: Cell<usize>,
     /// How long it takes to make a plan, and to look for a better one.
     pub planning_time: Cell<Duration>,
     /// How many of the next attempts at a plan panic.
@@ -188,7 +186,6 @@ impl World {
             cuts,
             hint_faults,
             most_neurons_a_machine: Cell::new(1024),
-            longest_range_in_a_turn: Cell::default(),
             planning_time: Cell::default(),
             planning_panics: Arc::default(),
             dead_end: Cell::default(),

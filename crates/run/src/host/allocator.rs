@@ -1,9 +1,37 @@
-//! How much freed memory a process keeps.
+//! Where a process's memory comes from, and how much freed memory it keeps.
 //!
 //! Left alone, the allocator comes to keep blocks of up to 32 MiB, in a pool for each thread. Output that passes through
 //! several threads then takes several times what is ever in use, and no plan can count that.
 
-use ranvier_simd::hints;
+use std::sync::Once;
+use std::time::Duration;
+use std::{io, thread};
+
+use ranvier_simd::{PagedHeap, hints};
+
+/// Pages of the paged heap count as the process's own memory for at most this long after their last use.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(200);
+
+#[global_allocator]
+static HEAP: PagedHeap = PagedHeap::new();
+
+/// Chooses whether all that the process allocates from now on lies in a file below `TMPDIR`. It may then exceed the
+/// machine's memory. See journal/paging-for-a-stop.md.
+pub fn set_paging(is_paging: bool) -> io::Result<()> {
+    static RELEASER: Once = Once::new();
+    if !is_paging {
+        HEAP.close();
+        return Ok(());
+    }
+    HEAP.open(tempfile::tempfile)?;
+    // The kernel takes such pages back when it needs them, but a scheduler may end a job for its resident size.
+    let release = || loop {
+        thread::sleep(RELEASE_INTERVAL);
+        HEAP.release_pages();
+    };
+    RELEASER.call_once(|| _ = thread::Builder::new().name("paging".to_owned()).spawn(release));
+    Ok(())
+}
 
 /// For a process that only passes output on, as that of a machine or a relay.
 pub fn keep_no_freed_output() {

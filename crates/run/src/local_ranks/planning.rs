@@ -1,7 +1,6 @@
 //! What this machine lends to the making of plans: a thread, and its knowledge of ranks and of the network.
 
 use std::net::{IpAddr, SocketAddr};
-use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{BoxFuture, LocalBoxFuture, pending};
 use ranvier_epoch::{Listeners, Survey};
-use ranvier_model::{Network, NeuronId};
+use ranvier_model::Network;
 use ranvier_plan::{Memory, Plan};
 
 use super::latency;
@@ -40,10 +39,6 @@ impl Memory for MachineSurvey {
 }
 
 impl Survey for MachineSurvey {
-    fn holds_in_a_turn(&self, plan: &Plan, machine: usize, neurons: &[Vec<Range<NeuronId>>]) -> bool {
-        self.memory().holds_only(plan, machine, neurons)
-    }
-
     fn latency(&self, machines: &[Listeners]) -> Option<Duration> {
         let own_ip = self.ip?;
         let others = machines.iter().filter(|listeners| listeners.ip != own_ip);

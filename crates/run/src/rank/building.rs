@@ -10,7 +10,7 @@ use ranvier_engine::{BuildError, Config, Engine};
 use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
 use ranvier_exchange::{Chunk, Exchange, KeptSpikes, PastSpikes, Transport};
 use ranvier_model::{Network, NeuronId, NeuronStates, Seeds, Spike, Step};
-use ranvier_plan::{neurons_in_lots, neurons_without};
+use ranvier_plan::neurons_without;
 use ranvier_store::{BufferReuse, SavedState};
 use serde::de::DeserializeOwned;
 
@@ -19,7 +19,6 @@ use super::computation::Computation;
 use super::context::{Interruption, RankContext};
 use super::fabric::Fabric;
 use super::handover::NeuronTransfer;
-use super::rank_engine::RankEngine;
 use crate::control::{Message, Setup};
 use crate::host;
 use crate::resources::streamed_bytes;
@@ -43,14 +42,14 @@ pub(super) struct Beginning<'a> {
 pub(super) enum EngineSource {
     /// The engine was built before the links were made, since none of its state comes from a peer. Only copies of its
     /// neurons' spikes may, beside those that the rank has itself.
-    Built(RankEngine, NeuronTransfer, Vec<Chunk>),
+    Built(Box<dyn Engine>, NeuronTransfer, Vec<Chunk>),
     /// The engine is built once the links are there.
     Handover(Box<Build>, NeuronTransfer),
 }
 
 /// An engine with the state of all its neurons.
 pub(super) struct LoadedEngine {
-    pub engine: RankEngine,
+    pub engine: Box<dyn Engine>,
     pub known: KnownSpikes,
     /// Set if the epoch has ended meanwhile. The next one can keep the engine all the same.
     pub interruption: Option<Interruption>,
@@ -70,6 +69,9 @@ impl Beginning<'_> {
             (self.context, self.assignment);
         let (Setup { network, seeds, .. }, rank) = (&context.setup, assignment.ranks.start);
         let mut began = Instant::now();
+        host::set_paging(plan.is_paged).map_err(|error| {
+            Interruption::MayPass(format!("rank {rank} cannot make its paging file in TMPDIR: {error}"))
+        })?;
         let owned = plan.owned(network, rank);
         let mut build = Build {
             network: context.setup.network_of(assignment, edited),
@@ -86,7 +88,7 @@ impl Beginning<'_> {
             {
                 self.keep(waiting, &mut build)?;
             } else if let Some(dropped) = earlier.take() {
-                build.earlier = dropped.engine.into_whole();
+                build.earlier = Some(dropped.engine);
                 // Its kept spikes are as good as any copy, if they are of this launch.
                 if assignment.heirs(rank).next().is_some()
                     && context.setup.epoch_of_run(dropped.epoch).is_some()
@@ -97,22 +99,11 @@ impl Beginning<'_> {
             }
             let kept = earlier.as_ref().map_or(&left_over, |waiting| &waiting.kept);
             let (transfer, copies) = NeuronTransfer::of_copies(network, assignment, kept);
-            if let Some(lots) = plan.turns {
-                let turns =
-                    context.turns(build.network, neurons_in_lots(&build.owned, lots), &build.config, start);
-                return Ok((EngineSource::Built(RankEngine::InTurns(turns.into()), transfer, copies), began));
-            }
             let built = fabric
                 .build(|| build.run(), || context.messages.is_closed())
                 .ok_or(Interruption::Dismissed)?;
-            return Ok((
-                EngineSource::Built(
-                    RankEngine::Whole(built.map_err(|error| self.failure(error))?),
-                    transfer,
-                    copies,
-                ),
-                began,
-            ));
+            let engine = built.map_err(|error| self.failure(error))?;
+            return Ok((EngineSource::Built(engine, transfer, copies), began));
         }
         let handover = NeuronTransfer::new(assignment.moves(network, rank));
         match earlier.as_mut().filter(|earlier| earlier.epoch == epoch) {
@@ -123,7 +114,7 @@ impl Beginning<'_> {
             }
             // The neurons were lost with the process that this one replaces. The machine is about to find that out.
             None if handover.had_neurons() => return Err(Interruption::LinkBroken(rank)),
-            None => build.earlier = earlier.take().and_then(|earlier| earlier.engine.into_whole()),
+            None => build.earlier = earlier.take().map(|earlier| earlier.engine),
         }
         Ok((EngineSource::Handover(Box::new(build), handover), began))
     }
@@ -140,18 +131,6 @@ impl Beginning<'_> {
         }
         self.windows.keep_work(&waiting.windows, step);
         build.owned = neurons_without(&build.owned, &waiting.all_neurons());
-        if self.assignment.plan.turns.is_some() {
-            let Self { context, commands, .. } = self;
-            return waiting.free_memory(context, &build.config, &mut || {
-                for command in context.commands.try_iter() {
-                    if command.ends_epoch() {
-                        return Err(Interruption::Command(command.into()));
-                    }
-                    commands.push_back(command);
-                }
-                if context.messages.is_closed() { Err(Interruption::Dismissed) } else { Ok(()) }
-            });
-        }
         build.config = config_for_part(&build.config, &build.owned, all, step - build.step);
         Ok(())
     }
@@ -186,7 +165,7 @@ impl Beginning<'_> {
                     let departure = handover.departure(self.assignment.ranks.start, self.room_for_state());
                     let leave = || own = departure.run((&mut **engine, recorder, kept), &build.owned);
                     arrived = self.migrate(&mut handover, transport, exchange, leave)?;
-                    build.earlier = earlier.take().and_then(|earlier| earlier.engine.into_whole());
+                    build.earlier = earlier.take().map(|earlier| earlier.engine);
                 }
                 match self.migrate(&mut handover, transport, exchange, || built = Some(build.run())) {
                     Ok(mut more) => arrived.append(&mut more),
@@ -202,7 +181,7 @@ impl Beginning<'_> {
                 self.load(&mut *engine, states)?;
                 host::keep_no_freed_state(bytes);
                 pasts.extend(own);
-                (RankEngine::Whole(engine), KnownSpikes::Pasts(pasts))
+                (engine, KnownSpikes::Pasts(pasts))
             }
         };
         self.obey_first_commands();

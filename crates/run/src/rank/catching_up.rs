@@ -2,8 +2,7 @@
 //! inherits from the last commit to the same step. There the two are joined. After another loss a third comes behind them.
 
 use std::ops::Range;
-use std::time::Duration;
-use std::{iter, mem, thread};
+use std::{iter, mem};
 
 use ranvier_engine::{BuildError, Config, Tally};
 use ranvier_epoch::Assignment;
@@ -16,9 +15,6 @@ use super::context::{Interruption, RankContext};
 use super::recorder::Recorder;
 use crate::control::{Phase, Setup};
 use crate::resources::{kept_spike_bytes, piece_bytes};
-
-/// How often a rank that has nothing else to do looks for room in its outbox.
-const POLL: Duration = Duration::from_millis(1);
 
 /// What a rank is told of its neurons' spikes when an epoch begins.
 pub enum KnownSpikes {
@@ -104,28 +100,6 @@ impl Computation {
         Ok(())
     }
 
-    /// Moves all its neurons out of memory, once it has finished any save that they are in the middle of. `meanwhile` is called
-    /// while that waits for the store.
-    pub fn free_memory(
-        &mut self,
-        context: &RankContext,
-        config: &Config,
-        meanwhile: &mut dyn FnMut() -> Result<(), Interruption>,
-    ) -> Result<(), Interruption> {
-        if let Some(waiting) = &mut self.waiting {
-            waiting.free_memory(context, config, meanwhile)?;
-        }
-        while self.is_saving() {
-            if !self.end_window(context, LinkCounts::default) {
-                meanwhile()?;
-                thread::sleep(POLL);
-            }
-            context.watch.check_in();
-        }
-        self.engine.free_memory(context, &self.neurons, config);
-        Ok(())
-    }
-
     /// Whether it has reached neurons that wait. It takes no further step until they have joined it.
     pub fn has_caught_up(&self) -> bool {
         self.waiting.as_ref().is_some_and(|waiting| waiting.engine.step() == self.engine.step())
@@ -171,9 +145,13 @@ impl Computation {
                 ..self.config.clone()
             },
         };
-        let inherited = mem::replace(&mut self.engine, waiting.engine);
-        let tally = inherited.tally();
-        let joined = self.engine.join((inherited, &self.neurons), *seeds, &neurons, &config);
+        let mut inherited = mem::replace(&mut self.engine, waiting.engine);
+        let (tally, edited) = (inherited.tally(), inherited.network());
+        // At step 0 the state follows from the network.
+        let states = if step > 0 { inherited.save(&self.neurons) } else { Vec::new() };
+        drop(inherited);
+        let restarted = self.engine.restart(edited, *seeds, &neurons, &config, step, true);
+        let joined = restarted.and_then(|()| Ok(self.engine.load(&{ states })?));
         joined.map_err(|error| Interruption::of_build(self.rank, &error))?;
 
         let in_flight = [self.recorder.in_flight(), waiting.recorder.in_flight()].concat();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ranvier_engine::{Config, Tally};
+use ranvier_engine::{Config, Engine, Tally};
 use ranvier_epoch::{Assignment, Effort, Origin, PhaseTimes, RankEvent, WindowTracker};
 use ranvier_exchange::KeptSpikes;
 use ranvier_model::{NeuronId, Spike, Step};
@@ -12,7 +12,6 @@ use ranvier_store::RankOutput;
 
 use super::context::RankContext;
 use super::outbox::Unencoded;
-use super::rank_engine::RankEngine;
 use super::recorder::Recorder;
 use super::stopwatch::Stopwatch;
 use crate::control::{Message, Phase, RankTrace, Setup};
@@ -29,7 +28,7 @@ pub struct Computation {
     pub rank: Rank,
     /// The step after which the epoch began.
     pub start: Step,
-    pub engine: RankEngine,
+    pub engine: Box<dyn Engine>,
     /// Those of the engine.
     pub neurons: Vec<Range<NeuronId>>,
     /// The rank's other neurons, which it has kept from earlier epochs. They wait at a later step.
@@ -62,7 +61,7 @@ impl Computation {
     pub fn new(
         context: &RankContext,
         assignment: &Assignment,
-        (mut engine, config): (RankEngine, Config),
+        (mut engine, config): (Box<dyn Engine>, Config),
         mut waiting: Option<Self>,
         mut in_flight: Vec<Spike>,
         windows: WindowTracker,
@@ -74,7 +73,6 @@ impl Computation {
         let neurons = neurons_without(&plan.owned(network, rank), &kept_neurons);
         // The machine may not have known yet that the rank has those.
         in_flight.retain(|spike| !has_neuron(&kept_neurons, spike.neuron));
-        engine.recall_own_payloads();
         let tally = engine.tally() + waiting.as_ref().map(Self::tally).unwrap_or_default();
         let kept = waiting.as_mut().map(|waiting| std::mem::take(&mut waiting.kept));
         Self {

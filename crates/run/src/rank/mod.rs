@@ -10,18 +10,15 @@ mod handover;
 mod lock;
 mod outbox;
 mod progress;
-mod rank_engine;
 mod rank_progress;
 mod recorder;
 mod spike_counter;
 mod stand_in;
-mod state_file;
 mod steered;
 mod stepper;
 mod stopwatch;
 #[cfg(test)]
 mod tests;
-mod turns;
 mod watchdog;
 
 use std::sync::{Arc, Mutex, mpsc};

@@ -6,14 +6,13 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use ranvier_epoch::{InstructionQueue, RankEvent};
-use ranvier_exchange::{Exchange, LONGEST_LEAD};
+use ranvier_exchange::Exchange;
 use ranvier_model::{Payload, Spike, Step};
 
 use super::computation::{Computation, LinkCounts};
 use super::context::{Interruption, RankContext};
 use super::lock::lock;
 use super::progress::LinkDriver;
-use super::rank_engine::RankEngine;
 use super::steered::is_recorded;
 use super::watchdog::LONGEST_WAIT;
 use crate::control::{Message, Phase};
@@ -184,10 +183,6 @@ impl<'a> Stepper<'a> {
     /// Takes a stride, or as much of it as the spikes allow that come meanwhile. The engine's threads meet only at its end.
     fn advance(&mut self, stop: Step) -> Result<(), Interruption> {
         let (first, began) = (self.step(), self.computation.stopwatch.now());
-        if let RankEngine::InTurns(_) = self.computation.engine {
-            // A round of turns takes about as long for one step as for many.
-            self.stride = LONGEST_LEAD;
-        }
         let mut last =
             stop.min(first.saturating_add(self.stride)).min(self.computation.recorder.limit(first));
         // The spikes of neurons that wait are given batch by batch.

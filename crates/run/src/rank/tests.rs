@@ -16,7 +16,6 @@ use super::catching_up::KnownSpikes;
 use super::computation::Computation;
 use super::context::Interruption;
 use super::progress::{Arrival, LinkBroken, LinkDriver};
-use super::rank_engine::RankEngine;
 use super::stepper::Stepper;
 use crate::control::Setup;
 use crate::resources::{LayoutRequest, Resources};
@@ -107,15 +106,8 @@ async fn share_despite(breaking_call: usize) -> (Share, usize) {
     let (owned, config) = (assignment.plan.owned(&network, 0), Config::default());
     let engine = ranvier_engine::build(network.clone(), context.setup.seeds, &owned, &config, 0).unwrap();
     let windows = assignment.tracker(None);
-    let mut computation = Computation::new(
-        &context,
-        &assignment,
-        (RankEngine::Whole(engine), config),
-        None,
-        Vec::new(),
-        windows,
-        Instant::now(),
-    );
+    let mut computation =
+        Computation::new(&context, &assignment, (engine, config), None, Vec::new(), windows, Instant::now());
     let mut exchange = Exchange::new(&network, assignment.plan.routes(&network, 0), 0);
     computation.begin_exchange(&context, &assignment, &mut exchange, KnownSpikes::Copies(Vec::new()));
 

@@ -1,10 +1,8 @@
 //! Whether a plan fits the memory of its machines.
 
-use std::ops::Range;
-
 use bytesize::ByteSize;
 use ranvier_engine::SynapseMode;
-use ranvier_model::{Network, NeuronId};
+use ranvier_model::Network;
 use ranvier_plan::{Memory, Plan};
 
 use super::{Need, Resources};
@@ -44,14 +42,6 @@ impl Memory for RankMemory<'_> {
 }
 
 impl RankMemory<'_> {
-    /// Whether a `machine` of the `plan` has room while its ranks have built only these `neurons`.
-    pub fn holds_only(&self, plan: &Plan, machine: usize, neurons: &[Vec<Range<NeuronId>>]) -> bool {
-        let first = plan.ranks_of(machine).start;
-        let need =
-            |nth: usize| self.resources.need_for(self.network, plan, 0, first + nth as u32, &neurons[nth]);
-        least_bytes(&host::map_in_parallel(neurons.len(), need)) <= plan.machines()[machine].memory_bytes
-    }
-
     /// For a machine whose ranks have these `needs`.
     fn remedy(&self, needs: &[Need]) -> &'static str {
         let total = |part: fn(&Need) -> f64| needs.iter().map(part).sum::<f64>();
