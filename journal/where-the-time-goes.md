@@ -13,7 +13,7 @@ In both runs the plan gave work to 28 machines, and a working one was destroyed 
 
 | seconds after the launch | large: half | 90% | last | long: half | 90% | last | until the 90%, the cores of a working machine (large; long) |
 |---|--:|--:|--:|--:|--:|--:|---|
-| the first plan is known | 3.8 | 3.9 | 3.9 | 3.8 | 3.8 | 3.8 | 98%; 99% idle, in some 45 calls on the store, one after the other |
+| the first plan is known | 3.8 | 3.9 | 3.9 | 3.8 | 3.8 | 3.8 | 98%; 99% idle, in some 50 calls on the store, one after the other |
 | built, and the first step taken | 7.7 | 7.8 | 7.8 | 4.3 | 4.3 | 4.4 | 20% computing, 24% in the kernel for fresh pages, 54% idle; too short to sample |
 | *a machine is destroyed* | | | 76 | | | 9 | 23% computing, 7% kernel, 3% stolen, 67% idle; 27, 5, 2 and 66% |
 | the next plan is known | 78.2 | 78.2 | 78.2 | 11.3 | 11.3 | 11.3 | idle for the timeout of 2 s |

@@ -2,7 +2,7 @@
 
     python3 tools/benchmarks/record_machine.py RECORD.json ranvier run model.json --machines 32 ...
 
-Give the command on each machine. It needs only Python's standard library, and clocks that agree to a tenth of a second.
+Give the command on each machine. It needs only the standard library, and clocks that agree within 0.1 s.
 """
 
 import json
@@ -84,7 +84,8 @@ def main(record: Path, command: list[str]) -> int:
     with tempfile.TemporaryDirectory() as trace:
         options = ["--json", "--progress", "json", "--trace", trace]
         run = subprocess.Popen(command + options, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-        assert run.stdout and run.stderr
+        assert run.stdout
+        assert run.stderr
         for line in run.stderr:
             event = json.loads(line) if line.startswith("{") else {"event": "text", "text": line}
             events.append({"unix_s": time.time(), **event})

@@ -7,8 +7,9 @@ A destroyed machine leaves no record. Machines that stand by count only for the 
 
 import json
 import sys
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterable
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean, median
 from typing import Any
@@ -58,10 +59,17 @@ def phase_ends(machines: list[Record], workers: list[Record]) -> dict[str, list[
     return ends
 
 
-def rank_phases_s(machine: Record, start: float, end: float) -> Counter[str]:
+def summed(items: Iterable[tuple[str, float]]) -> dict[str, float]:
+    sums: dict[str, float] = defaultdict(float)
+    for key, value in items:
+        sums[key] += value
+    return sums
+
+
+def rank_phases_s(machine: Record, start: float, end: float) -> dict[str, float]:
     """The seconds that the machine's ranks spent in each phase of their trace."""
     seconds = (it for rank in machine["ranks"] for it in rank["phases_s"].items())
-    return sum((Counter(phases) for second, phases in seconds if start <= int(second) < end), Counter())
+    return summed(it for second, phases in seconds if start <= int(second) < end for it in phases.items())
 
 
 def rate(machine: Record, counter: str, start: float, end: float) -> float:
@@ -83,17 +91,14 @@ def print_use(name: str, workers: list[Record], start: float, end: float) -> Non
 def print_steps(workers: list[Record], start: float, end: float) -> None:
     """What the ranks did between two times, and which of them the others waited for."""
     phases = {it["host"]: rank_phases_s(it, start, end) for it in workers}
-    total = sum(phases.values(), Counter())
-    kinds: Counter[str] = Counter()
-    for phase, seconds in total.items():
-        kinds[phase.split()[0]] += seconds
-    print("- Ranks:", ", ".join(f"{kind} {s / kinds.total():.0%}" for kind, s in kinds.most_common()))
+    total = summed(it for of_machine in phases.values() for it in of_machine.items())
+    kinds = summed((phase.split()[0], seconds) for phase, seconds in total.items())
+    print("- Ranks:", ", ".join(f"{kind} {s / sum(kinds.values()):.0%}" for kind, s in kinds.items()))
     ranks = [machine["ranks"][-1] for machine in workers]
     typical, slow = (median(it[key] for it in ranks) for key in ("median_wait_ms", "p99_wait_ms"))
     print(f"- One wait for spikes: typically {typical:.2f} ms, and the slowest 1% over {slow:.1f} ms.")
-    print(
-        "\n| machine | the others' waits that it ended | its engine, s | its cores stolen |\n|---|--:|--:|--:|"
-    )
+    print("\n| machine | share of all waits that it ended | its engine, s | its cores stolen |")
+    print("|---|--:|--:|--:|")
     rows = []
     for machine in workers:
         awaited_s = sum(total[f"wait for rank {rank['rank']}"] for rank in machine["ranks"][-1:])
@@ -125,7 +130,7 @@ def main(paths: list[str]) -> None:
         print(f"| {name} | {' | '.join(cells)} |")
     print()
     boundaries = [(name, percentile(times, 0.9)) for name, times in ends.items() if times]
-    for (_, start), (name, end) in zip(boundaries, boundaries[1:], strict=False):
+    for (_, start), (name, end) in pairwise(boundaries):
         print_use(f"Until {name}", workers, start, end)
     print("\nThe steps of the last epoch:")
     steady = next(time for name, time in reversed(boundaries) if name.startswith("steps"))
