@@ -26,3 +26,4 @@ The neurons that a survivor already has stay in ordinary memory, where they fitt
 
 **Tests that changed.** The test above keeps its model, machines and limit, and asks for a paged plan where it asked for a number of lots.
 The simulation's test that newcomers end the turns now asks that they cost the stop none of its work.
+Another let machines without room for even one lot leave at once with a warning. That cannot happen any more, so it now asks that they begin to page as promptly, and commit their steps.

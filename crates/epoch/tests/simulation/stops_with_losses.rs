@@ -182,16 +182,18 @@ fn a_lack_of_memory_that_is_over_does_not_cost_a_stop_its_steps() {
 }
 
 #[test]
-fn machines_without_room_for_the_lost_neurons_leave_at_once_and_say_what_is_not_committed() {
+fn machines_that_have_long_waited_for_more_memory_commit_their_steps_when_stopped() {
     scenario(Physics { machines_for_memory: 4, ..ENDLESS }, async |world| {
         at_work(world, &in_one_window(4)).await;
         leader(world).await.end(Fate::Killed);
         sleep(30 * SECOND).await;
         let (survivors, records) = (world.alive(), world.history().await.records());
-        stop(&survivors);
-        assert!(world.within(3 * SECOND, || world.alive().is_empty()).await);
-        assert!(survivors.iter().all(|machine| machine.has_warned("more memory")));
-        assert!(world.history().await.records() <= records + 1, "they took the lead one after the other");
+        let taken = stop(&survivors);
+        assert!(world.within(3 * SECOND, || survivors.iter().all(|it| it.has_warned("page it"))).await);
+        world.settle().await;
+        assert!(taken > 0 && survivors.iter().all(|machine| machine.outcome().log.committed() >= taken));
+        // An epoch, its commit, and the record that dismisses them.
+        assert!(world.history().await.records() <= records + 3, "they took the lead one after the other");
     });
 }
 
