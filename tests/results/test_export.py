@@ -1,6 +1,8 @@
 """Exported files, read back by each format's own library and compared with `ranvier spikes`."""
 
+import hashlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -161,6 +163,34 @@ def test_memory_does_not_follow_the_number_of_spikes(flood: Path, tmp_path: Path
     assert f"wrote {spikes:,} spikes".encode() in said[-1]
     assert int(peak_kib) * 1024 < 3 * spikes
     path.unlink()
+
+
+@pytest.mark.parametrize(
+    "command", ["spikes", "statistics --by-neuron", "statistics --json", ".h5", ".nwb", ".parquet"]
+)
+def test_a_large_read_gives_the_same_on_one_core_and_on_all(
+    flood: Path, tmp_path: Path, command: str
+) -> None:
+    def digest_on(cores: set[int]) -> str:
+        ranvier, path = (
+            ["taskset", "--cpu-list", ",".join(map(str, cores)), RANVIER],
+            tmp_path / f"out{command}",
+        )
+        if not command.startswith("."):
+            return hashlib.sha256(output_of(*ranvier, *command.split(), flood)).hexdigest()
+        output_of(*ranvier, "export", flood, path)
+        digest = hashlib.sha256(path.read_bytes() if command != ".nwb" else b"")
+        if command == ".nwb":
+            # The file also has a date and random ids.
+            with h5py.File(path) as file:
+                digest.update(
+                    file["units/spike_times"][:].tobytes() + file["units/spike_times_index"][:].tobytes()
+                )
+        path.unlink()
+        return digest.hexdigest()
+
+    cores = os.sched_getaffinity(0)
+    assert digest_on({min(cores)}) == digest_on(cores)
 
 
 def test_sonata_has_a_distinct_group_for_each_recorded_population(awkward: Path, tmp_path: Path) -> None:

@@ -161,24 +161,33 @@ impl Csv {
         Ok(Self(out))
     }
 
-    /// Writes some integers and then `reals`, each with the fewest digits that read back as the same number.
     pub fn row<const N: usize>(&mut self, integers: [u32; N], reals: &[f64]) -> io::Result<()> {
-        for (nth, integer) in integers.into_iter().enumerate() {
-            if nth > 0 {
-                self.0.write_all(b",")?;
-            }
-            self.0.write_all(itoa::Buffer::new().format(integer).as_bytes())?;
-        }
-        for &real in reals {
-            self.0.write_all(b",")?;
-            self.0.write_all(ryu::Buffer::new().format(real).as_bytes())?;
-        }
-        self.0.write_all(b"\n")
+        csv_row(&mut self.0, integers, reals)
+    }
+
+    /// Writes rows that [`csv_row`] has made.
+    pub fn rows(&mut self, text: &[u8]) -> io::Result<()> {
+        self.0.write_all(text)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
     }
+}
+
+/// Writes some integers and then `reals`, each with the fewest digits that read back as the same number.
+pub fn csv_row<const N: usize>(out: &mut impl Write, integers: [u32; N], reals: &[f64]) -> io::Result<()> {
+    for (nth, integer) in integers.into_iter().enumerate() {
+        if nth > 0 {
+            out.write_all(b",")?;
+        }
+        out.write_all(itoa::Buffer::new().format(integer).as_bytes())?;
+    }
+    for &real in reals {
+        out.write_all(b",")?;
+        out.write_all(ryu::Buffer::new().format(real).as_bytes())?;
+    }
+    out.write_all(b"\n")
 }
 
 /// Says that a run has fewer machines than it was launched for, if it does.

@@ -1,14 +1,17 @@
 //! Distributes one stream of items over many arrays in a file, in few and long writes.
 
+use ranvier_store::Workers;
+
 use crate::{ExportError, Result};
 
-/// This many items are buffered for all arrays together, plus one batch.
-const MOST_WAITING: usize = 1 << 20;
+/// For each thread, this many items are buffered for all arrays together, plus one batch.
+const MOST_WAITING: usize = 1 << 18;
 
 /// Arrays of known lengths, each filled from front to back.
 pub struct ArrayWriter<T> {
     arrays: Vec<ArrayBuffer<T>>,
     waiting: usize,
+    workers: Workers,
 }
 
 struct ArrayBuffer<T> {
@@ -17,21 +20,28 @@ struct ArrayBuffer<T> {
     waiting: Vec<T>,
 }
 
-impl<T> ArrayWriter<T> {
-    pub fn new(lengths: impl IntoIterator<Item = u64>) -> Self {
+impl<T: Copy + Send + Sync> ArrayWriter<T> {
+    pub fn new(lengths: impl IntoIterator<Item = u64>, workers: Workers) -> Self {
         let arrays =
             lengths.into_iter().map(|length| ArrayBuffer { length, written: 0, waiting: Vec::new() });
-        Self { arrays: arrays.collect(), waiting: 0 }
+        Self { arrays: arrays.collect(), waiting: 0, workers }
     }
 
-    pub fn push(&mut self, array: usize, item: T) {
-        self.arrays[array].waiting.push(item);
-        self.waiting += 1;
+    /// Appends something for each item of the `chunks`. `place` says what, and to which array.
+    pub fn extend<'a, I: Sync + 'a>(
+        &mut self,
+        chunks: impl IntoIterator<Item = &'a [I]>,
+        place: impl Fn(&I) -> (usize, T) + Send + Sync,
+    ) {
+        let by_array = self.workers.partition(chunks, self.arrays.len(), place);
+        self.waiting += by_array.iter().flatten().map(Vec::len).sum::<usize>();
+        let tasks = self.arrays.iter_mut().zip(by_array).filter(|(_, pieces)| !pieces.is_empty());
+        self.workers.map(tasks, |(array, pieces)| pieces.iter().for_each(|it| array.waiting.extend(it)));
     }
 
     /// Once enough is waiting, calls `write(array, offset, items)` for each array that has any.
     pub fn flush_if_full(&mut self, write: impl FnMut(usize, u64, &[T]) -> Result<()>) -> Result<()> {
-        if self.waiting < MOST_WAITING { Ok(()) } else { self.drain(write) }
+        if self.waiting < MOST_WAITING * self.workers.count() { Ok(()) } else { self.drain(write) }
     }
 
     /// Writes the rest. An array that is not full would read as zeros, so that is an error.

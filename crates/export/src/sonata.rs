@@ -43,10 +43,13 @@ pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
         hdf5::write_at(timestamps, offset, &times_ms)?;
         Ok(hdf5::write_at(node_ids, offset, &ids)?)
     };
-    let mut writer = ArrayWriter::new(counts.iter().copied());
     let mut reader = selection.read::<Spike>(selection.span());
+    let mut writer = ArrayWriter::new(counts.iter().copied(), reader.workers().clone());
+    let header = selection.log().header();
     while let Some(batch) = next_batch(&mut reader).await? {
-        batch.events.into_iter().for_each(|spike| writer.push(selection.population_of(spike.neuron), spike));
+        writer.extend(reader.workers().chunks(&batch.events), |&spike| {
+            (header.population_of(spike.neuron), spike)
+        });
         writer.flush_if_full(write)?;
     }
     writer.finish(write)?;

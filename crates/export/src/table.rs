@@ -6,11 +6,12 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int32Type};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{KeyValue, SortingColumn};
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use ranvier_model::{Sample, Spike};
-use ranvier_store::{Reader, RecordedEvent};
+use parquet::schema::types::SchemaDescriptor;
+use ranvier_model::{EncodedColumn, Sample, Spike};
+use ranvier_store::{Reader, RecordedEvent, RunHeader};
 use serde_json::Value;
 
 use crate::coordinates::Coordinates;
@@ -24,8 +25,8 @@ const COLUMNS: &str = "
     required binary population (string);
 ";
 
-/// The number of rows in a row group. A reader that filters by time can skip whole groups.
-pub const GROUP_ROWS: usize = 1 << 20;
+/// The number of rows in a row group. A reader that filters by time can skip whole groups, and each thread encodes one at a time.
+pub const GROUP_ROWS: usize = 1 << 17;
 const CHUNK_ROWS: usize = 1 << 13;
 
 pub async fn write_spikes(selection: &Selection, output: &AtomicFile) -> Result<u64> {
@@ -62,17 +63,23 @@ async fn write<E: RecordedEvent>(
         "message {name} {{ {COLUMNS} {} }}",
         String::from_iter(reals)
     ))?);
-    let mut file = SerializedFileWriter::new(output.file(), schema, Arc::new(properties(provenance, 2)))?;
-    let mut events = Vec::new();
-    while let Some(batch) = next_batch(&mut reader).await? {
-        events.extend(batch.events);
-        if events.len() >= GROUP_ROWS {
-            write_group(file.next_row_group()?, selection, &coordinates, &events, value)?;
-            events.clear();
+    let (columns, properties) =
+        (SchemaDescriptor::new(Arc::clone(&schema)), Arc::new(properties(provenance, 2)));
+    let mut file = SerializedFileWriter::new(output.file(), schema, Arc::clone(&properties))?;
+    let encoder = GroupEncoder { header: selection.log().header(), coordinates, columns, properties, value };
+    let (mut events, workers, mut has_more) = (Vec::new(), reader.workers().clone(), true);
+    while has_more {
+        let batch = next_batch(&mut reader).await?;
+        has_more = batch.is_some();
+        batch.into_iter().for_each(|batch| events.extend(batch.events));
+        let round = GROUP_ROWS * workers.count();
+        let ready = if has_more { events.len() / round * round } else { events.len() };
+        for chunks in workers.map(events[..ready].chunks(GROUP_ROWS), |rows| encoder.encode(rows)) {
+            let mut group = file.next_row_group()?;
+            chunks?.into_iter().try_for_each(|chunk| chunk.append_to(&mut group))?;
+            group.close()?;
         }
-    }
-    if !events.is_empty() {
-        write_group(file.next_row_group()?, selection, &coordinates, &events, value)?;
+        events.drain(..ready);
     }
     Ok(file.close()?.file_metadata().num_rows() as u64)
 }
@@ -90,31 +97,47 @@ pub fn properties(provenance: &Value, sorting_columns: i32) -> WriterProperties 
 
 type RowGroup<'a, 'f> = SerializedRowGroupWriter<'a, &'f File>;
 
-fn write_group<E: RecordedEvent>(
-    mut group: RowGroup,
-    selection: &Selection,
-    coordinates: &Coordinates,
-    events: &[E],
+/// Encodes the row groups of one table, on any thread.
+struct GroupEncoder<'a, E> {
+    header: &'a RunHeader,
+    coordinates: Coordinates,
+    columns: SchemaDescriptor,
+    properties: WriterPropertiesPtr,
     value: ValueOf<E>,
-) -> Result<(), ParquetError> {
-    let populations = selection.log().header().populations.iter();
-    let names: Vec<ByteArray> = populations.map(|population| population.name.as_str().into()).collect();
-    let grid = selection.time_grid();
-    write_column::<Int32Type, E>(&mut group, events, |event| event.place().0.cast_signed())?;
-    write_column::<Int32Type, E>(&mut group, events, |event| event.place().1.cast_signed())?;
-    write_column::<DoubleType, E>(&mut group, events, |event| grid.ms(event.place().0))?;
-    write_column::<ByteArrayType, E>(&mut group, events, |event| {
-        names[selection.population_of(event.place().1)].clone()
-    })?;
-    if let Some(value) = value {
-        write_column::<DoubleType, E>(&mut group, events, value)?;
+}
+
+impl<E: RecordedEvent> GroupEncoder<'_, E> {
+    fn encode(&self, events: &[E]) -> Result<Vec<EncodedColumn>, ParquetError> {
+        // A name is counted each time it is cloned, so threads do not share them.
+        let names =
+            Vec::from_iter(self.header.populations.iter().map(|it| ByteArray::from(it.name.as_str())));
+        let grid = self.header.time_grid();
+        let mut chunks = vec![
+            self.column::<Int32Type>(0, events, |event| event.place().0.cast_signed())?,
+            self.column::<Int32Type>(1, events, |event| event.place().1.cast_signed())?,
+            self.column::<DoubleType>(2, events, |event| grid.ms(event.place().0))?,
+            self.column::<ByteArrayType>(3, events, |event| {
+                names[self.header.population_of(event.place().1)].clone()
+            })?,
+        ];
+        if let Some(value) = self.value {
+            chunks.push(self.column::<DoubleType>(chunks.len(), events, value)?);
+        }
+        for axis in 0..self.coordinates.axes.len() {
+            let along = |event: &E| self.coordinates.coordinate(event.place().1, axis);
+            chunks.push(self.column::<DoubleType>(chunks.len(), events, along)?);
+        }
+        Ok(chunks)
     }
-    for axis in 0..coordinates.axes.len() {
-        write_column::<DoubleType, E>(&mut group, events, |event| {
-            coordinates.coordinate(event.place().1, axis)
-        })?;
+
+    fn column<T: DataType>(
+        &self,
+        nth: usize,
+        events: &[E],
+        value: impl Fn(&E) -> T::T,
+    ) -> Result<EncodedColumn, ParquetError> {
+        EncodedColumn::new::<T>(events.iter().map(value), self.columns.column(nth), &self.properties)
     }
-    group.close().map(drop)
 }
 
 pub fn write_column<T: DataType, E>(

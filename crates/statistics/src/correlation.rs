@@ -78,13 +78,16 @@ impl Coincidences {
         self.neurons.len() as u32
     }
 
-    pub fn add(&mut self, group: usize, position: u32) {
-        if let Some(row) = self.samples[group].row_of(position) {
-            if self.counts[row] == 0 {
-                self.active.push(row);
-            }
-            self.counts[row] += 1;
+    /// The row of the neuron at this `position` in a `group`, if it is sampled.
+    pub fn row_of(&self, group: usize, position: u32) -> Option<usize> {
+        self.samples[group].row_of(position)
+    }
+
+    pub fn add(&mut self, row: usize) {
+        if self.counts[row] == 0 {
+            self.active.push(row);
         }
+        self.counts[row] += 1;
     }
 
     /// Adds up the current bin, if `bin` is a later one. Those in between are empty, and add nothing.

@@ -44,8 +44,6 @@ pub(crate) struct GroupIndex {
     pub groups: Vec<Range<usize>>,
     /// In the order of their neurons.
     ranges: Vec<GroupRange>,
-    /// The place of the range that was found last. The spikes of a step are sorted, so it mostly holds the next too.
-    latest: usize,
 }
 
 struct GroupRange {
@@ -67,15 +65,16 @@ impl GroupIndex {
             before += size as usize;
         }
         ranges.sort_by_key(|range| range.neurons.start);
-        Self { groups: columns, ranges, latest: 0 }
+        Self { groups: columns, ranges }
     }
 
-    pub fn of(&mut self, neuron: NeuronId) -> Option<(usize, u32)> {
+    /// `latest` is the place of the range that was found last. The spikes of a step are sorted, so it mostly holds the next too.
+    pub fn of(&self, neuron: NeuronId, latest: &mut usize) -> Option<(usize, u32)> {
         let holds = |range: &&GroupRange| range.neurons.contains(&neuron);
-        if self.ranges.get(self.latest).filter(holds).is_none() {
-            self.latest = self.ranges.partition_point(|range| range.neurons.end <= neuron);
+        if self.ranges.get(*latest).filter(holds).is_none() {
+            *latest = self.ranges.partition_point(|range| range.neurons.end <= neuron);
         }
-        let range = self.ranges.get(self.latest).filter(holds)?;
+        let range = self.ranges.get(*latest).filter(holds)?;
         Some((range.group, range.first_position + (neuron - range.neurons.start)))
     }
 }

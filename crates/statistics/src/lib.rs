@@ -15,8 +15,8 @@ mod train;
 use std::ops::Range;
 
 use ranvier_model::{Spike, Step, TimeGrid};
-use ranvier_simd::hints::{Zeroed, prefetch};
-use ranvier_store::{LogSummary, Query, Store, StoreError};
+use ranvier_simd::hints::Zeroed;
+use ranvier_store::{LogSummary, Query, Store, StoreError, Workers};
 use serde::{Deserialize, Serialize};
 
 use self::bins::TimeBins;
@@ -114,7 +114,7 @@ impl Statistics {
         let query = Query { steps: span.start + 1..=span.end, neurons, follow: false };
         let mut reader = store.read::<Spike>(log.clone(), &query);
         while let Some(batch) = reader.next_batch().await? {
-            sums.add(&batch.events);
+            sums.add(&batch.events, reader.workers());
             // Decoding never yields by itself, so it could not be interrupted otherwise.
             tokio::task::yield_now().await;
         }
@@ -152,6 +152,17 @@ struct Accumulator {
     welch: Welch,
 }
 
+/// What some spikes add to each kind of sum, in their order.
+#[derive(Default)]
+struct Located {
+    /// The place of each spike's train, and its step.
+    trains: Vec<(u32, Step)>,
+    /// A bin of the spectra, a group, and a number of spikes.
+    counts: Vec<(u32, u32, u32)>,
+    /// For each spike of a neuron that is sampled for the correlations: its bin, and the neuron's row.
+    sampled: Vec<(u32, u32)>,
+}
+
 impl Accumulator {
     fn new(grid: TimeGrid, span: Range<Step>, groups: &[NeuronGroup], binning: Binning) -> Self {
         let bins = |width_ms| TimeBins::new(grid, &span, width_ms);
@@ -171,25 +182,48 @@ impl Accumulator {
     }
 
     /// Spikes have to come in the order of their steps.
-    fn add(&mut self, spikes: &[Spike]) {
-        let mut places = Vec::new();
+    fn add(&mut self, spikes: &[Spike], workers: &Workers) {
+        let mut located = workers.map(workers.chunks(spikes), |chunk| self.locate(chunk));
+        for Located { counts, sampled, .. } in &mut located {
+            for (bin, group, spikes) in counts.drain(..) {
+                self.welch.advance_to(bin);
+                self.welch.add(group as usize, spikes);
+            }
+            for (bin, row) in sampled.drain(..) {
+                self.coincidences.advance_to(bin);
+                self.coincidences.add(row as usize);
+            }
+        }
+        let (chunks, bins) = (located.iter().map(|it| &it.trains[..]), self.fano_bins);
+        let row_of = |&(train, step): &(u32, Step)| (train as usize, step);
+        workers.update_rows(&mut self.trains, chunks, row_of, |train, step| {
+            train.add(step, bins.start_of(step))
+        });
+    }
+
+    fn locate(&self, spikes: &[Spike]) -> Located {
+        let (mut located, mut latest_range) = (Located::default(), 0);
+        located.trains.reserve(spikes.len());
         for of_step in spikes.chunk_by(|a, b| a.step == b.step) {
             let step = of_step[0].step;
-            self.coincidences.advance_to(self.coincidences.bins.of(step));
-            self.welch.advance_to(self.welch.bins.of(step));
-            // The sums of a large run's neurons do not fit in the cache. Prefetching all that this step needs lets the
-            // misses overlap.
+            let (spectrum_bin, correlation_bin) = (self.welch.bins.of(step), self.coincidences.bins.of(step));
             for spike in of_step {
-                let Some((group, position)) = self.positions.of(spike.neuron) else { continue };
-                let place = self.positions.groups[group].start + position as usize;
-                prefetch(&self.trains, place);
-                places.push(place);
-                self.coincidences.add(group, position);
-                self.welch.add(group);
+                let Some((group, position)) = self.positions.of(spike.neuron, &mut latest_range) else {
+                    continue;
+                };
+                located.trains.push((self.positions.groups[group].start as u32 + position, step));
+                located.sampled.extend(
+                    self.coincidences.row_of(group, position).map(|row| (correlation_bin, row as u32)),
+                );
+                match located.counts.last_mut() {
+                    Some((bin, its_group, count)) if (*bin, *its_group) == (spectrum_bin, group as u32) => {
+                        *count += 1
+                    }
+                    _ => located.counts.push((spectrum_bin, group as u32, 1)),
+                }
             }
-            let bin_start = self.fano_bins.start_of(step);
-            places.drain(..).for_each(|place| self.trains[place].add(step, bin_start));
         }
+        located
     }
 
     fn finish(self) -> Statistics {

@@ -74,8 +74,8 @@ impl Welch {
         self.window.len() as Step * self.bins.width
     }
 
-    pub fn add(&mut self, group: usize) {
-        self.groups[group].counts[self.filled] += 1;
+    pub fn add(&mut self, group: usize, spikes: u32) {
+        self.groups[group].counts[self.filled] += u64::from(spikes);
     }
 
     /// Completes all bins before this one.

@@ -45,6 +45,7 @@ mod stretches;
 mod trial;
 mod verify;
 mod waypoint;
+mod workers;
 
 pub use backend::{Backend, BackendError, Creation, FileSystem};
 pub use buffer::{BufferReuse, PooledBuffer};
@@ -72,3 +73,4 @@ pub use stretches::StretchCounts;
 pub use trial::{Transfer, Trial};
 pub use verify::{Damage, PartContent, Verification};
 pub use waypoint::Waypoint;
+pub use workers::Workers;

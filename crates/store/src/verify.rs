@@ -1,15 +1,19 @@
 //! Reading every part that the log names, and comparing it with what the log says.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ranvier_model::{Digest, NeuronId, NeuronStates, Sample, Spike, Step};
+use ranvier_model::{Digest, NeuronId, Sample, Spike, Step};
 use serde::Serialize;
 
 use crate::layout::{INPUTS, SPIKES, STATE, checkpoint_key, list_key, window_glob};
 use crate::log::Restored;
 use crate::part::{MISSING, RecordedEvent, Section, SectionFilter, SectionKind, malformed};
-use crate::{Activity, Commit, History, Parts, PopulationInfo, Result, RunHeader, Store, StoreError};
+use crate::{
+    Activity, Commit, History, Part, Parts, PopulationInfo, Result, RunHeader, Store, StoreError, Workers,
+};
 
 const WINDOWS_IN_FLIGHT: usize = 8;
+/// So much state takes about as long to check as one spike.
+const STATE_BYTES_AN_EVENT: u64 = 16;
 
 /// What [`Store::verify`] found.
 #[derive(Clone, Debug, PartialEq)]
@@ -96,13 +100,15 @@ impl Store {
         let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
         self.check_no_epoch_is_lost(&history).await?;
         let header = history.header();
+        let state_bytes = history.commits().last().map_or(0, |last| last.state.bytes());
+        let workers = &Workers::for_events(history.totals().spikes() + state_bytes / STATE_BYTES_AN_EVENT);
         // The last state goes first, since a live run soon collects it.
         let mut damage = match history.commits().last() {
-            Some(last) => self.verify_state(header, &last.state, PartContent::LastState).await?,
+            Some(last) => self.verify_state(header, &last.state, PartContent::LastState, workers).await?,
             None => Vec::new(),
         };
         if let Some(first) = history.first_state() {
-            damage.extend(self.verify_state(header, first, PartContent::FirstState).await?);
+            damage.extend(self.verify_state(header, first, PartContent::FirstState, workers).await?);
         }
         damage.extend(wrong_checkpoints);
         damage.extend(self.hidden_damage(&history).await?);
@@ -115,9 +121,10 @@ impl Store {
             .commits()
             .iter()
             .map(async |it| {
-                let mut damage = self.verify_window(header, &recorded(it).populations, it).await?;
+                let mut damage = self.verify_window(header, &recorded(it).populations, it, workers).await?;
                 if it.end() < history.committed() && history.kept_states().contains(it.end()) {
-                    damage.extend(self.verify_state(header, &it.state, PartContent::KeptState).await?);
+                    damage
+                        .extend(self.verify_state(header, &it.state, PartContent::KeptState, workers).await?);
                 }
                 Result::<_>::Ok(damage)
             })
@@ -202,26 +209,45 @@ impl Store {
         header: &RunHeader,
         recorded: &[PopulationInfo],
         commit: &Commit,
+        workers: &Workers,
     ) -> Result<Vec<Damage>> {
         let mut found = Activity::silence(header.populations.len());
         let in_window = |step| commit.start < step && step <= commit.end();
-        let inspect = |section: Section| match section.header.kind {
-            SectionKind::Spikes => all_events(section, |spike: Spike| {
-                let population = header.population_of(spike.neuron);
-                let digest = Digest::of_spikes([&spike]);
-                (found.digest, found.kept_digest) = (found.digest + digest, found.kept_digest + digest);
-                found.counts.get_mut(population).map(|count| *count += 1).is_some() && in_window(spike.step)
-            }),
-            kind @ (SectionKind::Samples
-            | SectionKind::SamplesOf(_)
-            | SectionKind::SamplesNamed(_)
-            | SectionKind::Signal { .. }) => all_events(section, |sample: Sample| {
-                found.kept_digest = found.kept_digest + kind.digest(&sample);
-                in_window(sample.step)
-            }),
-            SectionKind::States | SectionKind::Inputs => false,
+        // Gives a section's digests, and its counts from its first population on.
+        let inspect = |section: Section| {
+            let neurons = section.header.neurons();
+            let first = header.population_of(neurons.start);
+            let mut own =
+                Activity::silence(header.population_of(neurons.end.checked_sub(1)?).checked_sub(first)? + 1);
+            let ends = Vec::from_iter(
+                header.populations.iter().skip(first).take(own.counts.len()).map(|it| it.neurons.end),
+            );
+            let is_sound = match section.header.kind {
+                SectionKind::Spikes => all_events(section, |spike: Spike| {
+                    let digest = Digest::of_spikes([&spike]);
+                    (own.digest, own.kept_digest) = (own.digest + digest, own.kept_digest + digest);
+                    let population = ends.partition_point(|&end| end <= spike.neuron);
+                    own.counts[population] += 1;
+                    population < ends.len() && in_window(spike.step)
+                }),
+                kind @ (SectionKind::Samples
+                | SectionKind::SamplesOf(_)
+                | SectionKind::SamplesNamed(_)
+                | SectionKind::Signal { .. }) => all_events(section, |sample: Sample| {
+                    own.kept_digest = own.kept_digest + kind.digest(&sample);
+                    in_window(sample.step)
+                }),
+                SectionKind::States | SectionKind::Inputs => false,
+            };
+            is_sound.then_some((first, own))
         };
-        let mut damage = self.inspect_parts(&commit.spikes, PartContent::Spikes, inspect).await?;
+        let add = |(first, own): (usize, Activity)| {
+            found.counts.iter_mut().skip(first).zip(own.counts).for_each(|(count, more)| *count += more);
+            (found.digest, found.kept_digest) =
+                (found.digest + own.digest, found.kept_digest + own.kept_digest);
+        };
+        let mut damage =
+            self.inspect_parts(&commit.spikes, PartContent::Spikes, workers, inspect, add).await?;
 
         let mut expected = commit.activity.clone();
         let populations = expected.counts.iter_mut().zip(&found.counts).zip(recorded);
@@ -237,8 +263,8 @@ impl Store {
             damage.push(Damage { key, why, end: commit.end(), content: PartContent::Spikes });
         }
         if let Some(inputs) = &commit.inputs {
-            let is_sound = |section: Section| section.into_inputs().is_some();
-            damage.extend(self.inspect_parts(inputs, PartContent::Inputs, is_sound).await?);
+            let inspect = |section: Section| section.into_inputs().map(drop);
+            damage.extend(self.inspect_parts(inputs, PartContent::Inputs, workers, inspect, drop).await?);
         }
         Ok(damage)
     }
@@ -248,26 +274,26 @@ impl Store {
         header: &RunHeader,
         parts: &Parts,
         content: PartContent,
+        workers: &Workers,
     ) -> Result<Vec<Damage>> {
         let mut held = Vec::new();
+        // Gives the neurons whose state a section holds, if it holds any.
         let inspect = |section: Section| match section.header.kind {
-            SectionKind::States if crate::old::has_no_columns(parts) => {
-                held.push(section.header.neurons());
-                true
-            }
+            SectionKind::States if crate::old::has_no_columns(parts) => Some(Some(section.header.neurons())),
             SectionKind::States => {
-                let hold =
-                    |states: NeuronStates| held.extend((!states.is_supplement()).then_some(states.neurons));
-                section.into_states().map(hold).is_some()
+                section.into_states().map(|it| (!it.is_supplement()).then_some(it.neurons))
             }
-            SectionKind::Spikes => all_events(section, |spike: Spike| spike.step <= parts.end),
+            SectionKind::Spikes => {
+                all_events(section, |spike: Spike| spike.step <= parts.end).then_some(None)
+            }
             SectionKind::Samples
             | SectionKind::SamplesOf(_)
             | SectionKind::SamplesNamed(_)
             | SectionKind::Signal { .. }
-            | SectionKind::Inputs => false,
+            | SectionKind::Inputs => None,
         };
-        let mut damage = self.inspect_parts(parts, content, inspect).await?;
+        let mut damage =
+            self.inspect_parts(parts, content, workers, inspect, |neurons| held.extend(neurons)).await?;
         held.sort_by_key(|neurons| neurons.start);
         let reach =
             held.iter().try_fold(0, |next: NeuronId, neurons| (neurons.start == next).then_some(neurons.end));
@@ -281,12 +307,15 @@ impl Store {
         Ok(damage)
     }
 
-    /// Reads one part at a time, and names those that fail their checksums or the inspection.
-    async fn inspect_parts(
+    /// Reads the parts, and names those that fail their checksums or have a section for which `inspect` gives `None`. What it
+    /// gives for the sections of the other parts goes to `add`.
+    async fn inspect_parts<T: Send>(
         &self,
         parts: &Parts,
         content: PartContent,
-        mut is_sound: impl FnMut(Section) -> bool,
+        workers: &Workers,
+        inspect: impl Fn(Section) -> Option<T> + Send + Sync,
+        mut add: impl FnMut(T),
     ) -> Result<Vec<Damage>> {
         let everything = SectionFilter::everything();
         let folder = match content {
@@ -295,9 +324,15 @@ impl Store {
             _ => STATE,
         };
         let mut damage = Vec::new();
-        for (key, part) in parts.files(folder).collect::<Vec<_>>() {
-            let outcome = self.read_part(&key, part, &everything).await.and_then(|sections| {
-                sections.into_iter().all(&mut is_sound).then_some(()).ok_or_else(|| malformed(&key))
+        let everything = &everything;
+        let read = async |(key, part): (String, &Part)| (self.read_part(&key, part, everything).await, key);
+        // The next parts are read meanwhile, but only one for every few threads, since each takes memory.
+        let mut reads =
+            stream::iter(Vec::from_iter(parts.files(folder).map(read))).buffered(workers.count().div_ceil(8));
+        while let Some((sections, key)) = reads.next().await {
+            let outcome = sections.and_then(|sections| {
+                let findings: Option<Vec<T>> = workers.map(sections, &inspect).into_iter().collect();
+                findings.map(|it| it.into_iter().for_each(&mut add)).ok_or_else(|| malformed(&key))
             });
             match outcome {
                 Err(StoreError::DamagedPart { key, why }) => {
@@ -339,7 +374,9 @@ mod tests {
         store.write(&part).await.unwrap();
 
         let mut parts = Parts { author, end: 5, shares: vec![vec![part.description]] };
-        let damage = async |parts: &Parts| store.verify_state(&header, parts, PartContent::LastState).await;
+        let damage = async |parts: &Parts| {
+            store.verify_state(&header, parts, PartContent::LastState, &Workers::default()).await
+        };
         assert_eq!(damage(&parts).await.unwrap()[0].why, "has a malformed section");
         parts.shares[0][0].name = None;
         assert!(damage(&parts).await.unwrap().is_empty());

@@ -12,14 +12,14 @@ use ranvier_store::{Alike, LogSummary, Query, Reader, RecordedEvent, RunHeader, 
 use super::query::holds_any;
 use crate::args::{ReadArgs, SamplesArgs};
 use crate::exit::Exit;
-use crate::output::{Csv, note};
+use crate::output::{Csv, csv_row, note};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The time between two looks at a run whose epoch has ended, while a longer launch takes over.
 const AWAIT_LONGER_LAUNCH: Duration = Duration::from_millis(200);
 
 pub async fn spikes(args: ReadArgs) -> Result<Exit> {
-    let row = |csv: &mut Csv, spike: Spike| csv.row([spike.step, spike.neuron], &[]);
+    let row = |text: &mut Vec<u8>, spike: Spike| csv_row(text, [spike.step, spike.neuron], &[]);
     let (store, log) = open(&args).await?;
     let query = Query { follow: args.follow, ..args.selection.query(log.header(), true)? };
     print(&store, &query, store.read(log, &query), &["step", "neuron"], row).await
@@ -35,7 +35,8 @@ pub async fn samples(args: SamplesArgs) -> Result<Exit> {
 
 /// Without a `variable`, they are those of the membrane potential.
 async fn print_samples(args: ReadArgs, variable: Option<&str>) -> Result<Exit> {
-    let row = |csv: &mut Csv, sample: Sample| csv.row([sample.step, sample.neuron], &[sample.value]);
+    let row =
+        |text: &mut Vec<u8>, sample: Sample| csv_row(text, [sample.step, sample.neuron], &[sample.value]);
     let (store, log) = open(&args).await?;
     let query = Query { follow: args.follow, ..args.selection.query(log.header(), false)? };
     let (variable, column) = match variable {
@@ -94,7 +95,7 @@ async fn print<E: RecordedEvent>(
     query: &Query,
     mut reader: Reader<E>,
     columns: &[&str],
-    row: impl Fn(&mut Csv, E) -> io::Result<()>,
+    row: impl Fn(&mut Vec<u8>, E) -> io::Result<()> + Sync,
 ) -> Result<Exit> {
     let (run, mut scripts, mut last_reason) = (reader.log().run(), None, None);
     if query.follow {
@@ -104,7 +105,11 @@ async fn print<E: RecordedEvent>(
     csv.flush()?;
     loop {
         while let Some(batch) = with_retries(query.follow, async || reader.next_batch().await).await? {
-            batch.events.into_iter().try_for_each(|event| row(&mut csv, event))?;
+            let texts = reader.workers().map(reader.workers().chunks(&batch.events), |events| {
+                let mut text = Vec::with_capacity(2 * size_of_val(events));
+                events.iter().try_for_each(|&event| row(&mut text, event)).map(|()| text)
+            });
+            texts.into_iter().try_for_each(|text| csv.rows(&text?))?;
             csv.flush()?;
         }
         let log = reader.log();

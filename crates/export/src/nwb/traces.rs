@@ -62,13 +62,10 @@ async fn write_variable(
         let (data, width) = &series[&index];
         Ok(data.write_slice(&[offset / width, 0], &[values.len() as u64 / width, *width], values)?)
     };
-    let mut writer = ArrayWriter::new(lengths);
     let mut reader = selection.read::<Sample>(selection.span()).of_variable(variable, number);
+    let mut writer = ArrayWriter::new(lengths, reader.workers().clone());
     while let Some(batch) = next_batch(&mut reader).await? {
-        batch
-            .events
-            .iter()
-            .for_each(|sample| writer.push(selection.population_of(sample.neuron), sample.value));
+        writer.extend([&batch.events[..]], |sample| (selection.population_of(sample.neuron), sample.value));
         writer.flush_if_full(write)?;
     }
     writer.finish(write)

@@ -31,14 +31,16 @@ pub async fn write(selection: &Selection, table: &H5Group, scratch: File) -> Res
     let rows = UnitRows::of(selection);
     let mut counts = vec![0; rows.count as usize];
     let mut reader = selection.read::<Spike>(selection.span());
+    let workers = reader.workers().clone();
     while let Some(batch) = next_batch(&mut reader).await? {
-        batch.events.iter().for_each(|spike| counts[rows.of_spike(spike)] += 1);
+        let row_of = |spike: &Spike| (rows.of_spike(spike), ());
+        workers.update_rows(&mut counts, workers.chunks(&batch.events), row_of, |count, ()| *count += 1);
     }
 
-    let mut transpose = Transpose::new(counts, SLAB_SPIKES, scratch);
-    let mut reader = selection.read::<Spike>(selection.span());
+    let mut transpose = Transpose::new(counts, SLAB_SPIKES, scratch, workers.clone());
+    reader = selection.read::<Spike>(selection.span()).with_workers(workers);
     while let Some(batch) = next_batch(&mut reader).await? {
-        transpose.extend(batch.events.iter().map(|spike| (rows.of_spike(spike), spike.step)))?;
+        transpose.extend(&batch.events, |spike| (rows.of_spike(spike), spike.step))?;
     }
 
     let (grid, spikes) = (selection.time_grid(), transpose.len());

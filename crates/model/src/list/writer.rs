@@ -4,18 +4,17 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parquet::basic::{Compression, Encoding};
-use parquet::column::writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer};
-use parquet::data_type::{DataType, DoubleType, Int64Type};
+use parquet::data_type::{DoubleType, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
-use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
+use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
+use parquet::schema::types::SchemaDescriptor;
 use rayon::prelude::*;
 
 use super::with_threads;
+use crate::EncodedColumn;
 use crate::error::{ErrorKind, ModelError, Result};
 
 /// A rank reads at most two row groups that are partly another's.
@@ -81,7 +80,7 @@ impl ListColumns<'_> {
                 rows.par_chunks(GROUP_ROWS).map(|rows| self.encode_group(rows, &columns, &properties));
             for chunks in groups.collect::<Result<Vec<_>, _>>()? {
                 let mut group = writer.next_row_group()?;
-                chunks.into_iter().try_for_each(|(bytes, facts)| group.append_column(&bytes, facts))?;
+                chunks.into_iter().try_for_each(|chunk| chunk.append_to(&mut group))?;
                 group.close()?;
             }
         }
@@ -94,33 +93,17 @@ impl ListColumns<'_> {
         rows: &[(u32, usize)],
         columns: &SchemaDescriptor,
         properties: &WriterPropertiesPtr,
-    ) -> Result<Vec<ColumnChunk>, ParquetError> {
+    ) -> Result<Vec<EncodedColumn>, ParquetError> {
         let (sources, targets): (Vec<i64>, Vec<i64>) =
             rows.iter().map(|&(target, row)| (i64::from(self.source[row]), i64::from(target))).unzip();
         let mut chunks = vec![
-            encode::<Int64Type>(&sources, columns.column(0), properties)?,
-            encode::<Int64Type>(&targets, columns.column(1), properties)?,
+            EncodedColumn::new::<Int64Type>(sources, columns.column(0), properties)?,
+            EncodedColumn::new::<Int64Type>(targets, columns.column(1), properties)?,
         ];
         for (_, values) in self.optional_columns() {
-            let values = Vec::from_iter(rows.iter().map(|&(_, row)| values[row]));
-            chunks.push(encode::<DoubleType>(&values, columns.column(chunks.len()), properties)?);
+            let values = rows.iter().map(|&(_, row)| values[row]);
+            chunks.push(EncodedColumn::new::<DoubleType>(values, columns.column(chunks.len()), properties)?);
         }
         Ok(chunks)
     }
-}
-
-/// One column of one row group, encoded in memory.
-type ColumnChunk = (Bytes, ColumnCloseResult);
-
-fn encode<T: DataType>(
-    values: &[T::T],
-    column: ColumnDescPtr,
-    properties: &WriterPropertiesPtr,
-) -> Result<ColumnChunk, ParquetError> {
-    let mut bytes = TrackedWrite::new(Vec::new());
-    let pages = Box::new(SerializedPageWriter::new(&mut bytes));
-    let mut writer = get_typed_column_writer::<T>(get_column_writer(column, properties.clone(), pages));
-    writer.write_batch(values, None, None)?;
-    let facts = writer.close()?;
-    Ok((bytes.into_inner()?.into(), facts))
 }

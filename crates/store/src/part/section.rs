@@ -88,7 +88,7 @@ pub struct Section {
 }
 
 /// A spike or a sample: something that happens to a neuron at a step.
-pub trait RecordedEvent: Copy + Send {
+pub trait RecordedEvent: Copy + Send + Sync {
     #[doc(hidden)]
     const KIND: SectionKind;
     /// How many bytes it carries besides its place.
@@ -282,8 +282,11 @@ impl<E: RecordedEvent> Iterator for Events<E> {
         let left = self.left.checked_sub(1)?;
         let (position, width) =
             (self.column.checked_add(self.gaps.as_mut()?.next()?)?, self.neurons.len() as u64);
-        self.step = self.step.checked_add(position.checked_div(width)?.try_into().ok()?)?;
-        self.column = position % width;
+        self.column = position;
+        if position >= width {
+            self.step = self.step.checked_add(position.checked_div(width)?.try_into().ok()?)?;
+            self.column = position % width;
+        }
         self.left = left;
         Some(E::take(self.step, self.neurons.start + self.column as u32, &mut self.values))
     }

@@ -16,9 +16,9 @@ pub use self::spread::SpikeSpread;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::log::CommitCursor;
 use crate::part::{RecordedEvent, SectionFilter, SectionKind};
-use crate::{Commit, LogSummary, Parts, Result, Store, StoreError};
+use crate::{Commit, LogSummary, Parts, Result, Store, StoreError, Workers};
 
-/// A batch ends with the first step that takes it past this many events.
+/// A batch has at most about so many events for each thread of its reader.
 const BATCH_EVENTS: usize = 1 << 16;
 
 /// Small windows are fetched together, to hide the store's latency, up to so many parts.
@@ -47,6 +47,19 @@ impl Default for Query {
     }
 }
 
+impl Query {
+    /// About how many spikes it selects, if all neurons fire alike and all the time.
+    fn spikes_in(&self, log: &LogSummary) -> u64 {
+        let (start, all_neurons) = (log.header().start(), log.header().neuron_count() as usize);
+        let steps = (*self.steps.start()).max(start)..log.committed().min(*self.steps.end());
+        let neurons =
+            self.neurons.as_ref().map_or(all_neurons, |it| it.iter().map(|range| range.len()).sum());
+        let share = |part: usize, whole: usize| (part as f64 / whole.max(1) as f64).min(1.0);
+        let share = share(steps.len(), (start..log.committed()).len()) * share(neurons, all_neurons);
+        (log.totals().spikes() as f64 * share) as u64
+    }
+}
+
 /// A stream of [`Spike`](ranvier_model::Spike)s or [`Sample`]s.
 ///
 /// It holds the wanted sections of a few parts, still encoded, however long the windows are. A call that fails
@@ -63,6 +76,7 @@ pub struct Reader<E> {
     /// Where the commits after those are.
     cursor: CommitCursor,
     windows: VecDeque<Merge<E>>,
+    workers: Workers,
 }
 
 impl Store {
@@ -71,6 +85,11 @@ impl Store {
         let log = log.into();
         let through = query.steps.start().saturating_sub(1).max(log.header().start());
         Reader {
+            workers: Workers::for_events(if E::KIND == SectionKind::Spikes {
+                query.spikes_in(&log)
+            } else {
+                0
+            }),
             store: self.clone(),
             filter: match &query.neurons {
                 Some(neurons) => SectionFilter::new(&[E::KIND], neurons),
@@ -121,6 +140,16 @@ impl<E: RecordedEvent> Reader<E> {
         &self.log
     }
 
+    /// The threads that decode its events. They are idle between two batches, so the caller may use them too.
+    pub fn workers(&self) -> &Workers {
+        &self.workers
+    }
+
+    /// Has it decode on these threads, and not on as many as it would choose.
+    pub fn with_workers(self, workers: Workers) -> Self {
+        Self { workers, ..self }
+    }
+
     /// Saves a reader that has not yet been used from searching the log. The `commits` are from [`Store::commits`], for
     /// any span.
     pub fn with_commits(mut self, commits: &[Commit]) -> Self {
@@ -134,7 +163,7 @@ impl<E: RecordedEvent> Reader<E> {
         self
     }
 
-    /// The next events, about 65,000 at most unless one step has more. `None` at the end.
+    /// The next events, about 65,000 at most for each of its threads, unless one step has more. `None` at the end.
     pub async fn next_batch(&mut self) -> Result<Option<Batch<E>>> {
         while self.windows.front().is_none_or(|window| window.needs_parts(self.through)) {
             if let Some(window) = self.windows.front_mut() {
@@ -149,7 +178,8 @@ impl<E: RecordedEvent> Reader<E> {
             }
         }
         let window = &mut self.windows[0];
-        let batch = window.take(self.through, BATCH_EVENTS, &self.filter);
+        let batch =
+            window.take(self.through, BATCH_EVENTS * self.workers.count(), &self.filter, &self.workers);
         let (end, batch) = (window.end, batch.inspect_err(|_| self.rewind())?);
         self.through = batch.through;
         if batch.through == end {

@@ -1,0 +1,130 @@
+//! The threads on which a large read is decoded, and on which its reader works through the events.
+
+use std::sync::Arc;
+
+use ranvier_simd::hints::prefetch;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// A read gets a thread for so many events, up to one for each core. So a small one starts none, and takes little memory.
+const EVENTS_A_THREAD: u64 = 8 << 20;
+/// Work whose pieces may be uneven is cut into so many for each thread.
+const PIECES_A_THREAD: usize = 4;
+/// A row of a table is asked for so many updates before its own, so that the cache misses overlap.
+const PREFETCH_DISTANCE: usize = 16;
+
+/// A pool of threads that ends with its last clone, or only the caller's thread. Rayon's global pool would hang in a process
+/// that Python forks later. No result depends on the number of threads.
+#[derive(Clone, Default)]
+pub struct Workers {
+    pool: Option<Arc<ThreadPool>>,
+}
+
+impl Workers {
+    /// As many as pay for so many `events`.
+    pub fn for_events(events: u64) -> Self {
+        match events / EVENTS_A_THREAD {
+            0 | 1 => Self::default(),
+            worth => {
+                Self::new(std::thread::available_parallelism().map_or(1, usize::from).min(worth as usize))
+            }
+        }
+    }
+
+    /// So many `threads`, or only the caller's if they cannot be had.
+    pub fn new(threads: usize) -> Self {
+        let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build().ok());
+        Self { pool: pool.flatten().map(Arc::new) }
+    }
+
+    /// How many threads work.
+    pub fn count(&self) -> usize {
+        self.pool.as_ref().map_or(1, |pool| pool.current_num_threads())
+    }
+
+    /// The result of `work` for each of the `tasks`, in their order.
+    pub fn map<T: Send, U: Send>(
+        &self,
+        tasks: impl IntoIterator<Item = T>,
+        work: impl Fn(T) -> U + Send + Sync,
+    ) -> Vec<U> {
+        let tasks = Vec::from_iter(tasks);
+        match self.pool.as_ref().filter(|_| tasks.len() > 1) {
+            Some(pool) => pool.install(|| tasks.into_par_iter().map(work).collect()),
+            None => tasks.into_iter().map(work).collect(),
+        }
+    }
+
+    /// Cuts `items` into a chunk for each thread.
+    pub fn chunks<'a, T>(&self, items: &'a [T]) -> std::slice::Chunks<'a, T> {
+        items.chunks(items.len().div_ceil(self.count()).max(1))
+    }
+
+    /// Sorts the items of all `chunks` into so many `buckets`, keeping their order. `place` gives an item's bucket, and what
+    /// goes there. Each bucket of the result is in pieces.
+    pub fn partition<'a, T: Sync + 'a, U: Send>(
+        &self,
+        chunks: impl IntoIterator<Item = &'a [T]>,
+        buckets: usize,
+        place: impl Fn(&T) -> (usize, U) + Send + Sync,
+    ) -> Vec<Vec<Vec<U>>> {
+        let by_chunk = self.map(chunks, |chunk| {
+            let mut own = Vec::from_iter((0..buckets).map(|_| Vec::new()));
+            chunk.iter().map(&place).for_each(|(bucket, item)| own[bucket].push(item));
+            Vec::from_iter(own.into_iter().enumerate().filter(|(_, piece)| !piece.is_empty()))
+        });
+        let mut all = Vec::from_iter((0..buckets).map(|_| Vec::new()));
+        by_chunk.into_iter().flatten().for_each(|(bucket, piece)| all[bucket].push(piece));
+        all
+    }
+
+    /// Calls `update` with a row of the `table` for each item of the `chunks`. `row_of` gives an item's row, and the value to
+    /// update it with. Each row gets its updates in order. Their results come in pieces, by ranges of rows.
+    pub fn update_rows<'a, T: Sync + 'a, R: Send, V: Copy + Send, U: Send>(
+        &self,
+        table: &mut [R],
+        chunks: impl IntoIterator<Item = &'a [T]>,
+        row_of: impl Fn(&T) -> (usize, V) + Send + Sync,
+        update: impl Fn(&mut R, V) -> U + Send + Sync,
+    ) -> Vec<Vec<U>> {
+        let shift = table.len().div_ceil(PIECES_A_THREAD * self.count()).next_power_of_two().ilog2();
+        let updates = self.partition(chunks, table.len().div_ceil(1 << shift), |item| {
+            let (row, value) = row_of(item);
+            (row >> shift, ((row & ((1 << shift) - 1)) as u32, value))
+        });
+        self.map(table.chunks_mut(1 << shift).zip(updates), |(rows, pieces)| {
+            let updates = pieces.concat();
+            Vec::from_iter(updates.iter().enumerate().map(|(nth, &(row, value))| {
+                if let Some(&(later, _)) = updates.get(nth + PREFETCH_DISTANCE) {
+                    prefetch(rows, later as usize);
+                }
+                update(&mut rows[row as usize], value)
+            }))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::Workers;
+
+    proptest! {
+        #[test]
+        fn each_row_gets_its_updates_in_order(
+            rows in prop::collection::vec(prop_oneof![Just(3), 0..70_usize], 0..300),
+            threads in 1..6_usize,
+        ) {
+            let (workers, items) = (Workers::new(threads), Vec::from_iter(rows.into_iter().zip(0..)));
+            let mut table = vec![Vec::new(); 70];
+            let push = |row: &mut Vec<u32>, nth| (row.push(nth), nth).1;
+            let mut results = workers.update_rows(&mut table, workers.chunks(&items), |&it| it, push).concat();
+            for (row, got) in table.into_iter().enumerate() {
+                prop_assert_eq!(got, Vec::from_iter(items.iter().filter(|it| it.0 == row).map(|it| it.1)));
+            }
+            results.sort_unstable();
+            prop_assert_eq!(results, Vec::from_iter(0..items.len() as u32));
+        }
+    }
+}
