@@ -108,6 +108,7 @@ impl RunHeader {
     }
 
     /// The index of the population that holds `neuron`.
+    #[inline]
     pub fn population_of(&self, neuron: NeuronId) -> usize {
         self.populations.partition_point(|population| population.neurons.end <= neuron)
     }

@@ -38,6 +38,7 @@ impl Gaps {
     }
 
     /// At least the next 57 bits, with zeros past the end.
+    #[inline]
     fn peek(&self) -> u64 {
         let rest = self.bytes.get(self.bit / 8..).unwrap_or_default();
         let word = match rest.first_chunk() {
@@ -46,12 +47,10 @@ impl Gaps {
         };
         word >> (self.bit % 8)
     }
-}
 
-impl Iterator for Gaps {
-    type Item = u64;
-
-    fn next(&mut self) -> Option<u64> {
+    /// The next gap, however long its code is.
+    #[cold]
+    fn next_long(&mut self) -> Option<u64> {
         let (start, end) = (self.bit, self.bytes.len() * 8);
         while self.peek() == 0 {
             if self.bit >= end {
@@ -67,6 +66,24 @@ impl Iterator for Gaps {
     }
 }
 
+impl Iterator for Gaps {
+    type Item = u64;
+
+    #[inline]
+    fn next(&mut self) -> Option<u64> {
+        let word = self.peek();
+        let quotient = word.trailing_zeros();
+        let length = quotient + 1 + self.shift;
+        if length > MAX_SHIFT {
+            return self.next_long();
+        }
+        self.bit += length as usize;
+        let gap = (u64::from(quotient) << self.shift) | ((word >> (quotient + 1)) & mask(self.shift));
+        (self.bit <= self.bytes.len() * 8).then_some(gap)
+    }
+}
+
+#[inline]
 fn mask(bits: u32) -> u64 {
     (1 << bits) - 1
 }

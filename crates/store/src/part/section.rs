@@ -106,12 +106,14 @@ impl RecordedEvent for Spike {
     const KIND: SectionKind = SectionKind::Spikes;
     const VALUE_BYTES: usize = 0;
 
+    #[inline]
     fn place(&self) -> (Step, NeuronId) {
         (self.step, self.neuron)
     }
 
     fn put_value(&self, _: &mut Vec<u8>) {}
 
+    #[inline]
     fn take(step: Step, neuron: NeuronId, _: &mut Bytes) -> Self {
         Self { step, neuron }
     }
@@ -121,6 +123,7 @@ impl RecordedEvent for Sample {
     const KIND: SectionKind = SectionKind::Samples;
     const VALUE_BYTES: usize = size_of::<f64>();
 
+    #[inline]
     fn place(&self) -> (Step, NeuronId) {
         (self.step, self.neuron)
     }
@@ -129,6 +132,7 @@ impl RecordedEvent for Sample {
         out.extend(self.value.to_le_bytes());
     }
 
+    #[inline]
     fn take(step: Step, neuron: NeuronId, values: &mut Bytes) -> Self {
         Self { step, neuron, value: values.get_f64_le() }
     }
@@ -278,6 +282,7 @@ impl<E> Events<E> {
 impl<E: RecordedEvent> Iterator for Events<E> {
     type Item = E;
 
+    #[inline]
     fn next(&mut self) -> Option<E> {
         let left = self.left.checked_sub(1)?;
         let (position, width) =
