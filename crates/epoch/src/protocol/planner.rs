@@ -137,11 +137,7 @@ impl<'a> Planner<'a> {
     pub(super) fn follow_recovery(&mut self, epoch: &Epoch) {
         let (Some(plan), Some(recovery)) = (&epoch.metadata.plan, &epoch.metadata.recovery) else { return };
         let (reached, until) = (recovery.reached, epoch.until);
-        if self.open.is_none()
-            && self.followed_recovery < epoch.number
-            && reached < until
-            && plan.turns.is_none()
-        {
+        if self.open.is_none() && self.followed_recovery < epoch.number && reached < until && !plan.is_paged {
             self.followed_recovery = epoch.number;
             self.ask(Some(epoch), || Some(Question::AfterRecovery { plan: plan.clone(), reached, until }));
         }
