@@ -176,7 +176,9 @@ def test_a_run_of_numerics_7_is_computed_again_and_forked_as_a_new_one() -> None
         ]
 
     with pytest.warns(UserWarning, match=OURS):
-        assert weights_and_spikes(older("sound")) == weights_and_spikes(numerics_7.sound("new"))
+        replayed, forked, spikes = weights_and_spikes(older("sound"))
+    # The fork of the old state keeps the traces in its synapses, so they are rounded at other times.
+    assert weights_and_spikes(numerics_7.sound("new")) == [replayed, pytest.approx(forked, rel=1e-14), spikes]
 
 
 @pytest.mark.filterwarnings("error")

@@ -52,7 +52,10 @@ pub mod math {
     }
 }
 pub use step::{MOST_SUBSTEPS, StepOutcome, StepRoutine};
-pub use synapse::{CompiledSynapse, DriftingWeight, OF_TARGET, SynapseDefinition, TargetVariable};
+pub use synapse::{
+    CompiledSynapse, DriftingWeight, EventRoutines, OF_TARGET, SharedForm, SharedVariables,
+    SynapseDefinition, TargetVariable,
+};
 pub use syntax::NumberKind;
 pub use system::nearest_steps;
 pub use units::{Dimension, Quantity, Unit};

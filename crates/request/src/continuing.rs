@@ -72,7 +72,7 @@ impl Experiment {
     fn unknown_learning(&self, log: &LogSummary, step: Step) -> Option<String> {
         let header = log.header();
         let parent = header.parent.as_ref().filter(|_| step == header.start() && !header.saves_learning())?;
-        let drifts = |it: &&Projection| matches!(it.stdp().map(|it| &it.rule), Some(StdpRule::Equations(it)) if it.compiled.drifting.is_some());
+        let drifts = |it: &&Projection| matches!(it.stdp().map(|it| &it.rule), Some(StdpRule::Equations(it)) if it.compiled.events.drifting.is_some());
         // A fork that may be empty takes no step, and is made to read weights.
         let number = self.network.projections.iter().find(drifts).filter(|_| !self.may_be_empty)?.number;
         Some(format!(

@@ -106,8 +106,7 @@ impl WeightReader<'_> {
         }
         let targets = self.projections.iter().flat_map(|&it| self.batches(&[it], SYNAPSES_A_LISTED_BATCH));
         let NeuronSet(targets) = NeuronSet::new(Some(targets.collect()));
-        let indices = Vec::from_iter(self.projections.iter().map(|it| it.0));
-        let snapshot = Snapshot::take(self.store, self.log.clone(), &targets, &indices).await?;
+        let snapshot = Snapshot::take(self.store, self.log.clone(), &targets, &self.projections).await?;
         Ok((snapshot.step, Some(snapshot.into())))
     }
 

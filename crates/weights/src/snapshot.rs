@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::projection_of;
-use ranvier_model::{NeuronId, NeuronStates, Step};
+use ranvier_model::{NeuronId, NeuronStates, Step, SynapseVariable};
 use ranvier_store::{LogSummary, StateReader, Store, StoreError};
 
 use crate::WeightsError;
@@ -39,12 +39,12 @@ struct SnapshotPiece {
 }
 
 impl Snapshot {
-    /// Copies the columns of some `projections` onto some `neurons` from the last commit of `log`, or from a later one.
+    /// Copies the columns for a variable of each of some `projections` onto some `neurons` from the last commit of `log`, or from a later one.
     pub async fn take(
         store: &Store,
         mut log: LogSummary,
         neurons: &[Range<NeuronId>],
-        projections: &[usize],
+        projections: &[(usize, SynapseVariable)],
     ) -> Result<Self, WeightsError> {
         let (began, mut tries) = (Instant::now(), 0);
         loop {
@@ -66,14 +66,18 @@ impl Snapshot {
         store: &Store,
         log: &LogSummary,
         neurons: &[Range<NeuronId>],
-        projections: &[usize],
+        projections: &[(usize, SynapseVariable)],
     ) -> Result<Self, WeightsError> {
-        let pieces = projections.iter().map(|&index| (index, Vec::new())).collect();
+        let pieces = projections.iter().map(|it| (it.0, Vec::new())).collect();
         let mut snapshot = Self { step: log.committed(), file: tempfile::tempfile()?, len: 0, pieces };
         let Some(mut reader) = StateReader::of_last_commit(log, neurons) else { return Ok(snapshot) };
+        // A source may hold any variable but the weight.
+        let needs_sources = projections.iter().any(|it| it.1 != SynapseVariable::Weight);
         while !reader.is_finished() {
             let states = reader.next(store, BYTES_AT_ONCE, &[]).await?.into_iter().flat_map(|it| it.states);
-            states.filter(|states| !states.is_supplement()).try_for_each(|states| snapshot.append(states))?;
+            states
+                .filter(|states| needs_sources || !states.is_supplement())
+                .try_for_each(|states| snapshot.append(states))?;
         }
         Ok(snapshot)
     }

@@ -212,9 +212,12 @@ impl Builder {
         let (traces, lots) =
             (SourceTraces::new(network), synapses.chunks(synapses.len() / (4 * threads) + 1));
         let found = self.pool.map(threads, lots.collect(), |lot| traces.sources_of(network, lot));
-        self.traces = traces.with_sources(network, found, step, &earlier).into();
+        self.traces = traces.with_sources(self.level, network, found, step, &earlier).into();
         drop(states);
-        blocks.iter_mut().for_each(|block| block.traces = Arc::clone(&self.traces));
+        for block in blocks {
+            block.traces = Arc::clone(&self.traces);
+            block.state().ordered.iter_mut().for_each(|input| input.read_sources_from(&self.traces));
+        }
     }
 
     fn add_projections(&mut self, network: &Network, layout: &EngineLayout) -> Result<(), ModelError> {

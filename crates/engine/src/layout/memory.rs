@@ -252,6 +252,7 @@ pub fn stored_bytes(network: &Network, spec: &InputSpec, targets: usize) -> f64 
     let (mean_row, synapses) = (spec.mean_row(targets), spec.synapses(targets));
     if spec.is_ordered {
         return ordered::bytes(
+            network,
             &network.projections[spec.projection],
             synapses,
             [spec.sources_near(targets), targets as f64],

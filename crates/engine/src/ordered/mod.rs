@@ -12,6 +12,7 @@ mod tsodyks;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use ranvier_model::{
     ChosenPair, ModelError, Network, NeuronId, NeuronStates, Sample, Spike, StateColumn, Step, Synapse,
@@ -67,6 +68,9 @@ pub trait OrderedInput: Send {
     fn traced_synapses(&self, _neurons: &Range<NeuronId>) -> Vec<Synapses<'_>> {
         Vec::new()
     }
+
+    /// Shows it where those synapses find their sources from now on.
+    fn read_sources_from(&mut self, _traces: &Arc<SourceTraces>) {}
 
     /// Its state for some of the block's `neurons`, which is saved beside theirs.
     fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn>;

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ranvier_model::{Network, NeuronId, Projection, Step, last_spike_ages};
+use ranvier_equations::SharedForm;
+use ranvier_model::{
+    Network, NeuronId, Projection, Step, SynapseEquations, SynapseVariable, last_spike_ages,
+};
 use ranvier_wiring::SynapseTable;
 
 use super::stdp::{
-    SWEEP_INTERVAL_MS, SWEEPS_A_CATCH_UP, SourceTraces, StdpInput, TargetVariables, awaited_ms, drawn_items,
-    saved_values,
+    EventValues, Numbering, SWEEP_INTERVAL_MS, SWEEPS_A_CATCH_UP, SourceTraces, StdpInput, TargetVariables,
+    awaited_ms,
 };
 use super::tsodyks::TsodyksInput;
 
@@ -17,10 +20,39 @@ const EVENT_MS_A_SPIKE: f64 = 1.0;
 /// The programs of a projection that follows equations, on one block.
 const PROGRAM_BYTES: f64 = 32e3;
 
+/// The shared form of a `projection` with these `equations`, if it is expected to keep that throughout.
+fn lasting_form<'a>(
+    network: &Network,
+    projection: &Projection,
+    equations: &'a SynapseEquations,
+) -> Option<&'a SharedForm> {
+    // The state of an earlier release has the full form.
+    let form =
+        equations.compiled.shared_at_start().filter(|_| network.past.frozen_in_old_parent.is_none())?;
+    let mut shared =
+        form.source.variables.iter().chain(&form.target.variables).map(|&nth| SynapseVariable::Other(nth));
+    shared.all(|variable| projection.assignments.iter().all(|it| it.variable != variable)).then_some(form)
+}
+
+/// How many variables each source of a `projection` holds.
+fn source_variables(projection: &Projection) -> f64 {
+    let form = projection.synapse_equations().and_then(|it| it.compiled.shared.as_ref());
+    form.map_or(0.0, |it| it.source.variables.len() as f64)
+}
+
 /// The memory of so many `synapses` of a `projection` onto one block, among so many sources and targets at their `ends`.
-pub fn bytes(projection: &Projection, synapses: f64, ends: [f64; 2], has_one_delay: bool) -> f64 {
+pub fn bytes(
+    network: &Network,
+    projection: &Projection,
+    synapses: f64,
+    ends: [f64; 2],
+    has_one_delay: bool,
+) -> f64 {
     let bytes_each = match projection.synapse_equations() {
-        Some(it) => ((saved_values(&it.compiled) + drawn_items(it).count()) * size_of::<f64>()) as f64,
+        Some(it) => {
+            (Numbering::new(it).values(lasting_form(network, projection, it).is_some()) * size_of::<f64>())
+                as f64
+        }
         None if projection.stdp().is_some() => StdpInput::SYNAPSE_BYTES,
         None => TsodyksInput::BYTES as f64,
     };
@@ -38,9 +70,8 @@ pub fn probe_bytes(network: &Network, projection: &Projection, block: &Range<Neu
 
 /// What an engine takes beyond that for the sources of so many `synapses` of a `projection`.
 pub fn source_bytes(projection: &Projection, synapses: f64, sources: f64) -> f64 {
-    projection
-        .trace_rule()
-        .map_or(0.0, |_| rows(synapses, sources).max(0.0) * SourceTraces::BYTES_EACH as f64)
+    let bytes_each = SourceTraces::BYTES_EACH as f64 + source_variables(projection) * size_of::<f64>() as f64;
+    projection.stdp().map_or(0.0, |_| rows(synapses, sources).max(0.0) * bytes_each)
 }
 
 /// What a neuron takes beyond that, if it fires so many `spikes_a_step` and the projections `onto_it` await those of `awaited_ms`.
@@ -60,7 +91,10 @@ pub fn archive_bytes<'a>(
         let events =
             (spikes_a_step * events_a_spike).min(1.0) * f64::from(2 * SWEEPS_A_CATCH_UP) * SWEEP_INTERVAL_MS
                 / network.dt_ms;
-        events * (StdpInput::FURTHER_SPIKE_BYTES + 12.0 * compiled.target_variables.len() as f64)
+        let noted = compiled.shared.as_ref().map_or(0, |it| 1 + 2 * it.target.variables.len());
+        let numbers = (compiled.target_variables.len() + noted) as f64;
+        events * (StdpInput::FURTHER_SPIKE_BYTES + 12.0 * numbers)
+            + numbers * EventValues::COLUMN_BYTES as f64
             + recent_bytes(network, projection)
     };
     let most = onto_it.filter(|projection| projection.stdp().is_some()).map(bytes).reduce(f64::max);
@@ -70,11 +104,11 @@ pub fn archive_bytes<'a>(
 /// What a target keeps of the recent values of the variables that a `projection` reads.
 fn recent_bytes(network: &Network, projection: &Projection) -> f64 {
     let variables = projection.synapse_equations().into_iter().flat_map(|it| &it.compiled.target_variables);
-    variables
-        .map(|it| {
-            f64::from(TargetVariables::reach(network, projection) + it.delay_steps) * size_of::<f64>() as f64
-        })
-        .sum()
+    let kept = variables.enumerate().filter(|it| TargetVariables::keeps_steps(network, projection, it.0));
+    kept.map(|(_, it)| {
+        f64::from(TargetVariables::reach(network, projection) + it.delay_steps) * size_of::<f64>() as f64
+    })
+    .sum()
 }
 
 /// For each population, how much of a neuron's past its plastic synapses are expected to await at the step `end`, summed
@@ -102,7 +136,12 @@ pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
         let synapses = indegree(network, projection);
         bytes[projection.target] += match projection.stdp() {
             _ if let Some(it) = projection.synapse_equations() => {
-                StdpInput::saved_bytes(synapses, 1.0) * saved_values(&it.compiled) as f64
+                let form = lasting_form(network, projection, it);
+                // A target has the clock with which its synapses have caught up, and a list with its last event's note.
+                let of_target =
+                    form.map_or(0, |it| 12 + (1 + 2 * it.target.variables.len()) * size_of::<f64>());
+                StdpInput::saved_bytes(synapses, 1.0) * Numbering::new(it).saved_values(form.is_some()) as f64
+                    + of_target as f64
                     + recent_bytes(network, projection)
             }
             Some(_) => StdpInput::saved_bytes(synapses, 1.0),
@@ -113,7 +152,7 @@ pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
 }
 
 /// Counts the sources whose last spikes are saved with some neurons. Small ranges of neurons save the most for their size.
-pub struct TracedSources(Vec<Vec<(f64, f64)>>);
+pub struct TracedSources(Vec<Vec<(f64, f64, f64)>>);
 
 impl TracedSources {
     /// The most that one takes in a copy of the state.
@@ -121,21 +160,26 @@ impl TracedSources {
     /// About what it takes once a store has packed it.
     pub const PACKED_BYTES_EACH: f64 = 8.0;
 
-    /// It notes the in-degree and the sources of each such projection, by its target.
+    /// By its target, it notes each such projection's in-degree, its sources, and how many times one of those counts.
     pub fn new(network: &Network) -> Self {
         let mut onto = vec![Vec::new(); network.populations.len()];
-        for projection in network.projections.iter().filter(|it| it.trace_rule().is_some()) {
+        for projection in network.projections.iter().filter(|it| it.stdp().is_some()) {
             let sources = network.ends(projection).sources.view.size();
-            onto[projection.target].push((indegree(network, projection), sources.into()));
+            // A variable hardly packs, so it takes as much as all else of a packed source.
+            onto[projection.target].push((
+                indegree(network, projection),
+                sources.into(),
+                1.0 + source_variables(projection),
+            ));
         }
         Self(onto)
     }
 
     /// For so many consecutive `neurons` of a `population`.
     pub fn count(&self, population: usize, neurons: usize) -> f64 {
-        self.0[population]
-            .iter()
-            .fold(0.0, |sum, &(indegree, sources)| sum + rows(indegree * neurons as f64, sources).max(0.0))
+        self.0[population].iter().fold(0.0, |sum, &(indegree, sources, times)| {
+            sum + times * rows(indegree * neurons as f64, sources).max(0.0)
+        })
     }
 }
 

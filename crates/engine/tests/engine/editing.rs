@@ -398,11 +398,11 @@ fn a_network_that_takes_no_step_hands_the_state_on_as_it_got_it() {
 }
 
 /// The first engine takes the target's spikes only as it saves, which a handover does without a look at its faults. The second
-/// of those spikes replaces the NaN that the first has left.
+/// of those spikes replaces the NaN that the first has left. `x` reads `w`, so that the synapse holds it.
 #[test]
 fn an_invalid_value_is_a_fault_of_the_engine_that_takes_it_over() {
     let network = network(json!({
-        "synapse_models": {"own": {"equations": "w : 1; x : 1", "on_post": "x = sqrt(t/ms - 2)"}},
+        "synapse_models": {"own": {"equations": "w : 1; x : 1", "on_post": "x = w*sqrt(t/ms - 2)"}},
         "populations": [
             {"name": "cell", "size": 1, "model": "iaf_psc_delta", "initial": {"V_m": 0}, "params": {"I_e": 1e5}},
             {"name": "pre", "size": 1, "model": "spike_source", "params": {"times": [[]]}},

@@ -87,6 +87,20 @@ impl Routine {
     pub fn register_of(&self, slot: Slot) -> Option<usize> {
         self.slots.iter().position(|other| *other == slot)
     }
+
+    /// Whether any instruction reads a `register`.
+    pub fn reads(&self, register: usize) -> bool {
+        self.instructions().any(|it| it.operands.contains(&Operand::Register(register as u32)))
+    }
+
+    /// Whether any leaves its result there.
+    pub fn writes(&self, register: usize) -> bool {
+        self.instructions().any(|it| it.result as usize == register)
+    }
+
+    fn instructions(&self) -> impl Iterator<Item = &Instruction> {
+        self.programs.iter().flat_map(|program| &program.instructions)
+    }
 }
 
 /// A list of instructions.

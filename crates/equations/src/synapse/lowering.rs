@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::between::{self, Elapsed};
+use super::holders::Holder;
 use super::{OF_TARGET, addition_to_target};
 use crate::codegen::{self, SlotUpdates};
 use crate::error::{DefinitionPart, Result, TextLocation};
@@ -14,6 +15,9 @@ use crate::system::{Scope, StateVariable};
 pub struct Lowering<'a, 'b> {
     pub scope: Scope<'a, 'b>,
     pub variables: Vec<StateVariable<'a>>,
+    /// Where each of them is kept, and whether a synapse has a clock.
+    pub holders: Vec<Holder>,
+    pub has_clock: bool,
     /// Which of them is `w`, and its bounds.
     pub weight: usize,
     pub bounds: [Option<f64>; 2],
@@ -38,6 +42,29 @@ impl<'a> Lowering<'a, '_> {
             values[self.weight] = self.bounded(values[self.weight]);
         }
         Ok(values)
+    }
+
+    /// The variables as an event of the `firing` side finds them, given the `advanced` ones that follow from the synapse's clock.
+    /// A neuron has advanced its own variables to its event already. Those of the other neuron follow from that neuron's clock.
+    pub fn found_by(&mut self, firing: Holder, advanced: &[Id]) -> Vec<Id> {
+        let (graph, count) = (&mut *self.scope.graph, self.variables.len());
+        let [own, of_source, of_target] = [0, 1, 2].map(|nth| graph.slot(Slot::State(count + nth)));
+        let found = (0..count).map(|nth| match self.holders[nth] {
+            Holder::Synapse => advanced[nth],
+            holder if holder == firing => self.variables[nth].value,
+            holder => {
+                let clock = if holder == Holder::Source { of_source } else { of_target };
+                let value = graph.substitute(advanced[nth], &[(own, clock)].into_iter().collect());
+                graph.with_fused_functions(&[value])[0]
+            }
+        });
+        found.collect()
+    }
+
+    /// Gives the variables of a `holder` their `values`.
+    pub fn held_by(&self, holder: Holder, values: &[Id]) -> SlotUpdates {
+        let held = (0..values.len()).filter(|&nth| self.holders[nth] == holder);
+        held.map(|nth| (Slot::State(nth), values[nth])).collect()
     }
 
     /// The `advanced` variables as they are shown. An infinite slope gives no number in the very step of the last event, so
@@ -160,20 +187,23 @@ impl<'a> Lowering<'a, '_> {
             .transpose()
     }
 
-    /// An event that finds the variables as they are `before`. It leaves them as they are `after`, and sets the clock.
+    /// An event that finds the variables as they are `before`. It leaves those of the synapse as they are `after`, and sets the clock.
     pub fn event(&mut self, before: &[Id], after: &[Id]) -> SlotUpdates {
         let now = self.scope.graph.slot(Slot::EventStep);
         let validity = self.validity(before, after).map(|it| (Slot::Validity, it));
-        (0..).map(Slot::State).zip(after.iter().copied().chain([now])).chain(validity).collect()
+        let clock = self.has_clock.then_some((Slot::State(after.len()), now));
+        self.held_by(Holder::Synapse, after).into_iter().chain(clock).chain(validity).collect()
     }
 
-    /// A number that is NaN just if a variable is NaN or `w` is infinite, `before` an event or `after` it. Stored values have
+    /// A number that is NaN just if a variable of the synapse is NaN or `w` is infinite, `before` an event or `after` it. Stored values have
     /// been checked already, so it is `None` if the event only keeps those or sets constants.
     fn validity(&mut self, before: &[Id], after: &[Id]) -> Option<Id> {
         use Operation::{Abs, Add, Divide, Max, Min, Multiply, Negate, Subtract};
         let (graph, mut checked) = (&mut *self.scope.graph, BTreeSet::new());
         let can_be_infinite = self.bounds.contains(&None);
-        for (nth, variable) in self.variables.iter().enumerate() {
+        for (nth, variable) in
+            self.variables.iter().enumerate().filter(|it| self.holders[it.0] == Holder::Synapse)
+        {
             for value in [before[nth], after[nth]].into_iter().filter(|&it| it != variable.value) {
                 checked.insert(if nth == self.weight && can_be_infinite {
                     graph.subtract(value, value)
@@ -233,12 +263,10 @@ impl<'a> Lowering<'a, '_> {
             }
         }
         let values = graph.substitute_all(&values, &substitution);
-        // An event has a slot for each variable, since a synapse's values are quicker to move together than to pick out.
-        let is_event = slots.contains(&Slot::State(self.variables.len()));
         let changes = slots
             .into_iter()
             .zip(values)
-            .filter(|&(slot, value)| is_event || *graph.node(value) != GraphNode::Slot(slot));
+            .filter(|&(slot, value)| *graph.node(value) != GraphNode::Slot(slot));
         Ok(codegen::routine(graph, &[changes.collect()]))
     }
 

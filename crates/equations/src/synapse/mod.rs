@@ -1,12 +1,17 @@
 //! Synapse models. A synapse changes only at events, and its differential equations are solved exactly between them.
 //!
-//! Each kind of event becomes one program, which first brings the variables from the last event to this one.
+//! Each kind of event becomes one program, which first brings the variables from the last event to this one. A model has those
+//! programs in two forms: one for synapses that hold all their variables, and a [`SharedForm`] in which neurons hold some.
 
 mod between;
+mod events;
+mod holders;
 mod lowering;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::events::{DriftingWeight, EventRoutines, SharedForm, SharedVariables};
+use self::holders::{Dependencies, Holder};
 use self::lowering::Lowering;
 use crate::compiled::Requirement;
 use crate::definition::{Definition, Parameter, Usage};
@@ -57,10 +62,6 @@ pub struct SynapseDefinition {
 }
 
 /// A synapse model for one projection, with the parameters that all its synapses share built in.
-///
-/// A synapse's [`Slot::State`]s are its variables, and then its *clock*: the step of its last event. [`Slot::EventStep`]
-/// is that of the present event. Only their whole parts count as time. An event that could find or leave a variable
-/// without a valid value has a [`Slot::Validity`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CompiledSynapse {
     /// The names of its variables.
@@ -71,33 +72,32 @@ pub struct CompiledSynapse {
     pub bounds: [Option<f64>; 2],
     /// What each [`Slot::OfTarget`] holds.
     pub target_variables: Vec<TargetVariable>,
+    /// For each of those, whether `on_pre` mentions it. The target must then keep its values of the last steps.
+    pub is_read_by_on_pre: Vec<bool>,
     /// The variable of the target that `on_pre` adds to, if it names one.
     pub added_to: Option<String>,
     /// What the parameters must meet.
     pub requirements: Vec<Requirement>,
     /// The names that decide what a saved state means: all but those that only statements and requirements mention.
     pub fixed_names: Vec<String>,
-    /// Sets the variables for time 0, when `w` has its first value.
-    pub initialize: Routine,
-    /// Its [`Slot::Result`] is the weight that is passed on.
-    pub on_pre: Routine,
-    /// `None` if the model has no such statements.
-    pub on_post: Option<Routine>,
-    /// The same goes for this.
-    pub on_modulator: Option<Routine>,
+    /// For synapses that hold all their variables.
+    pub events: EventRoutines,
+    /// `None` if no variable is the same in all synapses of a neuron, and each synapse needs its clock.
+    pub shared: Option<SharedForm>,
     /// Gives a step's values of the [`Slot::OfTarget`]s that the model itself keeps, from those of the step before.
     pub post_update: Option<Routine>,
     /// Its [`Slot::Result`] is 1 if the target has an event.
     pub post_event: Option<Routine>,
-    /// An event at which nothing happens.
-    pub idle: Routine,
-    /// `None` unless `w` has a derivative.
-    pub drifting: Option<DriftingWeight>,
     /// Whether the derivative of another variable reads `w`.
     pub is_weight_followed: bool,
 }
 
 impl CompiledSynapse {
+    /// Its shared form, if synapses have that from time 0 on.
+    pub fn shared_at_start(&self) -> Option<&SharedForm> {
+        self.shared.as_ref().filter(|it| it.begins_alike && it.stays_alike)
+    }
+
     /// What a spike of the source has to load, compute and store, in about the work of a built-in rule, if the target fires as often.
     pub fn relative_cost(&self) -> f64 {
         /// Nothing tells how often a condition on a target will hold.
@@ -105,7 +105,8 @@ impl CompiledSynapse {
         let cost =
             |routine: &Routine| 0.08 * routine.slots.len() as f64 + routine.only_program().cost() / 150.0;
         let events = if self.post_event.is_some() { EVENTS_A_SPIKE } else { 1.0 };
-        cost(&self.on_pre) + events * self.on_post.as_ref().map_or(0.0, cost)
+        let routines = self.shared_at_start().map_or(&self.events, |it| &it.events);
+        cost(&routines.on_pre) + events * routines.on_post.as_ref().map_or(0.0, cost)
     }
 }
 
@@ -116,15 +117,6 @@ pub struct TargetVariable {
     pub name: String,
     /// The synapse sees it so many steps later than it sees the target's spikes.
     pub delay_steps: u32,
-}
-
-/// What it takes to read and to set a weight that changes between events.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DriftingWeight {
-    /// Its [`Slot::Result`] is the weight at the [`Slot::EventStep`]. It changes nothing.
-    pub show: Routine,
-    /// The [`idle`](CompiledSynapse::idle) event of a synapse whose `learning` has had the opposite setting since its last event.
-    pub idle_before_switch: Routine,
 }
 
 impl SynapseDefinition {
@@ -178,12 +170,13 @@ impl SynapseDefinition {
     }
 
     /// Compiles the model for one projection. The `target_variables` are those of its [names](Self::names_of_target) that
-    /// are not among the parameters. Unless it `is_learning`, nothing changes `w`.
+    /// are not among the parameters. Unless it `is_learning`, nothing changes `w`. It `has_one_delay` if all its synapses do.
     pub fn compile(
         &self,
         usage: Usage,
         target_variables: &[&str],
         is_learning: bool,
+        has_one_delay: bool,
     ) -> Result<CompiledSynapse> {
         // A scope knows the target's variables as parameters that differ, after all others.
         let first_item: usize = usage.parameters.iter().map(|it| it.items.len()).sum();
@@ -204,59 +197,47 @@ impl SynapseDefinition {
                 .refuse("a weight with a derivative is always read as it is now", "remove this");
         }
         let bounds = self.bounds(&mut scope)?;
-        let mut model =
-            Lowering { scope, variables, weight, bounds, is_learning, first_item, dt_ms: usage.dt_ms };
-
-        let start = Vec::from_iter(model.variables.iter().map(|it| it.value));
-        let (advanced, mut added_to) = (model.advanced(is_learning)?, None);
-        let mut event = |nth: usize| {
-            let (name, text) = self.events()[nth];
-            let origin = TextLocation::field(name, text);
-            let (values, passed) = model.statements(origin, advanced.clone(), &mut added_to)?;
-            let passed = (nth == 0).then(|| (Slot::Result, passed.unwrap_or(values[weight])));
-            let updates = model.event(&advanced, &values).into_iter().chain(passed).collect();
-            let is_needed = nth == 0 || !syntax::statements(origin)?.is_empty();
-            is_needed.then(|| model.routine(origin, updates)).transpose()
+        let (holders, dt_ms) = (vec![Holder::Synapse; variables.len()], usage.dt_ms);
+        let mut model = Lowering {
+            scope,
+            variables,
+            holders,
+            has_clock: true,
+            weight,
+            bounds,
+            is_learning,
+            first_item,
+            dt_ms,
         };
-        let (on_pre, on_post, on_modulator) = (event(0)?.expect("it is always needed"), event(1)?, event(2)?);
-
-        let of_initial = TextLocation::field("initial", &self.initial);
-        let (initial, _) = model.statements(of_initial, start, &mut None)?;
-        let shown = model.shown(&advanced);
-        let drifting = model.variables[weight].derivative.map(|_| {
-            let otherwise = model.advanced(!is_learning)?;
-            let otherwise = model.shown(&otherwise);
-            let idle = model.event(&otherwise, &otherwise);
-            Ok(DriftingWeight {
-                show: model.routine(origin, vec![(Slot::Result, shown[weight])])?,
-                idle_before_switch: model.routine(origin, idle)?,
-            })
-        });
+        let mut added_to = None;
+        let events = self.event_routines(&mut model, &mut added_to)?;
         let fixed =
             ["equations", "weights", "post_update", "post_event", "post_delays"].map(DefinitionPart::Field);
         let names = self.names()?.into_iter().filter(|(place, name)| {
             fixed.contains(&place.part)
                 && !(place.part == DefinitionPart::Field("post_update") && name.ends_with(OF_TARGET))
         });
-        let idle = model.event(&shown, &shown);
+        let fixed_names = Vec::from_iter(names.map(|(_, name)| name.to_owned()));
+        let variables = Vec::from_iter(model.variables.iter().map(|it| it.name.clone()));
+        let dependencies = Dependencies::new(self, &equations, &variables, usage, &fixed_names)?;
         Ok(CompiledSynapse {
-            idle: model.routine(origin, idle)?,
-            drifting: drifting.transpose()?,
-            variables: model.variables.iter().map(|it| it.name.clone()).collect(),
+            variables,
             weight,
             bounds,
             target_variables: self.target_variables(&mut model, target_variables)?,
+            is_read_by_on_pre: target_variables
+                .iter()
+                .map(|it| dependencies.read_by_on_pre.contains(it))
+                .collect(),
             added_to,
             requirements: self.requirements(&mut model)?,
-            fixed_names: names.map(|(_, name)| name.to_owned()).collect(),
-            initialize: model.routine(of_initial, (0..).map(Slot::State).zip(initial).collect())?,
+            fixed_names,
             post_update: model
                 .update_of_target(TextLocation::field("post_update", &self.post_update), target_variables)?,
             post_event: self.post_event(&mut model)?,
-            on_pre,
-            on_post,
-            on_modulator,
+            events,
             is_weight_followed: model.is_weight_followed(),
+            shared: self.shared_form(&mut model, &dependencies, target_variables, has_one_delay)?,
         })
     }
 

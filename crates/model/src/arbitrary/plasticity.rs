@@ -9,8 +9,15 @@ use serde_json::{Value as Json, json};
 use crate::Model;
 
 /// The synapse models that are made of equations.
-pub(super) const OF_EQUATIONS: [&str; 5] =
-    ["stdp_dopamine_synapse", "stdp_nn_restr_synapse", "depressing", "by_voltage", "relaxing"];
+pub(super) const OF_EQUATIONS: [&str; 7] = [
+    "stdp_dopamine_synapse",
+    "stdp_nn_restr_synapse",
+    "depressing",
+    "by_voltage",
+    "relaxing",
+    "triplet",
+    "counting",
+];
 
 /// How one projection learns. The time constants are short and the steps large, so that a short run has both
 /// forgotten traces and weights at their bounds.
@@ -55,8 +62,10 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
         (projection["synapse_model"], projection["params"]) = (learning.rule.into(), params);
         projection["learning"] = learning.is_on.into();
         if learning.is_recorded {
-            let other =
-                OF_EQUATIONS.into_iter().zip(["c", "pre", "x", "a", "y"]).find(|it| it.0 == learning.rule);
+            let other = OF_EQUATIONS
+                .into_iter()
+                .zip(["c", "pre", "x", "a", "y", "slow_post", "sum"])
+                .find(|it| it.0 == learning.rule);
             let record = |variable| json!({"variable": variable, "targets": {"step": 7}, "interval": 20});
             let records = Vec::from_iter(["w"].into_iter().chain(other.map(|it| it.1)).map(record));
             projection["record"] = json!({"weights": records, "histogram": {"interval": 30, "bins": 5}});
@@ -86,7 +95,8 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
 }
 
 /// One that also depresses, with a drawn parameter, one that reads its target's voltage, and one whose weight relaxes and is
-/// followed by another variable.
+/// followed by another variable. In the last two, the neurons hold all variables but the weight. Those of `counting` depend
+/// on the delay, so its targets hold theirs only if all delays are the same.
 fn own_models() -> Json {
     let weights = json!({"min": "min(Wmax, 0)", "max": "max(Wmax, 0)"});
     json!({
@@ -99,6 +109,16 @@ fn own_models() -> Json {
             "equations": "dw/dt = (Wmax/2 - w)/tau : 1; dy/dt = (w - y)/(9*ms) : 1",
             "on_pre": "w += y/20", "on_post": "w *= 0.9",
             "weights": weights, "params": {"tau": 1, "Wmax": 1}},
+        "triplet": {
+            "equations": "w : 1; dx/dt = (1 - x)/(7*ms) : 1; da/dt = -a/tau : 1; db/dt = -b/tau : 1; dslow_post/dt = -slow_post/(30*ms) : 1",
+            "on_pre": "w -= Wmax*b*x/30; weight = w*min(x, 1); x *= 0.7; a += 1",
+            "on_post": "w += Wmax*a*(1 + slow_post)/30; b += 1; slow_post += 1",
+            "initial": "x = 1", "weights": weights, "params": {"tau": 1, "Wmax": 1}},
+        "counting": {
+            "equations": "w : 1; last : ms; dsum/dt = (1 - sum)/tau : 1",
+            "on_pre": "w += Wmax*sin(sum + V_m_post/mV)/20; last = t",
+            "on_post": "sum += Wmax*cos(V_m_post/mV + t/ms); w += Wmax*sin(sum + last/ms)/20",
+            "initial": "sum = 2", "weights": weights, "params": {"tau": 1, "Wmax": 1}},
         "by_voltage": {
             "equations": "w : 1; da/dt = -a/tau : 1",
             "on_pre": "w += Wmax*sin(V_m_post/mV)/20; a += 1",
@@ -118,7 +138,7 @@ impl Learning {
             "depressing" | "relaxing" => {
                 json!({"Wmax": w_max, "tau": {"uniform": {"min": tau_ms, "max": 30}}})
             }
-            "by_voltage" => json!({"Wmax": w_max, "tau": tau_ms}),
+            "by_voltage" | "triplet" | "counting" => json!({"Wmax": w_max, "tau": tau_ms}),
             "stdp_synapse" | "stdp_nn_restr_synapse" => {
                 json!({"Wmax": w_max, "tau_plus": tau_ms, "lambda": 0.1, "mu_plus": exponent, "mu_minus": exponent})
             }

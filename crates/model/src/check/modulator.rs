@@ -16,7 +16,8 @@ pub(super) fn feeds(
     network: &Network,
     indices: &HashMap<&str, usize>,
 ) -> Result<Vec<Projection>> {
-    let is_modulated = pairs[0].synapse_equations().is_some_and(|it| it.compiled.on_modulator.is_some());
+    let is_modulated =
+        pairs[0].synapse_equations().is_some_and(|it| it.compiled.events.on_modulator.is_some());
     let modulator = match (node.get("modulator"), node.get("modulator_delay")) {
         (Some(modulator), _) if is_modulated => Assembly::read(modulator, network, indices)?,
         (None, _) if is_modulated => {

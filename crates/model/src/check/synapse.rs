@@ -46,9 +46,11 @@ pub(super) fn synapse_model(
         let (is_learning, trace_params_ms) =
             (is_learning(projection)?, trace_params_ms(projection, network, populations[1])?);
         let target = &network.populations[populations[1]].dynamics;
+        let (shortest, longest) = drawing.2.extremes();
+        let has_one_delay = network.round_to_steps(shortest) == network.round_to_steps(longest);
         definition.compile(
             Some((projection, target)),
-            Setting { dt_ms: network.dt_ms, is_learning, trace_params_ms },
+            Setting { dt_ms: network.dt_ms, is_learning, has_one_delay, trace_params_ms },
         )
     });
     if let Some(equations) = of_equations? {
@@ -181,7 +183,7 @@ fn timing(node: Node, network: &Network, wiring: &Rule, delay_ms: &Value) -> Res
 
 fn stdp(
     node: Node,
-    rule: StdpRule,
+    mut rule: StdpRule,
     network: &Network,
     ends: [usize; 2],
     (wiring, weight, delay_ms): &Drawing,
@@ -200,7 +202,7 @@ fn stdp(
     };
     let ((axonal_steps, latency_steps), is_learning) =
         (timing(node, network, wiring, delay_ms)?, is_learning(node)?);
-    let is_modulated = matches!(&rule, StdpRule::Equations(it) if it.compiled.on_modulator.is_some());
+    let is_modulated = matches!(&rule, StdpRule::Equations(it) if it.compiled.events.on_modulator.is_some());
     let deliver_steps =
         node.optional("deliver_interval", |given| match is_modulated && latency_steps.is_some() {
             true => time::interval_steps(given, network),
@@ -208,6 +210,10 @@ fn stdp(
         })?;
     if deliver_steps.is_some_and(|steps| Some(steps) < latency_steps) {
         return node.require("deliver_interval")?.expected("at least the latency");
+    }
+    if let (StdpRule::Equations(equations), Some(_)) = (&mut rule, deliver_steps) {
+        // Late spikes take their synapses back in time, and those then take some events of their targets twice.
+        equations.compiled.shared = None;
     }
     let records = Vec::new();
     let mut stdp =

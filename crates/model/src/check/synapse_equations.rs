@@ -18,7 +18,7 @@ pub(super) fn check_own(model: Node, dt_ms: f64) -> Result<()> {
         }
         let (definition, setting) = (
             SynapseNode::read(node, name, None)?,
-            Setting { dt_ms, is_learning: true, trace_params_ms: [1.0; 2] },
+            Setting { dt_ms, is_learning: true, has_one_delay: true, trace_params_ms: [1.0; 2] },
         );
         // What the names of a target stand for is known only where it is used.
         if definition
@@ -56,6 +56,7 @@ pub(crate) fn parameter_names(definition: Node) -> Vec<String> {
 pub(super) struct Setting {
     pub dt_ms: f64,
     pub is_learning: bool,
+    pub has_one_delay: bool,
     /// The target's values of the [`schema::TRACE_PARAMS`].
     pub trace_params_ms: [f64; 2],
 }
@@ -156,9 +157,9 @@ impl<'a> SynapseNode<'a> {
                 }
             }
         }
-        let (Setting { dt_ms, is_learning, .. }, functions) = (setting, &given.functions);
+        let (Setting { dt_ms, is_learning, has_one_delay, .. }, functions) = (setting, &given.functions);
         let usage = Usage { dt_ms, size: 1, parameters: &parameters, functions, initialised: &[] };
-        let compiled = self.texts.compile(usage, &variables, is_learning).map_err(blame)?;
+        let compiled = self.texts.compile(usage, &variables, is_learning, has_one_delay).map_err(blame)?;
         let units = used.into_iter().flat_map(|(_, target)| target.recordables());
         for (name, unit) in
             units.filter(|&(name, unit)| Some(name) == compiled.added_to.as_deref() && !unit.is_empty())

@@ -60,6 +60,21 @@ impl SynapseRecords {
         self.bytes.shrink_to(self.start(room) + WORD);
     }
 
+    /// Gives each record so many `values`. It keeps those that it has room for, and any new ones are 0.
+    pub fn resize_values(&mut self, values: usize) {
+        let (old, head) = (self.bytes_each as usize, self.bytes_each as usize % VALUE);
+        if old != head + values * VALUE {
+            let mut resized = Self::new(values, head < WORD, self.len);
+            let new = resized.bytes_each as usize;
+            resized.bytes.resize(self.len * new + WORD, 0);
+            let records = resized.bytes[WORD - head..]
+                .chunks_exact_mut(new)
+                .zip(self.bytes[WORD - head..].chunks_exact(old));
+            records.for_each(|(to, from)| to[..new.min(old)].copy_from_slice(&from[..new.min(old)]));
+            *self = Self { len: self.len, ..resized };
+        }
+    }
+
     /// The number of synapses.
     pub fn len(&self) -> usize {
         self.len

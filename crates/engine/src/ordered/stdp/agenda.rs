@@ -24,17 +24,18 @@ struct Item {
     /// Its number among those of the block's input.
     projection: usize,
     spikes: Vec<PresynapticSpike>,
+    notes: Vec<f64>,
 }
 
 impl Agenda {
-    /// Adds a `projection` with the spikes that `find` gives, if there are any.
-    pub fn add(&mut self, projection: usize, find: impl FnOnce(&mut Vec<PresynapticSpike>)) {
+    /// Adds a `projection` with the spikes and the notes that `find` gives, if there are any.
+    pub fn add(&mut self, projection: usize, find: impl FnOnce(&mut Vec<PresynapticSpike>, &mut Vec<f64>)) {
         if self.items.len() == self.len {
             self.items.push(Item::default());
         }
         let item = &mut self.items[self.len];
         item.projection = projection;
-        find(&mut item.spikes);
+        find(&mut item.spikes, &mut item.notes);
         self.len += usize::from(!item.spikes.is_empty());
     }
 
@@ -58,6 +59,7 @@ impl Agenda {
         scratch.rows.memory.fetch_all();
         std::mem::swap(&mut scratch.rows, rows);
         std::mem::swap(&mut scratch.spikes, &mut item.spikes);
+        std::mem::swap(&mut scratch.notes, &mut item.notes);
         if let Some(next) = later.first() {
             rows.find(table(next), &next.spikes);
             later.get(1).into_iter().for_each(|it| queue_index(it, &mut scratch.rows));

@@ -8,7 +8,7 @@ use super::archive::Archives;
 use super::decay::Decay;
 use super::pairing::{Pairings, Search};
 use super::presynaptic::PresynapticSpike;
-use super::rows::{Column, Rows, Slots, Words, column};
+use super::rows::{BATCH, Column, RowPart, Rows, Slots, Words, column};
 use super::synapses::PlasticSynapses;
 use super::target_variables::TargetVariables;
 use crate::FaultKind;
@@ -18,6 +18,8 @@ use crate::ordered::pending::Buckets;
 #[derive(Default)]
 pub struct RowScratch {
     pub spikes: Vec<PresynapticSpike>,
+    /// The [notes](super::shared::SourceVariables::NOTES) of each of those, if their sources hold variables.
+    pub notes: Vec<f64>,
     pub rows: Rows,
     pub batch: Batch,
 }
@@ -63,6 +65,45 @@ pub struct Targets<'a> {
 }
 
 impl PlasticSynapses {
+    /// Reads the word of the synapse in each of some `slots`, and its value with this `number`.
+    #[inline(never)]
+    pub(super) fn read_words(
+        &self,
+        slots: &Slots,
+        words: &mut Words,
+        number: usize,
+        values: &mut Column<f64>,
+    ) {
+        let records = &self.table.records;
+        if self.moves_whole_parts(slots) {
+            let runs = slots.parts.iter().map(RowPart::synapses);
+            dispatch!(self.level, simd => records.read_runs(simd, runs, &mut words.all[..], &mut values[..]));
+        } else {
+            let read = records.words_with(number);
+            for vector in 0..slots.len.min(BATCH).div_ceil(LANES) {
+                for slot in vector * LANES..(vector + 1) * LANES {
+                    (words.all[slot], values[slot]) = read(slots.number(slot));
+                }
+            }
+        }
+        words.finish(&self.table, slots.len);
+    }
+
+    /// Writes such `values` back.
+    pub(super) fn write_values(&mut self, slots: &Slots, number: usize, values: &Column<f64>) {
+        if self.moves_whole_parts(slots) {
+            let records = &mut self.table.records;
+            dispatch!(self.level, simd => records.write_runs(simd, slots.parts.iter().map(RowPart::synapses), &values[..]));
+        } else {
+            self.table.records.scatter(number, slots.numbers(), &values[..]);
+        }
+    }
+
+    /// That takes long parts, and records with only a weight.
+    fn moves_whole_parts(&self, slots: &Slots) -> bool {
+        slots.has_long_parts() && self.table.records.bytes_each() < 2 * size_of::<f64>()
+    }
+
     /// Passes on the weights of a `batch`, whose delays count from its steps. The targets are about to take the `coming` one.
     pub(super) fn pass_on(&self, batch: &mut Batch, coming: Step, pass_on: &mut PassOn) {
         dispatch!(self.level, _ => {

@@ -43,7 +43,7 @@ impl PlasticProjection {
             step: end,
             previous: TracedSpike::default(),
         });
-        scratch.common.rows.cover(&self.synapses.table, std::slice::from_ref(&(0..self.synapses.len())));
+        scratch.common.rows.cover(&self.synapses.table, std::iter::once(0..self.synapses.len()));
         self.take_in_silence(&[(Event::Pre, end)], targets, scratch);
     }
 

@@ -20,6 +20,7 @@ mod batch;
 mod catching_up;
 mod decay;
 mod equations;
+mod event_values;
 mod forgetting;
 mod intervals;
 mod pairing;
@@ -29,12 +30,14 @@ mod projection;
 mod recording;
 mod rows;
 mod saving;
+mod shared;
 mod synapses;
 mod target_variables;
 mod traces;
 mod variables;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ranvier_model::{
     ChosenPair, ModelError, Network, NeuronId, NeuronStates, Receptor, Sample, Spike, StateColumn, Step,
@@ -48,7 +51,8 @@ use self::batch::Targets;
 pub use self::catching_up::SWEEPS_A_CATCH_UP;
 use self::decay::{TraceDecay, TracedSpike};
 use self::equations::Event;
-pub use self::equations::{drawn_items, saved_values};
+pub use self::equations::Numbering;
+pub use self::event_values::EventValues;
 pub use self::forgetting::awaited_ms;
 use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 pub use self::presynaptic::{SourceTraces, Synapses};
@@ -142,23 +146,29 @@ impl StdpInput {
         // Synapses that follow equations read no traces, so theirs are gone at once.
         let taus_ms = trace_rule
             .map_or((0.0, None), |it| (it.tau_minus_ms, has_slow_traces.then_some(it.tau_minus_triplet_ms)));
-        let targets = TargetHistory {
+        let mut targets = TargetHistory {
             archives: Archives::new(neurons.len(), has_slow_traces),
             decay: TraceDecay::new(taus_ms, network.dt_ms),
             variables: TargetVariables::new(listings, neurons.len()),
         };
-        for projection in projections.iter_mut().filter(|_| trace_rule.is_none()) {
-            projection.visit(Event::Start, 0, None, &targets.before(1), &mut Box::default());
+        for (projection, listing) in projections.iter_mut().zip(listings) {
+            if let Rule::Equations(rule) = &mut projection.rule {
+                rule.of_targets = targets.variables.share(listing);
+                projection.visit(Event::Start, 0, None, &targets.before(1), &mut Box::default());
+            }
         }
-        Ok(Self {
-            neurons,
-            projections,
-            targets,
-            sweep_steps: sweep_steps(network),
-            pending,
-            prefix,
-            behind: None,
-        })
+        let sweep_steps = sweep_steps(network);
+        let mut input = Self { neurons, projections, targets, sweep_steps, pending, prefix, behind: None };
+        input.note_forms();
+        Ok(input)
+    }
+
+    /// Call when a projection may have changed its form. The targets hold variables only for those in the shared one.
+    fn note_forms(&mut self) {
+        for (nth, shared) in self.targets.variables.shared.iter_mut().enumerate() {
+            let mut rules = self.projections.iter().filter_map(|it| it.rule.equations());
+            shared.is_used = rules.any(|rule| rule.used_of_targets() == Some(nth));
+        }
     }
 }
 
@@ -170,23 +180,24 @@ impl OrderedInput for StdpInput {
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
         let (targets, scratch) = (self.targets.before(step), scratch.stdp());
         // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
-        let is_due = |it: &&PlasticProjection| {
-            it.steps_done == 0 && !it.synapses.is_empty() && it.rule.traces().is_some()
-        };
+        let is_due = |it: &&PlasticProjection| it.steps_done == 0 && !it.synapses.is_empty();
         for projection in self.projections.iter().filter(is_due) {
             let through =
                 projection.last_to_learn(step, sources).saturating_sub(projection.synapses.lookahead);
             sources.traces.of(projection.index).try_follow(sources.history(projection.source), through);
         }
+        let mut has_new_forms = false;
         for (nth, projection) in self.projections.iter_mut().enumerate() {
             if projection.steps_done > 0 {
                 projection.steps_done -= 1;
                 continue;
             }
+            projection.taken_through = (step - 1).saturating_sub(projection.synapses.lookahead);
             if let Rule::Equations(rule) = &mut projection.rule {
                 projection.synapses.switch_learning(rule, step - 1, 0..projection.synapses.len());
                 rule.end_switch();
             }
+            has_new_forms |= projection.unshare_if_due(step - 1, &targets, scratch);
             projection.make_assignments(step - 1, &targets, scratch);
             if projection.synapses.is_empty() {
                 continue;
@@ -196,7 +207,9 @@ impl OrderedInput for StdpInput {
             }
             let last = projection.last_to_learn(step, sources);
             projection.steps_done = last - step;
-            scratch.agenda.add(nth, |spikes| projection.find_spikes(sources, [step, last], spikes));
+            scratch
+                .agenda
+                .add(nth, |spikes, notes| projection.find_spikes(sources, [step, last], spikes, notes));
         }
         while let Some(nth) = scratch.agenda.next(&self.projections, &mut scratch.common) {
             let projection = &mut self.projections[nth];
@@ -217,6 +230,9 @@ impl OrderedInput for StdpInput {
             self.projections.iter_mut().filter(|it| it.deliver_steps.is_some() && !it.synapses.is_empty())
         {
             projection.end_interval(sources, &targets, scratch);
+        }
+        if has_new_forms {
+            self.note_forms();
         }
         self.pending.iter_mut().for_each(|pending| pending.deliver(sums));
     }
@@ -266,7 +282,7 @@ impl OrderedInput for StdpInput {
             return Vec::new();
         };
         self.catch_up();
-        self.projections[nth].list(chosen, now, are_assigned)
+        self.projections[nth].list(chosen, now, are_assigned, &self.targets.variables)
     }
 
     fn follow(&mut self, step: Step, fired: &[Spike], read: &ReadVariable, scratch: &mut OrderedScratch) {
@@ -279,11 +295,18 @@ impl OrderedInput for StdpInput {
         for &place in &scratch.places {
             archives.push(place, decay.next(archives.all[place].last().expect("there is a sentinel"), step));
         }
+        for nth in 0..variables.shared.len() {
+            for &place in if variables.shared[nth].is_used { &scratch.places[..] } else { &[] } {
+                // Several events of one step carry the same.
+                variables.take_event(nth, place, step, 0);
+            }
+        }
+        self.check_targets(step);
         self.behind = self.projections[0].is_up_to_date_when_read().then_some(step);
         self.catch_up_to_forget(step);
         for projection in &mut self.projections {
             if let (0, Some(rule)) = (step, projection.rule.equations()) {
-                projection.synapses.check_stored(rule, 0..self.neurons.len());
+                projection.synapses.check_stored(rule, 0..self.neurons.len(), |_| 0);
             }
             projection.sample(step, &self.targets.before(step + 1), scratch);
         }
@@ -296,9 +319,12 @@ impl OrderedInput for StdpInput {
     }
 
     fn traced_synapses(&self, neurons: &Range<NeuronId>) -> Vec<Synapses<'_>> {
-        let projections =
-            self.projections.iter().filter(|it| !it.synapses.is_empty() && it.rule.traces().is_some());
+        let projections = self.projections.iter().filter(|it| !it.synapses.is_empty());
         projections.map(|it| (it.index, &it.synapses.table, it.synapses.table.places_of(neurons))).collect()
+    }
+
+    fn read_sources_from(&mut self, traces: &Arc<SourceTraces>) {
+        self.projections.iter_mut().for_each(|projection| projection.sources = Arc::clone(traces));
     }
 
     fn free_saved(&mut self) {
@@ -330,9 +356,7 @@ impl OrderedInput for StdpInput {
 
     fn settle(&mut self, now: Step) {
         self.catch_up();
-        for PlasticProjection { rule, synapses, .. } in &mut self.projections {
-            rule.equations().into_iter().for_each(|rule| synapses.check_drift(rule, now));
-        }
+        self.projections.iter_mut().for_each(|it| it.check_drift(now, &mut self.targets.variables));
     }
 
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {

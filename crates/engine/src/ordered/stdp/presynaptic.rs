@@ -4,13 +4,14 @@
 //! the table had, and the blocks read those notes. When the threads meet, the table is set to the step that all have
 //! reached, and can be saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{RwLock, TryLockError};
 
 use crossbeam_utils::{Backoff, CachePadded};
+use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
 use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, Projection, StateColumn, Step, TraceRule};
 use ranvier_simd::hints;
@@ -18,11 +19,14 @@ use ranvier_wiring::{RowIndex, SynapseTable};
 
 use super::archive::sweep_steps;
 use super::decay::{TraceDecay, TracedSpike, traced_spikes};
+use super::shared::SourceVariables;
 use crate::StateError;
 use crate::columns::{ColumnNames, read_values};
 use crate::delivery::SpikeHistory;
 
 const COLUMNS: [&str; 4] = ["sources", "source_steps", "source_traces", "source_slow_traces"];
+/// The column of the sources that hold variables. Each variable has one more, which has its index after this name.
+const HOLDERS: &str = "source_variables";
 /// The step in the entry of a neuron that has no synapses here. Its spikes may not even reach this engine.
 const NO_SOURCE: Step = Step::MAX;
 const POISONED: &str = "no thread of the engine has panicked";
@@ -30,7 +34,8 @@ const POISONED: &str = "no thread of the engine has panicked";
 /// The traces of all sources whose synapses onto an engine's neurons learn.
 #[derive(Default)]
 pub struct SourceTraces {
-    /// Projections with the same sources, lookahead and time constants share a table, which has the index of the first.
+    /// Projections with built-in rules and the same sources, lookahead and time constants share a table, which has the index of
+    /// the first. One that follows equations has its own.
     tables: BTreeMap<usize, TraceTable>,
     /// By the index of a projection, that of its table.
     table_of: BTreeMap<usize, usize>,
@@ -57,6 +62,7 @@ struct TableState {
     last: Vec<TracedSpike>,
     /// Those since the threads met, by step.
     fired: Vec<PresynapticSpike>,
+    variables: SourceVariables,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +71,14 @@ pub struct PresynapticSpike {
     pub step: Step,
     /// The source's spike before this one, with traces that began at 0.
     pub previous: TracedSpike,
+}
+
+impl PresynapticSpike {
+    /// The step in which the spike before it has reached synapses with so many `axonal_steps`, or 0 if there was none.
+    #[inline(always)]
+    pub fn previous_arrival(&self, axonal_steps: Step) -> Step {
+        if self.previous.step == 0 { 0 } else { self.previous.step + axonal_steps }
+    }
 }
 
 /// Places in the source population, by the index of their table.
@@ -87,6 +101,9 @@ impl SourceTraces {
     pub fn new(network: &Network) -> Self {
         let mut first_with = BTreeMap::new();
         let table_of = network.projections.iter().enumerate().filter_map(|(index, projection)| {
+            if projection.synapse_equations().is_some() {
+                return Some((index, index));
+            }
             let (stdp, lookahead) = (projection.trace_rule()?, network.steps_to_sums(projection));
             let (fast_ms, slow_ms) = time_constants_ms(stdp);
             let key = (projection.source, lookahead, fast_ms.to_bits(), slow_ms.map(f64::to_bits));
@@ -102,6 +119,7 @@ impl SourceTraces {
     /// keep theirs.
     pub fn with_sources(
         mut self,
+        level: Level,
         network: &Network,
         found: Vec<SourcesByTable>,
         now: Step,
@@ -112,9 +130,14 @@ impl SourceTraces {
             all.entry(index).or_default().union_with(&sources);
         }
         for (index, sources) in all {
-            let table = TraceTable::new(network, &network.projections[index], index, &sources, now);
+            let table = TraceTable::new(level, network, &network.projections[index], index, &sources, now);
             if let Some(earlier) = earlier.tables.get(&index) {
                 table.set(earlier.last_spikes(sources.ones()).into_iter());
+                let (holders, values) = earlier.variables_of(sources.ones());
+                values
+                    .into_iter()
+                    .enumerate()
+                    .for_each(|(nth, it)| table.set_variable(nth, holders.iter().copied().zip(it)));
             }
             self.tables.insert(index, table);
         }
@@ -154,8 +177,12 @@ impl SourceTraces {
         for (projection, table, places) in synapses {
             *counts.entry(self.table_of[projection]).or_default() += table.count_onto(places);
         }
-        let sources = counts.iter().map(|(index, &count)| count.min(self.tables[index].sources));
-        sources.sum::<usize>() * Self::SAVED_BYTES_EACH
+        let bytes = |(index, &count): (&usize, &usize)| {
+            let table = &self.tables[index];
+            let variables = table.state.read().expect(POISONED).variables.len;
+            count.min(table.sources) * (Self::SAVED_BYTES_EACH + variables * size_of::<f64>())
+        };
+        counts.iter().map(bytes).sum()
     }
 
     /// Takes over the last spikes in a supplement.
@@ -182,14 +209,14 @@ impl SourceTraces {
 
 impl TraceTable {
     fn new(
+        level: Level,
         network: &Network,
         projection: &Projection,
         index: usize,
         sources: &FixedBitSet,
         now: Step,
     ) -> Self {
-        let (stdp, count) =
-            (projection.trace_rule().expect("only such have a table"), sources.count_ones(..));
+        let count = sources.count_ones(..);
         let is_sparse = count * SourceTraces::BYTES_EACH < sources.len() * size_of::<TracedSpike>();
         let entries = is_sparse.then(|| {
             let mut entries = RowIndex::new(sources.len() as u32, count as f64);
@@ -204,16 +231,32 @@ impl TraceTable {
             names: ColumnNames(index),
             population: network.populations[projection.source].neurons.clone(),
             lookahead,
-            decay: TraceDecay::new(time_constants_ms(stdp), network.dt_ms),
+            // Synapses that follow equations read no traces, so theirs are gone at once.
+            decay: TraceDecay::new(
+                projection.trace_rule().map_or((0.0, None), time_constants_ms),
+                network.dt_ms,
+            ),
             index: entries,
             sources: count,
-            state: RwLock::new(TableState { last, fired: Vec::new() }).into(),
+            state: RwLock::new(TableState {
+                last,
+                fired: Vec::new(),
+                variables: SourceVariables::new(level, projection, len),
+            })
+            .into(),
             through: AtomicU32::new(now.saturating_sub(lookahead)).into(),
         }
     }
 
-    /// Appends the spikes after the start of `steps` and through its end, by step. The `history` must have them all.
-    pub fn spikes(&self, history: &SpikeHistory, steps: Range<Step>, spikes: &mut Vec<PresynapticSpike>) {
+    /// Appends the spikes after the start of `steps` and through its end, by step, and their [`notes`](SourceVariables::NOTES). The
+    /// `history` must have them all.
+    pub fn spikes(
+        &self,
+        history: &SpikeHistory,
+        steps: Range<Step>,
+        spikes: &mut Vec<PresynapticSpike>,
+        notes: &mut Vec<f64>,
+    ) {
         if history.between(steps.start, steps.end).len() == 0 {
             return;
         }
@@ -231,6 +274,32 @@ impl TraceTable {
         let [first, end] =
             [steps.start, steps.end].map(|step| state.fired.partition_point(|it| it.step <= step));
         spikes.extend_from_slice(&state.fired[first..end]);
+        notes.extend_from_slice(state.variables.notes(first..end));
+    }
+
+    /// Appends the same for a spike of each of some `sources` just after the step `cut`, but with only the first of its notes. The
+    /// table may have gone on from there.
+    pub fn spikes_after(
+        &self,
+        cut: Step,
+        sources: impl Iterator<Item = NeuronId>,
+        spikes: &mut Vec<PresynapticSpike>,
+        notes: &mut Vec<f64>,
+    ) {
+        let TableState { last, fired, variables, .. } = &*self.state.read().expect(POISONED);
+        let (later, mut next_of) = (fired.partition_point(|it| it.step <= cut)..fired.len(), None);
+        for source in sources {
+            let entry = self.entry(source).expect("it has a row");
+            let (mut previous, mut values) = (last[entry], variables.of(entry));
+            if previous.step > cut {
+                let all = || HashMap::<_, _>::from_iter(later.clone().rev().map(|at| (fired[at].source, at)));
+                let next = next_of.get_or_insert_with(all)[&source];
+                (previous, values) =
+                    (fired[next].previous, &variables.notes(next..next + 1)[..variables.len]);
+            }
+            spikes.push(PresynapticSpike { source, step: cut, previous });
+            (0..SourceVariables::NOTES).for_each(|_| notes.extend_from_slice(values));
+        }
     }
 
     /// Shows `visit` the last spike of the source of each row of a `table`. The blocks must be at rest.
@@ -257,7 +326,7 @@ impl TraceTable {
         else {
             return;
         };
-        let (TableState { last, fired }, seen) = (&mut *state, self.through.load(Relaxed));
+        let (TableState { last, fired, variables }, seen) = (&mut *state, self.through.load(Relaxed));
         let first = fired.len();
         // Each lookup misses the cache. In passes, they wait for memory together.
         for spike in (seen + 1..=through).flat_map(|step| history.spikes_of(step)) {
@@ -282,15 +351,19 @@ impl TraceTable {
             kept += 1;
         }
         fired.truncate(kept);
+        variables.take(&fired[first..], |spike| self.entry(spike.source).expect("it was kept"));
         self.through.store(through.max(seen), Relaxed);
     }
 
     /// Makes the table that of the `cut`. A preview may have taken it further, and steps without spikes may not have moved it.
     fn settle(&self, cut: Step) {
-        let TableState { last, fired, .. } = &mut *self.state.write().expect(POISONED);
-        for spike in fired.drain(..).rev().take_while(|spike| spike.step > cut) {
-            last[self.entry(spike.source).expect("it was noted")] = spike.previous;
+        let TableState { last, fired, variables, .. } = &mut *self.state.write().expect(POISONED);
+        for (index, spike) in fired.drain(..).enumerate().rev().take_while(|it| it.1.step > cut) {
+            let entry = self.entry(spike.source).expect("it was noted");
+            last[entry] = spike.previous;
+            variables.undo(index, entry);
         }
+        variables.forget_notes();
         self.through.store(cut, Relaxed);
     }
 
@@ -307,6 +380,28 @@ impl TraceTable {
         for (source, spike) in spikes {
             let entry = self.entry(source).filter(|&it| state.last[it].step != NO_SOURCE);
             entry.into_iter().for_each(|entry| state.last[entry] = spike);
+        }
+    }
+
+    /// Those of some `sources` that have synapses here, if they hold any variables, and a column for each variable.
+    fn variables_of(&self, sources: impl Iterator<Item = usize>) -> (Vec<NeuronId>, Vec<Vec<f64>>) {
+        let TableState { last, variables, .. } = &*self.state.read().expect(POISONED);
+        let sources =
+            sources.take_while(|_| variables.len > 0).map(|it| self.population.start + it as NeuronId);
+        let entries =
+            sources.filter_map(|it| Some((it, self.entry(it).filter(|&it| last[it].step != NO_SOURCE)?)));
+        let (sources, entries): (_, Vec<_>) = entries.unzip();
+        (
+            sources,
+            (0..variables.len).map(|nth| entries.iter().map(|&it| variables.of(it)[nth]).collect()).collect(),
+        )
+    }
+
+    /// Gives the `nth` variable of some sources these `values`.
+    fn set_variable(&self, nth: usize, values: impl Iterator<Item = (NeuronId, f64)>) {
+        let variables = &mut self.state.write().expect(POISONED).variables;
+        for (source, value) in values {
+            self.entry(source).into_iter().for_each(|entry| variables.of_mut(entry)[nth] = value);
         }
     }
 
@@ -327,6 +422,20 @@ impl TraceTable {
                 spikes.iter().flat_map(|it| it.1.slow.to_le_bytes()).collect(),
             ));
         }
+        let (holders, variables) = self.variables_of(sources.ones());
+        let has_variables = !variables.is_empty();
+        for (nth, values) in variables.into_iter().enumerate() {
+            let bytes = Vec::from_iter(values.into_iter().flat_map(f64::to_le_bytes));
+            columns.push(StateColumn::of_common(
+                &self.names.of(&format!("{HOLDERS}.{nth}")),
+                ElementType::F64,
+                bytes,
+            ));
+        }
+        if has_variables {
+            let bytes = Vec::from_iter(holders.into_iter().flat_map(NeuronId::to_le_bytes));
+            columns.push(StateColumn::of_common(&self.names.of(HOLDERS), ElementType::U32, bytes));
+        }
         columns
     }
 
@@ -338,6 +447,11 @@ impl TraceTable {
             read_values(states, if self.decay.slow.is_some() { &slow } else { &traces }, f64::from_le_bytes)?,
         );
         self.set(read_values(states, &sources, u32::from_le_bytes)?.zip(spikes));
+        let (holders, variables) = (self.names.of(HOLDERS), self.state.read().expect(POISONED).variables.len);
+        for nth in 0..variables {
+            let values = read_values(states, &format!("{holders}.{nth}"), f64::from_le_bytes)?;
+            self.set_variable(nth, read_values(states, &holders, u32::from_le_bytes)?.zip(values));
+        }
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! One plastic projection onto one block: its synapses with their rule, and which spikes they take when.
 
-use std::collections::HashMap;
+use std::sync::Arc;
 
 use ranvier_model::{ModelError, Receptor, StdpRule, Step};
 use ranvier_wiring::Listing;
@@ -8,9 +8,8 @@ use ranvier_wiring::Listing;
 use super::agenda::Agenda;
 use super::assigning::WeightAssignments;
 use super::batch::{PassOn, RowScratch, Targets};
-use super::decay::TracedSpike;
 use super::equations::{EquationBatch, EquationRule, Event};
-use super::presynaptic::PresynapticSpike;
+use super::presynaptic::{PresynapticSpike, SourceTraces};
 use super::recording::WeightProbe;
 use super::synapses::{PlasticSynapses, stdp_of};
 use super::traces::{TraceBatch, TraceRule};
@@ -48,6 +47,10 @@ pub struct PlasticProjection {
     pub probes: Vec<WeightProbe>,
     /// For so many of the coming steps, the spikes have been taken through the synapses already.
     pub steps_done: Step,
+    /// The engine's tables of sources, and the last step whose spikes have been taken. That is the greatest of all steps from a load
+    /// until the next step, when the tables are as far as the synapses.
+    pub sources: Arc<SourceTraces>,
+    pub taken_through: Step,
     /// The length of its [intervals](super::intervals), if it has any.
     pub deliver_steps: Option<Step>,
 }
@@ -59,6 +62,12 @@ impl Rule {
 
     pub fn equations(&self) -> Option<&EquationRule> {
         if let Self::Equations(rule) = self { Some(rule) } else { None }
+    }
+
+    pub fn set_caught_up(&mut self, clock: Step) {
+        if let Self::Equations(rule) = self {
+            rule.caught_up = clock;
+        }
     }
 }
 
@@ -90,6 +99,8 @@ impl PlasticProjection {
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: probes.collect(),
             steps_done: 0,
+            sources: Arc::default(),
+            taken_through: Step::MAX,
             deliver_steps: stdp.deliver_steps,
             rule,
             synapses,
@@ -113,28 +124,19 @@ impl PlasticProjection {
         self.rule.equations().map_or(last, |rule| rule.last_unmodulated(sources, [coming, last]))
     }
 
-    /// Finds the `spikes` that the synapses take before the steps from the `first` through the `last`.
+    /// Finds the `spikes` that the synapses take before the steps from the `first` through the `last`, and their `notes`.
     pub fn find_spikes(
-        &self,
+        &mut self,
         sources: &RecentSpikes,
         [first, last]: [Step; 2],
         spikes: &mut Vec<PresynapticSpike>,
+        notes: &mut Vec<f64>,
     ) {
         let [after, through] = [first - 1, last].map(|step| step.saturating_sub(self.synapses.lookahead));
-        let history = sources.history(self.source);
         spikes.clear();
-        if self.rule.traces().is_some() {
-            return sources.traces.of(self.index).spikes(history, after..through, spikes);
-        }
-        // These synapses know their own last events. A batch only has to know which sources come twice.
-        let mut latest = HashMap::with_capacity(history.between(after, through).len());
-        spikes.extend((after + 1..=through).flat_map(|step| history.spikes_of(step)).map(|spike| {
-            let previous = TracedSpike {
-                step: latest.insert(spike.neuron, spike.step).unwrap_or(0),
-                ..TracedSpike::default()
-            };
-            PresynapticSpike { source: spike.neuron, step: spike.step, previous }
-        }));
+        notes.clear();
+        sources.traces.of(self.index).spikes(sources.history(self.source), after..through, spikes, notes);
+        self.taken_through = through;
     }
 
     /// Takes the spikes in the `scratch` through their synapses, in order. Their rows must have been found.
@@ -157,34 +159,32 @@ impl PlasticProjection {
         scratch: &mut StdpScratch,
         pass_on: &mut PassOn,
     ) {
-        self.find_spikes(sources, [targets.coming; 2], &mut scratch.common.spikes);
-        let mut rows = Vec::from_iter(
-            scratch
-                .common
-                .spikes
-                .iter()
-                .map(|it| self.synapses.table.row(it.source))
-                .filter(|row| !row.is_empty()),
-        );
-        rows.sort_unstable_by_key(|row| row.start);
+        let coming = targets.coming;
+        self.find_spikes(sources, [coming; 2], &mut scratch.common.spikes, &mut scratch.common.notes);
+        let rows = scratch.common.spikes.iter().map(|it| (it.source, self.synapses.table.row(it.source)));
+        let mut rows = Vec::from_iter(rows.filter(|row| !row.1.is_empty()));
+        rows.sort_unstable_by_key(|row| row.0);
         rows.dedup();
-        let count = self.rule.equations().map_or(1, |rule| rule.clock + 1);
-        let values =
-            || rows.iter().cloned().flatten().flat_map(|synapse| (0..count).map(move |nth| (synapse, nth)));
-        let before =
-            Vec::from_iter(values().map(|(synapse, nth)| self.synapses.table.records.value(synapse, nth)));
-        let noted = (self.synapses.fault.clone(), self.synapses.invalid);
-        if let Some(rule) = self.rule.equations() {
-            self.synapses.switch_learning(rule, targets.coming - 1, rows.iter().cloned().flatten());
-        }
-        if let spikes @ 1.. = self.due_modulations(sources, targets.coming) {
-            self.visit(Event::Modulator(spikes), targets.coming, Some(&rows), targets, scratch);
-        }
-        scratch.common.rows.find(&self.synapses.table, &scratch.common.spikes);
-        self.transmit(targets, scratch, pass_on);
-        values()
-            .zip(before)
-            .for_each(|((synapse, nth), value)| self.synapses.table.records.set_value(synapse, nth, value));
-        (self.synapses.fault, self.synapses.invalid) = noted;
+        let taken_through = (coming - 1).saturating_sub(self.synapses.lookahead);
+        let noted = (
+            self.synapses.fault.clone(),
+            self.synapses.invalid,
+            self.rule.equations().map(|it| it.caught_up),
+        );
+        self.undoing(&rows, |this| {
+            if let Some(rule) = this.rule.equations() {
+                this.synapses.switch_learning(rule, coming - 1, rows.iter().flat_map(|it| it.1.clone()));
+            }
+            if let spikes @ 1.. = this.due_modulations(sources, coming) {
+                this.taken_through = taken_through;
+                this.visit(Event::Modulator(spikes), coming, Some(&rows), targets, scratch);
+                this.rule.set_caught_up(this.synapses.clock_after(coming));
+                this.find_spikes(sources, [coming; 2], &mut scratch.common.spikes, &mut scratch.common.notes);
+            }
+            scratch.common.rows.find(&this.synapses.table, &scratch.common.spikes);
+            this.transmit(targets, scratch, pass_on);
+        });
+        (self.synapses.fault, self.synapses.invalid, self.taken_through) = (noted.0, noted.1, taken_through);
+        noted.2.into_iter().for_each(|clock| self.rule.set_caught_up(clock));
     }
 }

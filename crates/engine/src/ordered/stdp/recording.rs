@@ -8,24 +8,31 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId, Projection, Sample, Step, SynapseVariable, WeightBins, WeightRecord};
 use ranvier_wiring::SynapseTable;
 
-/// The values of at most so many synapses are worked out at a time, so that they stay in the cache.
-const MOST_AT_ONCE: usize = 4096;
+use super::equations::{Row, in_groups};
+use super::variables::as_rows;
 
 pub struct WeightProbe {
     /// The number by which the store knows its samples.
     pub number: usize,
     /// In order, until the engine takes them.
     pub samples: Vec<Sample>,
-    variable: SynapseVariable,
+    pub variable: SynapseVariable,
     interval: Step,
     histogram: Option<WeightBins>,
-    /// The numbers of its synapses, in groups of at most [`MOST_AT_ONCE`].
-    pub groups: Vec<Vec<Range<usize>>>,
+    /// Its synapses, [in groups](in_groups), and how many they are.
+    pub groups: Vec<Vec<Row>>,
+    pub len: usize,
     /// Each target that has any of them, with the places of its values or of its bins among all of one step.
     targets: Vec<(NeuronId, Range<u32>)>,
     /// By the place of a target from the `first_place` on, the first of those.
     starts: Vec<u32>,
     first_place: usize,
+}
+
+/// What a probe has gathered of one step: the count of each bin, or else each value and where each target's next one goes.
+pub struct PartialSample {
+    counts: Vec<u32>,
+    values: Vec<f64>,
 }
 
 impl WeightProbe {
@@ -48,17 +55,14 @@ impl WeightProbe {
         let rows = table
             .rows_onto(first_place..end_place)
             .filter(|&(source, _)| record.sources.position(source - first_source).is_some());
-        let synapses = rows.flat_map(|(_, synapses)| synapses).filter(|&it| has_target[table.place(it)]);
-        let (mut groups, mut starts) = (Vec::<Vec<Range<usize>>>::new(), vec![0; end_place - first_place]);
-        for (nth, synapse) in synapses.enumerate() {
-            groups.resize_with(nth / MOST_AT_ONCE + 1, Vec::new);
-            let runs = &mut groups[nth / MOST_AT_ONCE];
-            match runs.last_mut() {
-                Some(run) if run.end == synapse => run.end += 1,
-                _ => runs.push(synapse..synapse + 1),
-            }
-            starts[table.place(synapse) - first_place] += 1;
-        }
+        let synapses = rows
+            .flat_map(|(source, row)| row.map(move |it| (source, it)))
+            .filter(|it| has_target[table.place(it.1)]);
+        let (rows, mut starts) = (as_rows(synapses), vec![0; end_place - first_place]);
+        rows.iter()
+            .flat_map(|it| it.1.clone())
+            .for_each(|synapse| starts[table.place(synapse) - first_place] += 1);
+        let (len, groups) = (starts.iter().sum::<u32>() as usize, in_groups(rows.into_iter()).collect());
         let (mut targets, mut end) = (Vec::new(), 0);
         for (neuron, start) in
             (table.neurons.start + first_place as NeuronId..).zip(&mut starts).filter(|it| *it.1 > 0)
@@ -76,6 +80,7 @@ impl WeightProbe {
             interval,
             histogram,
             groups,
+            len,
             targets,
             starts,
             first_place,
@@ -87,51 +92,45 @@ impl WeightProbe {
         step.checked_next_multiple_of(self.interval).unwrap_or(Step::MAX)
     }
 
-    /// Shows `visit` the value of each of its synapses, with the index of its target in the `starts`.
-    fn visit(
-        &self,
-        table: &SynapseTable,
-        read: impl Fn(SynapseVariable, &[Range<usize>]) -> Vec<f64>,
-        mut visit: impl FnMut(usize, f64),
-    ) {
-        for runs in &self.groups {
-            let mut values = read(self.variable, runs).into_iter();
-            for run in runs {
-                for (synapse, value) in run.clone().zip(&mut values) {
-                    visit(table.place(synapse) - self.first_place, value);
-                }
-            }
+    /// A sample to which all its groups are yet to be [added](Self::add).
+    pub fn begin_sample(&self) -> PartialSample {
+        let len = self.targets.last().map_or(0, |(_, places)| places.end as usize);
+        match self.histogram {
+            Some(_) => PartialSample { counts: vec![0; len], values: Vec::new() },
+            None => PartialSample { counts: self.starts.clone(), values: vec![0.0; len] },
         }
     }
 
-    /// Takes its samples after this `step`.
-    pub fn sample(
-        &mut self,
-        step: Step,
-        table: &SynapseTable,
-        read: impl Fn(SynapseVariable, &[Range<usize>]) -> Vec<f64>,
-    ) {
-        let len = self.targets.last().map_or(0, |(_, places)| places.end as usize);
-        let own = |places: &Range<u32>| places.start as usize..places.end as usize;
-        if let Some(bins) = self.histogram {
-            let (mut counts, bin_of) = (vec![0; len], bins.finder());
-            self.visit(table, read, |nth, value| counts[(self.starts[nth] + bin_of(value)) as usize] += 1);
-            for &(neuron, ref places) in &self.targets {
-                let filled = (0..).zip(&counts[own(places)]).filter(|(_, count)| **count > 0);
+    /// Adds the `values` of the synapses of some `rows` to a `sample`.
+    pub fn add(&self, sample: &mut PartialSample, table: &SynapseTable, rows: &[Row], values: &[f64]) {
+        let targets =
+            rows.iter().flat_map(|it| it.1.clone()).map(|synapse| table.place(synapse) - self.first_place);
+        let mut values = values.iter();
+        let mut next = move || *values.next().expect("each synapse has a value");
+        match self.histogram.as_ref().map(WeightBins::finder) {
+            Some(bin_of) => {
+                targets.for_each(|nth| sample.counts[(self.starts[nth] + bin_of(next())) as usize] += 1)
+            }
+            None => targets.for_each(|nth| {
+                sample.values[sample.counts[nth] as usize] = next();
+                sample.counts[nth] += 1;
+            }),
+        }
+    }
+
+    /// Keeps that sample as the one after this `step`.
+    pub fn end_sample(&mut self, step: Step, PartialSample { counts, values }: PartialSample) {
+        for &(neuron, ref places) in &self.targets {
+            let own = places.start as usize..places.end as usize;
+            if let Some(bins) = self.histogram {
+                let filled = (0..).zip(&counts[own]).filter(|(_, count)| **count > 0);
                 self.samples.extend(filled.map(|(bin, &count)| Sample {
                     step,
                     neuron,
                     value: bins.sample(bin, count),
                 }));
-            }
-        } else {
-            let (mut values, mut next) = (vec![0.0; len], self.starts.clone());
-            self.visit(table, read, |nth, value| {
-                values[next[nth] as usize] = value;
-                next[nth] += 1;
-            });
-            for &(neuron, ref places) in &self.targets {
-                self.samples.extend(values[own(places)].iter().map(|&value| Sample { step, neuron, value }));
+            } else {
+                self.samples.extend(values[own].iter().map(|&value| Sample { step, neuron, value }));
             }
         }
     }

@@ -112,11 +112,12 @@ impl Rows {
         self.finish(table);
     }
 
-    /// Takes these `runs` of synapses for its rows.
-    pub fn cover(&mut self, table: &SynapseTable, runs: &[Range<usize>]) {
+    /// Takes these `runs` of synapses for its rows. Each belongs to the spike with its own index.
+    pub fn cover(&mut self, table: &SynapseTable, runs: impl IntoIterator<Item = Range<usize>>) {
         self.clear(table);
-        runs.iter()
-            .for_each(|run| self.add(RowPart { first: run.start as u32, len: run.len() as u32, spike: 0 }));
+        for (spike, run) in (0..).zip(runs) {
+            self.add(RowPart { first: run.start as u32, len: run.len() as u32, spike });
+        }
         self.finish(table);
     }
 

@@ -8,15 +8,20 @@ use std::ops::Range;
 use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn, Step, Synapse, SynapseVariable};
 use ranvier_wiring::{Listing, SynapseTable};
 
-use super::StdpInput;
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use super::projection::{PlasticProjection, Rule};
 use super::synapses::WEIGHT;
-use crate::columns::{ColumnNames, list_column, missing, projection_of, read_lists};
+use super::target_variables::TargetVariables;
+use super::{SourceTraces, StdpInput};
+use crate::columns::{ColumnNames, list_column, missing, projection_of, read_lists, read_values};
 use crate::{BuildError, StateError};
 
 const WEIGHTS: &str = "weights";
+/// The columns that only a projection in the shared form has: the [clock](super::equations::EquationRule::caught_up) with which the
+/// synapses of each target have caught up, and the notes of the variables that each target holds.
+const CAUGHT_UP: &str = "caught_up";
+const TARGET_NOTES: &str = "target_notes";
 /// The columns for the fields of the targets' spikes.
 const ARCHIVES: [&str; 3] = ["spike_steps", "spike_traces", "spike_slow_traces"];
 /// What a checkpoint takes for a spike with its traces.
@@ -61,10 +66,24 @@ impl StdpInput {
         ];
         for projection in &mut self.projections {
             if let Some(rule) = projection.rule.equations() {
-                projection.synapses.restore_invalid_value(rule);
+                let (names, synapses) = (ColumnNames(projection.index), &mut projection.synapses);
+                let invalid = synapses.restore_invalid_value(rule);
                 columns.extend(
-                    rule.drifting.as_ref().map(|it| it.setting_column(projection.index, places.len())),
+                    rule.learning.as_ref().map(|it| it.setting_column(projection.index, places.len())),
                 );
+                if let Some(form) = rule.shared_form().filter(|_| rule.is_shared) {
+                    let clock_of =
+                        |place| invalid.filter(|it| it.0 == place).map_or(rule.caught_up, |it| it.1);
+                    let clocks =
+                        Vec::from_iter(places.clone().flat_map(|place| clock_of(place).to_le_bytes()));
+                    columns.push(StateColumn::of_values(&names.of(CAUGHT_UP), ElementType::U32, clocks));
+                    // The statements for an event that has yet to arrive may have other parameters by then.
+                    let arrived = (rule.caught_up + synapses.post_advance)
+                        .saturating_sub(synapses.axonal_steps + synapses.table.least_delay);
+                    let through = if form.ignores_delays || rule.is_lazy { Step::MAX } else { arrived };
+                    let shared = &self.targets.variables.shared[rule.of_targets];
+                    columns.push(shared.save(&names.of(TARGET_NOTES), places.clone(), through.into()));
+                }
             }
             for (number, name) in projection.saved_names() {
                 let table = &mut projection.synapses.table;
@@ -81,7 +100,10 @@ impl StdpInput {
     /// Takes over the saved `states`, all of whose neurons must be its targets.
     pub(super) fn load_columns(&mut self, states: &NeuronStates) -> Result<(), StateError> {
         let first = (states.neurons.start - self.neurons.start) as usize;
-        self.projections.iter_mut().try_for_each(|projection| projection.load(states))?;
+        self.projections
+            .iter_mut()
+            .try_for_each(|projection| projection.load(states, &mut self.targets.variables))?;
+        self.note_forms();
         self.targets.variables.load(&self.prefix, first, states)?;
         let names = ARCHIVES.map(|name| format!("{}{name}", self.prefix));
         let steps = read_lists(states, &names[0], u32::from_le_bytes)?;
@@ -89,6 +111,17 @@ impl StdpInput {
         let slow = read_lists(states, &names[2], f64::from_le_bytes)?;
         for (place, ((steps, traces), slow)) in (first..).zip(steps.into_iter().zip(traces).zip(slow)) {
             self.targets.archives.replace(place, traced_spikes(steps, traces, slow));
+            let (events, variables) = (&self.targets.archives.all[place], &mut self.targets.variables);
+            for nth in 0..variables.shared.len() {
+                let shared = &variables.shared[nth];
+                let noted = if shared.is_used {
+                    shared.notes.of(place).len() / shared.notes.width
+                } else {
+                    events.len()
+                };
+                (noted..events.len())
+                    .for_each(|at| variables.take_event(nth, place, events[at].step, events.len() - 1 - at));
+            }
         }
         self.pending.iter_mut().try_for_each(|pending| pending.load(first, states))
     }
@@ -97,22 +130,37 @@ impl StdpInput {
 impl PlasticProjection {
     /// The number and the column's name of each of its values that is state.
     fn saved_names(&self) -> Vec<(usize, String)> {
-        let further = self.rule.equations().into_iter().flat_map(|rule| &rule.saved).map(|it| (it.0, &*it.1));
-        let all = [(WEIGHT, WEIGHTS)].into_iter().chain(further);
-        all.map(|(number, name)| (number, ColumnNames(self.index).of(name))).collect()
+        let further = self.rule.equations().into_iter().flat_map(|rule| rule.saved());
+        let all = [(WEIGHT, WEIGHTS.to_owned())].into_iter().chain(further);
+        all.map(|(number, name)| (number, ColumnNames(self.index).of(&name))).collect()
     }
 
-    /// Takes over its synapses' values in the saved `states`, all of whose neurons must be its targets.
-    fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
+    /// Takes over its synapses' values in the saved `states`, all of whose neurons must be its targets, and the form that they have.
+    fn load(&mut self, states: &NeuronStates, targets: &mut TargetVariables) -> Result<(), StateError> {
+        let (names, places, mut clocks) =
+            (ColumnNames(self.index), self.synapses.table.places_of(&states.neurons), Vec::new());
+        self.taken_through = Step::MAX;
+        if let Rule::Equations(rule) = &mut self.rule {
+            let is_shared = rule.shared_form().is_some() && states.column(&names.of(CAUGHT_UP)).is_some();
+            rule.set_form(is_shared, &mut self.synapses);
+            if is_shared {
+                clocks.extend(read_values(states, &names.of(CAUGHT_UP), u32::from_le_bytes)?);
+                // A block without synapses of this projection has taken none of its events.
+                if self.synapses.table.count_onto(&places) > 0 {
+                    rule.caught_up = clocks.iter().copied().max().unwrap_or(0);
+                }
+                targets.shared[rule.of_targets].load(&names.of(TARGET_NOTES), places.start, states)?;
+            }
+        }
         let mut columns = self.saved_names();
         if let Rule::Equations(rule) = &mut self.rule
-            && let Some(drifting) = &mut rule.drifting
-            && !drifting.load_setting(self.index, states)?
+            && let Some(learning) = &mut rule.learning
+            && !learning.load_setting(self.index, states)?
         {
             // A weight that has not learnt is as it is read. Numerics 7 and 8 have saved another number as `w`.
             columns
                 .iter_mut()
-                .filter(|it| it.0 == rule.w)
+                .filter(|it| it.0 == rule.numbers.w)
                 .for_each(|it| it.1 = ColumnNames(self.index).of(WEIGHTS));
         }
         columns.into_iter().try_for_each(|(number, name)| {
@@ -122,7 +170,7 @@ impl PlasticProjection {
             loaded.ok_or_else(|| missing(states, &name))
         })?;
         if let Some(rule) = self.rule.equations() {
-            self.synapses.check_stored(rule, self.synapses.table.places_of(&states.neurons));
+            self.synapses.check_stored(rule, places.clone(), |place| clocks[place - places.start]);
         }
         Ok(())
     }
@@ -141,7 +189,8 @@ impl SavedSynapses {
         states: &[NeuronStates],
         with_assignments: bool,
     ) -> Result<Self, BuildError> {
-        let mut projection = StdpInput::new(std::slice::from_ref(listing))?.projections.remove(0);
+        let StdpInput { mut projections, mut targets, .. } = StdpInput::new(std::slice::from_ref(listing))?;
+        let (mut projection, targets) = (projections.remove(0), &mut targets.variables);
         let neurons = projection.synapses.table.neurons.clone();
         let own = states.iter().filter_map(|it| it.slice(&neurons)).filter(|it| !it.is_supplement());
         let mut own = Vec::from_iter(own);
@@ -150,11 +199,22 @@ impl SavedSynapses {
         own.sort_by_key(|states| states.neurons.start);
         // Each piece that is loaded costs a search in all rows.
         own.chunk_by(NeuronStates::is_followed_by)
-            .try_for_each(|run| projection.load(&NeuronStates::join(run)))?;
+            .try_for_each(|run| projection.load(&NeuronStates::join(run), targets))?;
+        if variable != SynapseVariable::Weight {
+            let (network, sources) = (listing.network, SourceTraces::new(listing.network));
+            let found =
+                sources.sources_of(network, &[(listing.index, &projection.synapses.table, 0..neurons.len())]);
+            let sources =
+                sources.with_sources(listing.level, network, vec![found], step, &SourceTraces::default());
+            let supplements =
+                states.iter().filter(|it| it.is_supplement()).filter_map(|it| it.slice(&neurons));
+            supplements.into_iter().try_for_each(|it| sources.load(&it))?;
+            projection.sources = sources.into();
+        }
         if variable != SynapseVariable::Weight || with_assignments {
             let values = match with_assignments {
-                true => projection.assigned_values(variable, step),
-                false => projection.values(variable, step, 0..projection.synapses.len()),
+                true => projection.assigned_values(variable, step, targets),
+                false => projection.values(variable, step, projection.synapses.table.rows(), targets),
             };
             values.into_iter().enumerate().for_each(|(synapse, value)| {
                 projection.synapses.table.records.set_value(synapse, WEIGHT, value)

@@ -1,14 +1,22 @@
-//! What synapses read of their targets' variables: the values of the last steps, and those at each archived event.
+//! What synapses that follow equations read of their targets: the neurons' variables in the last steps and at each archived event,
+//! and the variables that the targets hold for them.
 
 use std::ops::Range;
 
 use ranvier_equations::{LANES, OF_TARGET, Register};
 use ranvier_model::{ElementType, Network, NeuronStates, Projection, StateColumn, Step};
+use ranvier_simd::hints;
 use ranvier_wiring::Listing;
 
+use super::event_values::EventValues;
+use super::pairing::place_and_slot;
 use super::program::BoundProgram;
+use super::shared::SharedByTargets;
 use crate::StateError;
 use crate::columns::{list_column, missing, read_lists};
+
+/// So many neurons' last steps are saved side by side.
+const NEURONS_TOGETHER: usize = 32;
 
 /// Fills a column with one of the recordables of a block's neurons.
 pub type ReadVariable<'a> = dyn Fn(usize, &mut [f64]) + 'a;
@@ -17,8 +25,10 @@ pub type ReadVariable<'a> = dyn Fn(usize, &mut [f64]) + 'a;
 pub struct TargetVariables {
     neurons: usize,
     variables: Vec<RecentValues>,
-    /// By place, the variables as each event in its archive found them, event after event.
-    carried: Vec<Vec<f64>>,
+    /// The variables as each event in the archives found them.
+    pub carried: EventValues,
+    /// One for each projection with a shared form, except where several can use the same.
+    pub shared: Vec<SharedByTargets>,
     update: Option<BoundProgram>,
     /// If there is none, the neurons' spikes are their events.
     condition: Option<BoundProgram>,
@@ -32,6 +42,7 @@ struct RecentValues {
     /// `None` if the synapse model itself keeps it.
     recordable: Option<usize>,
     delay_steps: Step,
+    /// If it is 1, only the present value is needed, and that is no state.
     steps: Step,
     values: Vec<f64>,
 }
@@ -41,19 +52,27 @@ impl TargetVariables {
     pub fn new(listings: &[Listing], neurons: usize) -> Self {
         let (network, first) = (listings[0].network, &listings[0].network.projections[listings[0].index]);
         let Some(compiled) = first.synapse_equations().map(|it| &it.compiled) else { return Self::default() };
-        let reach =
-            listings.iter().map(|it| Self::reach(network, &network.projections[it.index])).max().unwrap_or(0);
         let recordables = network.populations[first.target].dynamics.recordables();
-        let variables = Vec::from_iter(compiled.target_variables.iter().map(|variable| RecentValues {
-            name: format!("{}{OF_TARGET}", variable.name),
-            recordable: recordables.iter().position(|it| it.0 == variable.name),
-            delay_steps: variable.delay_steps,
-            steps: reach + variable.delay_steps,
-            values: vec![0.0; neurons * (reach + variable.delay_steps) as usize],
-        }));
+        let variables =
+            Vec::from_iter(compiled.target_variables.iter().enumerate().map(|(nth, variable)| {
+                let projections = || listings.iter().map(|it| &network.projections[it.index]);
+                let is_kept = projections().any(|it| Self::keeps_steps(network, it, nth));
+                let reach = projections().map(|it| Self::reach(network, it)).max().filter(|_| is_kept);
+                let steps = reach.map_or(1, |reach| reach + variable.delay_steps);
+                let mut values = hints::with_huge_pages(neurons * steps as usize);
+                values.resize(neurons * steps as usize, 0.0);
+                RecentValues {
+                    name: format!("{}{OF_TARGET}", variable.name),
+                    recordable: recordables.iter().position(|it| it.0 == variable.name),
+                    delay_steps: variable.delay_steps,
+                    steps,
+                    values,
+                }
+            }));
         Self {
             neurons,
-            carried: vec![Vec::new(); if variables.is_empty() { 0 } else { neurons }],
+            carried: EventValues::new(if variables.is_empty() { 0 } else { neurons }, variables.len(), true),
+            shared: Vec::new(),
             variables,
             update: compiled
                 .post_update
@@ -72,16 +91,48 @@ impl TargetVariables {
         network.steps_to_sums(projection) + network.delay_steps(projection).end()
     }
 
-    /// What a synapse sees of a `variable` together with its target's spikes of a `step`. Before time 0 it was as it began.
-    #[inline]
-    pub fn at_step(&self, variable: usize, place: usize, step: Step) -> f64 {
-        self.variables[variable].column(step, self.neurons)[place]
+    /// Whether a target has to keep the last steps of the `nth` variable that a `projection` reads, and not only the present one.
+    pub fn keeps_steps(network: &Network, projection: &Projection, nth: usize) -> bool {
+        let compiled = &projection.synapse_equations().expect("it reads variables").compiled;
+        let (variable, recordables) =
+            (&compiled.target_variables[nth], network.populations[projection.target].dynamics.recordables());
+        compiled.is_read_by_on_pre[nth]
+            || variable.delay_steps > 0
+            || recordables.iter().all(|it| it.0 != variable.name)
     }
 
-    /// The same for the event with this `index` in the target's archive, which begins with a sentinel.
-    #[inline]
-    pub fn at_event(&self, variable: usize, place: usize, index: usize) -> f64 {
-        self.carried[place][(index - 1) * self.variables.len() + variable]
+    /// Gives the projection of a `listing` the variables that its targets hold, and says which of the `shared` those are.
+    pub fn share(&mut self, listing: &Listing) -> usize {
+        let (network, projection) = (listing.network, &listing.network.projections[listing.index]);
+        let Some(compiled) = projection.synapse_equations().map(|it| &it.compiled) else { return 0 };
+        let Some(form) = &compiled.shared else { return 0 };
+        let is_same = |it: &SharedByTargets| form.ignores_delays && it.common.as_ref() == Some(&form.target);
+        self.shared.iter().position(is_same).unwrap_or_else(|| {
+            let delay_steps =
+                network.delay_steps(projection).start() - projection.stdp().map_or(0, |it| it.axonal_steps);
+            self.shared.push(SharedByTargets::new(listing.level, compiled, form, delay_steps, self.neurons));
+            self.shared.len() - 1
+        })
+    }
+
+    /// Fills `values` with what the synapses with some `words` see of a `variable` of their targets, together with the spikes of some
+    /// `steps`. The targets have taken the step `now`. Before time 0 the variable was as it began.
+    #[inline(never)]
+    pub fn at_steps(
+        &self,
+        variable: usize,
+        now: Step,
+        (steps, words): (&[Step], &[u32]),
+        values: &mut [f64],
+    ) {
+        let RecentValues { delay_steps, steps: len, values: ring, .. } = &self.variables[variable];
+        // A division for each synapse would cost more than all else.
+        let (delay_steps, len, lap) = (*delay_steps, *len, now - now % *len);
+        for ((value, &step), &word) in values.iter_mut().zip(steps).zip(words) {
+            let since_lap = step.saturating_sub(delay_steps).wrapping_sub(lap);
+            *value = ring
+                [since_lap.min(since_lap.wrapping_add(len)) as usize * self.neurons + place_and_slot(word).0];
+        }
     }
 
     /// Takes in the variables after a `step`. If a condition decides which neurons have an event, it replaces those `places`.
@@ -93,7 +144,7 @@ impl TargetVariables {
         places: &mut Vec<usize>,
         on_nan: &mut dyn FnMut(usize, &str),
     ) {
-        let Self { neurons, variables, carried, update, condition, registers } = self;
+        let Self { neurons, variables, carried, update, condition, registers, .. } = self;
         for variable in variables.iter_mut() {
             let [last, now] =
                 [step.saturating_sub(1), step].map(|step| (step % variable.steps) as usize * *neurons);
@@ -142,51 +193,69 @@ impl TargetVariables {
             }
         }
         for &place in places.iter().filter(|_| !variables.is_empty()) {
-            carried[place].extend(variables.iter().map(|it| it.column(step, *neurons)[place]));
+            carried.push(place, &Vec::from_iter(variables.iter().map(|it| it.column(step, *neurons)[place])));
         }
+    }
+
+    /// Takes the variables that the neuron at a `place` holds for the projections with the `nth` of the `shared` through its event
+    /// in a `step`, which has so many `later` ones in the archive.
+    pub fn take_event(&mut self, nth: usize, place: usize, step: Step, later: usize) {
+        let carries = if self.variables.is_empty() { &[] } else { self.carried.at_depth(place, later) };
+        self.shared[nth].take_event(place, step, carries);
     }
 
     /// Drops what the oldest so many `events` of a neuron carried.
     pub fn forget(&mut self, place: usize, events: usize) {
-        self.carried
-            .get_mut(place)
-            .into_iter()
-            .for_each(|values| drop(values.drain(..events * self.variables.len())));
+        let shared = self.shared.iter_mut().filter(|it| it.is_used).map(|it| &mut it.notes);
+        shared.chain([&mut self.carried]).filter(|it| it.width > 0).for_each(|it| it.forget(place, events));
     }
 
-    /// How many numbers [`Self::save`] gives.
+    /// How many numbers a checkpoint has of them, for some `places`.
     pub fn saved_len(&self, places: &Range<usize>) -> usize {
-        let carried: usize =
-            self.carried.get(places.clone()).into_iter().flatten().map(|it| 1 + it.len()).sum();
-        carried + places.len() * self.variables.iter().map(|it| 1 + it.steps as usize).sum::<usize>()
+        let events = self.shared.iter().filter(|it| it.is_used).map(|it| &it.notes).chain([&self.carried]);
+        let events = events
+            .filter(|it| it.width > 0)
+            .flat_map(|it| places.clone().map(|place| 1 + it.of(place).len()));
+        events.sum::<usize>()
+            + places.len() * self.rings().map(|(_, it)| 1 + it.steps as usize).sum::<usize>()
     }
 
-    /// The names of its columns begin with the `prefix`.
+    /// The variables whose last steps are kept, with their indices.
+    fn rings(&self) -> impl Iterator<Item = (usize, &RecentValues)> {
+        self.variables.iter().enumerate().filter(|it| it.1.steps > 1)
+    }
+
+    /// The columns for the neurons' own variables. Their names begin with the `prefix`.
     pub fn save(&self, prefix: &str, places: Range<usize>) -> Vec<StateColumn> {
-        let recent = self.variables.iter().enumerate().map(|(nth, it)| {
-            let values = places.clone().flat_map(|place| it.values[place..].iter().step_by(self.neurons));
-            let bytes = Vec::from_iter(values.flat_map(|value| value.to_le_bytes()));
-            StateColumn::of_lists(
-                &format!("{prefix}recent.{nth}"),
-                ElementType::F64,
-                places.clone().map(|_| it.steps),
-                bytes,
-            )
+        let recent = self.rings().map(|(nth, it)| {
+            let (steps, mut bytes) =
+                (it.steps as usize, vec![0; places.len() * it.steps as usize * size_of::<f64>()]);
+            // A few neurons at a time, so that each cache line of the ring is fetched once.
+            for (first, lists) in places
+                .clone()
+                .step_by(NEURONS_TOGETHER)
+                .zip(bytes.as_chunks_mut().0.chunks_mut(NEURONS_TOGETHER * steps))
+            {
+                for (step, column) in it.values.chunks(self.neurons).enumerate() {
+                    lists
+                        .chunks_mut(steps)
+                        .zip(&column[first..])
+                        .for_each(|(list, value)| list[step] = value.to_le_bytes());
+                }
+            }
+            let lengths = places.clone().map(|_| it.steps);
+            StateColumn::of_lists(&format!("{prefix}recent.{nth}"), ElementType::F64, lengths, bytes)
         });
-        let carried = self.carried.get(places.clone()).filter(|_| !self.variables.is_empty()).map(|lists| {
-            list_column(
-                &format!("{prefix}carried"),
-                ElementType::F64,
-                lists.iter().map(Vec::as_slice),
-                |it| it.to_le_bytes(),
-            )
+        let carried = (!self.variables.is_empty()).then(|| {
+            let lists = places.clone().map(|place| self.carried.of(place));
+            list_column(&format!("{prefix}carried"), ElementType::F64, lists, |it| it.to_le_bytes())
         });
         recent.chain(carried).collect()
     }
 
     /// Takes over the `states`, whose first neuron has the place `first`.
     pub fn load(&mut self, prefix: &str, first: usize, states: &NeuronStates) -> Result<(), StateError> {
-        for (nth, variable) in self.variables.iter_mut().enumerate() {
+        for (nth, variable) in self.variables.iter_mut().enumerate().filter(|it| it.1.steps > 1) {
             let name = format!("{prefix}recent.{nth}");
             for (place, list) in (first..).zip(read_lists(states, &name, f64::from_le_bytes)?) {
                 if list.len() != variable.steps as usize {
@@ -201,7 +270,7 @@ impl TargetVariables {
         }
         if !self.variables.is_empty() {
             let lists = read_lists(states, &format!("{prefix}carried"), f64::from_le_bytes)?;
-            self.carried[first..].iter_mut().zip(lists).for_each(|(own, list)| *own = list);
+            (first..).zip(lists).for_each(|(place, list)| self.carried.replace(place, list));
         }
         Ok(())
     }

@@ -145,12 +145,12 @@ impl PlasticSynapses {
         &mut self,
         rule: &TraceRule,
         targets: &Targets,
-        (RowScratch { spikes, rows, batch }, own): (&mut RowScratch, &mut TraceBatch),
+        (RowScratch { spikes, rows, batch, .. }, own): (&mut RowScratch, &mut TraceBatch),
         pass_on: &mut PassOn,
     ) {
         for parts in rows.batches() {
             self.read_spikes(rule, batch, own, parts, spikes);
-            self.read_weights(batch);
+            self.read_words(&batch.slots, &mut batch.words, WEIGHT, &mut batch.weights);
             self.learn(rule, batch, own, targets, &rows.memory);
             if !rule.is_bounded {
                 let (projection, limit) = (self.number, self.passed_bounds.1);
@@ -162,7 +162,7 @@ impl PlasticSynapses {
                 });
             }
             if rule.kernels.is_some() {
-                self.write_weights(batch);
+                self.write_values(&batch.slots, WEIGHT, &batch.weights);
             }
             self.pass_on(batch, targets.coming, pass_on);
         }
@@ -197,33 +197,6 @@ impl PlasticSynapses {
                 let traces = rule.decay.next(&rule.with_initial_traces(spike.previous), spike.step);
                 own.slow_traces[slots].fill(traces.slow - 1.0);
             }
-        }
-    }
-
-    /// Reads the word and the weight of each synapse of a `batch`.
-    #[inline(never)]
-    fn read_weights(&self, Batch { slots, words, weights, .. }: &mut Batch) {
-        let records = &self.table.records;
-        if slots.has_long_parts() {
-            let runs = slots.parts.iter().map(RowPart::synapses);
-            dispatch!(self.level, simd => records.read_runs(simd, runs, &mut words.all[..], &mut weights[..]));
-        } else {
-            let read = records.words_with(WEIGHT);
-            for vector in 0..slots.len.min(BATCH).div_ceil(LANES) {
-                for slot in vector * LANES..(vector + 1) * LANES {
-                    (words.all[slot], weights[slot]) = read(slots.number(slot));
-                }
-            }
-        }
-        words.finish(&self.table, slots.len);
-    }
-
-    fn write_weights(&mut self, Batch { slots, weights, .. }: &Batch) {
-        let records = &mut self.table.records;
-        if slots.has_long_parts() {
-            dispatch!(self.level, simd => records.write_runs(simd, slots.parts.iter().map(RowPart::synapses), &weights[..]));
-        } else {
-            records.scatter(WEIGHT, slots.numbers(), &weights[..]);
         }
     }
 

@@ -1,59 +1,83 @@
 //! Reading, setting and recording the variables of a projection's synapses, between two steps.
 
-use ranvier_model::{ChosenPair, Step, Synapse, SynapseVariable};
+use ranvier_model::{ChosenPair, NeuronId, Step, Synapse, SynapseVariable};
 
 use super::batch::Targets;
-use super::equations::Event;
-use super::program::Lanes;
+use super::equations::{Event, Row, in_groups};
+use super::program::in_lanes;
 use super::projection::{PlasticProjection, StdpScratch};
-use super::synapses::WEIGHT;
+use super::synapses::{InvalidValue, WEIGHT};
+use super::target_variables::TargetVariables;
 use crate::FaultKind;
 
 impl PlasticProjection {
-    /// A `variable` of the synapses with some `numbers`, after the block's step `now`. They must have caught up with that.
+    /// A `variable` of the synapses of some `rows`, after the block's step `now`. They must have caught up with that.
     ///
     /// A lazy synapse may have events yet to take, so its variable is as its last one left it.
     pub fn values(
         &self,
         variable: SynapseVariable,
         now: Step,
-        numbers: impl Iterator<Item = usize>,
+        rows: impl Iterator<Item = Row>,
+        targets: &TargetVariables,
     ) -> Vec<f64> {
-        let records = &self.synapses.table.records;
+        let (records, at) = (&self.synapses.table.records, self.synapses.clock_after(now));
         let (SynapseVariable::Other(nth), Some(rule)) = (variable, self.rule.equations()) else {
-            return numbers.map(|synapse| records.value(synapse, WEIGHT)).collect();
+            return rows.flat_map(|it| it.1).map(|synapse| records.value(synapse, WEIGHT)).collect();
         };
-        // CPUs differ in the bits that they give a NaN.
-        let shown = |value: f64| if value.is_nan() { f64::NAN } else { value };
-        let (wanted, idle) = (rule.variables[nth].0, rule.idle_since_last_event());
-        let Some(&(result, _)) = idle.changed.iter().find(|it| it.1 == wanted && !rule.is_lazy) else {
-            return numbers.map(|synapse| shown(records.value(synapse, wanted))).collect();
-        };
-        let (mut values, mut registers) = (Vec::new(), Vec::new());
-        for synapses in Lanes::all(numbers) {
-            idle.try_at(self.synapses.clock_after(now).into(), records, &synapses, &mut registers);
-            values.extend(registers[result].0[..synapses.len].iter().copied().map(shown));
+        let (wanted, idle, mut values) =
+            (rule.numbers.of_variables[nth], rule.idle_since_last_event(), Vec::new());
+        if wanted >= rule.values() {
+            let (mut rules, numbers) =
+                (rule.shared_rules(&self.synapses), rule.numbers.clock..rule.numbers.target.end);
+            for rows in in_groups(rows) {
+                let all = self.shared_values(&mut rules, &rows, Some(at).filter(|_| !rule.is_lazy), targets);
+                values.extend(all.chunks(numbers.len()).map(|it| it[wanted - numbers.start]));
+            }
+        } else if let Some(&(result, _)) = idle.changed.iter().find(|it| it.1 == wanted && !rule.is_lazy) {
+            let mut registers = Vec::new();
+            for synapses in in_lanes(rows.flat_map(|it| it.1).map(|it| it as u32)) {
+                idle.try_at(at.into(), records, &synapses, &mut registers);
+                values.extend(&registers[result].0[..synapses.len()]);
+            }
+        } else {
+            values.extend(rows.flat_map(|it| it.1).map(|synapse| records.value(synapse, wanted)));
         }
+        // CPUs differ in the bits that they give a NaN.
+        values.iter_mut().filter(|it| it.is_nan()).for_each(|it| *it = f64::NAN);
         values
     }
 
     /// Makes the assignments that come after the step `now`.
     pub(super) fn make_assignments(&mut self, now: Step, targets: &Targets, scratch: &mut StdpScratch) {
         for nth in 0..self.assignments.due(now).len() {
-            let (number, name) = match (self.assignments.due(now)[nth].variable, self.rule.equations()) {
-                (SynapseVariable::Other(nth), Some(rule)) => rule.variables[nth].clone(),
-                (_, rule) => (rule.map_or(WEIGHT, |rule| rule.w), SynapseVariable::WEIGHT.to_owned()),
+            let (assignment, rule) = (&self.assignments.due(now)[nth], self.rule.equations());
+            let number = match (assignment.variable, rule) {
+                (SynapseVariable::Other(nth), Some(rule)) => rule.numbers.of_variables[nth],
+                _ => rule.map_or(WEIGHT, |rule| rule.numbers.w),
             };
-            let numbers = self.assignments.numbers(&self.synapses.table, &self.assignments.due(now)[nth]);
-            if self.is_up_to_date_when_read() && !numbers.is_empty() {
+            let numbers = self.assignments.numbers(&self.synapses.table, assignment);
+            match rule.filter(|it| !it.is_lazy && !numbers.is_empty()) {
+                None => {}
+                Some(rule) if !rule.has_clock() && rule.caught_up == self.synapses.clock_after(now) => {}
+                Some(rule) if !rule.has_clock() => self.visit(Event::Read, now, None, targets, scratch),
                 // A value that changes between events, or that another follows, holds from now on. So the clocks have to
                 // be set. That is an event, at which a weight is clipped, and the other synapses must not have it.
-                let is_followed = self.rule.equations().is_some_and(|rule| rule.is_weight_followed);
-                let event = if number == WEIGHT && !is_followed { Event::Read } else { Event::Idle };
-                let runs = numbers.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len());
-                self.visit(event, now, Some(&Vec::from_iter(runs)), targets, scratch);
+                Some(rule) => {
+                    let event = if number == WEIGHT && !rule.is_weight_followed() {
+                        Event::Read
+                    } else {
+                        Event::Idle
+                    };
+                    let chosen = self.assignments.chosen(
+                        &self.synapses.table,
+                        &assignment.sources,
+                        &assignment.targets,
+                    );
+                    self.visit(event, now, Some(&as_rows(chosen)), targets, scratch);
+                }
             }
-            let Self { synapses, assignments, .. } = self;
+            let Self { synapses, assignments, rule, .. } = self;
             let assignment = &assignments.due(now)[nth];
             let mut values =
                 Vec::from_iter(numbers.iter().map(|&synapse| synapses.table.records.value(synapse, number)));
@@ -68,15 +92,21 @@ impl PlasticProjection {
             }
             for (synapse, value) in numbers.into_iter().zip(values) {
                 synapses.table.records.set_value(synapse, number, value);
-                synapses.check_value(now + 1, synapse, (number, &name), value);
+                synapses
+                    .check_value(rule.equations(), InvalidValue { synapse, number, value, step: now + 1 });
             }
         }
     }
 
     /// A `variable` of all synapses, as the assignments that come after the step `now` will leave it.
-    pub(super) fn assigned_values(&self, variable: SynapseVariable, now: Step) -> Vec<f64> {
+    pub(super) fn assigned_values(
+        &self,
+        variable: SynapseVariable,
+        now: Step,
+        targets: &TargetVariables,
+    ) -> Vec<f64> {
         let (table, assignments) = (&self.synapses.table, &self.assignments);
-        let mut all = self.values(variable, now, 0..self.synapses.len());
+        let mut all = self.values(variable, now, table.rows(), targets);
         for assignment in assignments.due(now).iter().filter(|it| it.variable == variable) {
             let numbers = assignments.numbers(table, assignment);
             let mut values = Vec::from_iter(numbers.iter().map(|&synapse| all[synapse]));
@@ -89,15 +119,21 @@ impl PlasticProjection {
 
     /// The `chosen` synapses after the step `now`, and after the assignments of that time if they `are_assigned`. They must have
     /// caught up.
-    pub(super) fn list(&self, chosen: &ChosenPair, now: Step, are_assigned: bool) -> Vec<Synapse> {
+    pub(super) fn list(
+        &self,
+        chosen: &ChosenPair,
+        now: Step,
+        are_assigned: bool,
+        targets: &TargetVariables,
+    ) -> Vec<Synapse> {
         let (table, assignments) = (&self.synapses.table, &self.assignments);
         let synapses = Vec::from_iter(assignments.chosen(table, &chosen.sources, &chosen.targets));
         let numbers = synapses.iter().map(|&(_, synapse)| synapse);
         let values = if !are_assigned || assignments.due(now).iter().all(|it| it.variable != chosen.variable)
         {
-            self.values(chosen.variable, now, numbers)
+            self.values(chosen.variable, now, as_rows(synapses.iter().copied()).into_iter(), targets)
         } else {
-            let all = self.assigned_values(chosen.variable, now);
+            let all = self.assigned_values(chosen.variable, now, targets);
             numbers.map(|synapse| all[synapse]).collect()
         };
         synapses
@@ -114,16 +150,38 @@ impl PlasticProjection {
         }
         let mut probes = std::mem::take(&mut self.probes);
         for probe in probes.iter_mut().filter(|probe| probe.next(step) == step) {
-            if self.is_up_to_date_when_read() {
-                probe
-                    .groups
-                    .iter()
-                    .for_each(|runs| self.visit(Event::Read, step, Some(runs), targets, scratch));
+            let catches_up = self.is_up_to_date_when_read();
+            let has_all = probe.len == self.synapses.len();
+            if catches_up && has_all {
+                self.visit(Event::Read, step, None, targets, scratch);
             }
-            probe.sample(step, &self.synapses.table, |variable, runs| {
-                self.values(variable, step, runs.iter().cloned().flatten())
-            });
+            let has_clock = self.rule.equations().is_some_and(|rule| rule.has_clock());
+            let mut sample = probe.begin_sample();
+            for rows in &probe.groups {
+                let mut read = |this: &mut Self| {
+                    if catches_up && !has_all {
+                        this.visit(Event::Read, step, Some(rows), targets, scratch);
+                    }
+                    this.values(probe.variable, step, rows.iter().cloned(), targets.variables)
+                };
+                let values =
+                    if catches_up && !has_all && !has_clock { self.undoing(rows, read) } else { read(self) };
+                probe.add(&mut sample, &self.synapses.table, rows, &values);
+            }
+            probe.end_sample(step, sample);
         }
         self.probes = probes;
     }
+}
+
+/// Joins some `synapses`, each a source and a number, into rows.
+pub(super) fn as_rows(synapses: impl Iterator<Item = (NeuronId, usize)>) -> Vec<Row> {
+    let mut rows = Vec::<Row>::new();
+    for (source, synapse) in synapses {
+        match rows.last_mut() {
+            Some(row) if (row.0, row.1.end) == (source, synapse) => row.1.end += 1,
+            _ => rows.push((source, synapse..synapse + 1)),
+        }
+    }
+    rows
 }

@@ -1,58 +1,53 @@
-//! Synapses that follow equations.
+//! Synapses that follow equations. They go through the same batches as those of the built-in rules, and find their targets'
+//! events by the same search.
 //!
-//! Each has its own variables, and a *clock*: the step in which its last event reached it. They go through the same
-//! batches as those of the built-in rules, and find their targets' events by the same search.
+//! A projection has one of two [forms](sharing). In the *shared* form, its neurons hold the variables that cannot differ between
+//! their synapses, and a common rule leaves a synapse nothing but its weight. In the *full* form each synapse holds all
+//! variables. A synapse that has a variable with a derivative also has a *clock*: the step in which its last event reached it.
 //!
 //! To *catch up* is to take the events of the target that have arrived. A synapse takes the same events in the same order
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
 mod events;
+mod programs;
+mod sharing;
 mod switching;
 mod validity;
 
-use std::cmp::Ordering;
-
-use ranvier_equations::{CompiledSynapse, Slot};
+use ranvier_equations::CompiledSynapse;
 use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
 use ranvier_wiring::Listing;
 
 pub use self::events::{EquationBatch, Event};
-use super::program::BoundProgram;
+use self::programs::Programs;
+pub use self::programs::{Numbering, drawn_items};
+pub use self::sharing::{Row, all_rows, in_groups};
 use super::synapses::{PlasticSynapses, WEIGHT, stdp_of};
 use crate::ordered::RecentSpikes;
 use crate::ordered::drawn::draw_parameter;
 
-/// The programs of a synapse model.
-///
-/// A synapse's values are numbered: its weight as that is read, its variables, its clock, and then the parameters that are
-/// drawn for it. `w` is among the variables only if it drifts, since the weight otherwise serves for it.
+/// A synapse model as one projection onto one block runs it.
 pub struct EquationRule {
-    /// The number and the name of each variable of the model.
-    pub variables: Vec<(usize, String)>,
-    /// Those of `w` and of the clock.
-    pub w: usize,
-    pub clock: usize,
-    /// The number and the name of each value that is saved, beside the weight.
-    pub saved: Vec<(usize, String)>,
+    compiled: CompiledSynapse,
+    pub numbers: Numbering,
+    /// Those of its present form.
+    pub programs: Programs,
+    pub is_shared: bool,
+    /// Which of its input's [`SharedByTargets`](super::shared::SharedByTargets) it reads in the shared form.
+    pub of_targets: usize,
+    /// The clock with which all synapses have last caught up. One without a clock of its own has seen its target's events through
+    /// this step or its source's last spike, whichever is later.
+    pub caught_up: Step,
     pub is_lazy: bool,
-    /// Whether the derivative of another variable reads `w`.
-    pub is_weight_followed: bool,
-    initialize: BoundProgram,
-    on_pre: BoundProgram,
-    on_post: Option<BoundProgram>,
-    on_modulator: Option<BoundProgram>,
-    idle: BoundProgram,
-    pub drifting: Option<DriftingWeight>,
+    /// `None` unless `w` has a derivative.
+    pub learning: Option<LearningSetting>,
     modulators: Vec<Modulator>,
 }
 
-/// What synapses have more if `w` has a derivative.
-pub struct DriftingWeight {
-    /// The programs of [`ranvier_equations::DriftingWeight`].
-    show: BoundProgram,
-    idle_before_switch: BoundProgram,
+/// Whether a weight with a derivative follows it.
+pub struct LearningSetting {
     is_learning: bool,
-    /// Whether they have learnt since their last events. It differs only while a [switch](switching) waits for the next step.
+    /// Whether it has since the synapses' last events. It differs only while a [switch](switching) waits for the next step.
     was_learning: bool,
     /// The same for a loaded state that does not say, since numerics 8 or earlier has saved it.
     was_learning_of_old: bool,
@@ -67,17 +62,6 @@ struct Modulator {
     lookahead: Step,
 }
 
-/// The items of the parameters that are drawn for each synapse.
-pub fn drawn_items(equations: &SynapseEquations) -> impl Iterator<Item = usize> {
-    (0..equations.params.len())
-        .filter(|&item| matches!(equations.params[item].1, ranvier_model::Value::Drawn(_)))
-}
-
-/// How many numbers a synapse has in a checkpoint. A weight that drifts is there as it is read, and as its last event left it.
-pub fn saved_values(compiled: &CompiledSynapse) -> usize {
-    compiled.variables.len() + 1 + usize::from(compiled.drifting.is_some())
-}
-
 impl EquationRule {
     /// The rule of a `listing`, and its synapses with their weights and parameters.
     pub fn with_synapses(
@@ -85,22 +69,7 @@ impl EquationRule {
         equations: &SynapseEquations,
     ) -> Result<(Self, PlasticSynapses), ModelError> {
         let (network, compiled) = (listing.network, &equations.compiled);
-        let (projection, drawn) =
-            (&network.projections[listing.index], Vec::from_iter(drawn_items(equations)));
-        let (drifts, clock) = (compiled.drifting.is_some(), saved_values(compiled) - 1);
-        let of_state = |nth: usize| match nth.cmp(&compiled.weight) {
-            Ordering::Equal if !drifts => WEIGHT,
-            Ordering::Greater if !drifts => nth,
-            _ => nth + 1,
-        };
-        let number_of = |slot| match slot {
-            Slot::State(nth) => Some(of_state(nth)),
-            Slot::Parameter(item) => drawn.iter().position(|&it| it == item).map(|nth| clock + 1 + nth),
-            _ => None,
-        };
-        let names = compiled.variables.iter().map(|name| format!("variables.{name}")).chain(["clock".into()]);
-        let (saved, is_learning) = ((0..).map(of_state).zip(names), stdp_of(listing).is_learning);
-        let bind = |routine| BoundProgram::new(listing.level, routine, number_of);
+        let (projection, is_learning) = (&network.projections[listing.index], stdp_of(listing).is_learning);
         let same_number =
             network.projections[listing.index..].iter().take_while(|it| it.number == projection.number);
         let feed = network.modulator_of(projection);
@@ -113,21 +82,16 @@ impl EquationRule {
                     lookahead: network.steps_to_sums(it) + it.foresight(),
                 }
             });
+        let (numbers, is_shared) = (Numbering::new(equations), compiled.shared_at_start().is_some());
         let rule = Self {
-            variables: (0..).map(of_state).zip(compiled.variables.iter().cloned()).collect(),
-            w: of_state(compiled.weight),
-            clock,
-            saved: saved.filter(|&(number, _)| number != WEIGHT).collect(),
+            programs: Programs::new(listing.level, compiled, &numbers, is_shared),
+            compiled: compiled.clone(),
+            numbers,
+            is_shared,
+            of_targets: 0,
+            caught_up: 0,
             is_lazy: equations.definition.is_lazy,
-            is_weight_followed: compiled.is_weight_followed,
-            initialize: bind(&compiled.initialize),
-            on_pre: bind(&compiled.on_pre),
-            on_post: compiled.on_post.as_ref().map(bind),
-            on_modulator: compiled.on_modulator.as_ref().map(bind),
-            idle: bind(&compiled.idle),
-            drifting: compiled.drifting.as_ref().map(|it| DriftingWeight {
-                show: bind(&it.show),
-                idle_before_switch: bind(&it.idle_before_switch),
+            learning: compiled.events.drifting.as_ref().map(|_| LearningSetting {
                 is_learning,
                 was_learning: is_learning,
                 was_learning_of_old: (network.past.frozen_in_old_parent.as_ref())
@@ -135,17 +99,43 @@ impl EquationRule {
             }),
             modulators: modulators.collect(),
         };
-        let mut synapses = PlasticSynapses::new(listing, clock + 1 + drawn.len())?;
+        let mut synapses = PlasticSynapses::new(listing, rule.values())?;
         let table = &mut synapses.table;
-        for synapse in (0..table.records.len()).take_while(|_| drifts) {
-            table.records.set_value(synapse, rule.w, table.records.value(synapse, WEIGHT));
+        for synapse in (0..table.records.len()).take_while(|_| rule.numbers.w != WEIGHT) {
+            table.records.set_value(synapse, rule.numbers.w, table.records.value(synapse, WEIGHT));
         }
-        for (number, &item) in (clock + 1..).zip(&drawn) {
+        for (number, item) in (WEIGHT + 1..).zip(drawn_items(equations)) {
             let (name, value) = &equations.params[item];
             let values = draw_parameter(listing, table, item as u32, name, value).into_iter().enumerate();
             values.for_each(|(synapse, value)| table.records.set_value(synapse, number, value));
         }
         Ok((rule, synapses))
+    }
+
+    /// How many values a synapse's record has.
+    pub fn values(&self) -> usize {
+        self.numbers.values(self.is_shared)
+    }
+
+    pub fn has_clock(&self) -> bool {
+        self.numbers.clock < self.values()
+    }
+
+    /// The number and the name of each variable of the model.
+    pub fn variables(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.numbers.of_variables.iter().copied().zip(self.compiled.variables.iter().map(String::as_str))
+    }
+
+    /// The number of each value of a record that is saved beside the weight, with the name of its column.
+    pub fn saved(&self) -> impl Iterator<Item = (usize, String)> {
+        let variables = self.variables().map(|(number, name)| (number, format!("variables.{name}")));
+        let all = variables.chain([(self.numbers.clock, "clock".to_owned())]);
+        all.filter(|&(number, _)| number != WEIGHT && number < self.values())
+    }
+
+    /// Whether the derivative of another variable reads `w`.
+    pub fn is_weight_followed(&self) -> bool {
+        self.compiled.is_weight_followed
     }
 
     /// How many spikes of the modulator the synapses take before a `step`.

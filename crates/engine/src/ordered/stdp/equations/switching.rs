@@ -9,16 +9,16 @@
 
 use ranvier_model::{ElementType, NeuronStates, StateColumn, Step};
 
-use super::{DriftingWeight, EquationRule};
+use super::{EquationRule, LearningSetting};
 use crate::StateError;
 use crate::columns::{ColumnNames, read_values};
-use crate::ordered::stdp::program::{BoundProgram, Lanes};
+use crate::ordered::stdp::program::{BoundProgram, in_lanes};
 use crate::ordered::stdp::synapses::{PlasticSynapses, WEIGHT};
 
 /// The column that has 1 for each target if its synapses were learning, and else 0.
 const LEARNING: &str = "learning";
 
-impl DriftingWeight {
+impl LearningSetting {
     /// The column of the projection with this `index`, for so many `targets`.
     pub fn setting_column(&self, index: usize, targets: usize) -> StateColumn {
         let values = u32::from(self.was_learning).to_le_bytes().repeat(targets);
@@ -37,18 +37,19 @@ impl DriftingWeight {
 }
 
 impl EquationRule {
-    fn waiting_switch(&self) -> Option<&DriftingWeight> {
-        self.drifting.as_ref().filter(|it| it.was_learning != it.is_learning)
+    fn waiting_switch(&self) -> Option<&LearningSetting> {
+        self.learning.as_ref().filter(|it| it.was_learning != it.is_learning)
     }
 
     /// The event at which nothing happens, under the setting that has held since the synapses' last events.
     pub fn idle_since_last_event(&self) -> &BoundProgram {
-        self.waiting_switch().map_or(&self.idle, |it| &it.idle_before_switch)
+        let before_switch = self.waiting_switch().and(self.programs.idle_before_switch.as_ref());
+        before_switch.unwrap_or(self.programs.idle_program())
     }
 
     /// Call when all synapses have been [switched](PlasticSynapses::switch_learning).
     pub fn end_switch(&mut self) {
-        self.drifting.iter_mut().for_each(|it| it.was_learning = it.is_learning);
+        self.learning.iter_mut().for_each(|it| it.was_learning = it.is_learning);
     }
 }
 
@@ -61,28 +62,29 @@ impl PlasticSynapses {
         now: Step,
         numbers: impl Iterator<Item = usize>,
     ) {
-        let Some(DriftingWeight { idle_before_switch: idle, is_learning, .. }) = rule.waiting_switch() else {
-            return;
-        };
+        let Some(LearningSetting { is_learning, .. }) = rule.waiting_switch() else { return };
+        let (idle, new_idle) = (rule.idle_since_last_event(), rule.programs.idle_program());
         let (at, records) = (f64::from(self.clock_after(now)), &mut self.table.records);
         // Once the weight stands still, the clock matters only to the other variables. Unless they follow the weight, it can stay.
-        let sets_clocks = *is_learning || rule.is_weight_followed;
+        let sets_clocks = *is_learning || rule.is_weight_followed();
         let mut registers = Vec::new();
-        for synapses in Lanes::all(numbers) {
-            let all = (0..synapses.len).map(|lane| synapses.synapse(lane));
+        for synapses in in_lanes(numbers.map(|it| it as u32)) {
+            let all = synapses.iter().map(|&it| it as usize);
             // The end of a `deliver_interval` may have taken a synapse beyond this step. Such a synapse comes back under the old
             // setting, and returns under the new one, since its clock also says which events of its target it has taken.
-            let clocks = all.clone().map(|synapse| (synapse, records.value(synapse, rule.clock)));
+            let clocks = all.clone().map(|synapse| (synapse, records.value(synapse, rule.numbers.clock)));
             let ahead = Vec::from_iter(clocks.filter(|&(_, clock)| sets_clocks && clock > at));
             if sets_clocks {
                 idle.try_at(at, records, &synapses, &mut registers);
                 idle.write(records, &synapses, &registers);
             }
-            all.for_each(|synapse| records.set_value(synapse, rule.w, records.value(synapse, WEIGHT)));
+            all.for_each(|synapse| {
+                records.set_value(synapse, rule.numbers.w, records.value(synapse, WEIGHT))
+            });
             for (synapse, clock) in ahead {
-                let lane = Lanes::new([synapse as u32].into_iter());
-                rule.idle.try_at(clock, records, &lane, &mut registers);
-                rule.idle.write(records, &lane, &registers);
+                let lane = [synapse as u32];
+                new_idle.try_at(clock, records, &lane, &mut registers);
+                new_idle.write(records, &lane, &registers);
             }
         }
     }

@@ -2,134 +2,246 @@
 //!
 //! It is checked before and after each event, after each assignment, and before a state is committed. A value that has become
 //! invalid between two events stays so until the next, which sees it before any statement can replace it. So neither the windows
-//! nor the reads decide whether a run fails.
+//! nor the reads decide whether a run fails. A variable that a neuron holds is checked at the events of that neuron, and the fault
+//! names the first synapse that the event reaches.
 
 use std::ops::Range;
 
 use ranvier_equations::Register;
 use ranvier_model::{NeuronId, Step, SynapseVariable};
 
-use super::EquationRule;
+use super::{EquationRule, in_groups};
 use crate::FaultKind;
-use crate::ordered::stdp::program::{BoundProgram, Lanes};
+use crate::ordered::stdp::StdpInput;
+use crate::ordered::stdp::batch::Targets;
+use crate::ordered::stdp::presynaptic::PresynapticSpike;
+use crate::ordered::stdp::program::{BoundProgram, in_lanes};
+use crate::ordered::stdp::projection::PlasticProjection;
+use crate::ordered::stdp::shared::{InvalidEvent, SourceVariables};
 use crate::ordered::stdp::synapses::{InvalidValue, PlasticSynapses, WEIGHT};
+use crate::ordered::stdp::target_variables::TargetVariables;
 
-fn is_valid(name: &str, value: f64) -> bool {
-    value.is_finite() || !value.is_nan() && name != SynapseVariable::WEIGHT
+impl BoundProgram {
+    /// Those of so many `lanes` of its `registers` in which it has found or left a variable without a valid value.
+    #[inline(always)]
+    pub(super) fn invalid_lanes(&self, registers: &[Register], lanes: usize) -> Vec<usize> {
+        match self.validity.map(|register| &registers[register].0[..lanes]).filter(|it| self.has_nan(it)) {
+            Some(validity) => (0..lanes).filter(|&lane| validity[lane].is_nan()).collect(),
+            None => Vec::new(),
+        }
+    }
 }
 
 impl EquationRule {
-    /// The number, the name and the value of the first invalid variable in a `lane` of the `registers` of a `program`.
-    fn first_invalid(
+    fn is_valid(&self, number: usize, value: f64) -> bool {
+        value.is_finite() || !value.is_nan() && number != WEIGHT && number != self.numbers.w
+    }
+
+    /// The number and the value of the variable to blame for an invalid event, which a `program` has worked out in a `lane` of its
+    /// `registers`. The event is in the step `at`, and `stored` gives the synapse's values from before it.
+    #[cold]
+    pub(super) fn culprit(
         &self,
         program: &BoundProgram,
-        registers: &[Register],
-        lane: usize,
-    ) -> Option<((usize, &str), f64)> {
-        self.variables.iter().find_map(|(number, name)| {
-            let value = registers[program.changed.iter().find(|it| it.1 == *number)?.0].0[lane];
-            (!is_valid(name, value)).then_some(((*number, &**name), value))
-        })
+        (registers, lane): (&[Register], usize),
+        at: f64,
+        stored: impl Fn(usize) -> f64,
+    ) -> (usize, f64) {
+        let first_invalid = |program: &BoundProgram, registers: &[Register], lane: usize| {
+            self.variables().find_map(|(number, _)| {
+                let value = registers[program.changed.iter().find(|it| it.1 == number)?.0].0[lane];
+                (!self.is_valid(number, value)).then_some((number, value))
+            })
+        };
+        let (idle, mut before) = (self.idle_since_last_event(), Vec::new());
+        idle.try_with(at, 1, &mut before, |number, values| values.fill(stored(number)));
+        // Only an infinite slope, between two events of one step, can leave no trace in either.
+        first_invalid(idle, &before, 0)
+            .or(first_invalid(program, registers, lane))
+            .unwrap_or((self.numbers.w, f64::NAN))
+    }
+}
+
+impl StdpInput {
+    /// Notes a fault for each invalid event of a target that has reached a synapse by the `step` that the targets have just taken.
+    pub(in crate::ordered::stdp) fn check_targets(&mut self, step: Step) {
+        for (nth, shared) in
+            self.targets.variables.shared.iter_mut().enumerate().filter(|it| !it.1.invalid.is_empty())
+        {
+            let mut reach = 0;
+            for PlasticProjection { rule, synapses, .. } in &mut self.projections {
+                let Some(rule) = rule.equations().filter(|it| it.used_of_targets() == Some(nth)) else {
+                    continue;
+                };
+                shared.invalid.iter().for_each(|&event| synapses.check_arrival(rule, event, step));
+                reach = synapses.reach().max(reach);
+            }
+            shared.invalid.retain(|event| event.step + reach >= step);
+        }
+    }
+}
+
+impl PlasticProjection {
+    /// Checks what has become of the variables since the last events, by the time that the targets have taken the step `now`.
+    /// Those of a lazy synapse are read as its last event has left them.
+    pub(in crate::ordered::stdp) fn check_drift(&mut self, now: Step, targets: &mut TargetVariables) {
+        let Some(rule) = self.rule.equations().filter(|it| !it.is_lazy) else { return };
+        let (synapses, mut invalid) = (&self.synapses, Vec::new());
+        let (idle, at, mut registers) = (rule.idle_since_last_event(), synapses.clock_after(now), Vec::new());
+        let (records, step) = (&synapses.table.records, synapses.step_showing(at));
+        for lanes in in_lanes(0..synapses.len() as u32).take_while(|_| idle.validity.is_some()) {
+            idle.try_at(at.into(), records, &lanes, &mut registers);
+            for lane in idle.invalid_lanes(&registers, lanes.len()) {
+                let synapse = lanes[lane] as usize;
+                let (number, value) =
+                    rule.culprit(idle, (&registers, lane), at.into(), |it| records.value(synapse, it));
+                invalid.push(InvalidValue { synapse, number, value, step });
+            }
+        }
+        if rule.is_shared && !rule.numbers.source.is_empty() {
+            let (mut rules, width) =
+                (rule.shared_rules(synapses), rule.numbers.target.end - rule.numbers.clock);
+            for rows in
+                in_groups(synapses.table.rows().map(|(source, row)| (source, row.start..row.start + 1)))
+            {
+                for (row, values) in
+                    rows.iter().zip(self.shared_values(&mut rules, &rows, Some(at), targets).chunks(width))
+                {
+                    let first = rule.numbers.source.clone().zip(&values[1..]).find(|it| it.1.is_nan());
+                    invalid.extend(first.map(|(number, &value)| InvalidValue {
+                        synapse: row.1.start,
+                        number,
+                        value,
+                        step,
+                    }));
+                }
+            }
+        }
+        invalid.into_iter().for_each(|it| self.synapses.note_invalid(rule, it));
+        if rule.is_shared && !rule.numbers.target.is_empty() {
+            for (place, nth) in targets.shared[rule.of_targets].invalid_at(now) {
+                let (number, table) = (rule.numbers.target.start + nth, &self.synapses.table);
+                let first = self
+                    .synapses
+                    .could_be_first(step, place)
+                    .then(|| table.rows_onto(place..place + 1).next());
+                if let Some((_, row)) = first.flatten() {
+                    self.synapses.note_invalid(
+                        rule,
+                        InvalidValue { synapse: row.start, number, value: f64::NAN, step },
+                    );
+                }
+            }
+        }
     }
 }
 
 impl PlasticSynapses {
-    /// Checks the event that a `program` has worked out in its `registers`, before that is written to the `synapses`. `clock_of`
-    /// gives for a lane the step of its synapse's clock from which the event shows. The targets are about to take the `coming` step.
-    #[inline(always)]
-    pub(super) fn check_event(
-        &mut self,
-        (rule, program): (&EquationRule, &BoundProgram),
-        registers: &[Register],
-        synapses: &Lanes,
-        coming: Step,
-        clock_of: impl Fn(usize) -> Step,
-    ) {
-        if program.validity.is_some_and(|register| program.has_nan(&registers[register].0[..synapses.len])) {
-            let earliest = if rule.is_lazy { coming - 1 } else { 0 };
-            let steps =
-                Vec::from_iter((0..synapses.len).map(|lane| self.step_showing(clock_of(lane)).max(earliest)));
-            self.note_invalid_lanes((rule, program), registers, synapses, &steps);
-        }
+    /// The step of the fault for an invalid event at a `clock`.
+    pub(super) fn step_of_fault(&self, rule: &EquationRule, clock: Step, targets: &Targets) -> Step {
+        self.step_showing(clock).max(if rule.is_lazy { targets.coming - 1 } else { 0 })
     }
 
-    /// Notes a fault for each lane whose event is not valid, in the step that the `steps` have for that lane.
-    #[cold]
-    fn note_invalid_lanes(
-        &mut self,
-        (rule, program): (&EquationRule, &BoundProgram),
-        registers: &[Register],
-        synapses: &Lanes,
-        steps: &[Step],
-    ) {
-        let [validity, at] =
-            [program.validity, program.event_step].map(|it| &registers[it.expect("it is a checked event")].0);
-        let (idle, mut before) = (rule.idle_since_last_event(), Vec::new());
-        for lane in (0..synapses.len).filter(|&lane| validity[lane].is_nan()) {
-            let synapse = synapses.synapse(lane);
-            idle.try_at(
-                at[lane],
-                &self.table.records,
-                &Lanes::new([synapse as u32].into_iter()),
-                &mut before,
-            );
-            let found = rule.first_invalid(idle, &before, 0).or(rule.first_invalid(program, registers, lane));
-            // Only an infinite slope, between two events of one step, can leave no trace in either.
-            let (variable, value) = found.unwrap_or(((rule.w, SynapseVariable::WEIGHT), f64::NAN));
-            self.check_value(steps[lane], synapse, variable, value);
-        }
-    }
-
-    /// Checks what has become of the variables since the last events, by the time that the targets have taken the step `now`.
-    /// Those of a lazy synapse are read as its last event has left them.
-    pub(in crate::ordered::stdp) fn check_drift(&mut self, rule: &EquationRule, now: Step) {
-        let (idle, at, mut registers) = (rule.idle_since_last_event(), self.clock_after(now), Vec::new());
-        for synapses in Lanes::all(0..self.len()).take_while(|_| idle.validity.is_some() && !rule.is_lazy) {
-            idle.try_at(at.into(), &self.table.records, &synapses, &mut registers);
-            self.check_event((rule, idle), &registers, &synapses, now + 1, |_| at);
-        }
-    }
-
-    /// Checks the variables that the synapses onto some `places` have begun with, or have been loaded with.
-    pub(in crate::ordered::stdp) fn check_stored(&mut self, rule: &EquationRule, places: Range<usize>) {
-        let records = &self.table.records;
-        let all = self.table.rows_onto(places).flat_map(|(_, synapses)| synapses).filter_map(|synapse| {
-            let own = rule.variables.iter().map(|(number, name)| (*number, &**name));
-            let mut values =
-                own.chain([(WEIGHT, SynapseVariable::WEIGHT)]).map(|it| (it, records.value(synapse, it.0)));
-            Some((synapse, values.find(|&((_, name), value)| !is_valid(name, value))?))
-        });
-        for (synapse, (variable, value)) in Vec::from_iter(all) {
-            let clock = self.table.records.value(synapse, rule.clock).ceil() as Step;
-            self.check_value(if clock == 0 { 1 } else { self.step_showing(clock) }, synapse, variable, value);
-        }
-    }
-
-    /// Notes a fault in a `step` unless a `synapse` may have this `value` in the variable with this `number` and `name`.
+    /// Checks the variables of the sources of some `spikes`, as their `notes` have them.
     #[inline]
-    pub(in crate::ordered::stdp) fn check_value(
-        &mut self,
-        step: Step,
-        synapse: usize,
-        (number, name): (usize, &str),
-        value: f64,
-    ) {
-        if is_valid(name, value) {
+    pub(super) fn check_sources(&mut self, rule: &EquationRule, spikes: &[PresynapticSpike], notes: &[f64]) {
+        let numbers = &rule.numbers.source;
+        if !rule.is_shared || !rule.programs.idle_program().has_nan(notes) {
             return;
         }
-        let target = self.table.neurons.start + self.table.place(synapse) as NeuronId;
-        if self.fault.as_ref().is_none_or(|first| (step, target) <= (first.0, first.1)) {
+        for (spike, notes) in spikes.iter().zip(notes.chunks(SourceVariables::NOTES * numbers.len())) {
+            let first = numbers.clone().cycle().zip(&notes[numbers.len()..]).find(|it| it.1.is_nan());
+            if let Some(((number, &value), synapse)) = first.zip(self.table.row(spike.source).next()) {
+                self.note_invalid(
+                    rule,
+                    InvalidValue { synapse, number, value, step: spike.step + self.lookahead },
+                );
+            }
+        }
+    }
+
+    /// Checks the variables that the synapses onto some `places` have begun with, or have been loaded with. If they have no clocks,
+    /// `clock_of` stands in for those of a place.
+    pub(in crate::ordered::stdp) fn check_stored(
+        &mut self,
+        rule: &EquationRule,
+        places: Range<usize>,
+        clock_of: impl Fn(usize) -> Step,
+    ) {
+        let (table, numbers) = (&self.table, rule.variables().map(|it| it.0).chain([WEIGHT]));
+        let numbers = Vec::from_iter(numbers.filter(|&it| it < rule.values()));
+        let is_finite =
+            |number: usize| (0..table.records.len()).all(|it| table.records.value(it, number).is_finite());
+        if places.len() == table.neurons.len() && numbers.iter().copied().all(is_finite) {
+            return;
+        }
+        let all = table.rows_onto(places).flat_map(|(_, synapses)| synapses).filter_map(|synapse| {
+            let mut values = numbers.iter().map(|&it| (it, table.records.value(synapse, it)));
+            let (number, value) = values.find(|&(number, value)| !rule.is_valid(number, value))?;
+            let clock = match rule.has_clock() {
+                true => table.records.value(synapse, rule.numbers.clock).ceil() as Step,
+                false => clock_of(table.place(synapse)),
+            };
+            Some(InvalidValue {
+                synapse,
+                number,
+                value,
+                step: if clock == 0 { 1 } else { self.step_showing(clock) },
+            })
+        });
+        Vec::from_iter(all).into_iter().for_each(|it| self.note_invalid(rule, it));
+    }
+
+    /// Notes a fault for a value that a synapse has been given, unless it is valid.
+    #[inline]
+    pub(in crate::ordered::stdp) fn check_value(&mut self, rule: Option<&EquationRule>, given: InvalidValue) {
+        match rule {
+            Some(rule) if !rule.is_valid(given.number, given.value) => self.note_invalid(rule, given),
+            None if !given.value.is_finite() => self.note_named(SynapseVariable::WEIGHT, given),
+            _ => {}
+        }
+    }
+
+    /// Notes a fault if an invalid `event` of a target has reached any of its synapses by the targets' step `now`.
+    fn check_arrival(&mut self, rule: &EquationRule, event: InvalidEvent, now: Step) {
+        let late = Step::from(self.sees_target_at_once);
+        let step_for = |delay: Step| self.step_showing(event.step + delay + late - self.axonal_steps);
+        let (earliest, places) = (step_for(self.table.least_delay), event.place..event.place + 1);
+        if earliest > now
+            || !self.could_be_first(earliest, event.place)
+            || self.table.count_onto(&places) == 0
+        {
+            return;
+        }
+        let synapses = self.table.rows_onto(places).flat_map(|(_, synapses)| synapses);
+        let first = synapses.map(|synapse| (step_for(self.table.delay_steps(synapse)), synapse)).min();
+        if let Some((step, synapse)) = first.filter(|it| it.0 <= now) {
+            let number = rule.numbers.target.start + event.variable;
+            self.note_invalid(rule, InvalidValue { synapse, number, value: f64::NAN, step });
+        }
+    }
+
+    pub(super) fn note_invalid(&mut self, rule: &EquationRule, invalid: InvalidValue) {
+        let name =
+            rule.variables().find(|it| it.0 == invalid.number).map_or(SynapseVariable::WEIGHT, |it| it.1);
+        self.note_named(name, invalid);
+    }
+
+    fn could_be_first(&self, step: Step, place: usize) -> bool {
+        let target = self.table.neurons.start + place as NeuronId;
+        self.fault.as_ref().is_none_or(|first| (step, target) <= (first.0, first.1))
+    }
+
+    fn note_named(&mut self, name: &str, invalid @ InvalidValue { synapse, value, step, .. }: InvalidValue) {
+        let place = self.table.place(synapse);
+        if self.could_be_first(step, place) {
             let row = self.table.rows().find(|(_, synapses)| synapses.contains(&synapse));
             let (projection, presynaptic) = (self.number, row.expect("each synapse is in a row").0);
-            self.note_fault((
-                step,
-                target,
-                FaultKind::InvalidSynapse { projection, presynaptic, variable: name.into(), value },
-            ));
-            let own = InvalidValue { synapse, number, value, step };
+            let kind = FaultKind::InvalidSynapse { projection, presynaptic, variable: name.into(), value };
+            self.note_fault((step, self.table.neurons.start + place as NeuronId, kind));
             // Rows are in the order of their sources, so this is the order of the faults.
             let order = |it: &InvalidValue| (it.step, self.table.place(it.synapse), it.synapse);
-            self.invalid = self.invalid.into_iter().chain([own]).min_by_key(order);
+            self.invalid = self.invalid.into_iter().chain([invalid]).min_by_key(order);
         }
     }
 
@@ -143,11 +255,20 @@ impl PlasticSynapses {
 
     /// Puts the first invalid value back, which a later event may have replaced. Call it before the synapses are saved: when
     /// neurons move, nobody looks at the faults of the events that their synapses take only then. Whoever loads them finds this one.
-    pub(in crate::ordered::stdp) fn restore_invalid_value(&mut self, rule: &EquationRule) {
-        let Some(InvalidValue { synapse, number, value, step }) = self.invalid else { return };
-        self.table.records.set_value(synapse, if number == rule.w { WEIGHT } else { number }, value);
+    ///
+    /// It gives the place of that synapse's target, and the clock of the event.
+    pub(in crate::ordered::stdp) fn restore_invalid_value(
+        &mut self,
+        rule: &EquationRule,
+    ) -> Option<(usize, Step)> {
+        let InvalidValue { synapse, number, value, step } =
+            self.invalid.filter(|it| it.number < rule.values())?;
+        self.table.records.set_value(synapse, if number == rule.numbers.w { WEIGHT } else { number }, value);
         let clock = self.clock_after(step);
-        self.table.records.set_value(synapse, rule.clock, clock.into());
+        if rule.has_clock() {
+            self.table.records.set_value(synapse, rule.numbers.clock, clock.into());
+        }
+        Some((self.table.place(synapse), clock))
     }
 
     /// The step of the targets after which an event at this `clock` shows.
