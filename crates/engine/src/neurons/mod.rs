@@ -3,6 +3,7 @@
 mod assignments;
 mod drive;
 mod editing;
+mod equation_scratch;
 mod equations;
 mod iaf;
 mod iaf_kernel;
@@ -22,6 +23,7 @@ mod summing;
 mod values;
 mod varying;
 mod words;
+mod workspace;
 
 use std::ops::Range;
 use std::sync::Arc;

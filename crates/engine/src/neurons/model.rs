@@ -6,7 +6,7 @@ use ranvier_equations::Register;
 use ranvier_model::{Dynamics, Network, Spike, Step};
 
 use super::drive::DriveColumns;
-use super::equations::EquationScratch;
+use super::equation_scratch::EquationScratch;
 use super::state::{StateArrays, StripColumn};
 use crate::FaultKind;
 use crate::sums::Sums;

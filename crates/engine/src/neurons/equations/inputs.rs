@@ -10,11 +10,11 @@ use ranvier_random::{Key, Purpose};
 use ranvier_simd::{Aligned, dispatch, set_bits};
 
 use super::EquationNeurons;
+use crate::neurons::equation_scratch::InputColumns;
 use crate::neurons::iaf_kernel::{WIDTH, take};
 use crate::neurons::keys::PopulationKeys;
 use crate::neurons::model::StripInput;
 use crate::neurons::state::{STRIP, StripColumn};
-use crate::neurons::words::Words;
 
 /// With more events than one for so many neurons, it is quicker to go through all sums than to pick those out.
 const NEURONS_FOR_AN_EVENT: usize = 24;
@@ -61,16 +61,6 @@ impl Input {
             _ => None,
         }
     }
-}
-
-/// A thread's room for the columns that have to be worked out.
-#[derive(Default)]
-pub struct InputColumns {
-    /// By register.
-    columns: Vec<Option<Box<StripColumn<f64>>>>,
-    words: Words<STRIP>,
-    /// For each receptor whose sums are sparse, 1 for each vector of the block that has any, and 0 for the others.
-    vectors_with_sums: Vec<Vec<[u8; 64]>>,
 }
 
 impl InputColumns {

@@ -1,11 +1,9 @@
 //! Neurons that follow compiled equations. This feeds the programs of `ranvier_equations`.
 //!
-//! This file sets the neurons up and reads them. `stepping` takes their steps, with the `inputs` of a strip as columns,
-//! and in the registers of a `workspace`.
+//! This file sets the neurons up and reads them. `stepping` takes their steps, with the `inputs` of a strip as columns.
 
 mod inputs;
 mod stepping;
-mod workspace;
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -17,13 +15,12 @@ use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
 use ranvier_random::Purpose;
 
 use self::inputs::Input;
-pub use self::stepping::EquationScratch;
 use self::stepping::SilentPauses;
-use self::workspace::{StepPrograms, Workspace};
 use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::state::StateArrays;
 use super::values;
+use super::workspace::{StepPrograms, Workspace};
 use crate::FaultKind;
 
 /// What the blocks of a population share. It has none of the values by neuron, so that an edit of those need not copy them.

@@ -6,36 +6,23 @@
 
 use std::ops::Range;
 
-use ranvier_equations::{LANES, Register, SilentScratch, SilentStep, StepOutcome};
+use ranvier_equations::{LANES, Register, SilentStep, StepOutcome};
 use ranvier_model::SpikeTrains;
 use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
 
-use super::inputs::{Input, InputColumns, uniform};
-use super::workspace::{StepPrograms, Workspace, copy, nonzero_lanes};
+use super::inputs::{Input, uniform};
 use super::{EquationNeurons, Programs, batches};
 use crate::FaultKind;
+use crate::neurons::equation_scratch::EquationScratch;
 use crate::neurons::model::{StepOutput, StripInput};
 use crate::neurons::state::StateArrays;
+use crate::neurons::workspace::{StepPrograms, Workspace, copy, nonzero_lanes};
 
 /// If the silent step rejects more than one neuron in so many, it costs more than it saves.
 const NEURONS_FOR_A_REJECTION: usize = 8;
 /// It is then tried again after at most so many steps.
 const LONGEST_PAUSE: u32 = 63;
-
-/// A thread's working space.
-#[derive(Default)]
-pub struct EquationScratch {
-    workspace: Workspace,
-    inputs: InputColumns,
-    silent: SilentScratch,
-    /// The neurons of a strip that the silent step has rejected, counted from its start.
-    rejected: Vec<u32>,
-    /// How many it has rejected in this step.
-    rejections: usize,
-    /// Those that wait in the lanes of the workspace for a full batch.
-    gathered: Vec<u32>,
-}
 
 /// When a block goes without the silent step. That decides only the speed, so it is no part of the neurons' state.
 #[derive(Clone, Copy, Default)]

@@ -9,7 +9,7 @@ use ranvier_equations::{Executable, LANES, Register, Routine, Slot, StepRoutine}
 use ranvier_model::Step;
 use ranvier_simd::{dispatch, set_bits, unrolled};
 
-use crate::neurons::state::StateArrays;
+use super::state::StateArrays;
 
 /// So few lanes take no longer than one does.
 const FEW_LANES: usize = 8;
