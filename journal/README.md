@@ -177,6 +177,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A kept state is a commit's state that is not collected](kept-states.md)
 - [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
 - [Machines in lock step](lock-step.md)
+- [Planning by the tail of the delays](planning-by-the-tail.md): which machines work, and how many
 - [The whole learning target, on real machines](the-whole-target.md)
 - [The rate limit looks back over short windows](rate-limit.md), and [forces no save of a large state](rate-limit-without-saves.md)
 - [Where the time of the main job goes](where-the-time-goes.md)

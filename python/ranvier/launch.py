@@ -266,6 +266,7 @@ def plan(
     keep_state_every: float | None = None,
     keep_state_at: float | Iterable[float] = (),
     round_trip: float | None = None,
+    delays_from: Place | None = None,
     out: Place | None = None,
     store_rate: int | str | None = None,
     **layout: Unpack[Layout],
@@ -279,6 +280,7 @@ def plan(
         keep_state_every: As for `run`. The result says what those states take, in `kept_states_mib`.
         keep_state_at: Likewise.
         round_trip: Between machines, in ms, as `ping` gives it. The default is 0.2.
+        delays_from: In place of that, the store of a run that has measured the delays between its machines.
         out: Where the run would save. Only whether that is on S3 counts.
         store_rate: What the store takes in a second from all machines together, such as "400MB".
         **layout: Any of those in `Layout`. Other machines are taken to be like this one.
@@ -293,7 +295,7 @@ def plan(
     with contextlib.ExitStack() as inputs:
         flags = _command.flags({"duration": duration, "window": window, "round_trip": round_trip, **layout})
         flags += _command.flags({"keep_state_every": keep_state_every, "keep_state_at": keep_state_at})
-        flags += _command.flags({"out": out, "store_rate": store_rate})
+        flags += _command.flags({"out": out, "store_rate": store_rate, "delays_from": delays_from})
         return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
 
 

@@ -97,6 +97,13 @@ class Lab:
             route = f"ip address add {NAT_ADDRESS}/24 dev nat && ip route add default dev nat"
             self.call(host, "sh", "-c", f"{link} && {route}")
 
+    def lose_datagrams(self, host: str, percent: int) -> None:
+        self._plug_in(host)
+        rule = f"meta l4proto udp numgen random mod 100 < {percent} drop"
+        self.call(
+            host, "nft", f"table ip lossy {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}"
+        )
+
     def list_in_etc_hosts(self, hosts: str) -> None:
         (self.folder / "hosts").write_text("".join(f"{self.address(host)} {host}\n" for host in hosts))
         self.call(None, "mount", "--bind", self.folder / "hosts", "/etc/hosts")

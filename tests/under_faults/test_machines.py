@@ -1,5 +1,6 @@
 """Real processes under load. Each test ends by holding all that its clients saw to the promises."""
 
+import json
 import os
 import signal
 import subprocess
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import NAT_ADDRESS, Lab, leader, members
+from lab import MODEL, NAT_ADDRESS, Lab, leader, members
 from tools.faults.record import of_kind
 from tools.simulators.commands import RANVIER
 
@@ -36,6 +37,19 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
 
 def without(hosts: str, lost: str) -> str:
     return hosts.replace(lost, "")
+
+
+def test_a_run_measures_its_delays_and_a_plan_can_use_them(lab: Lab) -> None:
+    lab.lose_datagrams("a", percent=15)
+    lab.launch("abc", "--machines", 3, timeout_s=8)
+    lab.await_commit(by="abc")
+    plan = [RANVIER, "plan", *MODEL, "--machines", 3, "--placement", "area", "--json"]
+    quiet, measured = (
+        json.loads(lab.call(None, *plan, *delays)) for delays in ([], ["--delays-from", lab.store])
+    )
+    # Each lost ping counts as a delay of 50 ms, which dwarfs the work of this model on any core.
+    assert measured["wall_s_per_bio_s"] > 5 * quiet["wall_s_per_bio_s"]
+    lab.finish()
 
 
 def test_killed_and_paused_leaders_are_replaced_and_return(lab: Lab) -> None:

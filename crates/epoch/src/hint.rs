@@ -1,4 +1,4 @@
-//! The one message that machines send straight to each other: a UDP datagram between the leader and a follower.
+//! The one message of the protocol that machines send straight to each other: a UDP datagram between the leader and a follower.
 //!
 //! A hint shows that its sender lives, and says when there is something new to read in the store. It never carries
 //! the news itself, so a hint that is lost, late or false can only make a machine read too late or too often.
@@ -38,6 +38,24 @@ impl HintKey {
     pub fn new(secret: &[u8; 32]) -> Self {
         Self(blake3::derive_key("ranvier hints, wire version 2", secret))
     }
+
+    /// A key for another kind of datagram.
+    pub(crate) fn derived(&self, kind: &str) -> Self {
+        Self(blake3::derive_key(kind, &self.0))
+    }
+
+    /// The datagram with this `body`.
+    pub(crate) fn sign(&self, mut body: Vec<u8>) -> Vec<u8> {
+        body.extend(blake3::keyed_hash(&self.0, &body).as_bytes());
+        body
+    }
+
+    /// The body of a `datagram`, if that was signed with this key.
+    pub(crate) fn verify<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        let (body, signature) = datagram.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+        // A hash compares in constant time.
+        (blake3::keyed_hash(&self.0, body) == *signature).then_some(body)
+    }
 }
 
 impl Hint {
@@ -46,17 +64,12 @@ impl Hint {
         let numbers = [self.from, self.to, self.number, self.log_records, self.heartbeat];
         let mut bytes = numbers.map(u64::to_le_bytes).concat();
         bytes.push(self.hears_you.into());
-        bytes.extend(blake3::keyed_hash(&key.0, &bytes).as_bytes());
-        bytes
+        key.sign(bytes)
     }
 
     /// `None` for anything but a hint that was signed with `key`.
     pub fn decode(datagram: &[u8], key: &HintKey) -> Option<Self> {
-        let (body, signature) = datagram.split_first_chunk::<BODY_BYTES>()?;
-        // A hash compares in constant time.
-        if blake3::keyed_hash(&key.0, body) != *signature {
-            return None;
-        }
+        let body = key.verify(datagram)?;
         let (&[from, to, number, log_records, heartbeat], &[hears_you]) = body.as_chunks() else {
             return None;
         };
@@ -71,6 +84,9 @@ pub trait HintSocket {
     /// Gives the hint the next [`number`](Hint::number), signs it and sends it. Never blocks, and may lose it.
     fn send(&self, to: SocketAddr, hint: Hint, key: &HintKey);
 
+    /// Sends any other datagram. Never blocks, and may lose it.
+    fn send_once(&self, to: SocketAddr, datagram: &[u8]);
+
     /// Takes a datagram that has arrived, if there is one, and gives the number of bytes that it filled.
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize>;
 
@@ -82,6 +98,10 @@ pub trait HintSocket {
 impl<S: HintSocket> HintSocket for Option<S> {
     fn send(&self, to: SocketAddr, hint: Hint, key: &HintKey) {
         self.iter().for_each(|socket| socket.send(to, hint, key));
+    }
+
+    fn send_once(&self, to: SocketAddr, datagram: &[u8]) {
+        self.iter().for_each(|socket| socket.send_once(to, datagram));
     }
 
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize> {

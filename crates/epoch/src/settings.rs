@@ -59,6 +59,8 @@ pub struct Settings {
     pub first_plan: Option<Plan>,
     /// What the first plan takes a message to cost.
     pub carrier: ranvier_plan::Carrier,
+    /// The delays between the machines are measured first if at least so many steps are to be taken.
+    pub least_steps_to_measure: Step,
     /// Whether to make a new plan when the measured costs call for one.
     pub replan: bool,
     /// Stop when a population fires faster than this over a window.
@@ -98,6 +100,7 @@ impl Settings {
             plan: ranvier_plan::Options::default(),
             first_plan: None,
             carrier: ranvier_plan::Carrier::default(),
+            least_steps_to_measure: 2000,
             replan: true,
             max_rate_hz: None,
             verdicts: crate::Verdicts::AtAnyCommit,

@@ -15,11 +15,12 @@
 //! routes      the channels between ranks
 //! cost        what computing and waiting cost
 //! placement   which rank owns which neurons
-//! graph, phases, machine, options
+//! graph, phases, machine, delays, options
 //! ```
 
 mod balance;
 mod cost;
+mod delays;
 mod forecast;
 mod graph;
 mod lasting;
@@ -37,6 +38,7 @@ mod vacancy;
 
 pub use balance::{Balancer, Measured, ProposedPlan};
 pub use cost::{Carrier, Costs, MeasuredWaits};
+pub use delays::{DelayHistogram, Delays};
 pub use lasting::RunTimes;
 pub use machine::Machine;
 pub use memory::{Memory, Unlimited};

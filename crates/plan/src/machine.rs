@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Rank;
+use crate::{Delays, Rank};
 
 /// A host, with the ranks that it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Machine {
     /// How much longer than usual a message to or from it takes, because its link is poor.
     #[serde(default)]
     pub extra_latency_s: f64,
+    /// What it does to messages, if that was measured before the run and the network was not quiet.
+    #[serde(default)]
+    pub delays: Option<Delays>,
     /// Whether other programs often keep its ranks from their cores, for milliseconds at a time.
     #[serde(default)]
     pub is_crowded: bool,
@@ -41,6 +44,7 @@ impl Machine {
             memory_bytes,
             speed: 1.0,
             extra_latency_s: 0.0,
+            delays: None,
             is_crowded: false,
             stolen_share: 0.0,
         }

@@ -31,6 +31,9 @@ pub struct Plan {
     /// file, which the kernel pages in and out.
     #[serde(default)]
     pub is_paged: bool,
+    /// See [`Self::gain_over_all_machines`].
+    #[serde(default)]
+    pub(crate) gain_over_all: Option<f64>,
 }
 
 /// A plan in figures, for people.
@@ -113,6 +116,7 @@ impl Plan {
                     scheme: *scheme,
                     vacancies: Vec::new(),
                     is_paged: false,
+                    gain_over_all: None,
                 },
                 machine,
             )
@@ -130,6 +134,7 @@ impl Plan {
             scheme,
             vacancies: Vec::new(),
             is_paged: false,
+            gain_over_all: None,
         }
     }
 
@@ -185,6 +190,17 @@ impl Plan {
         } else {
             Duration::ZERO
         }
+    }
+
+    /// How long it takes a usual message between two machines to be on its way.
+    pub fn latency_s(&self) -> f64 {
+        self.costs.latency_s
+    }
+
+    /// How many times as long the rest of the run was forecast to take on all machines, if this plan has chosen among them by
+    /// their measured delays.
+    pub fn gain_over_all_machines(&self) -> Option<f64> {
+        self.gain_over_all
     }
 
     /// The rate that it assumes for each population.

@@ -10,6 +10,7 @@ A `--script` is run once on each test host instead, with its `$MACHINE` from 0 a
 import argparse
 import itertools
 import json
+import os
 import random
 import shlex
 import subprocess
@@ -29,7 +30,8 @@ def run(
     with tempfile.TemporaryDirectory(dir=arguments.folder) as folder:
         words = [program, "run", model, f"--out={folder}/store", f"--duration={arguments.duration}"]
         words += [f"--machines={arguments.machines}", f"--memory={arguments.memory}", "--json"]
-        words += ["--progress=json", *shlex.split(arguments.options)]
+        threads = max(1, len(os.sched_getaffinity(0)) // arguments.machines)
+        words += [f"--threads={threads}", "--progress=json", *shlex.split(arguments.options)]
         output = f"{shlex.quote(folder)}/$MACHINE"
         script = f"exec {shlex.join(words)} --address $ADDRESS >{output}.summary 2>{output}.events"
         began_s = time.monotonic()

@@ -64,14 +64,14 @@ static double delay_s(int from, int to, double at_s) {
   return recorded_s > MEDIAN_DELAY_S ? MEDIAN_DELAY_S + (recorded_s - MEDIAN_DELAY_S) * harshness : recorded_s;
 }
 
-// With fewer cores than hosts, several hosts share one.
+// With fewer cores than hosts, all hosts share all cores. Otherwise a run would be slower for choosing two that share one.
 static void take_share_of_cores(int host) {
   cpu_set_t all, own = {0};
   sched_getaffinity(0, sizeof all, &all);
   int count = CPU_COUNT(&all), nth = 0;
   for (int core = 0; core < CPU_SETSIZE; core++) {
     if (!CPU_ISSET(core, &all)) continue;
-    if (count < hosts ? nth == host % count : nth * hosts / count == host) CPU_SET(core, &own);
+    if (count < hosts || nth * hosts / count == host) CPU_SET(core, &own);
     nth++;
   }
   sched_setaffinity(0, sizeof own, &own);

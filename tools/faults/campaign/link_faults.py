@@ -7,7 +7,7 @@ from contextlib import ExitStack, suppress
 from . import machine_faults, stops
 from .lab import workers
 from .media import GATEWAYS
-from .processes import now, shell
+from .processes import now, shell, wait_for
 from .scenario import Scenario
 
 
@@ -100,6 +100,29 @@ def udp(run: Scenario) -> None:
         time.sleep(6)
     heal()
     fault["end"] = now()
+
+
+def fault_while_measuring(run: Scenario) -> None:
+    """All launch again. Some lose datagrams and so seem late, and one fails during the measurement."""
+    lab, late = run.lab, run.random.sample(run.hosts, run.random.randint(1, 2))
+    run.kill(run.alive())
+    heal = lab.drop(dict.fromkeys(late, "meta l4proto udp numgen random mod 100 < 20"))
+    last = lab.last("epoch")
+    run.relaunch()
+    wait_for(lambda: lab.last("epoch") is not last, 30)
+    time.sleep(run.random.uniform(0, 2))
+    host, pauses = run.victim(), run.random.random() < 0.5
+    fault = lab.begin("pause_while_measuring" if pauses else "kill_while_measuring", [host], late=late)
+    if pauses:
+        lab.live[host].pause()
+        time.sleep(run.random.uniform(0, 4))
+        lab.live[host].wake()
+    else:
+        run.kill([host])
+    run.must_go_on("G2", fault, 30)
+    heal()
+    machines = lab.last("epoch", workers)["plan"]["plan"]["machines"]
+    lab.counts["plans by measured delays"] += any(machine["delays"] for machine in machines)
 
 
 def no_store(run: Scenario) -> None:

@@ -22,6 +22,7 @@ AREA, SLICES = "--placement area", "--placement interleaved"
 ONE_RUN = {
     "mixed": Settings(f"{NODE} blackout blackout udp loss flap long_pause remove", ranks=(1, 1, 2)),
     "default": Settings(f"{NODE} blackout stall udp garble", "sheet", machines=5, options=""),
+    "measuring": Settings("fault_while_measuring fault_while_measuring kill", "apart", 6, options=""),
     "losses": Settings(LOSSES, "rewarded", machines=5, ranks=(1, 1, 2), options=f"{AREA} --window 2000"),
     "hidden-losses": Settings(LOSSES, "unrecorded", spares=1, options=f"{SLICES} --window 900", changes=1),
     "sheet-losses": Settings(LOSSES, "sheet", machines=5, ranks=(1, 2), fork=True),

@@ -180,6 +180,9 @@ pub struct PlanArgs {
     /// The round trip between machines, as `ping` gives it [default: 0.2]
     #[arg(long, value_name = "MS", value_parser = positive)]
     pub round_trip: Option<f64>,
+    /// Plan by the delays between machines that the run in this store has measured
+    #[arg(long, value_name = "STORE", conflicts_with = "round_trip")]
+    pub delays_from: Option<String>,
     /// Where the run would save. Only whether that is an s3:// URL counts [default: a directory]
     #[arg(long, value_name = "STORE")]
     pub out: Option<String>,

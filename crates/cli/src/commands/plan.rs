@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use ranvier_plan::ExchangeMode;
-use ranvier_run::{DryRun, Forecast, KeepRequest, RunEstimate};
+use ranvier_run::{DryRun, Forecast, Interconnect, KeepRequest, RunEstimate};
+use ranvier_store::Store;
 
 use crate::args::PlanArgs;
 use crate::exit::Exit;
@@ -16,12 +17,16 @@ pub async fn plan(args: PlanArgs, command: Vec<OsString>) -> Result<Exit> {
     let (network, _downloads) = source.network().await?;
     let seed = args.model.seed(&source);
     let keep = KeepRequest::from(args.keep).schedule(&network)?;
+    let interconnect = match &args.delays_from {
+        Some(store) => Some(Interconnect::of_run(&Store::open(store)?).await?),
+        None => args.round_trip.map(Interconnect::with_round_trip),
+    };
     let estimate = RunEstimate::new(
         Arc::new(network),
         &args.layout.into(),
         args.duration,
         args.window,
-        args.round_trip,
+        interconnect.as_ref(),
     )?
     .keeping(&keep)
     .saving_to(args.out.is_some_and(|out| out.starts_with("s3:/")), args.store_rate);

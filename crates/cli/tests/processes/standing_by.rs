@@ -26,3 +26,13 @@ fn status_shows_who_stands_by_and_does_not_wait_for_them() {
         status["machines"].as_array().unwrap().iter().any(is_gone) && status["state"] == "running"
     });
 }
+
+#[test]
+fn plan_takes_its_delays_only_from_a_run_on_several_machines() {
+    let lab = Lab::new();
+    lab.run("alone", 10.0, "");
+    for store in ["alone", "nowhere"] {
+        let refusal = lab.refusal(&format!("plan model --machines 4 --delays-from {store}"));
+        assert!(refusal.contains("no run on several machines is there"), "{refusal}");
+    }
+}

@@ -1,14 +1,15 @@
-//! Sending and receiving hints.
+//! Sending and receiving hints, and the pings that share their socket.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ranvier_store::{RunId, Store};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
+use crate::pings::{Peer, Pings};
 use crate::protocol::Knowledge;
-use crate::{HINT_BYTES, Hint, HintKey, HintSocket};
+use crate::{Hint, HintKey, HintSocket, MOST_DATAGRAM_BYTES, Process};
 
 /// A flood of datagrams must not keep a machine from its other work.
 const MOST_DATAGRAMS_AT_ONCE: usize = 4096;
@@ -36,11 +37,13 @@ pub(super) struct Hints<'a, S> {
     sent: BTreeMap<u64, Hint>,
     /// The length of the log according to the last hint that claimed more than this machine had seen, or 0.
     pub announced_records: u64,
+    pub pings: Pings,
 }
 
 impl<'a, S: HintSocket> Hints<'a, S> {
-    pub fn new(socket: &'a S, key: &'a Cell<HintKey>) -> Self {
-        Self { socket, key, next_round: Instant::now(), sent: BTreeMap::new(), announced_records: 0 }
+    pub fn new(socket: &'a S, key: &'a Cell<HintKey>, me: &Process) -> Self {
+        let pings = Pings::new(Peer::of(me));
+        Self { socket, key, next_round: Instant::now(), sent: BTreeMap::new(), announced_records: 0, pings }
     }
 
     /// Sends the hints that have changed, or all of them if it is time to.
@@ -63,11 +66,14 @@ impl<'a, S: HintSocket> Hints<'a, S> {
     /// something to be done.
     pub fn receive(&mut self, known: &mut Knowledge) -> bool {
         known.detector.tick(Instant::now(), known.intervals());
-        // One byte more, so that a longer datagram is not cut down to a hint.
-        let (mut buffer, mut has_news) = ([0; HINT_BYTES + 1], false);
+        self.pings.send_due(self.socket, &self.key.get());
+        let (mut buffer, mut has_news) = ([0; MOST_DATAGRAM_BYTES], self.pings.result.is_some());
         for _ in 0..MOST_DATAGRAMS_AT_ONCE {
             let Some(length) = self.socket.try_receive(&mut buffer) else { return has_news };
             let hint = Hint::decode(&buffer[..length], &self.key.get());
+            if hint.is_none() {
+                self.pings.receive(&buffer[..length], self.socket, &self.key.get());
+            }
             let Some(hint) = hint.filter(|hint| hint.to == known.id()) else { continue };
             // This counts from any sender, since that is how a new leader makes itself known.
             if hint.log_records > known.log.summary.records() {
@@ -85,7 +91,10 @@ impl<'a, S: HintSocket> Hints<'a, S> {
     /// gets thousands of those a second. Dropping the future loses nothing.
     pub async fn news(&mut self, known: &mut Knowledge<'_>) {
         loop {
-            self.socket.readable().await;
+            match self.pings.next_due() {
+                Some(due) => _ = timeout_at(due, self.socket.readable()).await,
+                None => self.socket.readable().await,
+            }
             if self.receive(known) {
                 return;
             }

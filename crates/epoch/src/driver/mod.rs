@@ -93,7 +93,7 @@ pub async fn take_part(
     let mut driver = Driver {
         protocol: Protocol::new(known, rate_limit),
         requests: Requests { store, run, log: &log, is_tested, calls: PendingStoreCalls::new() },
-        hints: Hints::new(&host.hint_socket, &hint_key),
+        hints: Hints::new(&host.hint_socket, &hint_key, &host.process),
         planning: Planning::new(&experiment.network, settings),
         host,
         ranks,
@@ -245,6 +245,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
     }
 
     fn carry_out_actions(&mut self) {
+        self.protocol.leadership.planner.delays.exchange_with(&mut self.hints.pings);
         if let Some(question) = self.protocol.leadership.planner.question.take() {
             self.planning.ask(question, self.ranks);
         }

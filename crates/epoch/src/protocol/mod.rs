@@ -4,6 +4,7 @@
 //! The `driver` hands in what happens through the `handle_` methods, asks what to write and how soon, and carries out
 //! the [`Action`]s. The parts share nothing but the machine's [`Knowledge`].
 
+mod delays;
 mod fault_search;
 mod first_fault;
 mod kept_work;
@@ -173,6 +174,7 @@ impl<'a> Protocol<'a> {
                 member: self.membership.is_member(),
                 reason: epoch.metadata.reason.clone(),
             });
+            delays::notice_of(epoch).into_iter().for_each(|text| known.report(Event::Notice(text)));
         }
         if epoch.is_paged() && self.membership.is_member() {
             known.report(Event::Warning(IS_PAGING.into()));

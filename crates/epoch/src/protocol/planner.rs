@@ -1,8 +1,9 @@
 //! What the leader asks of [planning](crate::planning): plans for new members, and better ones from measured costs.
 
 use std::collections::BTreeMap;
+use std::iter::zip;
 use std::ops::AddAssign;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use ranvier_model::Step;
@@ -10,6 +11,7 @@ use ranvier_plan::{Measured, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
+use super::delays::DelaysForPlans;
 use crate::effort::{Efforts, measured_between};
 use crate::epoch::Epoch;
 use crate::heartbeat::Heartbeat;
@@ -26,6 +28,7 @@ const LEAST_STRETCH_S: f64 = 1.5;
 
 pub(crate) struct Planner<'a> {
     first_plan: Option<&'a Plan>,
+    pub delays: DelaysForPlans<'a>,
     /// For the driver to pass on.
     pub question: Option<Question>,
     /// There is one question at a time, so that none waits until it is out of date.
@@ -63,6 +66,7 @@ impl<'a> Planner<'a> {
     pub(super) fn new(settings: &'a Settings) -> Self {
         Self {
             first_plan: settings.first_plan.as_ref(),
+            delays: DelaysForPlans::new(settings),
             question: None,
             open: None,
             plans: BTreeMap::new(),
@@ -99,11 +103,12 @@ impl<'a> Planner<'a> {
         if let Some(plan) = first.cloned().map(Ok).or_else(|| made.cloned()) {
             return Poll::Ready(plan);
         }
+        let capacities = ready!(self.delays.capacities(members, last, committed));
         if self.open.is_none() {
             let place = |heartbeat: &Heartbeat| last.and_then(|last| last.place_of(heartbeat.id()));
             self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids, is_paged });
             self.question = Some(Question::Plan {
-                members: members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect(),
+                members: zip(capacities, members).map(|(it, heartbeat)| (it, place(heartbeat))).collect(),
                 listeners: members.iter().filter_map(|heartbeat| heartbeat.listeners.clone()).collect(),
                 last: last_plan.cloned(),
                 loss: kept.zip(last).map(|(kept, last)| Loss {

@@ -1,4 +1,4 @@
-//! The network that carries hints. It loses, delays and repeats them, and a liar who has the secret can change them.
+//! The network that carries hints and pings. It loses, delays and repeats them, and a liar who has the secret can change them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ranvier_epoch::{Hint, HintKey, HintSocket};
+use ranvier_epoch::{Hint, HintKey, HintSocket, MOST_DATAGRAM_BYTES};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -35,6 +35,8 @@ pub struct DatagramQueue {
     datagrams: RefCell<VecDeque<Vec<u8>>>,
     arrival: Notify,
     pub sent: Cell<u64>,
+    /// The datagrams other than hints.
+    pub sent_once: Cell<u64>,
 }
 
 pub fn address_of(index: usize) -> SocketAddr {
@@ -48,28 +50,19 @@ pub struct Socket {
 
 impl HintSocket for Socket {
     fn send(&self, to: SocketAddr, hint: Hint, key: &HintKey) {
-        let (world, faults) = (&self.world, self.world.hint_faults.get());
         self.machine.datagrams.sent.update(|sent| sent + 1);
         let hint = Hint { number: self.machine.datagrams.sent.get(), ..hint };
-        let (receiver, mut datagram) = (machine_at(world, to), hint.encode(key));
-        let rng = &mut *world.rng.borrow_mut();
-        if world.is_cut(self.machine.index, receiver.index) || rng.f64() < faults.lost {
-            return;
-        }
-        if rng.f64() < faults.falsified {
-            datagram = falsify(world, rng, &datagram).unwrap_or(datagram);
-        }
-        let longest = 4 * self.machine.settings.timeouts.store;
-        let copies = if rng.f64() < faults.replayed { 8 } else { 0 };
-        let is_late = rng.f64() < faults.late;
-        for _ in 0..copies + u32::from(is_late) {
-            let (delay, receiver, datagram) =
-                (longest.mul_f64(rng.f64()), receiver.clone(), datagram.clone());
-            world.spawn(deliver_after(delay, receiver, datagram));
-        }
-        if !is_late {
-            deliver(&receiver, datagram);
-        }
+        self.transmit(to, hint.encode(key), Duration::ZERO);
+    }
+
+    fn send_once(&self, to: SocketAddr, datagram: &[u8]) {
+        assert!(datagram.len() <= MOST_DATAGRAM_BYTES);
+        self.machine.datagrams.sent_once.update(|sent| sent + 1);
+        let ends = [self.machine.index, machine_at(&self.world, to).index];
+        let lateness = ends.map(|end| self.world.lateness.borrow().iter().copied().cycle().nth(end));
+        let usual = lateness.into_iter().flatten().max().unwrap_or_default();
+        let luck = Rng::with_seed(self.machine.process.id ^ self.machine.datagrams.sent_once.get()).f64();
+        self.transmit(to, datagram.to_vec(), usual.mul_f64(0.5 + luck));
     }
 
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize> {
@@ -87,6 +80,32 @@ impl HintSocket for Socket {
 }
 
 impl Socket {
+    /// Unless a mishap befalls it, the `datagram` arrives after the time of its `way`.
+    fn transmit(&self, to: SocketAddr, mut datagram: Vec<u8>, way: Duration) {
+        let (world, faults) = (&self.world, self.world.hint_faults.get());
+        let receiver = machine_at(world, to);
+        let rng = &mut *world.rng.borrow_mut();
+        if world.is_cut(self.machine.index, receiver.index) || rng.f64() < faults.lost {
+            return;
+        }
+        if rng.f64() < faults.falsified {
+            datagram = falsify(world, rng, &datagram).unwrap_or(datagram);
+        }
+        let longest = 4 * self.machine.settings.timeouts.store;
+        let copies = if rng.f64() < faults.replayed { 8 } else { 0 };
+        let is_late = rng.f64() < faults.late;
+        for _ in 0..copies + u32::from(is_late) {
+            let (delay, receiver, datagram) =
+                (longest.mul_f64(rng.f64()), receiver.clone(), datagram.clone());
+            world.spawn(deliver_after(delay, receiver, datagram));
+        }
+        if !is_late && way.is_zero() {
+            deliver(&receiver, datagram);
+        } else if !is_late {
+            world.spawn(deliver_after(way, receiver, datagram));
+        }
+    }
+
     /// Takes the leader's word that the log has grown for a commit of the window that this machine finished last.
     fn believe(&self, datagram: &[u8]) {
         let hint = key(&self.world).and_then(|key| Hint::decode(datagram, &key));

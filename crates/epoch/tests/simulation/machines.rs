@@ -247,6 +247,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
             memory_bytes: machine.most_neurons as u64 * NEURON_BYTES,
             speed: 1.0,
             extra_latency_s: 0.0,
+            delays: None,
             is_crowded: false,
             stolen_share: 0.0,
         },

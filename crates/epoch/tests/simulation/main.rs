@@ -6,6 +6,7 @@
 
 mod auditor;
 mod datagrams;
+mod delays;
 mod detection;
 mod forks;
 mod keeping_work;

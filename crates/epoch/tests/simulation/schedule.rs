@@ -103,6 +103,14 @@ pub const LOG_FEATURES: [&str; 16] = [
     "a handover while output was carried",
 ];
 
+/// What the schedules that begin with a measurement must reach.
+pub const MEASURED_PLAN: &str = "a plan that was made by measured delays";
+
+fn has_measured_plan(history: &History) -> bool {
+    let mut plans = history.epochs().iter().filter_map(|epoch| Epoch::of(epoch).unwrap().metadata.plan);
+    plans.any(|plan| plan.gain_over_all_machines().is_some())
+}
+
 fn log_features(history: &History) -> Vec<&'static str> {
     let mut shares = history.commits().iter().flat_map(|commit| &commit.spikes.shares);
     let handovers = history.epochs().iter().filter_map(|epoch| Some((epoch, epoch.handover?)));
@@ -150,6 +158,9 @@ pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
 
 /// From this seed on windows are so short that ranks get as far ahead of the commits as they may.
 pub const SHORT_WINDOWS: u64 = 500_000_000;
+
+/// The schedules of these seeds begin with a measurement of delays, on a network where some machines are late.
+pub const MEASURED: Range<u64> = 900_000_000..BY_CLOCK;
 
 /// The schedules of this seed and higher ones have windows that follow the clock, in tiny parts, and more changes of plan.
 pub const BY_CLOCK: u64 = 1_000_000_000;
@@ -236,6 +247,10 @@ pub fn play_story<T>(
         // Without this draw, all later ones would be others, and a seed would no longer give its schedule.
         rng.u32(1..40);
         (settings.part_bytes, settings.kept_state_bytes) = (rng.u64(100..1000), rng.u64(..2000));
+    } else if MEASURED.contains(&seed) {
+        settings.least_steps_to_measure = 0;
+        settings.plan.placement =
+            if seed.is_multiple_of(4) { settings.plan.placement } else { Placement::Auto };
     } else if (SHORT_WINDOWS..BY_CLOCK).contains(&seed) {
         settings.window = WindowLength::fixed(rng.u32(2..=3));
     }
@@ -252,6 +267,9 @@ pub fn play_story<T>(
             world.chunk_steps.set([1, 4, 16][seed as usize % 3]);
             if seed.is_multiple_of(7) {
                 world.kept_spike_bytes.set(600);
+            }
+            if MEASURED.contains(&seed) {
+                *world.lateness.borrow_mut() = (0..5).map(|_| ms([0, 1, 3, 40][rng.usize(..4)])).collect();
             }
             let mut earlier_run = None;
             if drifts {
@@ -342,7 +360,14 @@ impl Story {
                 self.strike(Fault::AddMachine);
                 world.within(4 * timeout, || world.medium.disk().handover_attempts > attempts).await;
             }
-            sleep(timeout.mul_f64(1.5 * self.rng.f64().powi(2))).await;
+            if done == 0 && self.settings.least_steps_to_measure == 0 {
+                // The first fault strikes during the measurement.
+                world
+                    .within(2 * timeout, || world.alive().iter().any(|it| it.datagrams.sent_once.get() > 0))
+                    .await;
+            } else {
+                sleep(timeout.mul_f64(1.5 * self.rng.f64().powi(2))).await;
+            }
             if world.committed() < self.settings.until {
                 faults.push(kinds[self.rng.usize(..kinds.len())]);
                 self.strike(faults[faults.len() - 1]);
@@ -357,6 +382,7 @@ impl Story {
         let reason = |event| if let Event::Epoch { reason, .. } = event { Some(reason) } else { None };
         let read_a_checkpoint = world.medium.disk().checkpoint_reads > 0;
         let mut features = log_features(&world.history().await);
+        features.extend(has_measured_plan(&world.history().await).then_some(MEASURED_PLAN));
         features
             .extend(BTreeSet::from_iter(world.machines.borrow().iter().filter_map(|it| change_outcome(it))));
         Coverage {

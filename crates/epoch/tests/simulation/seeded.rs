@@ -9,8 +9,8 @@ use strum::VariantArray;
 use crate::auditor::Promise;
 use crate::replacement::REPLACEMENT_OUTCOMES;
 use crate::schedule::{
-    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, DRIFT, Fault, LOG_FEATURES, RARE_COMMITS, REPLACEMENTS,
-    SHORT_WINDOWS, play, play_on,
+    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, DRIFT, Fault, LOG_FEATURES, MEASURED, MEASURED_PLAN, RARE_COMMITS,
+    REPLACEMENTS, SHORT_WINDOWS, play, play_on,
 };
 use crate::world::{Aftermath, Bug};
 
@@ -69,6 +69,11 @@ fn so_do_schedules_with_windows_by_the_clock_and_neurons_on_the_move() {
 #[test]
 fn so_do_schedules_whose_ranks_wait_for_commits() {
     play_all(seeds(SHORT_WINDOWS, 200), &[]);
+}
+
+#[test]
+fn so_do_schedules_that_begin_by_measuring_delays() {
+    play_all(seeds(MEASURED.start, 1_000), &[MEASURED_PLAN]);
 }
 
 #[test]

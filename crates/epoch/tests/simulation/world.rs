@@ -90,6 +90,8 @@ pub struct World {
     /// Pairs of machines where the first one's frames do not reach the second.
     pub cuts: RefCell<BTreeSet<(usize, usize)>>,
     pub hint_faults: Cell<HintFaults>,
+    /// By the index of a machine: about how long it holds up each ping that it sends or receives. The list repeats.
+    pub lateness: RefCell<Vec<Duration>>,
     /// A machine that is launched now has memory for no more.
     pub most_neurons_a_machine: Cell<usize>,
     /// How long it takes to make a plan, and to look for a better one.
@@ -185,6 +187,7 @@ impl World {
             machines,
             cuts,
             hint_faults,
+            lateness: RefCell::default(),
             most_neurons_a_machine: Cell::new(1024),
             planning_time: Cell::default(),
             planning_panics: Arc::default(),

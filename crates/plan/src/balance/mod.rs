@@ -31,10 +31,10 @@ use crate::cost::Burdens;
 use crate::forecast::Forecaster;
 use crate::graph::PopulationGraph;
 use crate::lasting::Outlook;
-use crate::phases::Phases;
+use crate::phases::{Phase, Phases};
 use crate::placement::{Group, Layout, Segment, grouping};
 use crate::search::Moving;
-use crate::{Carrier, Costs, Machine, Memory, Options, Plan, Unlimited};
+use crate::{Carrier, Costs, Delays, Machine, Memory, Options, Plan, Unlimited};
 
 /// A gain of less than this share of the time is within the error of the forecast.
 const LEAST_GAIN: f64 = 0.03;
@@ -165,8 +165,9 @@ impl<'a> Balancer<'a> {
         (held, new_share): (&[Segment], f64),
         memory: &dyn Memory,
     ) -> Plan {
-        if !self.must_last(machines) {
-            return Plan::search(
+        let (must_last, is_measured) = (self.must_last(machines), Delays::usual(machines).is_some());
+        if !(must_last || is_measured && held.is_empty()) {
+            return Plan::refine(
                 &Forecaster::new(&self.graph, groups, machines, costs),
                 held,
                 Moving::for_newcomers(new_share),
@@ -174,7 +175,13 @@ impl<'a> Balancer<'a> {
                 memory,
             );
         }
-        let outlook = Outlook::new(&cautious(costs), self.phases.outlook(self.rest.clone(), None));
+        let phases = if must_last {
+            self.phases.outlook(self.rest.clone(), None)
+        } else {
+            vec![Phase { steps: self.rest.len() as f64, rates_hz: costs.rates_hz.clone() }]
+        };
+        // Measured delays are as likely to be underrated as the work is.
+        let outlook = Outlook::new(&if is_measured { costs.clone() } else { cautious(costs) }, phases);
         let mut plan =
             outlook.forecaster(&self.graph, groups, machines, held).best_plan(&self.options, memory);
         plan.costs.work_factor = costs.work_factor;
@@ -284,7 +291,7 @@ impl<'a> Balancer<'a> {
 
     fn refined(&self, plan: &Plan, moving: Moving, memory: &dyn Memory) -> Plan {
         let held = Vec::from_iter(plan.layout.segments());
-        Plan::search(&plan.forecaster(&self.graph), &held, moving, &self.options, memory)
+        Plan::refine(&plan.forecaster(&self.graph), &held, moving, &self.options, memory)
     }
 
     /// How much sooner some `steps` are surely over with an `other` layout than with the `present` plan.

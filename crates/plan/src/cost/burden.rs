@@ -13,6 +13,9 @@ use crate::graph::PopulationGraph;
 const NETWORK_BYTES_PER_S: f64 = 4e8;
 /// ...and the rate of that store for all machines together, or of one machine's own disk.
 const STORE_BYTES_PER_S: f64 = 1.5e9;
+/// A machine of a cloud, which is at least [`CLOUD_LATENCY_S`] from the others, writes only at this rate.
+const CLOUD_BYTES_PER_S: f64 = 1.5e8;
+const CLOUD_LATENCY_S: f64 = 0.5e-3;
 /// When many machines send at once, the slowest link carries about this much in a round trip.
 const BYTES_A_ROUND_TRIP: f64 = 1e5;
 /// Neurons are dear to move if building them all and sending their synapses' state takes longer than this.
@@ -58,10 +61,11 @@ impl Burdens {
     }
 }
 
-/// How long it takes until machines with these `burdens` have all saved or loaded them.
-pub(crate) fn transfer_s(burdens: &[Burden]) -> f64 {
+/// How long it takes until machines with these `burdens` have all saved or loaded them, if they are `latency_s` apart.
+pub(crate) fn transfer_s(burdens: &[Burden], latency_s: f64) -> f64 {
+    let slowness = if latency_s < CLOUD_LATENCY_S { 1.0 } else { NETWORK_BYTES_PER_S / CLOUD_BYTES_PER_S };
     let store_s = burdens.iter().map(|it| it.state_bytes).sum::<f64>() / STORE_BYTES_PER_S;
-    if burdens.len() > 1 { store_s.max(sending_s(burdens)) } else { store_s }
+    if burdens.len() > 1 { store_s.max(slowness * sending_s(burdens)) } else { store_s }
 }
 
 /// How long the machine with the most of these `burdens` takes to send or receive its own.

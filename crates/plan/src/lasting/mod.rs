@@ -6,6 +6,7 @@ mod dealing;
 mod layers;
 mod pools;
 mod recovery;
+mod selection;
 mod ties;
 mod times;
 
@@ -13,7 +14,7 @@ use std::iter::zip;
 use std::ops::Range;
 
 pub(crate) use self::recovery::LEAST_SAVING_S;
-use self::ties::{Ties, USUAL_STALLS};
+use self::ties::Ties;
 pub use self::times::RunTimes;
 use crate::cost::{Burden, Burdens, moving_s, sending_s, transfer_s};
 use crate::forecast::{Forecaster, greatest};
@@ -21,17 +22,21 @@ use crate::graph::PopulationGraph;
 use crate::phases::Phase;
 use crate::placement::{Group, Layout, Segment};
 use crate::search::Moving;
-use crate::{Costs, Machine, Memory, Options, Placement, Plan};
+use crate::{Costs, Delays, Machine, Memory, Options, Placement, Plan};
 
 /// A machine with more than this many times its share of the state holds up every save, load and recovery, by more than any
 /// forecast of a store can tell. In a run that has begun the bound is the second, or a lost machine's neurons would have to
-/// tie all others together.
+/// tie all others together. So it is if delays have been measured, since ties then cost more than uneven saves do.
 const MOST_UNEVENNESS: [f64; 2] = [1.3, 1.8];
 
 /// A machine that is lost or slow costs the first share of the steps over the width of its pool, but at most the second.
 const LOST_MACHINE: [f64; 2] = [0.25, 0.05];
 /// By about this share the work of a pool differs from what the theory of rates says. The worst of them sets the pace.
 const WRONG_RATES: f64 = 0.065;
+
+/// With measured delays all layouts are played for this share of the usual steps, and then the best few in full.
+const HASTY_LOOK: f64 = 0.25;
+const SHORTLIST: usize = 8;
 
 /// The costs in each phase of the rest of a run.
 pub(crate) struct Outlook {
@@ -44,6 +49,7 @@ pub(crate) struct Outlook {
 
 /// The conditions under which lasting plans are compared.
 pub(crate) struct RunForecaster<'a> {
+    outlook: &'a Outlook,
     phases: Vec<(f64, Forecaster<'a>)>,
     mean: Forecaster<'a>,
     peak: Forecaster<'a>,
@@ -51,8 +57,10 @@ pub(crate) struct RunForecaster<'a> {
     is_dear: bool,
     /// Whether a rank need not wait for the state of its new neurons, as when they begin at step 0.
     pub is_loading_free: bool,
-    /// The share of its time that a machine loses in stalls.
-    stalls: f64,
+    /// The share of its time that a machine loses in stalls, if that has been fitted to a run.
+    stalls: Option<f64>,
+    /// How many times the usual number of steps are played through.
+    effort: f64,
     /// What the ranks own now, in order.
     held: &'a [Segment],
 }
@@ -80,13 +88,15 @@ impl Outlook {
         let at = |costs| Forecaster::new(graph, groups, machines, costs);
         let burdens = Burdens::new(graph);
         RunForecaster {
+            outlook: self,
             phases: self.phases.iter().map(|(steps, costs)| (*steps, at(costs))).collect(),
             mean: at(&self.mean),
             peak: at(&self.peak),
             is_dear: burdens.are_dear(graph, machines),
             burdens,
             is_loading_free: false,
-            stalls: USUAL_STALLS,
+            stalls: None,
+            effort: 1.0,
             held,
         }
     }
@@ -95,6 +105,25 @@ impl Outlook {
 impl RunForecaster<'_> {
     /// The plan with the shortest run. If none is found that fits the `memory`, it is one that does not.
     pub fn best_plan(&self, options: &Options, memory: &dyn Memory) -> Plan {
+        match Delays::usual(self.mean.machines).filter(|_| options.placement == Placement::Auto) {
+            Some(usual) => self.best_plan_on_least_late(usual, options, memory),
+            None => self.best_plan_on_all(options, memory),
+        }
+    }
+
+    /// The same conditions for other `machines`, whose ranks have `held` some segments.
+    fn on<'b>(&'b self, machines: &'b [Machine], held: &'b [Segment]) -> RunForecaster<'b> {
+        let Self { is_dear, is_loading_free, stalls, .. } = *self;
+        let forecaster = self.outlook.forecaster(self.mean.graph, self.mean.groups, machines, held);
+        RunForecaster { is_dear, is_loading_free, stalls, ..forecaster }
+    }
+
+    fn is_measured(&self) -> bool {
+        self.mean.machines.iter().any(|machine| machine.delays.is_some())
+    }
+
+    /// The best plan among those that are made for all of the machines. Some of those leave a few idle.
+    fn best_plan_on_all(&self, options: &Options, memory: &dyn Memory) -> Plan {
         let search = |forecaster, placement| {
             Plan::search(
                 forecaster,
@@ -123,26 +152,47 @@ impl RunForecaster<'_> {
             }
             layouts.insert(0, present);
         }
-        self.least(layouts, |layout| self.run_s(layout), options, memory).unwrap_or(plain)
+        let least = |layouts| self.least(layouts, |layout| self.run_s(layout), options, memory);
+        let unpromising = self.split_off_unpromising(&mut layouts);
+        least(layouts).or_else(|| least(unpromising)).unwrap_or(plain)
+    }
+
+    /// Plays each of the `layouts` briefly, and takes away all but the best few. That is done only with measured delays, which
+    /// take longer to play, and for which layouts are made on several numbers of machines.
+    fn split_off_unpromising(&self, layouts: &mut Vec<Layout>) -> Vec<Layout> {
+        if self.is_measured() && layouts.len() > SHORTLIST {
+            let hasty = RunForecaster { effort: HASTY_LOOK, ..self.on(self.mean.machines, self.held) };
+            let mut ranked = self.ranked(std::mem::take(layouts), |layout| hasty.run_s(layout));
+            layouts.extend(ranked.by_ref().take(SHORTLIST));
+            return ranked.collect();
+        }
+        Vec::new()
     }
 
     /// The plan of that one of the `layouts` which fits, is even enough or else the most even, and has the least `score`.
     fn least(
         &self,
-        mut layouts: Vec<Layout>,
+        layouts: Vec<Layout>,
         score: impl Fn(&Layout) -> f64,
         options: &Options,
         memory: &dyn Memory,
     ) -> Option<Plan> {
-        let bound = MOST_UNEVENNESS[usize::from(!self.held.is_empty())];
+        let mut plans = self.ranked(layouts, score).map(|layout| Plan::of(&self.mean, layout, options));
+        plans.find(|plan| memory.fits(plan))
+    }
+
+    /// The `layouts` that are even enough by their `score`, and then the others by their unevenness.
+    fn ranked(
+        &self,
+        mut layouts: Vec<Layout>,
+        score: impl Fn(&Layout) -> f64,
+    ) -> impl Iterator<Item = Layout> {
+        let bound = MOST_UNEVENNESS[usize::from(!self.held.is_empty() || self.is_measured())];
         let score = |layout: Layout| (self.unevenness(&layout).max(bound), score(&layout), layout);
         layouts.dedup();
         let mut scored = Vec::from_iter(layouts.into_iter().map(score));
         scored.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        scored
-            .into_iter()
-            .map(|(.., layout)| Plan::of(&self.mean, layout, options))
-            .find(|plan| memory.fits(plan))
+        scored.into_iter().map(|(.., layout)| layout)
     }
 
     /// The most state that a working machine has for its cores, over the mean. That of light neurons counts as even.
@@ -163,15 +213,16 @@ impl RunForecaster<'_> {
         RunTimes {
             building_s: self.building_s(&ranks),
             stepping_s: self.stepping_s(layout),
-            saving_s: transfer_s(&self.by_machine(&ranks)),
+            saving_s: transfer_s(&self.by_machine(&ranks), self.mean.costs.latency_s),
         }
     }
 
     /// All steps.
     pub fn stepping_s(&self, layout: &Layout) -> f64 {
         // Other plans follow the rates, and learn their waits by trying.
-        let is_played = self.is_dear && layout.working_machine_count(self.mean.machines) > 1;
-        let ties = is_played.then(|| Ties::new(&self.mean, layout));
+        let is_played =
+            (self.is_dear || self.is_measured()) && layout.working_machine_count(self.mean.machines) > 1;
+        let ties = is_played.then(|| Ties::new(&self.mean, layout, self.effort));
         let step_s = |phase: &Forecaster, seed| match &ties {
             Some(ties) => ties.step_s(&phase.machines_s(&phase.ranks_s(layout)), self.stalls, seed),
             None => phase.step_s(layout),
@@ -183,11 +234,11 @@ impl RunForecaster<'_> {
     pub fn fitted_to(self, present: &Plan) -> Self {
         let now = present.forecaster(self.mean.graph);
         let (ties, machines_s) =
-            (Ties::new(&now, &present.layout), now.machines_s(&now.ranks_s(&present.layout)));
+            (Ties::new(&now, &present.layout, 1.0), now.machines_s(&now.ranks_s(&present.layout)));
         if present.working_machine_count() == 1 {
             return self;
         }
-        Self { stalls: ties.stalls_of(&machines_s, now.step_s(&present.layout)), ..self }
+        Self { stalls: Some(ties.stalls_of(&machines_s, now.step_s(&present.layout))), ..self }
     }
 
     /// From now to the last commit.
@@ -203,8 +254,14 @@ impl RunForecaster<'_> {
     /// The share of the steps that surprises are expected to cost, because each pool has to bear its own.
     fn risk(&self, layout: &Layout) -> f64 {
         let pools = self.mean.bins(layout.segments()).len().max(1) as f64;
-        WRONG_RATES * pools.ln().sqrt()
-            + (LOST_MACHINE[0] * pools / self.mean.machines.len() as f64).min(LOST_MACHINE[1])
+        let machines = self.mean.machines;
+        let lost_machine = match self.is_measured() {
+            false => (LOST_MACHINE[0] * pools / machines.len() as f64).min(LOST_MACHINE[1]),
+            // A machine that stands by takes a lost one's place. Any other heirs are tied more closely than before.
+            true if layout.working_machine_count(machines) < machines.len() => 0.0,
+            true => LOST_MACHINE[1],
+        };
+        WRONG_RATES * pools.ln().sqrt() + lost_machine
     }
 
     /// How long it takes until the ranks have built these `new` segments and, in a run that has begun, loaded them.

@@ -11,6 +11,7 @@
 pub(crate) mod grouping;
 mod line;
 mod ownership;
+mod subset;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::line::{ALIGNMENT, Line};
 pub(crate) use self::ownership::Ownership;
+pub(crate) use self::subset::Subset;
 use crate::machine::hosts;
 use crate::{Machine, Rank};
 

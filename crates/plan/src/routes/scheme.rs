@@ -42,8 +42,12 @@ impl Scheme {
             let hosts = hosts(machines);
             let everywhere =
                 (0..layout.groups.len()).filter(|&it| layout.machine_count(it, &hosts) == working.len());
+            // On a network that is not quiet, each hop is a further chance to be late.
+            let is_noisy = working.iter().any(|machine| machine.delays.is_some());
             ranks == working.len()
-                && (tightest.is_some_and(|&inside| lookaheads.between / 2 < inside) || everywhere.count() > 1)
+                && (is_noisy
+                    || tightest.is_some_and(|&inside| lookaheads.between / 2 < inside)
+                    || everywhere.count() > 1)
         };
         // On a sheet a rank has only its neighbours as peers, however many ranks there are.
         let is_local = || {

@@ -3,6 +3,7 @@
 mod any_machines;
 mod balancing;
 mod choices;
+mod delays;
 mod estimates;
 mod fixtures;
 mod lasting;

@@ -2,6 +2,7 @@
 
 mod calibration;
 mod dry_run;
+mod interconnect;
 
 use std::ffi::OsString;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use self::calibration::measure_work_factor;
 use self::dry_run::DryRunTask;
 pub use self::dry_run::{DRY_RUN_COMMAND, DryRun, serve_dry_run};
+pub use self::interconnect::Interconnect;
 use crate::resources::{
     LayoutRequest, Need, Resources, cost_of_saving_s, end_step, s3_bytes_per_s, state_bytes_each,
     window_for_state, window_length,
@@ -118,13 +120,13 @@ impl RunEstimate {
         layout: &LayoutRequest,
         duration_ms: f64,
         window_ms: Option<f64>,
-        round_trip_ms: Option<f64>,
+        interconnect: Option<&Interconnect>,
     ) -> Result<Self, Error> {
         let steps = end_step(&network, duration_ms)?;
         let window = window_length(&network, window_ms, false);
         let resources =
             Resources::new(&network, layout, window.steps.unwrap_or(Step::MAX).min(steps), steps)?;
-        let plan = resources.first_plan(&network, layout, round_trip_ms);
+        let plan = resources.first_plan(&network, layout, interconnect);
         Ok(Self {
             network,
             resources,

@@ -97,6 +97,10 @@ impl HintSocket for UdpHintSocket {
         sent.insert(to, (Instant::now(), hint, *key));
     }
 
+    fn send_once(&self, to: SocketAddr, datagram: &[u8]) {
+        self.sender.socket.send_to(datagram, to).ok();
+    }
+
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize> {
         let (length, from) = self.receiver.try_recv_from(buffer).ok()?;
         if let Some(answer) = self.door.answer(&buffer[..length]) {

@@ -32,7 +32,7 @@ pub use self::steps::end_step;
 pub use self::windows::{
     cost_of_saving_s, s3_bytes_per_s, state_bytes_each, window_for_state, window_length,
 };
-use crate::{Error, host};
+use crate::{Error, Interconnect, host};
 
 const MOST_RANKS: u32 = 1 << 20;
 /// What a rank's process holds before it builds anything.
@@ -147,10 +147,17 @@ impl Resources {
     }
 
     /// The plan that a run begins with on as many machines like this one as `layout` expects.
-    pub fn first_plan(&self, network: &Network, layout: &LayoutRequest, round_trip_ms: Option<f64>) -> Plan {
-        let machines = vec![self.machine; layout.machines as usize];
+    pub fn first_plan(
+        &self,
+        network: &Network,
+        layout: &LayoutRequest,
+        interconnect: Option<&Interconnect>,
+    ) -> Plan {
+        let mut delays = interconnect.into_iter().flat_map(|it| it.delays.iter().copied().cycle());
+        let machines =
+            Vec::from_iter((0..layout.machines).map(|_| Machine { delays: delays.next(), ..self.machine }));
         let mut costs = Costs::estimate(network);
-        costs.latency_s = round_trip_ms.map_or(costs.latency_s, |ms| ms / 2000.0);
+        costs.latency_s = interconnect.map_or(costs.latency_s, |it| it.latency_s);
         let balancer = Balancer::new(network, layout.plan, Carrier::default()).until(self.end);
         balancer.first_plan(&machines, &costs, &RankMemory { resources: self, network })
     }

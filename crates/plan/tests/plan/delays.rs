@@ -1,0 +1,129 @@
+//! Plans for machines whose delays have been measured.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use ranvier_model::Network;
+use ranvier_plan::{
+    Balancer, Carrier, DelayHistogram, Delays, Machine, Memory, Options, Placement, Plan, Unlimited,
+};
+
+use crate::fixtures::{MemoryOf, example, machines, working};
+use crate::world::{World, learning_network};
+
+const STEPS: u32 = 100_000;
+
+/// What pings to four peers would find, if a message takes 1 ms and each machine holds this share of them up for about 20 more.
+fn measured(late_shares: &[f64]) -> Vec<Option<Delays>> {
+    let (count, mut rng) = (late_shares.len(), Rng::with_seed(1));
+    let ends = (0..count).flat_map(|from| [1, 2, 3, 6].map(|away| [from, (from + away) % count]));
+    let links = ends.filter(|[from, to]| from != to).map(|ends| {
+        let mut histogram = DelayHistogram::default();
+        for _ in 0..500 {
+            let stalls_s =
+                ends.map(|end| if rng.f64() < late_shares[end] { -0.02 * rng.f64().ln() } else { 0.0 });
+            histogram.add(Duration::from_secs_f64(1e-3 + stalls_s[0].max(stalls_s[1])));
+        }
+        (ends, histogram)
+    });
+    Delays::of_machines(count, &Vec::from_iter(links))
+}
+
+/// Machines of 8 cores, of which every fourth holds up this share of its messages, and the others a hundredth of that.
+fn members(count: usize, late_share: f64) -> Vec<(Machine, Option<usize>)> {
+    let shares =
+        Vec::from_iter((0..count).map(|it| if it % 4 == 1 { late_share } else { late_share / 100.0 }));
+    let machine = machines(1, 1, 8, 8)[0];
+    measured(&shares).into_iter().map(|delays| (Machine { delays, ..machine }, None)).collect()
+}
+
+fn plan(network: &Network, members: &[(Machine, Option<usize>)], memory: &dyn Memory) -> Plan {
+    Balancer::new(network, Options::default(), Carrier::Tcp).until(STEPS).plan_for(
+        members,
+        None,
+        Some(1e-3),
+        memory,
+    )
+}
+
+fn late_workers(plan: &Plan) -> usize {
+    plan.working_machines().into_iter().skip(1).step_by(4).filter(|&works| works).count()
+}
+
+#[test]
+fn a_late_machine_is_told_from_its_peers_and_one_without_links_has_no_delays() {
+    let delays = measured(&[0.01, 0.01, 0.3, 0.01, 0.01, 0.01, 0.01, 0.01]);
+    let lateness_s = Vec::from_iter(delays.iter().map(|it| it.unwrap().lateness_s()));
+    assert!((0..8).all(|it| it == 2 || lateness_s[2] > 3.0 * lateness_s[it]), "{lateness_s:?}");
+    assert!(delays.iter().flatten().all(|it| it.0.is_sorted() && it.exceeded_by_s(0.9) > 0.9e-3));
+
+    let mut histogram = DelayHistogram::default();
+    [Duration::ZERO, Duration::MAX].into_iter().for_each(|delay| histogram.add(delay));
+    let delays = Delays::of_machines(4, &[([0, 2], histogram), ([2, 3], DelayHistogram::default())]);
+    assert_eq!(Vec::from_iter(delays.iter().map(Option::is_some)), [true, false, true, false]);
+}
+
+#[test]
+fn the_late_machines_stand_by_whether_neurons_are_dear_to_move_or_not() {
+    for network in [learning_network(2, 13, 4), learning_network(1, 6, 4), example("halvard-medium")] {
+        let plan = plan(&network, &members(32, 0.3), &Unlimited);
+        let figures = (late_workers(&plan), working(&plan), plan.gain_over_all_machines());
+        assert!(figures.0 == 0 && figures.1 >= 8 && figures.2 > Some(1.2), "{figures:?}");
+    }
+}
+
+#[test]
+fn the_more_work_and_the_fewer_late_messages_the_more_machines_work() {
+    let [small, large] = ["halvard-small", "halvard-full"].map(example);
+    let used = |network, late_share| working(&plan(network, &members(16, late_share), &Unlimited));
+    let figures = [used(&small, 0.5), used(&large, 0.5), used(&large, 0.0)];
+    assert!(figures[0] < figures[1] && figures[1] < figures[2] && figures[2] >= 14, "{figures:?}");
+}
+
+/// Any plan fits whose working machines have so many bytes together.
+struct Bytes(u64);
+
+impl Memory for Bytes {
+    fn holds(&self, _: &Plan, _: usize) -> bool {
+        true
+    }
+
+    fn check(&self, plan: &Plan) -> Result<(), String> {
+        let working = plan.machines().iter().zip(plan.working_machines()).filter(|it| it.1);
+        (working.map(|it| it.0.memory_bytes).sum::<u64>() >= self.0).then_some(()).ok_or_else(String::new)
+    }
+}
+
+#[test]
+fn machines_stand_by_only_if_the_others_have_memory_to_spare() {
+    let (network, members) = (example("halvard-small"), members(16, 0.5));
+    let used = |machines_needed: u64| {
+        working(&plan(&network, &members, &Bytes(machines_needed * members[0].0.memory_bytes)))
+    };
+    assert!(used(1) < 6 && (8..=12).contains(&used(6)) && used(16) == 16, "{:?}", [1, 6, 16].map(used));
+    assert!(MemoryOf(17).check(&plan(&network, &members, &MemoryOf(17))).is_err());
+}
+
+#[test]
+fn a_chosen_placement_uses_the_late_machines_too() {
+    let (network, options) =
+        (example("halvard-medium"), Options { placement: Placement::Area, ..Options::default() });
+    let plan =
+        Balancer::new(&network, options, Carrier::Tcp).plan_for(&members(8, 0.5), None, None, &Unlimited);
+    assert_eq!(working(&plan), 8);
+}
+
+#[test]
+fn the_balancer_does_not_call_late_machines_back() {
+    let network = example("halvard-medium");
+    let mut world = World::new(&network, machines(16, 1, 8, 8), 2e-3);
+    world.plan = plan(&network, &members(16, 0.3), &Unlimited);
+    world.run(100.0);
+    assert_eq!(late_workers(&world.plan), 0);
+}
+
+#[test]
+fn a_plan_for_many_machines_is_quicker_for_leaving_the_late_ones_out() {
+    let plan = plan(&example("halvard-full"), &members(300, 0.3), &Unlimited);
+    assert!(late_workers(&plan) == 0 && working(&plan) > 16, "{} work", working(&plan));
+}
