@@ -79,6 +79,22 @@ impl<S: Simd> Doubles<S> {
     /// `self * factor + addend`, rounded once.
     #[inline(always)]
     pub fn mul_add(self, factor: Self, addend: Self) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if self.simd.level().as_avx2().is_none() {
+            return self.emulated_mul_add(factor, addend);
+        }
+        self.fused_mul_add(factor, addend)
+    }
+
+    /// Without an instruction for it, it is long. A copy at each use would take minutes to compile.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(never)]
+    fn emulated_mul_add(self, factor: Self, addend: Self) -> Self {
+        self.fused_mul_add(factor, addend)
+    }
+
+    #[inline(always)]
+    fn fused_mul_add(self, factor: Self, addend: Self) -> Self {
         let vectors = unrolled!(for nth in [0, 1, 2, 3] {
             self.vectors[nth].mul_add_precise(factor.vectors[nth], addend.vectors[nth])
         });

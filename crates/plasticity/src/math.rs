@@ -26,11 +26,7 @@ macro_rules! horner {
 #[inline(always)]
 pub(crate) fn exp2<S: Simd>(x: Doubles<S>, factor: f64) -> Doubles<S> {
     let rounded = x.mul_add(x.each(factor), x.each(ROUNDER));
-    let rest = x.zip(
-        rounded - ROUNDER,
-        #[inline(always)]
-        |x, whole| x.mul_sub_precise(factor, whole),
-    );
+    let rest = x.mul_add(x.each(factor), -(rounded - ROUNDER));
     // Odd and even powers are summed apart, which halves the chain of operations that wait for each other.
     let square = rest * rest;
     let even = horner!(square;
