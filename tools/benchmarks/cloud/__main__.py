@@ -18,21 +18,32 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Any
 
 from . import RECORDED_S, Cloud, prepared_cloud
 
 
+def layout_options(arguments: argparse.Namespace) -> list[str]:
+    """Those that `ranvier run` and `ranvier plan` share."""
+    threads = max(1, len(os.sched_getaffinity(0)) // arguments.machines)
+    words = [f"--duration={arguments.duration}", f"--machines={arguments.machines}", f"--threads={threads}"]
+    return [*words, f"--memory={arguments.memory}", "--json"]
+
+
+def forecast(program: str, model: str, store: Path, arguments: argparse.Namespace) -> str:
+    """What `plan` foretells from the delays that the run has measured, if this program can do that."""
+    words = [program, "plan", model, *layout_options(arguments), f"--delays-from={store}"]
+    planned = subprocess.run(words, capture_output=True, check=False)
+    return "" if planned.returncode else f" (foretold {json.loads(planned.stdout)['wall_s_per_bio_s']:.2f})"
+
+
 def run(
     cloud: Cloud, program: str, model: str, harshness: float, start_s: float, arguments: argparse.Namespace
-) -> tuple[float, dict[str, Any], list[int]]:
-    """The time until all machines have ended, the summary of one, and how many worked in each epoch."""
+) -> tuple[str, str]:
+    """The digest of the spikes, and a line that says what the run took."""
     with tempfile.TemporaryDirectory(dir=arguments.folder) as folder:
-        words = [program, "run", model, f"--out={folder}/store", f"--duration={arguments.duration}"]
-        words += [f"--machines={arguments.machines}", f"--memory={arguments.memory}", "--json"]
-        threads = max(1, len(os.sched_getaffinity(0)) // arguments.machines)
-        words += [f"--threads={threads}", "--progress=json", *shlex.split(arguments.options)]
-        output = f"{shlex.quote(folder)}/$MACHINE"
+        store, output = Path(folder, "store"), f"{shlex.quote(folder)}/$MACHINE"
+        words = [program, "run", model, *layout_options(arguments), f"--out={store}", "--progress=json"]
+        words += shlex.split(arguments.options)
         script = f"exec {shlex.join(words)} --address $ADDRESS >{output}.summary 2>{output}.events"
         began_s = time.monotonic()
         ended = subprocess.run(cloud.command(arguments.machines, harshness, start_s, script), check=False)
@@ -40,9 +51,12 @@ def run(
         lines = Path(folder, "0.events").read_text().splitlines()
         if ended.returncode:
             sys.exit("\n".join([f"{program} failed on a test host. The first one said:", *lines[-5:]]))
-        epochs = [event for event in map(json.loads, lines) if event["event"] == "epoch"]
+        working = [it["working_machines"] for it in map(json.loads, lines) if it["event"] == "epoch"]
         summary = json.loads(Path(folder, "0.summary").read_text())
-        return took_s, summary, [epoch["working_machines"] for epoch in epochs]
+        speed = f"{summary['wall_s_per_bio_s']:.2f} s a biological second"
+        speed += forecast(program, model, store, arguments)
+        digest = summary["spike_digest"]
+        return digest, f"{took_s:.1f} s in all, {speed}, working machines {working}, spikes {digest[:6]}"
 
 
 def compare(cloud: Cloud, model: str, harshness: float, arguments: argparse.Namespace) -> None:
@@ -50,13 +64,9 @@ def compare(cloud: Cloud, model: str, harshness: float, arguments: argparse.Name
     for _ in range(arguments.repeats):
         start_s = random.uniform(0, RECORDED_S)
         for program in arguments.programs:
-            took_s, summary, working = run(cloud, program, model, harshness, start_s, arguments)
-            digests.add(summary["spike_digest"])
-            print(
-                f"{Path(model).stem}, harshness {harshness:g}, {program}: {took_s:.1f} s in all,",
-                f"{summary['wall_s_per_bio_s']:.2f} s a biological second, working machines {working}",
-                flush=True,
-            )
+            digest, line = run(cloud, program, model, harshness, start_s, arguments)
+            digests.add(digest)
+            print(f"{Path(model).stem}, harshness {harshness:g}, {program}: {line}", flush=True)
     if len(digests) > 1:
         sys.exit(f"the spikes differ: {sorted(digests)}")
 
@@ -71,11 +81,13 @@ def main() -> None:
     parser.add_argument("--memory", default="4GiB", help="of each machine")
     parser.add_argument("--options", default="", help="further options of `ranvier run`, as one word")
     parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--seed", type=int, help="decides where in the recording the runs begin")
     parser.add_argument("--folder", help="where the stores lie while they are in use")
     parser.add_argument("--script", help="a shell script to run on each test host, in place of models")
     arguments = parser.parse_args()
     if bool(arguments.script) == bool(arguments.models):
         parser.error("give either models or a --script")
+    random.seed(arguments.seed)
     with prepared_cloud() as cloud:
         for harshness in arguments.harshness if arguments.script else ():
             start_s = random.uniform(0, RECORDED_S)
