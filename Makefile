@@ -27,7 +27,7 @@ JOBS := 1
 endif
 
 .PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-paused test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
-.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-encryption bench-mpi wheel test-install build package
+.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-brian-scripts bench-encryption bench-mpi wheel test-install build package
 
 demo: build
 	rm -rf scratch/demo
@@ -168,6 +168,9 @@ bench: build package
 # It takes a C++ compiler.
 bench-brian: build $(BRIAN)/examples
 	$(BRIAN)/bin/python -m tools.benchmarks.bench_brian $(ARGS)
+
+bench-brian-scripts: package $(BRIAN)/examples
+	$(BRIAN)/bin/python -m tools.benchmarks.brian_scripts $(BRIAN)/examples $(ARGS)
 
 # What encryption costs: for a frame and a handshake, and in a run whose ranks talk only through sockets.
 bench-encryption: build package

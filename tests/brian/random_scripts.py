@@ -28,6 +28,7 @@ lasting : second"""
 PLASTIC = [
     (TRACES, "g += w; a += 0.02*mV; w = clip(w + b, 0*mV, mV)", "b -= 0.03*mV; w = clip(w + a, 0*mV, mV)"),
     (TRACES, "a += 0.02*mV; w += b; v += w; g -= w/3", "b -= 0.01*mV*gain_post; w += a"),
+    (TRACES, "g += w*(1 + u_post); a += 0.02*mV; w -= 0.01*mV*u_post", "w += a*(1 - u_post) + wave_post/50"),
     (TRACES, "a = 0.05*mV; w += b", "old = a; a = b; b = old + 0.01*mV; w += a"),
     ("w : volt\ndx/dt = (1 - x)/(20*ms) : 1 (event-driven)", "sent = 0.4*x; x -= sent; g += 4*w*sent", None),
     ("w : volt\nlast : second", "g += w*(t - last)/(t - last + 2*ms); last = t", "last = t - ms"),
@@ -164,9 +165,8 @@ class Script:
         ]
         if self.synapses:
             synapses = self.pick(*self.synapses)
-            choices.append(
-                f"StateMonitor({synapses}, 'w', record=np.arange(len({synapses}))[::3]{when}{self.clock()})"
-            )
+            record = f"np.arange(len({synapses}))[::-3]"
+            choices += 3 * [f"StateMonitor({synapses}, 'w', record={record}{when}{self.clock()})"]
         self.add(f"{name} = {self.pick(*choices)}")
 
     def operation(self, name: str) -> None:
@@ -184,8 +184,10 @@ class Script:
             slow_actions.append(f"{it}.w = 'w*0.9 + 0.01*mV'")
         is_slow = self.maybe(0.3)
         clock = ", dt=4.3*ms" if is_slow else self.clock()
+        # That is refused beside synapses that learn from their target's variables.
+        when = self.pick(*(it for it in WHEN if it != "before_synapses" or "wave_post" not in str(self)))
         self.add(
-            f"@network_operation(when={self.pick(*WHEN)!r}{clock}, name={name!r})",
+            f"@network_operation(when={when!r}{clock}, name={name!r})",
             f"def {name}(t):",
             "    " + self.pick(*(slow_actions if is_slow else actions)),
         )

@@ -25,7 +25,7 @@ WITHOUT_A_RUN = (
     "efficient_gaussian_connectivity exprel_function params plot_utils spatial_connections state_variables"
 )
 # Brian takes a minute to make their synapses.
-SLOW = "example_1_COBA example_6_COBA_with_astro Kremer_et_al_2011_barrel_cortex Nicola_Clopath_2017"
+SLOW = "example_6_COBA_with_astro Kremer_et_al_2011_barrel_cortex Nicola_Clopath_2017"
 
 # By a part of the message. All others have to run.
 REFUSED = {
@@ -35,7 +35,7 @@ REFUSED = {
     "in every step": """example_2_gchi_astrocyte example_3_io_synapse example_4_rsmean example_4_synrel
         Izhikevich_2007""",
     "linked": "Brette_Guigon_2003 homeostatic_stdp_at_inhibitory_synapes reliability",
-    "changes in the neurons": "Clopath_et_al_2010_homeostasis Clopath_et_al_2010_no_homeostasis",
+    "can only add": "Clopath_et_al_2010_homeostasis Clopath_et_al_2010_no_homeostasis",
     "only spikes travel": "custom_events",
     "single precision": "float_32_64_benchmark",
     "no compiled program": "example_3_bisection_standalone",

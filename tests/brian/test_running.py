@@ -178,6 +178,28 @@ def test_a_script_that_was_killed_resumes_on_another_layout(tmp_path: Path) -> N
     first.verify(sample=20)
 
 
+def test_a_script_is_spread_over_machines(tmp_path: Path) -> None:
+    text = f"""{LARGE}
+S = Synapses(G, G, {STDP}, delay=1*ms); S.connect("abs(i - j) % 300 == 1"); S.w = "0.01*sin(i)"
+V, W = StateMonitor(G, "v", [0, 999]), StateMonitor(S, "w", [0, 5])
+run(8*ms); run(8*ms, report="text")"""
+    launcher = ["sh", "-c", 'for machine in a b; do "$@" & done; wait', "launcher"]
+    options = {"machines": 2, "launcher": launcher, "address": "127.0.0.1", "placement": "interleaved"}
+    assert_as_in_brian(text, out=tmp_path, **options)
+    brian2.get_device().close()
+
+
+def test_inputs_to_subgroups_that_overlap_are_independent() -> None:
+    ours = outcome_of("""
+        G = NeuronGroup(2000, "a : 1\\nb : 1")
+        parts = G[:1000], G[1000:], G[500:1500]
+        inputs = [PoissonInput(part, name, 1, 5000*Hz, 1) for part, name in zip(parts, "aab")]
+        Network(G, inputs).run(10*ms)
+    """)
+    assert ours["G.a"].mean() == pytest.approx(50, abs=0.6)
+    assert abs(np.corrcoef(ours["G.a"][500:1500], ours["G.b"][500:1500])[0, 1]) < 0.15
+
+
 def test_a_script_runs_without_any_change(tmp_path: Path) -> None:
     script = f"""
 from brian2 import *

@@ -14,6 +14,7 @@ import pytest
 THRESHOLDS: dict[str, tuple[float, ...]] = {
     "brian2._expressions._LONGEST_TERM": (0, 6),
     "brian2._rules._FEWEST_IN_A_RULE": (1,),
+    "brian2._schedule._FEWEST_TRACED": (2, math.inf),
     "nest._connecting._FEWEST_IN_A_RULE": (1, 6),
     "nest._connecting._FEWEST_AT_AN_END": (1, 3),
     "nest._rules._MOST_PAIRS_TRIED": (0,),

@@ -50,11 +50,17 @@ class Code:
         return [it for it in dict.fromkeys(it.var for it in self.statements) if self.is_array(it)]
 
     @cached_property
+    def read(self) -> list[str]:
+        """The names of the arrays that stand in its expressions."""
+        return sorted(
+            {name for it in self.statements for name in get_identifiers(it.expr) if self.is_array(name)}
+        )
+
+    @cached_property
     def used(self) -> set[Any]:
         """The arrays that it reads or changes."""
-        names = {name for it in self.statements for name in get_identifiers(it.expr)}
         conditions = {self.condition_of(name) for name in self.written} - {None}
-        return conditions | {self.variables[it] for it in names.union(self.written) if self.is_array(it)}
+        return conditions | {self.variables[it] for it in self.read + self.written}
 
     def is_array(self, name: str) -> bool:
         """Tell whether a name stands for a variable with a state, and not for a constant or a temporary."""

@@ -18,7 +18,7 @@ from brian2.devices.device import Device, RuntimeDevice
 from brian2.equations.unitcheck import check_units_statements
 from brian2.utils.stringtools import get_identifiers
 
-from ranvier import launch
+import ranvier.launch as launch
 from ranvier._fronts import segments
 from ranvier._fronts.spelling import mixed
 from ranvier.brian2._code import TEMPLATES_OF_STEPS, Code
@@ -36,7 +36,7 @@ from ranvier.simulation import Simulation
 class RanvierDevice(RuntimeDevice):
     """Simulates each `run` on Ranvier. Brian itself keeps the arrays, and sets and reads them with NumPy.
 
-    `set_device("ranvier", ...)` takes `out`, `progress` and the options of `Simulation`. Each `run` gets a
+    `set_device("ranvier", ...)` takes `out` and the options of `Simulation`. Each `run` gets a
     store of its own below `out`.
 
     Attributes:
@@ -70,6 +70,11 @@ class RanvierDevice(RuntimeDevice):
         if self._simulation is None:
             raise UsageError("nothing has been simulated yet; call `run` first")
         return self._simulation.results
+
+    @property
+    def is_spread(self) -> bool:
+        """Whether several machines take part."""
+        return bool(self.build_options.get("machines", 1) > 1)
 
     def close(self) -> None:
         """End the processes, which otherwise stay for the next `run`."""
@@ -120,7 +125,7 @@ class RanvierDevice(RuntimeDevice):
         # NumPy's generator is the one that Brian's `seed` and `restore` set.
         noise = int(np.random.randint(2**32)) if translation.draws else None  # noqa: NPY002
         options |= {"trial": 0 if noise is None else mixed(noise, options.get("trial", 0))}
-        options |= {"progress": self.build_options.get("progress", False)}
+        options |= {"progress": False}
         number = self._segments[folder] = self._segments.get(folder, -1) + 1
         store = segments.place_of(folder, number)
         earlier, self._simulation = self._simulation, None
@@ -238,7 +243,7 @@ class RanvierDevice(RuntimeDevice):
 
     @staticmethod
     def _of_simulation(options: dict[str, Any]) -> Any:
-        return {name: it for name, it in options.items() if name not in ("out", "progress", "seed")}
+        return {name: it for name, it in options.items() if name not in ("out", "seed")}
 
 
 class StandIn(Device):

@@ -52,6 +52,7 @@ class Translator:
 
     Attributes:
         temporaries: The terms for the code's temporary variables and subexpressions so far.
+        neurons: Those for which the code runs, if that is a subgroup.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class Translator:
         self._variables, self._draws_by_spike = runner.codeobj.variables, draws_by_spike
         self._is_shared = False
         self.temporaries: dict[str, Term] = {}
+        self.neurons: range | None = None
 
     def assigned_by(self, statement: Any) -> Term:
         """Return the value that a `Statement` gives its variable."""
@@ -144,6 +146,8 @@ class Translator:
 
     def _draw(self, function: str) -> Term:
         self._program.draws = True
+        if self.neurons and not self._is_shared:
+            return self._program.draw_for(self.neurons, function)
         return Term(f"{function}()", draws=True)
 
     def _look_up(self, array: Any, time: Term, *column: Term) -> Term:

@@ -8,12 +8,18 @@ import numpy as np
 from brian2.core.variables import ArrayVariable
 from numpy.typing import NDArray
 
+from ranvier.brian2._plastic import PlasticSynapses
 from ranvier.brian2._populations import Indices, Population, Probe
 from ranvier.brian2._schedule import Timeline, ticks_between
+from ranvier.reading import Run
 
 
 class Records(Protocol):
     """What a simulation has recorded so far."""
+
+    @property
+    def results(self) -> Run:
+        """All of it, once it is committed."""
 
     def spikes(self, population: str, first: int, end: int) -> tuple[Indices, Indices]:
         """Return the steps of Brian and the neurons of the spikes in some of Brian's steps."""
@@ -29,11 +35,10 @@ class Recorder:
         arrays: Those of the monitor.
     """
 
-    def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
-        self._monitor, self._population, self._timeline = monitor, population.name, timeline
+    def __init__(self, monitor: Any, timeline: Timeline) -> None:
+        self._monitor, self._timeline = monitor, timeline
         self._phase, self._period = timeline.schedule.phase(monitor), timeline.schedule.period(monitor.clock)
         self._next = timeline.first(self._phase)
-        self._start, self._stop = monitor.source.start, monitor.source.stop
         own = (it for it in monitor.variables.values() if isinstance(it, ArrayVariable))
         self.arrays = [it for it in own if it.owner.name == monitor.name]
 
@@ -50,15 +55,6 @@ class Recorder:
     def _times(self, steps: Indices) -> Any:
         return steps // self._period * self._monitor.clock.dt_
 
-    def _spikes(self, records: Records, steps: Indices) -> tuple[Indices, Indices]:
-        """Return the steps of the source's spikes, and their neurons within the source."""
-        fired, neurons = records.spikes(self._population, int(steps[0]), int(steps[-1]) + 1)
-        is_ours = (neurons >= self._start) & (neurons < self._stop)
-        return fired[is_ours], neurons[is_ours] - self._start
-
-    def _samples(self, records: Records, probe: Probe, steps: Indices) -> NDArray[np.float64]:
-        return records.samples(self._population, probe, self._timeline.index(steps, self._phase))
-
     def _extend(self, count: int, columns: dict[str, Any]) -> None:
         variables = self._monitor.variables
         before = int(variables["N"].get_value()[0])
@@ -68,7 +64,58 @@ class Recorder:
             variables[name].get_value()[before:] = values
 
 
-class StateRecorder(Recorder):
+class SynapseRecorder(Recorder):
+    """For a `StateMonitor` of synapses. `plastic` is `None` if they do not learn."""
+
+    def __init__(self, monitor: Any, plastic: PlasticSynapses | None, timeline: Timeline) -> None:
+        super().__init__(monitor, timeline)
+        self._rows = monitor.record.astype(np.int64)
+        arrays = {name: monitor.source.variables[name] for name in sorted(monitor.record_variables)}
+        self._arrays = {
+            name: (it, plastic if plastic and it in plastic.state else None) for name, it in arrays.items()
+        }
+        for array, owner in self._arrays.values():
+            if owner:
+                owner.trace(array, self._rows, trace_indices(monitor, timeline))
+
+    def _append(self, records: Records, steps: Indices) -> None:
+        indices, rows = trace_indices(self._monitor, self._timeline), self._rows
+        columns = {
+            name: owner.traces(records.results, array, rows, indices) if owner else array.get_value()[rows]
+            for name, (array, owner) in self._arrays.items()
+        }
+        self._extend(len(steps), columns | {"t": self._times(steps)})
+
+
+def trace_indices(monitor: Any, timeline: Timeline) -> Indices:
+    """Return the engine's steps at whose end a monitor of synapses has its samples.
+
+    A sample lags by a step. So one from the step that fires shows the synapses just before the delivery.
+    """
+    schedule = timeline.schedule
+    steps = ticks_between(timeline.begin.step, timeline.end, schedule.period(monitor.clock))
+    is_after_delivery = schedule.phase(monitor) > schedule.fire_phase
+    return np.asarray(timeline.index(steps + is_after_delivery, schedule.fire_phase))
+
+
+class GroupRecorder(Recorder):
+    """For a monitor of neurons."""
+
+    def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
+        super().__init__(monitor, timeline)
+        self._population, self._start, self._stop = population.name, monitor.source.start, monitor.source.stop
+
+    def _spikes(self, records: Records, steps: Indices) -> tuple[Indices, Indices]:
+        """Return the steps of the source's spikes, and their neurons within the source."""
+        fired, neurons = records.spikes(self._population, int(steps[0]), int(steps[-1]) + 1)
+        is_ours = (neurons >= self._start) & (neurons < self._stop)
+        return fired[is_ours], neurons[is_ours] - self._start
+
+    def _samples(self, records: Records, probe: Probe, steps: Indices) -> NDArray[np.float64]:
+        return records.samples(self._population, probe, self._timeline.index(steps, self._phase))
+
+
+class StateRecorder(GroupRecorder):
     """For a `StateMonitor` of neurons."""
 
     def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
@@ -85,7 +132,7 @@ class StateRecorder(Recorder):
         self._extend(len(steps), columns | {"t": self._times(steps)})
 
 
-class EventRecorder(Recorder):
+class EventRecorder(GroupRecorder):
     """For a `SpikeMonitor` or an `EventMonitor`.
 
     The engine keeps only spikes. So any other event, and any variable, is sampled in each step.
@@ -114,7 +161,7 @@ class EventRecorder(Recorder):
         )
 
 
-class RateRecorder(Recorder):
+class RateRecorder(GroupRecorder):
     """For a `PopulationRateMonitor`."""
 
     def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
@@ -128,7 +175,7 @@ class RateRecorder(Recorder):
         self._extend(len(steps), {"t": self._times(steps), "rate": rates})
 
 
-RECORDERS: dict[str, type[Recorder]] = {
+RECORDERS: dict[str, type[GroupRecorder]] = {
     "statemonitor": StateRecorder,
     "spikemonitor": EventRecorder,
     "ratemonitor": RateRecorder,

@@ -58,14 +58,18 @@ class PlasticSynapses:
     def __init__(
         self, pathways: list[Any], wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
     ) -> None:
-        self._wiring, self._timeline, self._synapses = wiring, timeline, wiring.synapses
-        self._program, self._population = Program(), receptors.population
+        self._wiring, self._timeline, self.synapses = wiring, timeline, wiring.synapses
+        self.program, self._population = Program(), receptors.population
         # The engine wants a variable of this name, and clips it. So none of Brian's can be that.
-        self._program.declare("w")
+        self.program.declare("w")
         self.state: dict[Any, str] = {}
         self._initial: dict[str, Any] = {}
         self._passed: dict[Any, Term] = {}
         self._copies: list[list[_Projection]] = []
+        self._traced: dict[str, NDArray[np.int64]] = {}
+        self._trace_interval = 0
+        self._in_column: str | None = None
+        self._column_scale = 1.0
         before, after = ([it for it in pathways if it.prepost == side] for side in ("pre", "post"))
         self._check(pathways, before, after)
         self._delays = wiring.delays(before[0]) if before else 0
@@ -93,10 +97,11 @@ class PlasticSynapses:
         wiring, stride = self._wiring, self._timeline.schedule.stride
         is_alike = all(np.ndim(it) == 0 for it in (self._delays, *self._initial.values()))
         parts = [(self._delays, None)] if wiring.rule and is_alike else self._parts()
+        self._choose_column()
         for nth, (receptor, passed) in enumerate(self._outputs):
             if isinstance(receptor, Sum):
                 passed, receptor = form("{} / {}", passed, receptor.scale), receptor.name
-            definition = self._synapse_model(f"{self._synapses.name}_model{nth or ''}", passed)
+            definition = self._synapse_model(f"{self.synapses.name}_model{nth or ''}", passed)
             self._copies.append([])
             for delay, rows in parts:
                 keys: dict[str, Any] = {
@@ -105,6 +110,8 @@ class PlasticSynapses:
                     "receptor": receptor,
                 }
                 keys |= {"axonal_delay": stride * delay * model.dt} if delay else {}
+                if not nth and (traces := self._traces_among(rows)):
+                    keys["record"] = {"weights": traces}
                 self._copies[-1].append(_Projection(len(model._tree["projections"]), rows))
                 if wiring.rule and rows is None:
                     own = {definition.name: definition.to_tree()}
@@ -112,12 +119,40 @@ class PlasticSynapses:
                 else:
                     pairs = FromArrays(wiring.neurons(SOURCE)[rows], wiring.neurons(TARGET)[rows])
                     source = wiring.group(SOURCE).name
+                    if self._in_column:
+                        keys["weight"] = self._initial[self._in_column][rows] / self._column_scale
                     model.connect(source, self._population.name, pairs, synapse_model=definition, **keys)
+
+    def has(self, place: int) -> bool:
+        """Tell whether the projection at a place in the model is one of its own."""
+        return any(it.place == place for copy in self._copies for it in copy)
+
+    def trace(self, array: Any, rows: NDArray[np.int64], indices: NDArray[np.int64]) -> None:
+        """Have the engine record an array for some synapses, after its steps with these `indices`."""
+        name = self.state[array]
+        self._traced[name] = np.union1d(self._traced.get(name, rows), rows)
+        self._trace_interval = math.gcd(self._trace_interval, *(indices[:2] + 1).tolist())
+
+    def traces(self, run: Run, array: Any, rows: NDArray[np.int64], indices: NDArray[np.int64]) -> Any:
+        """Return what that has recorded, with a row for each step and a column for each synapse."""
+        values, model = np.empty((len(indices), len(rows))), run.model
+        sources, targets = (
+            self._wiring.neurons(end)[rows] + model.populations[self._wiring.group(end).name].first
+            for end in (SOURCE, TARGET)
+        )
+        for place, own in self._copies[0]:
+            if len(columns := np.arange(len(rows)) if own is None else np.flatnonzero(np.isin(rows, own))):
+                found = run.weight_traces(projection=place, variable=self.state[array])
+                pairs = found.target.astype(np.int64) << 32 | found.source
+                wanted = targets[columns].astype(np.int64) << 32 | sources[columns]
+                samples = np.searchsorted(found.times, (indices + 0.5) * model.dt)
+                values[:, columns] = found.weights[np.ix_(samples, np.searchsorted(pairs, wanted))]
+        return values
 
     def begin(self, simulation: Simulation) -> None:
         """Give a simulation at time 0 the values that differ between synapses."""
         for name, values in self._initial.items():
-            if np.ndim(values):
+            if np.ndim(values) and name != self._in_column:
                 self._set(simulation, name, values)
 
     def give(self, simulation: Simulation, array: Any) -> None:
@@ -139,7 +174,7 @@ class PlasticSynapses:
             self.take(simulation, array)
 
     def _check(self, pathways: list[Any], before: list[Any], after: list[Any]) -> None:
-        synapses, delays = self._synapses, self._wiring.delays
+        synapses, delays = self.synapses, self._wiring.delays
         if [it.name for it in pathways] != [it.name for it in before + after]:
             raise refusal(synapses, "on_post runs before on_pre", "leave the order of the pathways as it is")
         if any(np.any(delays(it)) for it in after):
@@ -154,13 +189,13 @@ class PlasticSynapses:
             return []
         values: dict[str, Term] = {}
         for pathway in pathways:
-            self._run(pathway, self._program.named(index), values)
-        if self._program.draws:
+            self._run(pathway, self.program.named(index), values)
+        if self.program.draws:
             fix = "draw them before the run, or move them to a Synapses object that does not learn"
-            raise refusal(self._synapses, "synapses whose variables change cannot draw random numbers", fix)
+            raise refusal(self.synapses, "synapses whose variables change cannot draw random numbers", fix)
         phase = self._timeline.schedule.phase(pathways[0])
-        gate = self._program.named(self._timeline.gate(index, phase, pathways[0].clock, deaf))
-        return self._program.assignments(
+        gate = self.program.named(self._timeline.gate(index, phase, pathways[0].clock, deaf))
+        return self.program.assignments(
             {name: choice(gate, it, variable(name)) for name, it in values.items()}
         )
 
@@ -169,19 +204,19 @@ class PlasticSynapses:
 
         def read(name: str) -> Term:
             if clock_of(array := code.variables[name]):
-                return self._program.named(
+                return self.program.named(
                     self._timeline.time(array, index, self._timeline.schedule.phase(pathway))
                 )
-            present = self._present(code, name)
+            present = self._present(pathway, name)
             return values.get(present.text, present)
 
-        translator = Translator(pathway, self._program, read)
+        translator = Translator(pathway, self.program, read)
         for statement in code.statements:
             name = statement.var
             if not code.is_array(name):
-                translator.temporaries[name] = self._program.named(translator.assigned_by(statement))
+                translator.temporaries[name] = self.program.named(translator.assigned_by(statement))
             elif code.indices[name] == "_idx":
-                values[self._present(code, name).text] = self._program.named(
+                values[self._present(pathway, name).text] = self.program.named(
                     translator.assigned_by(statement)
                 )
             elif (pathway.prepost, code.indices[name]) == ("pre", TARGET) and statement.op in ("+=", "-="):
@@ -191,33 +226,58 @@ class PlasticSynapses:
                 problem = (
                     f"synapses whose variables change can only add to their target, in on_pre, but set {name}"
                 )
-                raise refusal(self._synapses, problem, "move that statement to a Synapses object of its own")
+                raise refusal(self.synapses, problem, "move that statement to a Synapses object of its own")
 
-    def _present(self, code: Any, name: str) -> Term:
+    def _present(self, pathway: Any, name: str) -> Term:
         """Return an array as a synapse has it before an event."""
+        code = pathway.codeobj
         array, index, held = code.variables[name], code.indices[name], f"{name}_"
         is_changing = array in self._timeline.schedule.written
         if is_changing and index != "_idx":
-            problem = f"synapses whose variables change cannot read {name}, which changes in the neurons"
-            raise refusal(self._synapses, problem, "use (event-driven) traces of the spikes in its place")
+            return self._of_target(pathway, name)
         if held not in self._initial:
             values = self._wiring.values(array) if is_changing else self._wiring.fixed_values(array, index)
             if not is_changing and not np.ndim(values):
                 return number(values)
             if not np.isfinite(values).all() or (is_changing and np.dtype(array.dtype) == np.float32):
                 problem = f"{name} is infinite, NaN, or of single precision"
-                raise refusal(self._synapses, problem, "give it finite values of the dtype float64")
+                raise refusal(self.synapses, problem, "give it finite values of the dtype float64")
             self._initial[held] = values
-            self._program.declare(held)
+            self.program.declare(held)
             self.state |= {array: held} if is_changing else {}
         return variable(held, is_whole=np.dtype(array.dtype).kind in "biu")
 
+    def _of_target(self, pathway: Any, name: str) -> Term:
+        """Return a variable of the target. The synapse sees it as it was before any spike was delivered."""
+        array, index = pathway.codeobj.variables[name], pathway.codeobj.indices[name]
+        if index == SOURCE or array.owner.name != self._population.name:
+            problem = f"{name} changes during the run, and only spikes travel from one neuron to another"
+            raise refusal(self.synapses, problem, "make it an (event-driven) variable of the synapses")
+        for other in self._timeline.schedule.pathways:
+            if any(other.codeobj.variables[it] is array for it in other.codeobj.written):
+                problem = (
+                    f"synapses that learn cannot read {name}, to which {other.name} adds in the same step"
+                )
+                fix = "copy it to another variable with run_regularly, and read that"
+                raise refusal(self.synapses, problem, fix)
+            if other is pathway:
+                break
+        return Term(f"{self._population.present(array, pathway).text}_post")
+
+    def _choose_column(self) -> None:
+        """Put one variable's values into the list's column of weights. Setting them takes longer."""
+        self._in_column = next((name for name, it in self._initial.items() if np.ndim(it)), None)
+        if self._in_column:
+            largest = np.max(np.abs(self._initial[self._in_column].astype(np.float64)))
+            self._column_scale = math.ldexp(1, math.frexp(largest)[1])
+
     def _synapse_model(self, name: str, passed: Term) -> SynapseModel:
         initial = [f"{name} = {number(it).text}" for name, it in self._initial.items() if not np.ndim(it)]
+        initial += [f"{self._in_column} = w * {self._column_scale!r}"] if self._in_column else []
         return SynapseModel(
             name,
-            "\n".join(self._program.equations),
-            params=self._program.params or None,
+            "\n".join(self.program.equations),
+            params=self.program.params or None,
             on_pre="\n".join([f"weight = {passed.text}", *self._on_pre]),
             on_post="\n".join(self._on_post) or None,
             initial="\n".join(initial) or None,
@@ -234,6 +294,19 @@ class PlasticSynapses:
         order = order_by(delays, repeats)
         firsts = np.flatnonzero((np.diff(delays[order]) != 0) | (np.diff(repeats[order]) != 0)) + 1
         return [(int(delays[it[0]]), rows[it]) for it in np.split(order, firsts)]
+
+    def _traces_among(self, rows: NDArray[np.int64] | None) -> list[dict[str, Any]]:
+        """Spell what a projection with these synapses has to record. That may be more than is wanted."""
+        interval, traces = self._trace_interval * self._timeline.dt_ms, []
+        for name, traced in self._traced.items():
+            if len(own := traced if rows is None else traced[np.isin(traced, rows)]):
+                sources, targets = (
+                    np.unique(self._wiring.neurons(it)[own]).tolist() for it in (SOURCE, TARGET)
+                )
+                traces.append(
+                    {"variable": name, "sources": sources, "targets": targets, "interval": interval}
+                )
+        return traces
 
     def _all_rows(self) -> NDArray[np.int64]:
         return order_by(self._wiring.neurons(TARGET), self._wiring.neurons(SOURCE))
@@ -253,14 +326,14 @@ class PlasticSynapses:
                     values[name] = now
                 elif code.variables[name] in self.state:
                     values[name] = share * self._largest(name, code.variables[name])
-                elif code.variables[name] in self._wiring.fixed and code.variables[name] in code.used:
+                elif name in code.read:
                     values[name] = np.max(np.abs(np.float64(self._wiring.values(code.variables[name]))))
             for it in code.statements:
                 is_passed = code.variables.get(it.var) is array
                 text = f"{it.var} {it.op[:-1]} ({it.expr})" if it.inplace and not is_passed else it.expr
                 if is_known(text, code.variables, values):
                     with np.errstate(all="ignore"):
-                        value = evaluate(text, code.variables, values, self._synapses)
+                        value = evaluate(text, code.variables, values, self.synapses)
                     if not is_passed:
                         values[it.var] = value
                     elif math.isfinite(value):
@@ -270,7 +343,7 @@ class PlasticSynapses:
     def _largest(self, name: str, array: Any) -> float:
         """Return the largest size that a variable has at first, or to which it is clipped."""
         sizes = [float(np.max(np.abs(np.float64(self._initial[self.state[array]]))))]
-        for code in (it.codeobj for it in self._synapses._pathways if it.active):
+        for code in (it.codeobj for it in self.synapses._pathways if it.active):
             constants = constants_of(code)
             for statement in (it for it in code.statements if it.var == name):
                 match parse(statement.expr):
@@ -278,12 +351,10 @@ class PlasticSynapses:
                         known = (
                             it for it in map(ast.unparse, bounds) if is_known(it, code.variables, constants)
                         )
-                        sizes += [
-                            abs(evaluate(it, code.variables, constants, self._synapses)) for it in known
-                        ]
+                        sizes += [abs(evaluate(it, code.variables, constants, self.synapses)) for it in known]
         # A bound far beyond the usual sizes stands for none.
-        usual = sizes[0] or _usual_size(array)
-        return max((it for it in sizes if it <= _ROOM_TO_GROW * usual), default=0) or usual
+        limit = _ROOM_TO_GROW * max(sizes[0], _usual_size(array))
+        return max(it for it in sizes if it <= limit) or _usual_size(array)
 
 
 def _usual_size(array: Any) -> float:

@@ -127,7 +127,8 @@ class Population:
         is_kept = schedule.stride * schedule.period(runner.clock) > 1
         self._values[flag] = choice(gate, holds, self._flag(runner.event)) if is_kept else happens
         if runner.event == "spike":
-            self._fires = form("{} and {} != 0", gate, variable(flag))
+            may_fire = self._timeline.gate(Term("index"), schedule.fire_phase, runner.clock)
+            self._fires = form("{} and {} != 0", may_fire, variable(flag))
         if runner.template_kwds["_uses_refractory"]:
             time = self.present(self.group.variables["t"], runner)
             for name, value in ("not_refractory", number(0)), ("lastspike", time):
@@ -214,6 +215,8 @@ class Population:
         """Apply an object's statements whether or not it runs in this step, and return its temporaries."""
         code = runner.codeobj
         translator = Translator(runner, self.program, lambda name: self._value(code.variables[name], runner))
+        if isinstance(part := runner.group, Subgroup):
+            translator.neurons = range(part.start, part.stop)
         for statement in code.statements:
             value = self.program.named(translator.assigned_by(statement), is_shared=statement.scalar)
             if not code.is_array(statement.var):

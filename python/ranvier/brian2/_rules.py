@@ -21,7 +21,8 @@ from brian2.synapses.parse_synaptic_generator_syntax import parse_synapse_genera
 from brian2.utils.stringtools import get_identifiers
 from numpy.typing import NDArray
 
-from ranvier import _connecting, rules
+import ranvier.rules as rules
+from ranvier import _connecting
 from ranvier.brian2._code import clock_of, whole_group
 from ranvier.brian2._expressions import evaluate, is_known, parse
 from ranvier.model import Model

@@ -11,6 +11,7 @@ from typing import Any, Protocol
 from brian2 import Group, Network, second
 from brian2.core.network import TextReport
 
+from ranvier.brian2._errors import refusal
 from ranvier.brian2._rules import Rule
 from ranvier.brian2._schedule import Position, Schedule
 from ranvier.brian2._segment import Segment
@@ -25,6 +26,10 @@ class Host(Protocol):
     """What a run needs of the device."""
 
     on_access: Callable[[Any], None] | None
+
+    @property
+    def is_spread(self) -> bool:
+        """Whether several machines take part."""
 
     def rule_of(self, synapses: Any) -> Rule | None:
         """Return the rule of a `Synapses` object, if it has one."""
@@ -67,11 +72,12 @@ class NetworkRun:
         network.before_run(namespace)
         if not objects:
             return
-        self._schedule = schedule = Schedule(objects)
-        self._first, self._end = schedule.step_at(float(self._start)), schedule.step_at(float(end_time))
+        self._schedule = schedule = Schedule(objects, float(self._start), float(end_time))
+        self._first, self._end = schedule.first, schedule.end
         self._position, self._began = Position(self._first, 0), time.monotonic()
         self._tell(0.0)
-        Network._globally_running = True
+        # While this is set, Brian turns Ctrl-C into a `stop`, which only a pause would notice.
+        Network._globally_running = bool(schedule.scripted)
         try:
             is_stopped = self._take_steps()
         finally:
@@ -93,7 +99,7 @@ class NetworkRun:
     def _take_steps(self) -> bool:
         """Go to the end, and return whether the script has called `stop` on the way."""
         end, is_stopped = self._end, False
-        for position, scripted in self._schedule.pauses(self._first, self._end):
+        for position, scripted in self._schedule.pauses():
             if position.step >= end:
                 break
             self._go_to(position)
@@ -131,7 +137,9 @@ class NetworkRun:
             self._schedule, self._position, self._end, self._host.rule_of, self._set_by_script
         )
         if translation.populations:
-            self._segment = Segment(translation, self._host.simulate(translation))
+            self._segment = Segment(
+                translation, self._host.simulate(translation), is_spread=self._host.is_spread
+            )
         if self._segment and self._schedule.scripted:
             # Brian's code objects for setting values hold arrays until they are collected.
             gc.collect()
@@ -178,6 +186,8 @@ class NetworkRun:
         if self._report:
             elapsed = time.monotonic() - self._began if completed else 0
             self._report(elapsed * second, completed, self._start, self._duration)
+            if (self._network._stopped or Network._globally_stopped) and not self._schedule.scripted:
+                raise refusal(None, "a report cannot stop a run", "call stop in a network_operation")
 
 
 def _callback(report: Any) -> Callable[..., None] | None:

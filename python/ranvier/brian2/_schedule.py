@@ -14,6 +14,10 @@ d steps becomes one of d + 1, which makes a delay of 0 exact.
 The engine's state is then never that between two steps of Brian, which a `network_operation` has to see. So
 with one of those, the step is also cut wherever the script wants to act, and each phase gets a step of the
 engine to itself. The number of the engine's steps for each of Brian's is the *stride*.
+
+Two more things take a stride of 2. A monitor of synapses must not see the events of two of Brian's steps in
+one of the engine's. And synapses that learn see their target's variables a step late, so if they read one, an
+idle phase comes between the threshold and firing.
 """
 
 from __future__ import annotations
@@ -35,6 +39,9 @@ from ranvier.brian2._terms import Term, both, form, number
 # The clocks must all tick on a grid that is at most so many times finer than the fastest of them.
 _MOST_SUBDIVISIONS = 20
 
+# For fewer samples than this, a monitor of synapses pauses the run, and reads them all.
+_FEWEST_TRACED = 10
+
 
 class Position(NamedTuple):
     """A moment of a run: before this phase of this step of Brian."""
@@ -48,40 +55,57 @@ class Schedule:
 
     Attributes:
         dt: The longest step, in seconds, of which that of each clock is a multiple. Steps count in this.
+        first: The first step of the run.
+        end: The first that is not a part of it.
         simulated: The objects whose code the engine runs.
         scripted: Those that run in the script's process, such as a `network_operation`.
+        traced: The monitors of synapses whose samples the engine takes.
         pathways: Those among the `simulated` that deliver spikes.
         firing: Those that fire them.
         written: The arrays that the engine changes.
         fire_phase: The phase that ends with firing. The next begins with the delivery of spikes.
     """
 
-    def __init__(self, objects: list[Any]) -> None:
+    def __init__(self, objects: list[Any], start_s: float, end_s: float) -> None:
         self.clocks = {it.clock.name: it.clock for it in objects}
         self.dt = _common_step(objects)
+        self.first, self.end = self._step_at(start_s), self._step_at(end_s)
         active = [it for it in objects if it.active and (_is_scripted(it) or _has_code(it))]
         self.scripted = [it for it in active if _is_scripted(it)]
+        if all(self._can_be_traced(it) for it in self.scripted):
+            self.traced, self.scripted = self.scripted, []
+        else:
+            self.traced = []
         self.simulated = [it for it in active if not _is_scripted(it)]
         self.pathways = [it for it in self.simulated if isinstance(it, SynapticPathway)]
+        self.firing = [it for it in self.simulated if _fires(it)]
         self.written = {it.codeobj.variables[name] for it in self.simulated for name in it.codeobj.written}
-        self.firing = firing = [it for it in self.simulated if _fires(it)]
-        for it in firing:
+        for it in self.firing:
             if it.codeobj.template == "threshold" and it.template_kwds["_uses_refractory"]:
                 self.written |= {it.group.variables[name] for name in ("lastspike", "not_refractory")}
-        self.learns = any(
-            it.codeobj.indices[name] == "_idx" for it in self.pathways for name in it.codeobj.written
-        )
+
+        learning = [it for it in self.pathways if self.learns(it)]
+        are_targets_read = any(self._reads_neurons(it) for it in learning)
         self._phases: dict[str, int] = {}
-        self.phases = self._cut(active)
-        self.stride = self.phases if self.scripted else 1
-        self.fire_phase = self.phase(self.pathways[0]) - 1 if self.pathways else 0
-        if firing and not self.pathways:
-            self.fire_phase = self.phase(firing[0])
-        for it in firing:
-            if self.phase(it) != self.fire_phase:
+        self.phases = self._cut(active, learns=bool(learning), are_targets_read=are_targets_read)
+        if self.scripted:
+            self.stride = self.phases
+        else:
+            self.stride = 2 if are_targets_read or (self.traced and learning) else 1
+        if self.pathways:
+            self.fire_phase = self.phase(self.pathways[0]) - 1
+        else:
+            self.fire_phase = self.phase(self.firing[0]) if self.firing else 0
+        is_interrupted = are_targets_read and self.fire_phase in map(self.phase, self.scripted)
+        for it in self.firing:
+            if is_interrupted or self.phase(it) != self.fire_phase - are_targets_read:
                 problem = "spikes have to be fired just before they are delivered"
                 fix = "keep Brian's default schedule, and put no network_operation between the two"
                 raise refusal(it, problem, fix)
+
+    def learns(self, pathway: Any) -> bool:
+        """Tell whether a pathway uses a variable of its synapses that the engine changes."""
+        return any(it.owner.name == pathway.synapses.name for it in pathway.codeobj.used & self.written)
 
     def phase(self, it: Any) -> int:
         """Return the phase in which an object runs. A scripted one runs just before that phase."""
@@ -91,35 +115,51 @@ class Schedule:
         """Return the number of steps between the ticks of a clock."""
         return round(float(clock.dt_) / self.dt)
 
-    def step_at(self, seconds: float) -> int:
-        """Return the first step that begins no earlier than a time, with Brian's tolerance."""
-        nearest = round(seconds / self.dt)
-        return nearest if abs(nearest - seconds / self.dt) <= 1e-4 else math.ceil(seconds / self.dt)
-
-    def pauses(self, first: int, end: int) -> Iterator[tuple[Position, Any]]:
-        """Yield each scripted object at each position at which it runs in these steps."""
-        periods = [self.period(it.clock) for it in self.scripted]
-        while periods and (step := min(-(-first // it) * it for it in periods)) < end:
+    def pauses(self) -> Iterator[tuple[Position, Any]]:
+        """Yield each scripted object at each position at which it runs."""
+        first, periods = self.first, [self.period(it.clock) for it in self.scripted]
+        while periods and (step := min(-(-first // it) * it for it in periods)) < self.end:
             for it, period in zip(self.scripted, periods, strict=True):
                 if step % period == 0:
                     yield Position(step, self.phase(it)), it
             first = step + 1
 
-    def _cut(self, active: list[Any]) -> int:
+    def _step_at(self, seconds: float) -> int:
+        """Return the first step that begins no earlier than a time, with Brian's tolerance."""
+        nearest = round(seconds / self.dt)
+        return nearest if abs(nearest - seconds / self.dt) <= 1e-4 else math.ceil(seconds / self.dt)
+
+    def _can_be_traced(self, it: Any) -> bool:
+        """Tell whether an object is a monitor of synapses whose samples the engine had better take."""
+        return (
+            isinstance(it, StateMonitor)
+            and it.when != "synapses"
+            and self.end - self.first >= _FEWEST_TRACED * self.period(it.clock)
+            and all(
+                it.source.variables[name] in it.source._registered_variables for name in it.record_variables
+            )
+        )
+
+    def _reads_neurons(self, pathway: Any) -> bool:
+        """Tell whether a pathway reads a variable of a neuron that the engine changes."""
+        code = pathway.codeobj
+        return any(code.variables[it] in self.written and code.indices[it] != "_idx" for it in code.read)
+
+    def _cut(self, active: list[Any], *, learns: bool, are_targets_read: bool) -> int:
         """Give each object its phase, and return the number of phases."""
         phase, has_work, delivery = 0, False, None
 
         def after_this() -> int:
             # Learning from a target's spike takes one more step of the engine than its delivery.
-            return phase + has_work + (has_work and self.learns and phase == delivery)
+            return phase + has_work + (has_work and learns and phase == delivery)
 
         for it in active:
-            if _is_scripted(it):
+            if self.scripted and _is_scripted(it):
                 phase, has_work = after_this(), False
             elif not isinstance(it, SynapticPathway):
                 has_work = True
             elif delivery is None:
-                phase = delivery = max(phase + has_work, 1)
+                phase = delivery = max(phase + has_work, 1) + are_targets_read
                 has_work = True
             elif phase != delivery:
                 problem = "a network_operation runs between other synapses and these"

@@ -13,14 +13,18 @@ from numpy.typing import NDArray
 
 from ranvier.activity import Spikes
 from ranvier.brian2._code import whole_group
-from ranvier.brian2._errors import refusal
+from ranvier.brian2._errors import NotSupportedError, refusal
 from ranvier.brian2._populations import Indices, Population, Probe
 from ranvier.brian2._schedule import Position
 from ranvier.brian2._translation import Translation
 from ranvier.errors import RunError
+from ranvier.reading import Run
 from ranvier.simulation import Simulation
 
-_NOT_FINITE = re.compile(r'neuron (\d+) of "(\w+)".*?: (\w+) became (NaN|-?inf)')
+# The parts of the engine's error for a value that has ended a run.
+_NEURON = re.compile(r'neuron (\d+) of "(\w+)"')
+_PROJECTION = re.compile(r"projections\[(\d+)\]")
+_NOT_FINITE = re.compile(r": (\w+).* became (NaN|-?inf)")
 
 
 class Segment:
@@ -30,8 +34,11 @@ class Segment:
     model.
     """
 
-    def __init__(self, translation: Translation, simulation: Simulation) -> None:
+    def __init__(self, translation: Translation, simulation: Simulation, *, is_spread: bool) -> None:
         self._translation, self._timeline, self._simulation = translation, translation.timeline, simulation
+        # `advance` brings the spikes along and spares a launch. But with `run`, the planner knows how long
+        # the machines will work, and their spikes go only to the store.
+        self._advances = bool(self._timeline.schedule.scripted) or not is_spread
         self._taken, self._fixed = 0, translation.fixed
         # The spikes of each call of `advance` that had any.
         self._advanced: list[Spikes] = []
@@ -50,6 +57,8 @@ class Segment:
                 self._givers[array] = partial(synapses.give, simulation, array)
         for array, generator in translation.generators.items():
             self._takers[array] = lambda it=generator: it.catch_up(self._taken)  # type: ignore[misc]
+        is_paused = bool(self._timeline.schedule.scripted)
+        self._tables = {it: it.values.copy() for it in translation.tables if is_paused}
         self._recorders = {array: it for it in translation.recorders for array in it.arrays}
 
     @property
@@ -57,22 +66,21 @@ class Segment:
         """Those whose values it uses or changes, apart from the monitors'."""
         return self._fixed | self._takers.keys()
 
+    @property
+    def results(self) -> Run:
+        """All that has been recorded, once it is committed."""
+        return self._simulation.results
+
     def go_to(self, position: Position) -> None:
         """Simulate up to a position."""
         steps = self._timeline.steps_to(position) - self._taken
         try:
-            if not self._timeline.schedule.scripted:
+            if not self._advances:
                 self._simulation.run(steps * self._timeline.dt_ms)
             elif len(spikes := self._simulation.advance(steps * self._timeline.dt_ms)):
                 self._advanced.append(spikes)
         except RunError as error:
-            if not (found := _NOT_FINITE.match(error.message)):
-                raise
-            neuron, group, name, value = found.groups()
-            subject = name[:-1] if name.endswith("_") else "a recorded value or a condition"
-            problem = f"{subject} became {value} in neuron {neuron}, which ends a run on Ranvier"
-            fix = "check the equations and their parameters, or shorten dt"
-            raise refusal(self._translation.populations[group].group, problem, fix) from error
+            raise self._in_brians_terms(error) or error from None
         self._taken += steps
         self._lent.clear()
 
@@ -105,7 +113,11 @@ class Segment:
     def finish(self) -> None:
         """Commit, and leave all state and all records with Brian's objects."""
         translation, simulation = self._translation, self._simulation
-        _ = simulation.results
+        _ = self.results
+        for table, before in self._tables.items():
+            if not np.array_equal(table.values, before, equal_nan=True):
+                problem = "the values of a TimedArray were changed during a run"
+                raise refusal(None, problem, "set a variable of the group in their place")
         for recorder in translation.recorders:
             recorder.catch_up(self, self._taken)
         for generator in translation.generators.values():
@@ -126,10 +138,10 @@ class Segment:
         start, stop = low * timeline.dt_ms, high * timeline.dt_ms
         if low >= high:
             parts = []
-        elif timeline.schedule.scripted:
+        elif self._advances:
             parts = self._advanced[bisect_left(self._advanced, low + 1, key=lambda it: it.steps[-1]) :]
         else:
-            parts = [self._simulation.results.spikes(population, start, stop)]
+            parts = [self.results.spikes(population, start, stop)]
         indices = np.concatenate([np.empty(0, np.int64), *(it.steps for it in parts)]) - 1
         own = np.concatenate([np.empty(0, np.int64), *(it.neurons for it in parts)]) - neurons.first
         is_wanted = (indices >= low) & (indices < high) & (own >= 0) & (own < neurons.size)
@@ -143,12 +155,30 @@ class Segment:
         rows = []
         if len(stored):
             span = float((stored[0] - 1) * dt_ms), float(stored[-1] * dt_ms)
-            values = self._simulation.results.samples(probe.name, population, *span).values
+            values = self.results.samples(probe.name, population, *span).values
             rows.append(values.reshape(len(stored), len(probe.neurons)))
         if len(stored) < len(indices):
             neurons = self._translation.model.populations[population][probe.neurons]
             rows.append(self._simulation.get(neurons, probe.name)[np.newaxis])
         return np.concatenate(rows) if len(rows) > 1 else rows[0]
+
+    def _in_brians_terms(self, error: RunError) -> NotSupportedError | None:
+        """Explain a value that the engine does not allow, at the line of the object that has it."""
+        if not (neuron := _NEURON.match(error.message)):
+            return None
+        culprit = self._translation.populations[neuron[2]].group
+        if projection := _PROJECTION.search(error.message):
+            culprit = next(it.synapses for it in self._translation.plastic if it.has(int(projection[1])))
+        if found := _NOT_FINITE.search(error.message):
+            subject = found[1][:-1] if found[1].endswith("_") else "a recorded value or a condition"
+            problem = f"{subject} became {found[2]} at neuron {neuron[1]}, which ends a run on Ranvier"
+            return refusal(culprit, problem, "check the equations and their parameters, or shorten dt")
+        if projection:
+            problem = (
+                "a synapse adds over a thousand times more to its target than its initial values suggest"
+            )
+            return refusal(culprit, problem, "give its weight a bound, as in w = clip(w + a, 0, w_max)")
+        return None
 
     def _take(self, population: Population, array: Any) -> None:
         population.put(array, self._simulation.get(population.name, population.state[array]))

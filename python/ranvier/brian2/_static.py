@@ -112,9 +112,8 @@ class StaticPathway:
         )
         # The numbers that are known before the run: one for all synapses, or one for each.
         self._known = constants_of(self._code)
-        for name in {name for it in self._statements for name in get_identifiers(it.expr)}:
-            array = self._code.variables.get(name)
-            if self._code.is_array(name) and not self._is_own(name) and self._is_fixed(array):
+        for name in self._code.read:
+            if self._is_fixed(array := self._code.variables[name]) and not self._is_own(name):
                 self._known[name] = self._wiring.fixed_values(array, self._code.indices[name])
 
     def _temporary(self, statement: Any) -> Term | None:

@@ -78,6 +78,7 @@ class Program:
 
     Attributes:
         draws: Whether anything in it draws random numbers.
+        tables: The name for each `TimedArray` that it uses.
     """
 
     def __init__(self) -> None:
@@ -85,7 +86,8 @@ class Program:
         self.params: dict[str, Any] = {}
         self.draws = False
         self._named: dict[str, Term] = {}
-        self._tables: dict[Any, str] = {}
+        self.tables: dict[Any, str] = {}
+        self._shared_draws: list[tuple[str, Term, list[range]]] = []
 
     def declare(self, name: str, *, is_shared: bool = False) -> Term:
         """Add a variable."""
@@ -106,12 +108,26 @@ class Program:
             self._named[term.text] = Term(name, term.reads, is_whole=term.is_whole)
         return self._named[term.text]
 
+    def draw_for(self, neurons: range, function: str) -> Term:
+        """Return `rand()` or `randn()` for some neurons.
+
+        The engine draws each for all neurons, so subgroups that do not overlap use the same.
+        """
+        for drawn, term, users in self._shared_draws:
+            if drawn == function and all(
+                it.stop <= neurons.start or neurons.stop <= it.start for it in users
+            ):
+                users.append(neurons)
+                return term
+        self._shared_draws.append((function, self.named(Term(f"{function}()", draws=True)), [neurons]))
+        return self._shared_draws[-1][1]
+
     def table(self, timed_array: Any) -> str:
         """Return the name of a function that gives a `TimedArray`'s row number n for the argument n."""
-        if timed_array not in self._tables:
-            name = self._tables[timed_array] = f"table{len(self._tables)}"
+        if timed_array not in self.tables:
+            name = self.tables[timed_array] = f"table{len(self.tables)}"
             self.params[name] = Sampled(timed_array.values, interval=1)
-        return self._tables[timed_array]
+        return self.tables[timed_array]
 
     def assignments(self, values: Mapping[str, Term]) -> list[str]:
         """Return statements that give variables new values, which all follow from the old ones."""

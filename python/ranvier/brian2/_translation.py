@@ -14,7 +14,7 @@ from ranvier.brian2._code import whole_group
 from ranvier.brian2._errors import NotSupportedError, refusal
 from ranvier.brian2._generators import Generator
 from ranvier.brian2._in_flight import spikes_to_repeat
-from ranvier.brian2._monitors import RECORDERS, Recorder
+from ranvier.brian2._monitors import RECORDERS, Recorder, SynapseRecorder, trace_indices
 from ranvier.brian2._plastic import PlasticSynapses
 from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import Receptors
@@ -108,6 +108,11 @@ class Translation:
         # The engine's step begins with the last phase of one step of Brian, and goes on with the next.
         for runner in sorted(schedule.simulated, key=schedule.phase, reverse=True):
             self._add_runner(runner)
+        for monitor in schedule.traced:
+            plastic = next((it for it in self.plastic if it.synapses.name == monitor.source.name), None)
+            self.recorders.append(
+                SynapseRecorder(monitor, plastic if len(monitor.record) else None, self.timeline)
+            )
         for name, spikes in repeated.items():
             steps = self.timeline.first(schedule.fire_phase + 1) - spikes[:, 0]
             indices = self.timeline.index(steps, schedule.fire_phase)
@@ -126,6 +131,12 @@ class Translation:
         """The arrays whose values are built into the model."""
         parts: list[Population | Wiring] = [*self.populations.values(), *self._wirings.values()]
         return set().union(*(it.fixed for it in parts))
+
+    @property
+    def tables(self) -> list[Any]:
+        """The `TimedArray`s whose values are built into the model."""
+        parts: list[Population | PlasticSynapses] = [*self.populations.values(), *self.plastic]
+        return [table for it in parts for table in it.program.tables]
 
     @property
     def draws(self) -> bool:
@@ -153,6 +164,10 @@ class Translation:
         if any(isinstance(it, SpikeGeneratorGroup) for it in groups):
             earliest.append(plain.first(phase))
         lead = max([0, *(1 - int(plain.index(it, phase)) for it in earliest)])
+        for monitor in self._schedule.traced[:1]:
+            # The engine samples at multiples of an interval, so the monitor's ticks should fall on those.
+            first, second = trace_indices(monitor, plain)[:2].tolist()
+            lead += -(first + lead + 1) % (second - first)
         return Timeline(self._schedule, begin, end, lead)
 
     def _population(self, group: Any) -> Population:
@@ -187,10 +202,7 @@ class Translation:
             earlier.append(runner)
 
     def _add_pathways(self) -> None:
-        def learns(pathway: Any) -> bool:
-            changing = pathway.codeobj.used & self._schedule.written
-            return any(it.owner.name == pathway.synapses.name for it in changing)
-
+        learns = self._schedule.learns
         for pathway, wiring in self._pathways:
             code, deaf = pathway.codeobj, self._deaf.get(pathway.name, 0)
             can_be_in_flight = bool(self._schedule.scripted or np.any(wiring.delays(pathway)))
