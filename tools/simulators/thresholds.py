@@ -44,7 +44,7 @@ THRESHOLDS: dict[str, tuple[float, ...]] = {
 # Beyond these a call is refused, so no other code computes a result.
 REFUSALS = {
     "brian2._expressions._MOST_COUNTED",
-    "brian2._plastic._ROOM_TO_GROW",
+    "brian2._learning._ROOM_TO_GROW",
     "brian2._schedule._MOST_SUBDIVISIONS",
     "nest._parameters._MOST_REDRAWS",
     "nest._projections._MOST_KINDS",
