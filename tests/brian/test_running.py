@@ -76,12 +76,51 @@ run(8*ms)"""
     assert_same(outcome_of(text + "\nrun(3*ms)"), outcome_of(listed + "\nrun(3*ms)", "runtime"))
 
 
+@pytest.mark.parametrize("model", ['"w : 1", on_pre="v -= 2*w"', STDP], ids=["static", "plastic"])
+@pytest.mark.parametrize(
+    ("string", "mean", "deviation"),
+    [
+        ("1e-3 - rand()*2e-3/2", 5e-4, 1e-3 / 12**0.5),
+        ("-(2 + randn())*1e-4", -2e-4, 1e-4),
+        ("clip(randn()*1e-4, 0, inf)", 1e-4 / (2 * np.pi) ** 0.5, 1e-4 * (0.5 - 0.5 / np.pi) ** 0.5),
+    ],
+)
+def test_the_ranks_draw_weights_and_delays(model: str, string: str, mean: float, deviation: float) -> None:
+    delay = "0.5*ms" if model == STDP else "'rand()*2*ms'"
+    values = f"S.connect('i != j', p=0.05); S.w = {string!r}; S.delay = {delay}"
+    text = f"{LARGE}\nS = Synapses(G, G, {model})\n{values}\nrun(8*ms)"
+    synapses = run_script(text)["S"]
+    assert not brian2.get_device().rule_of(synapses).is_listed
+    synapses = run_script(text.removesuffix("run(8*ms)"))["S"]
+    listed = {name: getattr(synapses, name)[:].tolist() for name in ("i", "j", "w_", "delay_")}
+    assert (np.mean(listed["w_"]), np.std(listed["w_"])) == pytest.approx((mean, deviation), rel=0.03)
+    assert np.mean(listed["delay_"]) == pytest.approx(5e-4 if model == STDP else 1e-3, rel=0.02)
+
+    del synapses
+    text += "\nstore(); run(3*ms)"
+    given = "S.connect(i={i}, j={j}); S.w_ = {w_}; S.delay_ = {delay_}".format(**listed)
+    assert_same(outcome_of(text), outcome_of(text.replace(values, given), "runtime"))
+
+
 @pytest.mark.parametrize(
     ("code", "mean", "variance"),
     [
         ("P = PoissonInput(G, 'v', 3, 2000*Hz, 1)", 0.6, 0.48),
         ("P = PoissonInput(G, 'v', 4, 9000*Hz, 1)", 3.6, 0.36),
         ("P = PoissonInput(G, 'v', 1000, 100*Hz, 1)", 10, 9.9),
+        (
+            "P = PoissonGroup(2, 1/defaultclock.dt);"
+            "S = Synapses(P, G, 'w : 1', on_pre='v += w*(rand() < 0.25)');"
+            "S.connect(); S.w = '1 + 2*i'",
+            1,
+            1.875,
+        ),
+        (
+            "P = PoissonGroup(12, 1/defaultclock.dt); S = Synapses(P, G, on_pre='v += int(rand() < 0.25)');"
+            "S.connect()",
+            3,
+            2.25,
+        ),
         ("G.run_regularly('v += poisson(2.5)')", 2.5, 2.5),
         ("G.run_regularly('v += 1 + 2*randn()')", 1, 4),
         (
@@ -91,7 +130,7 @@ run(8*ms)"""
         ),
         (
             "P = PoissonGroup(4, 1/defaultclock.dt); "
-            "S = Synapses(P, G, on_pre='v += int(rand() < 0.25)'); S.connect()",
+            "S = Synapses(P, G, on_pre='x = rand(); v += int(x < 0.25)'); S.connect()",
             1,
             0.75,
         ),
@@ -114,6 +153,15 @@ def test_noise_follows_the_seed_and_is_new_in_each_run() -> None:
     """)["seen"]
     assert seen[0] == seen[2]
     assert len({float(it) for it in seen[0] + seen[1]}) == 8
+
+
+def test_failures_of_synapses_are_new_in_each_run() -> None:
+    seen = run_script("""
+        G = NeuronGroup(9, "v : 1", threshold="True", reset="")
+        S = Synapses(G, G, on_pre="v += int(rand() < 0.5)"); S.connect()
+        store(); run(2*ms); seen = [list(G.v)]; restore(); run(2*ms); seen.append(list(G.v))
+    """)["seen"]
+    assert seen[0] != seen[1]
 
 
 def test_synapses_that_are_switched_on_do_not_get_the_spikes_on_their_way() -> None:

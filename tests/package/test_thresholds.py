@@ -11,6 +11,7 @@ NUMBERS = re.compile(r"^([A-Z_][A-Z_, ]*) = \d[\d_*,. ]*$", re.MULTILINE)
 
 # These choose no code by the size of a script.
 OTHERS = {
+    "brian2._distributions._NORMAL_REACH",
     "brian2._running._PARTS_OF_A_REPORT",
     "nest._difference_checks._LAZY_SILENCE_MS",
     "nest._network.NEVER",

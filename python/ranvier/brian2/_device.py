@@ -23,9 +23,8 @@ from ranvier._fronts import segments
 from ranvier._fronts.spelling import mixed
 from ranvier.brian2._code import TEMPLATES_OF_STEPS, Code
 from ranvier.brian2._errors import refusal
-from ranvier.brian2._expressions import evaluate, is_known
 from ranvier.brian2._in_flight import Queue
-from ranvier.brian2._rules import Rule, pairs_of
+from ranvier.brian2._rules import Rule, new_stream, pairs_of, values_of_string
 from ranvier.brian2._running import NetworkRun
 from ranvier.brian2._translation import Translation
 from ranvier.errors import UsageError
@@ -122,9 +121,7 @@ class RanvierDevice(RuntimeDevice):
         folder = None if out is None else os.fspath(out)
         if (key := (os.getpid(), options.copy())) != self._simulation_key:
             self._simulation, self._simulation_key = None, key
-        # NumPy's generator is the one that Brian's `seed` and `restore` set.
-        noise = int(np.random.randint(2**32)) if translation.draws else None  # noqa: NPY002
-        options |= {"trial": 0 if noise is None else mixed(noise, options.get("trial", 0))}
+        options |= {"trial": mixed(new_stream(), options.get("trial", 0)) if translation.draws else 0}
         options |= {"progress": False}
         number = self._segments[folder] = self._segments.get(folder, -1) + 1
         store = segments.place_of(folder, number)
@@ -171,22 +168,20 @@ class RanvierDevice(RuntimeDevice):
         is_for_all = isinstance(item, slice) and item == slice(None) and np.ndim(value) == 0
         fits = not check_units or have_same_dimensions(value, view.variable.dim)
         if is_for_all and fits and (rule := self._unlisted_rule(view.variable)):
-            rule.values[view.variable] = float(value)
-            rule.learnt.pop(view.variable, None)
+            rule.give(view.variable, float(value))
             return
         VariableView.set_with_index_array.original_function(view, item, value, check_units)
 
     def variableview_set_with_expression_conditional(
         self, view: Any, condition: str, code: str, run_namespace: Any, check_units: bool = True
     ) -> None:
-        """The same for a string."""
-        if condition == "True" and self._unlisted_rule(view.variable):
+        """The same for a string, which may also amount to a distribution."""
+        if condition == "True" and (rule := self._unlisted_rule(view.variable)):
             variables = view.group.resolve_all(get_identifiers(code), run_namespace)
-            if is_known(code, variables, {}):
+            if (values := values_of_string(code, variables, view.variable, view.group)) is not None:
                 if check_units:
                     check_units_statements(f"{view.name} = {code}", variables | {view.name: view.variable})
-                value = evaluate(code, variables, {}, view.group)
-                self.variableview_set_with_index_array(view, slice(None), value, check_units=False)
+                rule.give(view.variable, values)
                 return
         setter = VariableView.set_with_expression_conditional.original_function
         setter(view, condition, code, run_namespace, check_units)

@@ -71,10 +71,10 @@ def spikes_to_repeat(
     for pathway, wiring in pathways:
         if (spikes := repeated.get(whole_group(pathway.source).name)) is None:
             continue
-        delays, queue = wiring.delays(pathway), pathway.queue
-        if np.array_equal(queue.among(spikes, np.max(delays)), queue.spikes):
+        queue = pathway.queue
+        if np.array_equal(queue.among(spikes, wiring.longest_delay(pathway)), queue.spikes):
             continue
-        if len(queue.spikes) or np.ndim(delays):
+        if len(queue.spikes) or np.ndim(delays := wiring.delays(pathway)):
             problem = (
                 "these synapses were added or switched on while spikes of their sources were on their way"
             )

@@ -19,6 +19,7 @@ import numpy as np
 from brian2.utils.stringtools import get_identifiers
 
 from ranvier.brian2._code import clock_of
+from ranvier.brian2._distributions import Distribution, differ
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known, parse
 from ranvier.brian2._populations import Population
@@ -41,7 +42,7 @@ class LearningRule:
     Attributes:
         before: The pathways for spikes of the source.
         state: The engine's name for each array that it changes.
-        initial: The first values of each of the engine's variables: one number, or one for each synapse.
+        initial: The first values of each of the engine's variables: one number, an array, or a distribution.
         passed: For each array of the target, what a spike adds to it.
     """
 
@@ -63,7 +64,7 @@ class LearningRule:
 
     def synapse_model(self, name: str, passed: Term, initial: list[str]) -> SynapseModel:
         """Return a model that passes on a term, which has to lie between -1 and 1."""
-        alike = [f"{name} = {number(it).text}" for name, it in self.initial.items() if not np.ndim(it)]
+        alike = [f"{name} = {number(it).text}" for name, it in self.initial.items() if not differ(it)]
         return SynapseModel(
             name,
             "\n".join(self.program.equations),
@@ -110,7 +111,7 @@ class LearningRule:
                 elif code.variables[name] in self.state:
                     values[name] = share * self._largest(name, code.variables[name])
                 elif name in code.read:
-                    values[name] = np.max(np.abs(np.float64(self._wiring.values(code.variables[name]))))
+                    values[name] = self._size_of(code.variables[name])
             for it in code.statements:
                 is_passed = code.variables.get(it.var) is array
                 text = f"{it.var} {it.op[:-1]} ({it.expr})" if it.inplace and not is_passed else it.expr
@@ -221,16 +222,28 @@ class LearningRule:
         if is_changing and index != "_idx":
             return self._of_target(pathway, name)
         if held not in self.initial:
-            values = self._wiring.values(array) if is_changing else self._wiring.fixed_values(array, index)
-            if not is_changing and not np.ndim(values):
+            self._wiring.fixed |= set() if is_changing else {array}
+            values = self._drawn_first(array) or self._wiring.values(array, index)
+            sizes = values.extremes if isinstance(values, Distribution) else values
+            if not is_changing and not differ(values):
                 return number(values)
-            if not np.isfinite(values).all() or (is_changing and np.dtype(array.dtype) == np.float32):
+            if not np.isfinite(sizes).all() or (is_changing and np.dtype(array.dtype) == np.float32):
                 problem = f"{name} is infinite, NaN, or of single precision"
                 raise refusal(self._synapses, problem, "give it finite values of the dtype float64")
             self.initial[held] = values
             self.program.declare(held)
             self.state |= {array: held} if is_changing else {}
         return variable(held, is_whole=np.dtype(array.dtype).kind in "biu")
+
+    def _drawn_first(self, array: Any) -> Distribution | None:
+        """Return an array's distribution, unless another has one. The ranks can draw one value a synapse."""
+        is_first = not any(isinstance(it, Distribution) for it in self.initial.values())
+        return self._wiring.distribution_of(array) if is_first else None
+
+    def _size_of(self, array: Any) -> float:
+        """Return the largest magnitude among an array's values."""
+        drawn = self._wiring.distribution_of(array)
+        return float(np.max(np.abs(np.float64(drawn.extremes if drawn else self._wiring.values(array)))))
 
     def _of_target(self, pathway: Any, name: str) -> Term:
         """Return a variable of the target. The synapse sees it as it was before any spike was delivered."""
@@ -251,7 +264,7 @@ class LearningRule:
 
     def _largest(self, name: str, array: Any) -> float:
         """Return the largest size that a variable has at first, or to which it is clipped."""
-        sizes = [float(np.max(np.abs(np.float64(self.initial[self.state[array]]))))]
+        sizes = [self._size_of(array)]
         for code in (it.codeobj for it in self._synapses._pathways if it.active):
             constants = constants_of(code)
             for statement in (it for it in code.statements if it.var == name):

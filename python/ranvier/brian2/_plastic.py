@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier.brian2._distributions import Distribution, differ
 from ranvier.brian2._learning import LearningRule
 from ranvier.brian2._receptors import Receptors, Sum
 from ranvier.brian2._rules import order_by
@@ -52,8 +53,13 @@ class PlasticSynapses:
         self._copies: list[list[_Projection]] = []
         self._traced: dict[str, NDArray[np.int64]] = {}
         self._trace_interval = 0
-        # The variables whose values differ. The list's column of weights brings the first, which is quicker.
-        self._unlike = [name for name, it in learning.initial.items() if np.ndim(it)]
+        # The variables whose values differ. The projection's weights bring the first, which is quicker.
+        self._unlike = {name: it for name, it in learning.initial.items() if differ(it)}
+        self._is_rule = bool(wiring.rule) and not np.ndim(self._delays)
+        self._is_rule &= all(isinstance(it, Distribution) for it in self._unlike.values())
+        for name, values in self._unlike.items():
+            if isinstance(values, Distribution) and not self._is_rule:
+                self._unlike[name] = self.synapses.variables[name.removesuffix("_")].get_value()
 
         self._outputs: list[tuple[Sum | str, Term]] = []
         for array, passed in learning.passed.items():
@@ -71,21 +77,26 @@ class PlasticSynapses:
     def add_to(self, model: Model) -> None:
         """Add its projections."""
         wiring, stride = self._wiring, self._timeline.schedule.stride
-        is_alike = not self._unlike and not np.ndim(self._delays)
-        parts = [(self._delays, None)] if wiring.rule and is_alike else self._parts()
-        column, from_column = None, []
-        for name in self._unlike[:1]:
-            values = self._learning.initial[name].astype(np.float64)
-            scale = math.ldexp(1, math.frexp(np.max(np.abs(values)))[1])
-            column, from_column = values / scale, [f"{name} = w * {scale!r}"]
+        parts = [(self._delays, None)] if self._is_rule else self._parts()
+        weights: Any = 1
+        from_weights = []
+        for name, values in list(self._unlike.items())[:1]:
+            if isinstance(values, Distribution):
+                unit, weights = values.unit, values.mapped(1 / values.unit)
+            else:
+                unit = math.ldexp(1, math.frexp(np.max(np.abs(np.float64(values))))[1])
+                weights = values / unit
+            from_weights.append(f"{name} = w * {unit!r}")
         for nth, (receptor, passed) in enumerate(self._outputs):
             if isinstance(receptor, Sum):
                 passed, receptor = form("{} / {}", passed, receptor.scale), receptor.name
-            definition = self._learning.synapse_model(f"{self.synapses.name}_model{nth}", passed, from_column)
+            definition = self._learning.synapse_model(
+                f"{self.synapses.name}_model{nth}", passed, from_weights
+            )
             self._copies.append([])
             for delay, rows in parts:
-                keys: dict[str, Any] = {"weight": 1 if column is None else column[rows], "receptor": receptor}
-                keys |= {"delay": (stride * delay + 1) * model.dt}
+                keys: dict[str, Any] = {"delay": (stride * delay + 1) * model.dt, "receptor": receptor}
+                keys |= {"weight": weights[rows] if isinstance(weights, np.ndarray) else weights}
                 keys |= {"axonal_delay": stride * delay * model.dt} if delay else {}
                 if not nth and (traces := self._traces_among(rows)):
                     keys["record"] = {"weights": traces}
@@ -126,8 +137,8 @@ class PlasticSynapses:
 
     def begin(self, simulation: Simulation) -> None:
         """Give a simulation at time 0 the values that differ between synapses."""
-        for name in self._unlike[1:]:
-            self._set(simulation, name, self._learning.initial[name])
+        for name, values in list(self._unlike.items())[1:]:
+            self._set(simulation, name, values)
 
     def give(self, simulation: Simulation, array: Any) -> None:
         """Give a simulation the present values of an array."""

@@ -1,7 +1,7 @@
 """Calls of `Synapses.connect` that become a rule of Ranvier, which the ranks draw for themselves.
 
 Brian's arrays for such synapses stay empty until the script reads them, or gives the synapses values that
-differ.
+differ in another way than by a distribution.
 """
 
 from __future__ import annotations
@@ -24,8 +24,10 @@ from numpy.typing import NDArray
 import ranvier.rules as rules
 from ranvier import _connecting
 from ranvier.brian2._code import clock_of, whole_group
+from ranvier.brian2._distributions import Distribution, distribution_of
 from ranvier.brian2._expressions import evaluate, is_known, parse
-from ranvier.model import Model
+from ranvier.brian2._schedule import as_ms
+from ranvier.model import Model, Synapses
 
 Indices = NDArray[np.int64]
 
@@ -61,23 +63,39 @@ class Rule:
 
     Attributes:
         is_listed: Whether Brian's arrays have them by now.
-        values: Until then, the value that all have in an array. The default is 0.
+        values: Until then, the value that all have in an array, or its distribution. The default is 0.
+        delay_grid_s: The step to which a run has rounded delays that the ranks draw.
         learnt: For an array that a run has changed, what reads its values, by target and then by source.
     """
 
     def __init__(self, synapses: Any, pairs: Pairs) -> None:
         self._synapses, self._pairs = weakref.proxy(synapses), pairs
         self._ends = [(it.name, len(it)) for it in map(whole_group, (synapses.source, synapses.target))]
-        # NumPy's generator is the one that Brian's `seed` and `restore` set.
-        self.stream = int(np.random.randint(2**32))  # noqa: NPY002
+        self.stream = new_stream()
         self.is_listed, self._checksum = False, 0
-        self.values: weakref.WeakKeyDictionary[Any, float] = weakref.WeakKeyDictionary()
+        self.values: weakref.WeakKeyDictionary[Any, float | Distribution] = weakref.WeakKeyDictionary()
+        self.delay_grid_s: float | None = None
+        # Those of the arrays that have been filled from a distribution.
+        self._checksums: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
         self.learnt: weakref.WeakKeyDictionary[Any, Callable[[], Any]] = weakref.WeakKeyDictionary()
 
     @property
     def holds(self) -> bool:
         """Whether it still describes the synapses. The script may have added others."""
         return not self.is_listed or self._checksum == checksum_of_pairs(self._synapses)
+
+    def give(self, array: Any, values: float | Distribution) -> None:
+        """Set an array for all synapses, before they are listed."""
+        self.values[array] = values
+        self.learnt.pop(array, None)
+
+    def distribution_of(self, array: Any) -> Distribution | None:
+        """Return the one from which the ranks can draw the present values of an array."""
+        values = self.values.get(array)
+        if not isinstance(values, Distribution) or array in self.learnt:
+            return None
+        is_kept = not self.is_listed or self._checksums.get(array) == zlib.crc32(array.get_value())
+        return values if is_kept else None
 
     def connect(self, model: Model, keys: dict[str, Any], own: dict[str, Any] | None = None) -> None:
         """Add its projection to a model, with these further keys and perhaps a synapse model of its own."""
@@ -86,7 +104,13 @@ class Rule:
             model.populations[name][_part(neurons)]
             for (name, _), neurons in zip(self._ends, (pairs.sources, pairs.targets), strict=True)
         )
-        keys = keys | {"stream": {"pairs": self.stream}}
+        drawn = {key: it for key, it in keys.items() if isinstance(it, Distribution)}
+        streams = {"pairs": self.stream} | {key: it.stream for key, it in drawn.items()}
+        keys = (
+            keys
+            | {key: it.to_tree() for key, it in drawn.items()}
+            | {"stream": streams | keys.get("stream", {})}
+        )
         if not pairs.allow_autapses:
             keys["allow_autapses"] = False
         if isinstance(pairs.rule, rules.FixedIndegree | rules.FixedOutdegree):
@@ -95,14 +119,11 @@ class Rule:
 
     def list(self) -> None:
         """Fill Brian's arrays with the synapses that the ranks draw, in the order that Brian would give."""
-        self.is_listed, model, synapses = True, Model(), self._synapses
-        for name, size in dict(self._ends).items():
-            model.add_population(name, size, "iaf_psc_delta")
-        self.connect(model, {"weight": 1, "delay": model.dt})
-        drawn = model.synapses()
+        self.is_listed, synapses = True, self._synapses
+        drawn, (source, target) = self._drawn(), self._ends
         sources, targets = (
-            neurons.astype(np.int32) - model.populations[name].first
-            for (name, _), neurons in zip(self._ends, (drawn.source, drawn.target), strict=True)
+            drawn.source.astype(np.int32),
+            drawn.target.astype(np.int32) - (0 if source == target else source[1]),
         )
         is_by_target = isinstance(self._pairs.rule, rules.FixedIndegree)
         order = order_by(targets, sources) if is_by_target else order_by(sources, targets)
@@ -112,11 +133,38 @@ class Rule:
         synapses._update_synapse_numbers(0)
         self._checksum = checksum_of_pairs(synapses)
         for array, value in self.values.items():
-            array.set_value(value)
+            if not isinstance(value, Distribution):
+                array.set_value(value)
+            elif array not in self.learnt:
+                array.set_value(self._values_from(value, is_delay=array.name == "delay")[order])
+                self._checksums[array] = zlib.crc32(array.get_value())
         rows = order_by(targets[order], sources[order]) if self.learnt else None
         for array, read in self.learnt.items():
             array.get_value()[rows] = read()
         self.learnt.clear()
+
+    def _values_from(self, distribution: Distribution, *, is_delay: bool) -> NDArray[np.float64]:
+        if not is_delay:
+            return self._drawn(weight=distribution.mapped(1 / distribution.unit)).weight * distribution.unit
+        step_s = self.delay_grid_s = self.delay_grid_s or float(self._synapses.source.clock.dt_)
+        step_ms = as_ms(step_s)
+        delays = self._drawn(step_ms, delay=distribution.mapped(1e3, step_ms)).delay
+        return (np.round(delays / step_ms) - 1) * step_s
+
+    def _drawn(self, step_ms: float = 1, **keys: Distribution) -> Synapses:
+        """Return its synapses in a model that has nothing else. The source's neurons come first there."""
+        model = Model(dt=step_ms)
+        for name, size in dict(self._ends).items():
+            model.add_population(name, size, "iaf_psc_delta")
+        self.connect(model, {"weight": 1, "delay": step_ms} | keys)
+        drawn = model.synapses()
+        order = order_by(drawn.target, drawn.source)
+        return Synapses(*(it[order] for it in drawn))
+
+
+def new_stream() -> int:
+    """Return a key for random numbers of the ranks, which follows Brian's `seed` and `restore`."""
+    return int(np.random.randint(2**32))  # noqa: NPY002
 
 
 def order_by(major: NDArray[Any], minor: NDArray[Any]) -> Indices:
@@ -128,6 +176,23 @@ def checksum_of_pairs(synapses: Any) -> int:
     """Return a number that changes with who is connected to whom."""
     sources, targets = (synapses.variables[it].get_value() for it in ("_synaptic_pre", "_synaptic_post"))
     return zlib.crc32(targets, zlib.crc32(sources))
+
+
+def values_of_string(
+    code: str, variables: Mapping[str, Any], array: Any, owner: Any
+) -> float | Distribution | None:
+    """Return the number or the distribution that a string gives an array, unless that takes the list."""
+
+    def constant(node: ast.expr) -> float | None:
+        text = ast.unparse(node)
+        return float(evaluate(text, variables, {}, owner)) if is_known(text, variables, {}) else None
+
+    if (value := constant(tree := parse(code))) is not None:
+        return value
+    distribution = distribution_of(tree, constant) if np.dtype(array.dtype) == np.float64 else None
+    if distribution is None or (array.name == "delay" and distribution.extremes[0] < 0):
+        return None
+    return distribution._replace(stream=new_stream())
 
 
 def pairs_of(synapses: Any, arguments: Mapping[str, Any], namespace: Mapping[str, Any]) -> Pairs | None:

@@ -187,7 +187,7 @@ class Timeline:
     @property
     def dt_ms(self) -> float:
         """The length of the engine's step."""
-        return float(f"{1e3 * self.schedule.dt:.15g}") / self.schedule.stride
+        return as_ms(self.schedule.dt) / self.schedule.stride
 
     def index(self, step: Any, phase: int) -> Any:
         """Return the index of the engine's step that does a phase of some of Brian's steps."""
@@ -234,6 +234,11 @@ class Timeline:
             # Between its ticks, a clock shows the time of the next.
             ticks = form("ceil({} / {})", ticks, every, is_whole=True)
         return ticks if variable.name == "timestep" else form("{} * {}", ticks, clock.dt_)
+
+
+def as_ms(seconds: float) -> float:
+    """Convert a time, without the rounding error that would make 0.1 ms a number of 17 digits."""
+    return float(f"{1e3 * seconds:.15g}")
 
 
 def ticks_between(first: int, end: int, period: int) -> Any:

@@ -4,20 +4,30 @@ from __future__ import annotations
 
 import ast
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from brian2.utils.stringtools import get_identifiers
 
 from ranvier.brian2._code import clock_of
+from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known, parse
 from ranvier.brian2._receptors import Receptors, Sum
+from ranvier.brian2._rules import new_stream
 from ranvier.brian2._schedule import Timeline
 from ranvier.brian2._terms import Term, both, choice, form, number
 from ranvier.brian2._wiring import SOURCE, TARGET, Wiring, sender_of
 from ranvier.model import Model
 from ranvier.rules import FromArrays
+
+
+class _Addition(NamedTuple):
+    """What a statement adds: `weights` times a `factor` that the receptor works out, with some `chance`."""
+
+    weights: Any
+    factor: Term
+    chance: float
 
 
 class StaticPathway:
@@ -43,40 +53,79 @@ class StaticPathway:
         self._population.receiving |= changed
         self._changed = {self._population.present(it, pathway).text for it in changed}
 
-        self._projections: list[tuple[Sum | str, Any]] = []
+        self._drawn = self._drawn_weights()
+        self._projections: list[tuple[Sum | str, Any, float]] = []
         if (additions := self._additions()) is None:
-            self._projections.append((receptors.for_each_spike(self._for_each_spike()), 1))
+            self._drawn = {}
+            self._projections.append((receptors.for_each_spike(self._for_each_spike()), 1, 1))
             return
-        for name, weights, factor in additions:
-            if not np.isfinite(weights).all():
-                raise refusal(
-                    wiring.synapses, f"what is added to {name} is infinite or NaN", "check its values"
-                )
-            if np.any(weights):
+        for name, (weights, factor, chance) in additions:
+            sizes = [0, *weights.extremes] if isinstance(weights, Distribution) else weights
+            if not np.isfinite(sizes).all():
+                problem = f"what is added to {name} is infinite or NaN"
+                raise refusal(wiring.synapses, problem, "check its values")
+            if np.any(sizes) and chance > 0:
                 receptor = receptors.sum(self._read(name), factor, self._condition(name))
-                receptor.make_room_for(weights)
-                self._projections.append((receptor, weights))
+                receptor.make_room_for(sizes)
+                self._projections.append((receptor, weights, chance))
 
     def add_to(self, model: Model) -> None:
         """Add its projections."""
         wiring, sender = self._wiring, sender_of(self._pathway)
-        delays = (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
-        for receptor, weights in self._projections:
+        for receptor, weights, chance in self._projections:
+            is_rule = self._may_follow_rule() and not (isinstance(weights, np.ndarray) and weights.ndim)
             if isinstance(receptor, Sum):
-                weights, receptor = weights / receptor.scale, receptor.name
+                is_drawn = isinstance(weights, Distribution)
+                weights = weights.mapped(1 / receptor.scale) if is_drawn else weights / receptor.scale
+                receptor = receptor.name
+            delays = (is_rule and wiring.drawn_delays(self._pathway)) or (
+                (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
+            )
             keys = {"weight": weights, "delay": delays, "receptor": receptor}
-            if (
-                wiring.rule
-                and (sender, self._end) == (SOURCE, TARGET)
-                and np.ndim(weights) + np.ndim(delays) == 0
-            ):
-                wiring.rule.connect(model, keys)
+            if chance < 1:
+                keys |= {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": chance}}
+            if wiring.rule and is_rule:
+                failures = {"stream": {"p_transmit": new_stream()}} if chance < 1 else {}
+                wiring.rule.connect(model, keys | failures)
             else:
                 pairs = FromArrays(wiring.neurons(sender), wiring.neurons(self._end))
                 model.connect(wiring.group(sender).name, self._population.name, pairs, **keys)
 
-    def _additions(self) -> list[tuple[str, Any, Term]] | None:
-        """Return each variable that it adds to, with the weights and their factor, if it only adds."""
+    def _may_follow_rule(self) -> bool:
+        """Tell whether the ranks can draw its synapses with their delays."""
+        wiring, pathway = self._wiring, self._pathway
+        is_forward = (sender_of(pathway), self._end) == (SOURCE, TARGET)
+        return bool(
+            wiring.rule
+            and is_forward
+            and (wiring.drawn_delays(pathway) or not np.ndim(wiring.delays(pathway)))
+        )
+
+    def _drawn_weights(self) -> dict[str, Distribution]:
+        """Return the array that the ranks can draw as the weights, if it is the only one that differs."""
+        code, wiring = self._code, self._wiring
+        drawn = {name: it for name in code.read if (it := wiring.distribution_of(code.variables[name]))}
+        if len(drawn) != 1 or not self._may_follow_rule():
+            return {}
+        [name] = drawn
+        for statement in (it for it in self._statements if name in get_identifiers(it.expr)):
+            uses = [(ast.unparse(node), is_divisor) for node, is_divisor in _factors(parse(statement.expr))]
+            if not code.is_array(statement.var) or [it for it in uses if name in get_identifiers(it[0])] != [
+                (name, False)
+            ]:
+                return {}
+        others = (
+            it
+            for it in code.read
+            if it != name and self._is_fixed(code.variables[it]) and not self._is_own(it)
+        )
+        if any(np.ndim(wiring.values(code.variables[it], code.indices[it])) for it in others):
+            return {}
+        wiring.fixed.add(code.variables[name])
+        return drawn
+
+    def _additions(self) -> list[tuple[str, _Addition]] | None:
+        """Return each variable that it adds to, with what is added, if it only adds."""
         self._begin()
         additions = []
         for statement in self._statements:
@@ -86,10 +135,10 @@ class StaticPathway:
                 continue
             if statement.op not in ("+=", "-="):
                 return None
-            weights, factor = self._split(statement.expr)
-            if factor.draws or factor.reads & self._changed:
+            addition = self._split(f"-({statement.expr})" if statement.op == "-=" else statement.expr)
+            if addition.factor.draws or addition.factor.reads & self._changed:
                 return None
-            additions.append((statement.var, -weights if statement.op == "-=" else weights, factor))
+            additions.append((statement.var, addition))
         return additions
 
     def _for_each_spike(self) -> list[str]:
@@ -113,7 +162,8 @@ class StaticPathway:
         # The numbers that are known before the run: one for all synapses, or one for each.
         self._known = constants_of(self._code)
         for name in self._code.read:
-            if self._is_fixed(array := self._code.variables[name]) and not self._is_own(name):
+            array = self._code.variables[name]
+            if self._is_fixed(array) and not self._is_own(name) and name not in self._drawn:
                 self._known[name] = self._wiring.fixed_values(array, self._code.indices[name])
 
     def _temporary(self, statement: Any) -> Term | None:
@@ -129,17 +179,37 @@ class StaticPathway:
         self._known.pop(name, None)
         return value if value.draws or value.reads & self._changed else None
 
-    def _split(self, expression: str) -> tuple[Any, Term]:
-        """Return an expression as the product of known weights and a term."""
+    def _split(self, expression: str) -> _Addition:
+        """Return an expression as the product of known weights, a term, and a draw that lets a spike pass."""
         if (weights := self._evaluated(expression)) is not None:
-            return np.asarray(weights, np.float64)[()], number(1)
-        weights, rest = np.float64(1), number(1)
+            return _Addition(np.asarray(weights, np.float64)[()], number(1), 1)
+        weights, rest, drawn, chance = np.float64(1), number(1), None, 1.0
         for factor, is_divisor in _factors(parse(expression)):
-            if (values := self._evaluated(ast.unparse(factor))) is None:
-                rest = form("{} / {}" if is_divisor else "{} * {}", rest, self._translator.term(factor))
-            else:
+            if (text := ast.unparse(factor)) in self._drawn:
+                drawn = self._drawn[text]
+            elif (values := self._evaluated(text)) is not None:
                 weights = weights / values if is_divisor else weights * values
-        return weights, rest
+            elif not is_divisor and (passes := self._chance_of(factor)) is not None:
+                chance *= min(max(passes, 0), 1)
+                self._population.program.draws = True
+            else:
+                rest = form("{} / {}" if is_divisor else "{} * {}", rest, self._translator.term(factor))
+        # A distribution stays as it is, so that each projection draws the values that the script can read.
+        return (
+            _Addition(drawn, form("{} * {}", rest, weights), chance)
+            if drawn
+            else _Addition(weights, rest, chance)
+        )
+
+    def _chance_of(self, node: ast.expr) -> float | None:
+        """Return the p of `rand() < p`, if it is one number."""
+        match node:
+            case ast.Call(ast.Name("int"), [inner]):
+                return self._chance_of(inner)
+            case ast.Compare(ast.Call(ast.Name("rand"), []), [ast.Lt() | ast.LtE()], [bound]):
+                chance = self._evaluated(ast.unparse(bound))
+                return None if chance is None or np.ndim(chance) else float(chance)
+        return None
 
     def _evaluated(self, expression: str) -> Any:
         """Return the values of an expression, or `None` if the receptor has to work it out."""

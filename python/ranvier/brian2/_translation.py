@@ -87,9 +87,7 @@ class Translation:
         self._wirings = {name: Wiring(it, rule_of(it), schedule) for name, it in synapses.items()}
         wired = ((it, self._wirings[it.synapses.name]) for it in schedule.pathways)
         self._pathways = [(pathway, wiring) for pathway, wiring in wired if not wiring.is_empty]
-        self.longest_delays = [
-            (it, int(np.max(own.delays(it))), own.fingerprint(it)) for it, own in self._pathways
-        ]
+        self.longest_delays = [(it, own.longest_delay(it), own.fingerprint(it)) for it, own in self._pathways]
         repeated, self._deaf = spikes_to_repeat(self._pathways)
         if begin.phase > schedule.fire_phase:
             self._repeat_present_spikes(repeated, begin)
@@ -205,7 +203,7 @@ class Translation:
         learns = self._schedule.learns
         for pathway, wiring in self._pathways:
             code, deaf = pathway.codeobj, self._deaf.get(pathway.name, 0)
-            can_be_in_flight = bool(self._schedule.scripted or np.any(wiring.delays(pathway)))
+            can_be_in_flight = bool(self._schedule.scripted or wiring.longest_delay(pathway))
             self._population(pathway.source).keeps_spikes |= can_be_in_flight
             ends = sorted({code.indices[it] for it in code.written})
             if "0" in ends:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import zlib
 from typing import Any
 
@@ -9,9 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier.brian2._code import whole_group
+from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._rules import Rule, checksum_of_pairs
-from ranvier.brian2._schedule import Schedule
+from ranvier.brian2._schedule import Schedule, as_ms
 
 SOURCE, TARGET = "_presynaptic_idx", "_postsynaptic_idx"
 """Brian's names for the index arrays of the two ends."""
@@ -47,7 +49,9 @@ class Wiring:
         rule = self.rule
         is_unlisted = rule and not rule.is_listed and array in self.synapses._registered_variables
         if rule and is_unlisted and not array.read_only and array not in rule.learnt:
-            return np.dtype(array.dtype).type(rule.values.get(array, 0))
+            value = rule.values.get(array, 0)
+            if not isinstance(value, Distribution):
+                return np.dtype(array.dtype).type(value)
         values = array.get_value()
         if index in (SOURCE, TARGET) and (values != values[0]).any():
             values = values[self.neurons(index)]
@@ -57,6 +61,26 @@ class Wiring:
         """The same, for an array that the engine does not change."""
         self.fixed.add(array)
         return self.values(array, index)
+
+    def distribution_of(self, array: Any) -> Distribution | None:
+        """Return the one from which the ranks can draw the values of an array."""
+        return self.rule.distribution_of(array) if self.rule else None
+
+    def drawn_delays(self, pathway: Any) -> Distribution | None:
+        """Return the distribution of the engine's delays in ms, if the ranks can draw them."""
+        schedule, delays = self._schedule, self.distribution_of(pathway.variables["delay"])
+        if not (self.rule and delays and schedule.stride * schedule.period(pathway.clock) == 1):
+            return None
+        self.rule.delay_grid_s = self.rule.delay_grid_s or schedule.dt
+        return delays.mapped(1e3, as_ms(schedule.dt)) if self.rule.delay_grid_s == schedule.dt else None
+
+    def longest_delay(self, pathway: Any) -> int:
+        """Return a bound on the delays, in Brian's steps."""
+        if delays := self.distribution_of(pathway.variables["delay"]):
+            return math.ceil(delays.extremes[1] / pathway.clock.dt_ + 1) * self._schedule.period(
+                pathway.clock
+            )
+        return int(np.max(self.delays(pathway)))
 
     def delays(self, pathway: Any) -> Any:
         """Return the delays in Brian's steps, rounded as in Brian: one number if that is the same for all."""
@@ -71,6 +95,8 @@ class Wiring:
     def fingerprint(self, pathway: Any) -> tuple[float, int, int]:
         """Return what has to stay the same for a spike on its way to arrive as it would have."""
         pairs = self.rule.stream if self.rule else checksum_of_pairs(self.synapses)
+        if delays := self.distribution_of(pathway.variables["delay"]):
+            return self._schedule.dt, pairs, delays.stream
         return self._schedule.dt, pairs, zlib.crc32(np.atleast_1d(self.delays(pathway)).data)
 
 
