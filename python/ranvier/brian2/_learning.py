@@ -243,7 +243,9 @@ class LearningRule:
     def _size_of(self, array: Any) -> float:
         """Return the largest magnitude among an array's values."""
         drawn = self._wiring.distribution_of(array)
-        return float(np.max(np.abs(np.float64(drawn.extremes if drawn else self._wiring.values(array)))))
+        return float(
+            np.max(np.abs(np.asarray(drawn.extremes if drawn else self._wiring.values(array), float)))
+        )
 
     def _of_target(self, pathway: Any, name: str) -> Term:
         """Return a variable of the target. The synapse sees it as it was before any spike was delivered."""

@@ -59,7 +59,7 @@ class PlasticSynapses:
         self._is_rule &= all(isinstance(it, Distribution) for it in self._unlike.values())
         for name, values in self._unlike.items():
             if isinstance(values, Distribution) and not self._is_rule:
-                self._unlike[name] = self.synapses.variables[name.removesuffix("_")].get_value()
+                self._unlike[name] = self.synapses.variables[name.removesuffix("_")].get_value().copy()
 
         self._outputs: list[tuple[Sum | str, Term]] = []
         for array, passed in learning.passed.items():

@@ -21,6 +21,7 @@ from ranvier.brian2._terms import Program, Term, both, choice, form, number, var
 from ranvier.equations import NeuronModel
 from ranvier.model import Model
 from ranvier.rules import FromArrays
+from ranvier.stimulus import Sampled
 
 Indices = NDArray[np.int64]
 
@@ -160,10 +161,11 @@ class Population:
         if not self.state:
             self.program.declare("unused")
         update = self.program.assignments(self._values)
+        first_rows = {name: Sampled(it.values[:1], interval=1) for it, name in self.program.tables.items()}
         neuron_model = NeuronModel(
             f"{self.name}_model",
             "\n".join(self.program.equations),
-            params=self.program.params or None,
+            params=(self.program.params | first_rows) or None,
             threshold=" or ".join(conditions) or None,
             reset="prompted = 0" if len(indices) else None,
             receptors=receptors or None,
@@ -182,6 +184,15 @@ class Population:
             )
             pairs = FromArrays(np.arange(len(prompted)), prompted)
             model.connect(source, population, pairs, weight=1, delay=model.dt, receptor="prompt")
+
+    def whole_tables(self) -> dict[str, Sampled]:
+        """Return its tables by their paths in the model.
+
+        Each addition to a model checks them again. So `add_to` gives only their first rows, and these come
+        last.
+        """
+        names = self.program.tables.values()
+        return {f"neuron_models.{self.name}_model.params.{it}": self.program.params[it] for it in names}
 
     def values_of(self, array: Any) -> Any:
         """Return what the engine's variable for an array has to hold: one number, or one for each neuron."""

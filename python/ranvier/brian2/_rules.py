@@ -159,7 +159,7 @@ class Rule:
         self.connect(model, {"weight": 1, "delay": step_ms} | keys)
         drawn = model.synapses()
         order = order_by(drawn.target, drawn.source)
-        return Synapses(*(it[order] for it in drawn))
+        return Synapses._make(it[order] for it in drawn)
 
 
 def new_stream() -> int:

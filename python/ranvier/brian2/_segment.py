@@ -42,8 +42,8 @@ class Segment:
         self._taken, self._fixed = 0, translation.fixed
         # The spikes of each call of `advance` that had any.
         self._advanced: list[Spikes] = []
-        # The arrays that are up to date, each with a copy from before the script got it.
-        self._lent: dict[Any, NDArray[Any]] = {}
+        # The arrays that are up to date, each with its contents from before the script got it.
+        self._lent: dict[Any, bytes] = {}
         self._takers: dict[Any, Callable[[], None]] = {}
         self._givers: dict[Any, Callable[[], None]] = {}
         for population in translation.populations.values():
@@ -91,7 +91,7 @@ class Segment:
         elif array not in self._lent and (array in self._takers or array in self._fixed):
             if take := self._takers.get(array):
                 take()
-            self._lent[array] = array.get_value().copy()
+            self._lent[array] = array.get_value().tobytes()
 
     def take_back(self) -> tuple[set[Any], set[Any]]:
         """Pass on the script's changes, unless some need another model.
@@ -99,11 +99,7 @@ class Segment:
         Returns:
             The arrays that were lent, and those among them whose changes need another model.
         """
-        changed = {
-            array
-            for array, before in self._lent.items()
-            if not np.array_equal(before, array.get_value(), equal_nan=True)
-        }
+        changed = {array for array, before in self._lent.items() if before != array.get_value().tobytes()}
         built_in = {it for it in changed if it in self._fixed or it not in self._givers}
         # A rerun of the script has to give its inputs in the same order.
         for array in () if built_in else sorted(changed, key=lambda it: (it.owner.name, it.name)):

@@ -123,6 +123,9 @@ class Translation:
         for culprit, projections in self._projections:
             with _blaming(culprit):
                 projections.add_to(self.model)
+        for population in (it for it in self.populations.values() if it.program.tables):
+            with _blaming(population.group):
+                self.model.set(population.whole_tables())
 
     @property
     def fixed(self) -> set[Any]:

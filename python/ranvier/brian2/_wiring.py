@@ -55,7 +55,8 @@ class Wiring:
         values = array.get_value()
         if index in (SOURCE, TARGET) and (values != values[0]).any():
             values = values[self.neurons(index)]
-        return values if (values != values[0]).any() else values[0]
+        # A reference to the array itself would look like one that the script holds.
+        return values.copy() if (values != values[0]).any() else values[0]
 
     def fixed_values(self, array: Any, index: str) -> Any:
         """The same, for an array that the engine does not change."""
@@ -77,7 +78,7 @@ class Wiring:
     def longest_delay(self, pathway: Any) -> int:
         """Return a bound on the delays, in Brian's steps."""
         if delays := self.distribution_of(pathway.variables["delay"]):
-            return math.ceil(delays.extremes[1] / pathway.clock.dt_ + 1) * self._schedule.period(
+            return math.ceil(delays.extremes[1] / float(pathway.clock.dt_) + 1) * self._schedule.period(
                 pathway.clock
             )
         return int(np.max(self.delays(pathway)))
