@@ -39,16 +39,11 @@ impl<S: Simd> Doubles<S> {
     /// The same for whole `numbers`, each of which counts as no more than `most`.
     #[inline(always)]
     pub fn load_capped(simd: S, numbers: &[u32], most: u32) -> Self {
-        // A whole number in the low bits of this double is added to it.
-        const OFFSET: f64 = (1u64 << 52) as f64;
-        let (numbers, width) = (&numbers[..Self::LEN], S::u32s::LEN);
-        let [(a, b), (c, d)] = unrolled!(for nth in [0, 1] {
-            S::u32s::from_slice(simd, &numbers[nth * width..][..width]).min(most).widen()
-        });
-        let bits = [a, b, c, d];
-        let vectors =
-            unrolled!(for nth in [0, 1, 2, 3] (bits[nth] | OFFSET.to_bits()).bitcast::<S::f64s>() - OFFSET);
-        Self { simd, vectors }
+        let mut values = [0.0; LANES];
+        for (value, &number) in values.iter_mut().zip(&numbers[..Self::LEN]) {
+            *value = f64::from(number.min(most) as i32);
+        }
+        Self::load(simd, &values)
     }
 
     #[inline(always)]

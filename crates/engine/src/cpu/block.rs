@@ -20,7 +20,7 @@ use crate::delivery::{
 use crate::fault::first_fault;
 use crate::lock::lock;
 use crate::neurons::{self, Arrivals, Neurons, SignalScratch};
-use crate::ordered::{OrderedInput, OrderedScratch, RecentSpikes, SourceTraces};
+use crate::ordered::{OpenTasks, OrderedInput, OrderedScratch, RecentSpikes, SourceTraces};
 use crate::short_term::SourceFactors;
 use crate::{FaultKind, StateError};
 
@@ -57,6 +57,7 @@ pub struct Block {
     progress: CachePadded<Progress>,
     state: CachePadded<Mutex<BlockState>>,
     fired: CachePadded<Mutex<BlockOutput>>,
+    open_tasks: CachePadded<OpenTasks>,
     /// The input of step `s` is gathered at `s % STEPS_AHEAD`.
     coming: Vec<CachePadded<ComingStep>>,
 }
@@ -217,6 +218,7 @@ impl Block {
             progress,
             state,
             fired: CachePadded::default(),
+            open_tasks: CachePadded::default(),
             coming,
         }
     }
@@ -306,7 +308,7 @@ impl Block {
             }
             let is_divided = state.advances.is_multiple_of(DIVIDED_EVERY);
             let (mut work, mut unpublished, mut events_then) = (Work::default(), first, 0);
-            let size = self.ids.len() as u64;
+            let (size, may_be_helped) = (self.ids.len() as u64, self.is_large());
             for step in first..=last {
                 work += self.take_step(histories, step, meeting, &mut state, is_divided, scratch);
                 let events =
@@ -318,6 +320,9 @@ impl Block {
             }
 
             let BlockState { work: total, advances, sampled, update_share, .. } = &mut *state;
+            if may_be_helped {
+                work.deliver += self.open_tasks.take_time();
+            }
             let busy = work.deliver + began.elapsed();
             if is_divided {
                 *sampled += Work { deliver: busy.saturating_sub(work.update), ..work };
@@ -370,7 +375,7 @@ impl Block {
         coming.prepared_at.store(0, Relaxed);
         drop(input);
         let static_events = sums.events;
-        let sources = RecentSpikes { histories, history_of: &self.history_of, traces: &self.traces, until };
+        let sources = self.recent_spikes(histories, until);
         if step == 1 {
             let read = |recordable, values: &mut [f64]| neurons.read_all(recordable, 0, values);
             ordered.iter_mut().for_each(|input| input.follow(0, &[], &read, ordered_scratch));
@@ -423,8 +428,7 @@ impl Block {
     ) -> T {
         let mut input = lock(&self.coming[((step + 1) % STEPS_AHEAD) as usize].input);
         let unordered = self.inputs.preview(histories, &mut input.0, delivery);
-        let sources =
-            RecentSpikes { histories, history_of: &self.history_of, traces: &self.traces, until: step };
+        let sources = self.recent_spikes(histories, step);
         let mut others = self.inputs.no_sums(delivery);
         ordered.iter_mut().for_each(|input| input.preview(step + 1, &sources, &mut others, scratch));
         let shown = show(neurons, Arrivals { sums: &[unordered, &others], quantum: self.scale.quantum() });
@@ -433,6 +437,17 @@ impl Block {
         }
         delivery.sums.give_back(others);
         shown
+    }
+
+    fn recent_spikes<'a>(&'a self, histories: &'a [SpikeHistory], until: Step) -> RecentSpikes<'a> {
+        let Self { history_of, traces, open_tasks, .. } = self;
+        RecentSpikes { histories, history_of, traces, open_tasks, until }
+    }
+
+    /// Takes the spikes of one plastic projection through its synapses, for the thread that is advancing the block. Says whether
+    /// there was such work.
+    pub fn help(&self, scratch: &mut ThreadScratch) -> bool {
+        self.is_large() && self.open_tasks.has_any() && self.open_tasks.help(&mut scratch.ordered)
     }
 
     /// Gathers what is known of the input of one coming step. Says whether there was such work.

@@ -6,7 +6,8 @@
 //!
 //! 1. advance a block of its own, first to the step that the caller waits for and then beyond;
 //! 2. prepare the coming steps of its own blocks, from the older spikes;
-//! 3. steal a block that its owner has not got round to, or prepare steps of a large block of another thread.
+//! 3. steal a block that its owner has not got round to, or help with a large block of another thread: with the plastic synapses
+//!    of the step at hand, or by preparing later steps.
 //!
 //! So a thread that is slow, asleep or without a core is never waited for. A thief keeps the block, which is in its
 //! cache by then, so the shares follow hot spots and slow cores within a few steps. A general thread pool would take
@@ -202,7 +203,8 @@ impl<'a> Turn<'a> {
             let has_worked = self.advance_own()
                 || self.go_ahead()
                 || steals_first && self.steal(None)
-                || self.may_prepare() && self.prepare(false);
+                || self.may_prepare() && self.prepare(false)
+                || steals_first && self.help();
             if !has_worked && !self.idle(&is_over) {
                 return false;
             }
@@ -284,6 +286,12 @@ impl<'a> Turn<'a> {
         has_worked
     }
 
+    /// Does one task for a block that another thread is advancing. The caller helps only with the blocks that it waits for.
+    fn help(&mut self) -> bool {
+        let (blocks, furthest) = (self.blocks, self.furthest());
+        self.others().any(|at| blocks[at].step() < furthest && blocks[at].help(&mut self.worker.scratch))
+    }
+
     /// The caller is the thread that will send the spikes. Once its own blocks are done it only helps to finish
     /// the others, for preparing could keep it busy long after they have.
     fn may_prepare(&self) -> bool {
@@ -327,7 +335,7 @@ impl<'a> Turn<'a> {
                 (0..4).for_each(|_| std::hint::spin_loop());
             }
             let overdue = seen_ready.filter(|&(at, step)| self.blocks[at].step() == step).map(|(at, _)| at);
-            if self.steal(overdue) || self.may_prepare() && self.prepare(true) {
+            if self.steal(overdue) || self.help() || self.may_prepare() && self.prepare(true) {
                 return true;
             }
             let ready = self.others().filter(|&at| self.is_ready(at)).map(|at| (at, self.blocks[at].step()));

@@ -1,5 +1,7 @@
 //! What measured times would lead to is brought about by hand here, so that it happens on any machine.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -127,6 +129,45 @@ fn only_blocks_that_learn_have_several_segments() {
     };
     assert!(largest("stdp_synapse") > crate::sums::SEGMENT);
     assert_eq!(["static_synapse", "tsodyks_synapse"].map(largest), [crate::sums::SEGMENT; 2]);
+}
+
+#[test]
+fn a_thread_that_helps_with_plastic_synapses_changes_no_bit() {
+    let projection = |(model, delay_ms): (&str, f64)| {
+        json!({"source": "E", "target": "E", "rule": {"fixed_indegree": 8}, "weight": 20, "synapse_model": model,
+            "delay": {"uniform": {"min": 0.4, "max": delay_ms}}})
+    };
+    let models = ["stdp_synapse", "stdp_triplet_synapse", "stdp_nn_symm_synapse"];
+    let model = json!({
+        "populations": [{"name": "E", "size": 16_000, "model": "iaf_psc_exp", "initial": {"V_m": {"uniform": {"min": -70, "max": -55}}},
+            "params": {"I_e": {"uniform": {"min": 400, "max": 900}}}}],
+        "projections": Vec::from_iter(models.into_iter().flat_map(|it| [0.4, 1.0, 3.0, 6.0].map(|delay_ms| projection((it, delay_ms)))))});
+    let network = Arc::new(Model::from_tree(model).unwrap().check().unwrap());
+    let build = || CpuEngine::build(Arc::clone(&network), 7, &[0..16_000; 1], &Config::default(), 0).unwrap();
+    let outcome = |mut engine: CpuEngine, spikes: Vec<Spike>| {
+        let columns = engine.save(&[0..16_000; 1]).into_iter().flat_map(|states| states.columns);
+        (spikes, Vec::from_iter(columns.map(|column| column.values)))
+    };
+
+    let (mut engine, mut spikes) = (build(), Vec::new());
+    let (scheduler, tasks, is_over) =
+        (Arc::clone(&engine.scheduler), AtomicUsize::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _stop = scopeguard::guard((), |()| is_over.store(true, Relaxed));
+        let helper = scope.spawn(|| {
+            let mut scratch = Box::<block::ThreadScratch>::default();
+            while !is_over.load(Relaxed) {
+                tasks.fetch_add(scheduler.read().blocks[0].help(&mut scratch).into(), Relaxed);
+            }
+        });
+        // It goes on until the helper has had its turns, however busy the machine is.
+        while engine.step < 300 || tasks.load(Relaxed) < 40 && !helper.is_finished() {
+            engine.advance(engine.step + 50, &mut spikes).unwrap();
+        }
+    });
+    let (mut alone, mut own_spikes) = (build(), Vec::new());
+    alone.advance(engine.step, &mut own_spikes).unwrap();
+    assert!(outcome(engine, spikes) == outcome(alone, own_spikes));
 }
 
 #[test]

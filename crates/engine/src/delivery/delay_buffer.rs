@@ -246,8 +246,11 @@ fn push_while_room<T: Pod>(
             return true;
         }
         *end += width;
-        // Large buffers are far from the cache. Nearly every line has an event that asks for the next.
-        if nth % 4 == 0 {
+        // Large buffers are far from the cache, and writes wait for their lines one after the other. Nearly every line of entries has
+        // an event that asks for the next. Wider events go to more buckets, so each asks for its own line or for the next.
+        if width > 1 {
+            hints::prefetch(store, at / width + 2);
+        } else if nth % 4 == 0 {
             hints::prefetch(store, (at + LANES) / width);
         }
         store[at / width] = event;

@@ -12,7 +12,7 @@
 use fearless_simd::Level;
 use ranvier_model::{Projection, Receptor, Value};
 use ranvier_random::{Draws, InverseCdf};
-use ranvier_simd::{Aligned, LANES, dispatch, hints};
+use ranvier_simd::{Aligned, LANES, dispatch, hints, unrolled};
 use ranvier_wiring::{
     BATCH, ComputedWeights, FixedPointScale, MOST_NEURONS, SynapseBatch, TARGET_MASK, weight_inverse_cdf,
 };
@@ -64,6 +64,9 @@ pub struct WeightScratch {
 }
 
 impl Weights {
+    /// A weight just below a power of two can be rounded up to one count more than this, which is all that a line has bits for.
+    pub const MOST_COUNT: i64 = i64::MAX / MOST_NEURONS as i64;
+
     pub fn new(projection: &Projection, scale: FixedPointScale) -> Self {
         match (&projection.weight, ComputedWeights::of(projection)) {
             (_, Some(computed)) => Self::Computed(computed.counts_a_unit(scale)),
@@ -75,9 +78,7 @@ impl Weights {
     /// One line for [`Self::Listed`].
     #[inline(always)]
     pub fn line(target: u32, count: i64) -> i64 {
-        // A weight just below a power of two can be rounded up to one count more than a line has bits for.
-        const MOST: i64 = i64::MAX / MOST_NEURONS as i64;
-        count.clamp(-MOST, MOST) * i64::from(MOST_NEURONS) + i64::from(target)
+        count.clamp(-Self::MOST_COUNT, Self::MOST_COUNT) * i64::from(MOST_NEURONS) + i64::from(target)
     }
 
     /// The target and the count of a line.
@@ -126,6 +127,28 @@ impl Weights {
         }
     }
 
+    /// The same for a `batch` whose pairs of entries are lines. It fetches the next entries on the side.
+    #[inline(never)]
+    pub fn add_explicit(batch: Entries, to: Destination, sums: &mut Sums) {
+        let line = |&pair: &[u32; 2]| bytemuck::cast(pair);
+        let (mut pairs, mut fetched) = (batch.room[..batch.len].as_chunks::<2>().0, 0);
+        if let Receptor::Index(receptor) = to.receptor {
+            let (sums, eights) = (sums.of_segment(receptor, to.first_place), pairs.as_chunks::<8>());
+            let Some(mask) = sums.len().checked_sub(1) else { return };
+            for pairs in eights.0 {
+                if fetched < batch.next.len() {
+                    hints::prefetch(batch.next, fetched);
+                }
+                fetched += LANES;
+                let lines: [i64; 8] = unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] line(&pairs[nth]));
+                lines.into_iter().for_each(|line| sums[line as usize & mask] += Self::of_line(line).1);
+            }
+            pairs = eights.1;
+        }
+        batch.prefetch_next(fetched);
+        Self::add_lines(pairs.iter().map(line), to, sums);
+    }
+
     /// Adds the weight of each entry to its target's sum.
     pub fn add(
         &self,
@@ -154,10 +177,7 @@ impl Weights {
                     &mut scratch.prefetcher,
                 );
             }
-            (Self::Explicit, _) => {
-                batch.prefetch_next(0);
-                Self::add_lines(entries.as_chunks::<2>().0.iter().map(|&pair| bytemuck::cast(pair)), to, sums)
-            }
+            (Self::Explicit, _) => Self::add_explicit(batch, to, sums),
             (Self::Drawn(_) | Self::Computed(_) | Self::Listed(_), _) => {
                 batch.prefetch_next(0);
                 Self::add_lines(self.lines(level, batch, scratch).iter().copied(), to, sums)

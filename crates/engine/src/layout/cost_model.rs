@@ -3,7 +3,7 @@
 use ranvier_model::Network;
 use ranvier_wiring::{self as wiring, MOST_NEURONS};
 
-use super::{PRICES, Prices, memory, spikes_each};
+use super::{PRICES, Prices, cut, memory, spikes_each};
 use crate::delivery::{InputKind, InputSpec};
 
 /// Says what a step of each population of one network costs, at any rates.
@@ -65,8 +65,7 @@ impl CostModel {
     pub fn at_rates(&self, network: &Network, rates_hz: &[f64]) -> Vec<PopulationCost> {
         let spikes_each = spikes_each(network, rates_hz);
         let costs = self.inputs.iter().zip(&network.populations).map(|(inputs, population)| {
-            let all = population.neurons.len() as f64;
-            let blocks = (all / f64::from(MOST_NEURONS)).max(1.0);
+            let (all, largest_block) = (population.neurons.len() as f64, cut::largest_block(inputs));
             // A long range is several blocks, each of which pays the fixed cost again.
             let fixed_ns = self.prices.block_ns + self.prices.input_ns * inputs.len() as f64;
             let neuron_ns = self.prices.update_ns(population) + fixed_ns / f64::from(MOST_NEURONS);
@@ -80,6 +79,9 @@ impl CostModel {
             };
             for spec in inputs {
                 let targets = spec.targets_in(&population.neurons);
+                // Only a block with plastic synapses can be wider than a segment.
+                let widest = f64::from(if spec.is_ordered { largest_block } else { MOST_NEURONS });
+                let blocks = (all / widest).max(1.0);
                 let in_block = (targets.len() as f64 / blocks).ceil() as usize;
                 let spikes = spec.spikes(&spikes_each, in_block);
                 let stored_ns = blocks * self.prices.stored_ns(spec, spikes, in_block);
@@ -88,8 +90,7 @@ impl CostModel {
                 let quarter_ns = self.prices.stored_ns(spec, spec.spikes(&spikes_each, quarter), quarter);
                 let lookups_ns = ((4.0 * quarter_ns - stored_ns / blocks) / 3.0).max(0.0);
                 total.stored.fixed_ns += lookups_ns;
-                total.stored.neuron_ns +=
-                    (stored_ns - blocks * lookups_ns) / all + lookups_ns / f64::from(MOST_NEURONS);
+                total.stored.neuron_ns += (stored_ns - blocks * lookups_ns) / all + lookups_ns / widest;
                 total.stored_bytes_each += blocks * memory::stored_bytes(network, spec, in_block) / all;
                 if spec.is_ordered {
                     total.ordered_ns += stored_ns / all;

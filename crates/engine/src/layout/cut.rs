@@ -15,11 +15,11 @@ const GRAINS: [u32; 4] = [MOST_NEURONS, 2048, 512, FINEST_GRAIN];
 /// Shares of so many whole blocks are even enough.
 const MANY_BLOCKS: usize = 8;
 
-/// Threads cannot share a block's ordered input, and to split it later means building it again. So a thread's share is
-/// cut into so many blocks, which a hot spot can spread over others...
+/// Threads can share only a part of a block's ordered input, and to split the block later means building it again. So a thread's share
+/// is cut into so many blocks, which a hot spot can spread over others...
 const ORDERED_BLOCKS_A_SHARE: f64 = 4.0;
-/// ...unless that leaves a source fewer synapses than this on one of them.
-const LEAST_ORDERED_ROW: f64 = 16.0;
+/// ...unless their thinner rows make them this many times as dear.
+const DEAREST_ORDERED_PARTS: f64 = 1.05;
 
 /// A plastic row is read from memory and written back, at a price for each row. So where rows are thin, a block may have several
 /// segments. With more neurons than this, its own state would no longer stay in a core's cache.
@@ -72,12 +72,12 @@ impl EngineLayout {
 
     /// Into how many parts a block is cut for the sake of its ordered inputs.
     fn ordered_parts(&self, block: &BlockLayout, share_ns: f64) -> u32 {
-        let ordered = self.inputs_onto(block).filter(|(spec, ..)| spec.is_ordered && !spec.is_list());
-        let (synapses, sources) = ordered.fold((0.0, 0.0), |(synapses, sources), (spec, targets, _)| {
-            (synapses + spec.synapses(targets.len()), sources + spec.sources_near(targets.len()))
-        });
-        let for_threads = (ORDERED_BLOCKS_A_SHARE * block.step_ns / share_ns).round();
-        for_threads.min(synapses / f64::max(sources, 1.0) / LEAST_ORDERED_ROW) as u32
+        let has_ordered = self.inputs_onto(block).any(|(spec, ..)| spec.is_ordered && !spec.is_list());
+        let most =
+            if has_ordered { (ORDERED_BLOCKS_A_SHARE * block.step_ns / share_ns).round() as u32 } else { 1 };
+        let is_cheap =
+            |&count: &u32| sum_ns(&self.parts(block, count)) <= DEAREST_ORDERED_PARTS * block.step_ns;
+        (2..=most).rev().find(is_cheap).unwrap_or(1)
     }
 
     /// Gives one thread after the other as much of some `pieces` as it can do in `most_ns`, and at least one `grain`.

@@ -3,6 +3,7 @@
 //!
 //! Static synapses are delivered by any thread, ahead of time and in any order, and again after a restart. An input
 //! with a state of its own cannot be. So it takes its steps together with the block's neurons, and is saved with them.
+//! Other threads can only help the block's own thread with the step at hand.
 
 mod drawn;
 mod pending;
@@ -25,8 +26,8 @@ pub use self::sizes::{
     TracedSources, archive_bytes, awaited_ms_each, bytes, probe_bytes, saved_bytes_each, source_bytes,
     usual_archive_bytes_each,
 };
+pub use self::stdp::{OpenTasks, SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses};
 use self::stdp::{ReadVariable, StdpInput, StdpScratch};
-pub use self::stdp::{SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses};
 use self::tsodyks::TsodyksInput;
 use crate::delivery::SpikeHistory;
 use crate::sums::Sums;
@@ -152,6 +153,8 @@ pub struct RecentSpikes<'a> {
     pub(crate) histories: &'a [SpikeHistory],
     pub(crate) history_of: &'a BTreeMap<usize, usize>,
     pub(crate) traces: &'a SourceTraces,
+    /// Where the block offers work to idle threads.
+    pub(crate) open_tasks: &'a OpenTasks,
     /// The step at which the threads next meet. No input may work ahead of it.
     pub(crate) until: Step,
 }

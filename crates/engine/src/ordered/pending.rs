@@ -47,8 +47,13 @@ impl Buckets {
     /// The line and the bucket of an event with a `count` for the target at a `place`, which is due so many steps `later` than the coming one.
     #[inline(always)]
     pub fn file(self, place: u32, count: i64, later: Step) -> (i64, u32) {
-        let bucket = later.wrapping_mul(self.segments).wrapping_add(place / SEGMENT as u32);
-        (Weights::line(place % SEGMENT as u32, count), bucket)
+        (Weights::line(place % SEGMENT as u32, count), self.number(place, later))
+    }
+
+    /// Only the bucket.
+    #[inline(always)]
+    pub fn number(self, place: u32, later: Step) -> u32 {
+        later.wrapping_mul(self.segments).wrapping_add(place / SEGMENT as u32)
     }
 
     /// Whether events that are in the order of their steps are also in that of their buckets.
@@ -120,9 +125,8 @@ impl PendingEvents {
         for segment in 0..self.buckets.segments {
             let to = self.destination(segment);
             self.buffer.drain(self.buffer.bucket_of(self.coming), |entries| {
-                let lines = bytemuck::cast_slice(&entries.room[..entries.len]);
-                entries.prefetch_next(0);
-                add(to, lines, sums);
+                sums.events += entries.len as u64 / 2;
+                Weights::add_explicit(entries, to, sums);
             });
             self.coming = self.coming.wrapping_add(1);
         }

@@ -82,6 +82,10 @@ impl Block {
         is_due
     }
 
+    pub fn help(&self, _: &mut ThreadScratch) -> bool {
+        false
+    }
+
     pub fn prepare(&self, _: &[SpikeHistory], _: bool, _: bool, _: &mut ThreadScratch) -> bool {
         false
     }

@@ -1,71 +1,145 @@
-//! The projections onto a block that have spikes to take, as a pipeline.
+//! The projections onto a block that have spikes to take before a step.
 //!
-//! A spike misses the cache twice, in the index of the rows and in its row. So while one projection is computed, the first rows of
-//! the next are fetched, and the index of the one after that.
+//! The block's thread takes them as a pipeline. A spike misses the cache twice, in the index of the rows and in its row. So while one
+//! projection is computed, the first rows of the next are fetched, and the index of the one after that.
+//!
+//! It begins with the largest. Meanwhile idle threads may [help](super::helping) with the smallest.
 
-use super::batch::RowScratch;
+use std::cmp::Reverse;
+
+use ranvier_model::Step;
+
+use super::StdpInput;
+use super::helping::OpenTasks;
 use super::presynaptic::PresynapticSpike;
-use super::projection::PlasticProjection;
+use super::projection::{PlasticProjection, StdpScratch};
 use super::rows::Rows;
+use crate::ordered::pending::PendingEvents;
 
+/// The part of a thread's working space that holds the agenda of the block that it is advancing.
 #[derive(Default)]
 pub struct Agenda {
-    /// The first `len` are in use. The others keep their memory.
-    items: Vec<Item>,
-    len: usize,
-    /// How many have been handed out.
-    taken: usize,
-    /// Those of the next item.
+    /// The spikes of each projection that has any, by its number among those of the block's input.
+    due: Vec<(usize, TaskLists)>,
+    tasks: Vec<Task>,
+    spare: Vec<TaskLists>,
+    /// Those of the next task.
     rows: Rows,
 }
 
+/// A projection with spikes to take. It has been taken out of its block's input, so that any thread can have it.
+pub struct Task {
+    /// Its number in that input.
+    number: usize,
+    pub projection: Box<PlasticProjection>,
+    pub lists: TaskLists,
+}
+
 #[derive(Default)]
-struct Item {
-    /// Its number among those of the block's input.
-    projection: usize,
-    spikes: Vec<PresynapticSpike>,
-    notes: Vec<f64>,
+pub struct TaskLists {
+    pub spikes: Vec<PresynapticSpike>,
+    pub notes: Vec<f64>,
+    /// The events that the synapses have passed on, if another thread has taken the spikes through them.
+    pub lines: Vec<i64>,
+    pub buckets: Vec<u32>,
 }
 
 impl Agenda {
-    /// Adds a `projection` with the spikes and the notes that `find` gives, if there are any.
-    pub fn add(&mut self, projection: usize, find: impl FnOnce(&mut Vec<PresynapticSpike>, &mut Vec<f64>)) {
-        if self.items.len() == self.len {
-            self.items.push(Item::default());
-        }
-        let item = &mut self.items[self.len];
-        item.projection = projection;
-        find(&mut item.spikes, &mut item.notes);
-        self.len += usize::from(!item.spikes.is_empty());
+    /// Adds the projection with this `number`, if `find` gives it any spikes, with their notes. The numbers must ascend.
+    pub fn add(&mut self, number: usize, find: impl FnOnce(&mut Vec<PresynapticSpike>, &mut Vec<f64>)) {
+        let mut lists = self.spare.pop().unwrap_or_default();
+        find(&mut lists.spikes, &mut lists.notes);
+        if lists.spikes.is_empty() { self.spare.push(lists) } else { self.due.push((number, lists)) }
+    }
+}
+
+impl Task {
+    /// Has the memory in which its rows are looked up fetched along with some other `rows`.
+    pub fn queue_index(&self, rows: &mut Rows) {
+        let sources = self.lists.spikes.iter().map(|spike| spike.source);
+        self.projection.synapses.table.queue_index(sources, &mut rows.memory);
     }
 
-    /// Gives the number of the next of the `projections`, and puts its spikes and its rows into the `scratch`. After the last it is empty again.
-    pub fn next(&mut self, projections: &[PlasticProjection], scratch: &mut RowScratch) -> Option<usize> {
-        let Self { items, len, taken, rows } = self;
-        let table = |item: &Item| &projections[item.projection].synapses.table;
-        let queue_index = |item: &Item, rows: &mut Rows| {
-            table(item).queue_index(item.spikes.iter().map(|spike| spike.source), &mut rows.memory);
-        };
-        let Some((item, later)) = items[*taken..*len].split_first_mut() else {
-            (*len, *taken) = (0, 0);
-            return None;
-        };
-        if *taken == 0 {
-            scratch.rows.memory.clear();
-            [&*item].into_iter().chain(later.first()).for_each(|it| queue_index(it, &mut scratch.rows));
-            scratch.rows.memory.fetch_all();
-            rows.find(table(item), &item.spikes);
+    pub fn find_rows(&self, rows: &mut Rows) {
+        rows.find(&self.projection.synapses.table, &self.lists.spikes);
+    }
+
+    /// Puts its spikes into the `scratch`.
+    pub fn hand_spikes_to(&mut self, scratch: &mut StdpScratch) {
+        std::mem::swap(&mut scratch.common.spikes, &mut self.lists.spikes);
+        std::mem::swap(&mut scratch.common.notes, &mut self.lists.notes);
+    }
+}
+
+impl StdpInput {
+    /// Takes the spikes on the agenda through their synapses, before the `coming` step. Others can help with the `open` tasks.
+    pub(super) fn work_through_agenda(&mut self, coming: Step, open: &OpenTasks, scratch: &mut StdpScratch) {
+        if scratch.agenda.due.is_empty() {
+            return;
         }
-        scratch.rows.memory.fetch_all();
-        std::mem::swap(&mut scratch.rows, rows);
-        std::mem::swap(&mut scratch.spikes, &mut item.spikes);
-        std::mem::swap(&mut scratch.notes, &mut item.notes);
-        if let Some(next) = later.first() {
-            rows.find(table(next), &next.spikes);
-            later.get(1).into_iter().for_each(|it| queue_index(it, &mut scratch.rows));
-            scratch.rows.fetch_start_of(rows);
+        let mut tasks = std::mem::take(&mut scratch.agenda.tasks);
+        let due = scratch.agenda.due.drain(..).rev();
+        tasks.extend(due.map(|(number, lists)| Task {
+            number,
+            projection: self.projections.remove(number),
+            lists,
+        }));
+        tasks.sort_unstable_by_key(|it| {
+            Reverse((it.projection.mean_row * it.lists.spikes.len() as f64) as u64)
+        });
+        // The pipeline needs two at once.
+        let is_offered = tasks.len() > 2;
+        if is_offered {
+            open.offer(tasks.drain(2..), &self.targets, coming);
         }
-        *taken += 1;
-        Some(item.projection)
+        scratch.common.rows.memory.clear();
+        tasks.iter().for_each(|task| task.queue_index(&mut scratch.common.rows));
+        scratch.common.rows.memory.fetch_all();
+        tasks[0].find_rows(&mut scratch.agenda.rows);
+
+        let mut nth = 0;
+        while nth < tasks.len() {
+            let (rows, next_rows) = (&mut scratch.common.rows, &mut scratch.agenda.rows);
+            rows.memory.fetch_all();
+            std::mem::swap(rows, next_rows);
+            if let Some(next) = tasks.get(nth + 1) {
+                next.find_rows(next_rows);
+                open.peek(|task| task.queue_index(rows));
+                rows.fetch_start_of(next_rows);
+            }
+            tasks[nth].hand_spikes_to(scratch);
+            let projection = &mut tasks[nth].projection;
+            let mut file = filing(&mut self.pending, projection);
+            projection.transmit(&self.targets.before(coming), scratch, &mut file);
+            tasks.extend(open.take_first());
+            nth += 1;
+        }
+
+        if is_offered {
+            open.take_back(&self.targets, &mut tasks);
+        }
+        tasks.sort_unstable_by_key(|task| task.number);
+        for Task { number, projection, mut lists } in tasks.drain(..) {
+            filing(&mut self.pending, &projection)(&lists.lines, &mut lists.buckets);
+            lists.lines.clear();
+            lists.buckets.clear();
+            self.projections.insert(number, projection);
+            scratch.agenda.spare.push(lists);
+        }
+        scratch.agenda.tasks = tasks;
+    }
+}
+
+/// What puts the events of a `projection` into the right one of some `queues`.
+fn filing<'a>(
+    queues: &'a mut [PendingEvents],
+    projection: &PlasticProjection,
+) -> impl FnMut(&[i64], &mut [u32]) + use<'a> {
+    let pending =
+        queues.iter_mut().find(|it| it.receptor == projection.receptor).expect("each receptor has a queue");
+    let has_one_delay = projection.synapses.longest_delay == projection.synapses.table.least_delay;
+    let are_sorted = has_one_delay && pending.buckets.follow_steps();
+    move |lines, buckets| {
+        if are_sorted { pending.push_sorted(lines, buckets) } else { pending.push(lines, buckets) }
     }
 }

@@ -12,7 +12,9 @@ use super::rows::{BATCH, Column, RowPart, Rows, Slots, Words, column};
 use super::synapses::PlasticSynapses;
 use super::target_variables::TargetVariables;
 use crate::FaultKind;
+use crate::delivery::Weights;
 use crate::ordered::pending::Buckets;
+use crate::sums::SEGMENT;
 
 /// The part of a thread's working space that all rules use.
 #[derive(Default)]
@@ -111,12 +113,16 @@ impl PlasticSynapses {
             // An event is due after its delay, and after the lag of the targets' input.
             let (counts_a_weight, offset) = (self.counts_a_weight, self.input_lag.wrapping_sub(coming));
             let buckets = Buckets::new(self.table.neurons.len());
+            let (most_count, least_count) = (Weights::MOST_COUNT as f64, -Weights::MOST_COUNT as f64);
             for at in 0..slots.len.next_multiple_of(LANES).min(SLOTS) {
-                // No weight has 2⁵¹ quanta, so adding this rounds it and leaves the count in the low bits.
+                let count = weights[at] * counts_a_weight;
+                let count = if count < most_count { count } else { most_count };
+                let count = if count > least_count { count } else { least_count };
+                // Adding this rounds a count, and leaves it in the low bits. Its own bits are shifted out of a line.
                 const ROUNDER: f64 = (3u64 << 51) as f64;
-                let count = ((weights[at] * counts_a_weight + ROUNDER).to_bits() as i64).wrapping_sub(ROUNDER.to_bits() as i64);
-                let later = fired[at].wrapping_add(words.delay(at)).wrapping_add(offset);
-                (lines[at], fired[at]) = buckets.file(words.place(at) as u32, count, later);
+                let (place, later) = (words.place(at) as u32, fired[at].wrapping_add(words.delay(at)).wrapping_add(offset));
+                lines[at] = ((count + ROUNDER).to_bits() << SEGMENT.ilog2() | u64::from(place % SEGMENT as u32)) as i64;
+                fired[at] = buckets.number(place, later);
             }
         });
         pass_on(&batch.lines[..batch.slots.len], &mut batch.fired[..batch.slots.len]);

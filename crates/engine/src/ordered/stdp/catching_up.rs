@@ -124,7 +124,7 @@ impl StdpInput {
 
     /// Has all synapses catch up with the step `now`, and their targets forget the events that all have seen.
     fn catch_up_with(&mut self, now: Step) {
-        let Self { projections, targets, .. } = self;
+        let (projections, targets) = (&mut self.projections, &mut *self.targets);
         let scratch = &mut Box::default();
         for projection in projections.iter_mut() {
             projection.visit(Event::Read, now, None, &targets.before(now + 1), scratch);

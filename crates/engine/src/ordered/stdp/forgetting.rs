@@ -11,7 +11,7 @@ use std::ops::Range;
 use ranvier_model::{Step, TraceRule};
 
 use super::decay::LIFETIME_TAUS;
-use super::{SourceTraces, StdpInput, TargetHistory};
+use super::{SourceTraces, StdpInput};
 
 /// Whatever is known of its sources, a target is given room for so many awaited spikes...
 pub const USUALLY_AWAITED: usize = 64;
@@ -38,7 +38,8 @@ pub fn awaited_ms(rule: &TraceRule, sources: f64, ages: &[(Range<f64>, f64)]) ->
 impl StdpInput {
     /// Sweeps the archives after this `step`, which all blocks have reached.
     pub(super) fn sweep(&mut self, step: Step, traces: &SourceTraces) {
-        let Self { targets: TargetHistory { archives, .. }, projections, sweep_steps, .. } = self;
+        let Self { targets, projections, sweep_steps, .. } = self;
+        let archives = &mut targets.archives;
         // Every second sweep looks back twice as far, every fourth four times, and so on. So an archive that grows slowly
         // has its turn rarely, and nobody has to remember when that last was.
         let since = step - (*sweep_steps << (step / *sweep_steps).trailing_zeros());

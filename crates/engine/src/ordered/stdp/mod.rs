@@ -22,6 +22,7 @@ mod decay;
 mod equations;
 mod event_values;
 mod forgetting;
+mod helping;
 mod intervals;
 mod pairing;
 mod presynaptic;
@@ -55,6 +56,8 @@ pub use self::equations::Numbering;
 pub use self::event_values::EventValues;
 pub use self::forgetting::awaited_ms;
 use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
+pub use self::helping::OpenTasks;
+use self::helping::SharedTargets;
 pub use self::presynaptic::{SourceTraces, Synapses};
 pub use self::projection::StdpScratch;
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
@@ -70,8 +73,9 @@ use crate::{FaultKind, StateError};
 /// Plastic synapses onto one block that need the same of their targets. All have built-in rules, or all follow equations.
 pub struct StdpInput {
     neurons: Range<NeuronId>,
-    projections: Vec<PlasticProjection>,
-    targets: TargetHistory,
+    #[expect(clippy::vec_box, reason = "each is moved out for its spikes, and back")]
+    projections: Vec<Box<PlasticProjection>>,
+    targets: SharedTargets,
     /// The archives are swept at the multiples of this.
     sweep_steps: Step,
     /// One for each receptor.
@@ -110,7 +114,10 @@ impl StdpInput {
     /// There must be at least one listing, and all must have the same targets.
     pub fn new(listings: &[Listing]) -> Result<Self, ModelError> {
         let (network, first) = (listings[0].network, listings[0].index);
-        let mut projections = listings.iter().map(PlasticProjection::new).collect::<Result<Vec<_>, _>>()?;
+        let mut projections = listings
+            .iter()
+            .map(|it| PlasticProjection::new(it).map(Box::new))
+            .collect::<Result<Vec<_>, _>>()?;
         let trace_rule = network.projections[first].trace_rule();
         let prefix = trace_rule.map_or_else(|| ColumnNames(first).of("targets."), |_| "stdp.".to_owned());
         let mut pending = Vec::<PendingEvents>::new();
@@ -158,7 +165,15 @@ impl StdpInput {
             }
         }
         let sweep_steps = sweep_steps(network);
-        let mut input = Self { neurons, projections, targets, sweep_steps, pending, prefix, behind: None };
+        let mut input = Self {
+            neurons,
+            projections,
+            targets: targets.into(),
+            sweep_steps,
+            pending,
+            prefix,
+            behind: None,
+        };
         input.note_forms();
         Ok(input)
     }
@@ -180,8 +195,8 @@ impl OrderedInput for StdpInput {
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
         let (targets, scratch) = (self.targets.before(step), scratch.stdp());
         // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
-        let is_due = |it: &&PlasticProjection| it.steps_done == 0 && !it.synapses.is_empty();
-        for projection in self.projections.iter().filter(is_due) {
+        let is_due = |it: &PlasticProjection| it.steps_done == 0 && !it.synapses.is_empty();
+        for projection in self.projections.iter().filter(|it| is_due(it)) {
             let through =
                 projection.last_to_learn(step, sources).saturating_sub(projection.synapses.lookahead);
             sources.traces.of(projection.index).try_follow(sources.history(projection.source), through);
@@ -211,25 +226,11 @@ impl OrderedInput for StdpInput {
                 .agenda
                 .add(nth, |spikes, notes| projection.find_spikes(sources, [step, last], spikes, notes));
         }
-        while let Some(nth) = scratch.agenda.next(&self.projections, &mut scratch.common) {
-            let projection = &mut self.projections[nth];
-            let pending = self
-                .pending
-                .iter_mut()
-                .find(|it| it.receptor == projection.receptor)
-                .expect("each receptor has a queue");
-            let has_one_delay = projection.synapses.longest_delay == projection.synapses.table.least_delay;
-            projection.transmit(&targets, scratch, &mut |lines, buckets| match has_one_delay
-                && pending.buckets.follow_steps()
-            {
-                true => pending.push_sorted(lines, buckets),
-                false => pending.push(lines, buckets),
-            });
-        }
+        self.work_through_agenda(step, sources.open_tasks, scratch);
         for projection in
             self.projections.iter_mut().filter(|it| it.deliver_steps.is_some() && !it.synapses.is_empty())
         {
-            projection.end_interval(sources, &targets, scratch);
+            projection.end_interval(sources, &self.targets.before(step), scratch);
         }
         if has_new_forms {
             self.note_forms();
@@ -286,7 +287,7 @@ impl OrderedInput for StdpInput {
     }
 
     fn follow(&mut self, step: Step, fired: &[Spike], read: &ReadVariable, scratch: &mut OrderedScratch) {
-        let (TargetHistory { archives, decay, variables }, scratch) = (&mut self.targets, scratch.stdp());
+        let (TargetHistory { archives, decay, variables }, scratch) = (&mut *self.targets, scratch.stdp());
         scratch.places.clear();
         scratch.places.extend(fired.iter().map(|spike| (spike.neuron - self.neurons.start) as usize));
         variables.follow(step, read, &mut scratch.places, &mut |place, name| {

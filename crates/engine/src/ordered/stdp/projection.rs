@@ -43,6 +43,8 @@ pub struct PlasticProjection {
     pub receptor: Receptor,
     pub rule: Rule,
     pub synapses: PlasticSynapses,
+    /// How many of them a source has on average.
+    pub mean_row: f64,
     pub assignments: WeightAssignments,
     pub probes: Vec<WeightProbe>,
     /// For so many of the coming steps, the spikes have been taken through the synapses already.
@@ -98,6 +100,7 @@ impl PlasticProjection {
             },
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: probes.collect(),
+            mean_row: synapses.len() as f64 / network.populations[projection.source].neurons.len() as f64,
             steps_done: 0,
             sources: Arc::default(),
             taken_through: Step::MAX,

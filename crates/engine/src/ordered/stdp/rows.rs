@@ -6,10 +6,11 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
+use fearless_simd::u32x16;
 use ranvier_model::Step;
 use ranvier_plasticity::SLOTS;
 use ranvier_simd::hints::FetchQueue;
-use ranvier_simd::{self as simd, Aligned, LANES};
+use ranvier_simd::{Aligned, LANES};
 use ranvier_wiring::SynapseTable;
 
 use super::presynaptic::PresynapticSpike;
@@ -210,22 +211,42 @@ impl Slots {
     /// Gives the slots to the synapses of some `parts`, in order. For each vector of slots, `fill` gets the first and the spike.
     /// The last vector of a part reaches into the next part, or into the spare slots.
     #[inline(always)]
-    pub fn assign<S: Simd>(&mut self, simd: S, parts: &[RowPart], mut fill: impl FnMut(usize, usize)) {
+    pub fn assign<S: Simd>(&mut self, simd: S, parts: &[RowPart], fill: impl FnMut(usize, usize)) {
+        self.take(parts);
+        self.fill::<S, u32x16<S>, true, _>(simd, |spike| spike, fill);
+    }
+
+    /// The first half of that.
+    #[inline(always)]
+    pub fn take(&mut self, parts: &[RowPart]) {
         parts.clone_into(&mut self.parts);
-        let mut len = 0;
-        for part in parts {
-            let (mut at, mut numbers) = (len, simd::lane_numbers(simd) + part.first);
+        self.len = parts.iter().map(|part| part.len as usize).sum();
+    }
+
+    /// The second half, for vectors of the type `V`. `fill` gets what is needed `of_spike`. Unless they are `NUMBERED`, nobody may ask
+    /// for the numbers of the slots' synapses.
+    #[inline(always)]
+    pub fn fill<S: Simd, V: SimdInt<S, Element = u32>, const NUMBERED: bool, T: Copy>(
+        &mut self,
+        simd: S,
+        of_spike: impl Fn(usize) -> T,
+        mut fill: impl FnMut(usize, T),
+    ) {
+        let (mut len, lanes) = (0, V::from_fn(simd, |lane| lane as u32));
+        for part in &self.parts {
+            let (mut at, mut numbers, values) = (len, lanes + part.first, of_spike(part.spike as usize));
             len = (len + part.len as usize).min(BATCH);
             while at < len {
-                simd::store(numbers, &mut self.numbers[..], at);
-                fill(at, part.spike as usize);
-                (at, numbers) = (at + LANES, numbers + LANES as u32);
+                if NUMBERED {
+                    numbers.store_slice(&mut self.numbers[at..at + V::LEN]);
+                }
+                fill(at, values);
+                (at, numbers) = (at + V::LEN, numbers + V::LEN as u32);
             }
         }
         // The spare slots of the last vector are read too.
         let first = self.numbers[0];
         self.numbers[len..len + LANES].fill(first);
-        self.len = len;
     }
 
     /// Whether its parts are so long that they are quicker to copy whole than synapse by synapse.

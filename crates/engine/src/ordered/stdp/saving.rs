@@ -111,7 +111,8 @@ impl StdpInput {
         let slow = read_lists(states, &names[2], f64::from_le_bytes)?;
         for (place, ((steps, traces), slow)) in (first..).zip(steps.into_iter().zip(traces).zip(slow)) {
             self.targets.archives.replace(place, traced_spikes(steps, traces, slow));
-            let (events, variables) = (&self.targets.archives.all[place], &mut self.targets.variables);
+            let targets = &mut *self.targets;
+            let (events, variables) = (&targets.archives.all[place], &mut targets.variables);
             for nth in 0..variables.shared.len() {
                 let shared = &variables.shared[nth];
                 let noted = if shared.is_used {

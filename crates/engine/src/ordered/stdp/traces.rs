@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f64x2, u32x16};
+use fearless_simd::{f64x2, u32x8, u32x16};
 use ranvier_model::Step;
 use ranvier_plasticity::{self as plasticity, Kernels, SLOTS, Traces};
 use ranvier_simd::hints::FetchQueue;
@@ -177,19 +177,10 @@ impl PlasticSynapses {
         parts: &[RowPart],
         spikes: &[PresynapticSpike],
     ) {
-        dispatch!(self.level, simd => {
-            let (Batch { slots, fired, search, .. }, pre_traces) = (&mut *batch, &mut own.pre_traces);
-            slots.assign(simd, parts, #[inline(always)] |at, spike| {
-                let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
-                // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
-                let (since, until) = (rule.arrival(previous.step), rule.arrival(step));
-                let span = (until - since).min(rule.pairing_steps(&previous));
-                let seen = if span > 0 { since } else { until };
-                simd::store(u32x16::splat(simd, step), &mut fired[..], at);
-                simd::store(u32x16::splat(simd, seen + SHIFT + self.post_advance - self.axonal_steps), &mut search.seen[..], at);
-                simd::store(u32x16::splat(simd, span), &mut search.spans[..], at);
-                pre_traces[at..at + LANES].fill(previous.trace * rule.undecayed);
-            });
+        batch.slots.take(parts);
+        dispatch!(self.level, simd => match batch.slots.has_long_parts() {
+            true => self.fill_slots::<_, u32x16<_>, false>(simd, rule, batch, own, spikes),
+            false => self.fill_slots::<_, u32x8<_>, true>(simd, rule, batch, own, spikes),
         });
         if rule.has_slow_traces {
             for (part, slots) in batch.slots.by_part() {
@@ -198,6 +189,37 @@ impl PlasticSynapses {
                 own.slow_traces[slots].fill(traces.slow - 1.0);
             }
         }
+    }
+
+    /// Writes what the slots of each part need of its spike, a vector `V` at a time, and their synapses' numbers if they are `NUMBERED`.
+    #[inline(always)]
+    fn fill_slots<S: Simd, V: SimdInt<S, Element = u32>, const NUMBERED: bool>(
+        &self,
+        simd: S,
+        rule: &TraceRule,
+        Batch { slots, fired, search, .. }: &mut Batch,
+        own: &mut TraceBatch,
+        spikes: &[PresynapticSpike],
+    ) {
+        let (shift, undecayed) = (SHIFT + self.post_advance - self.axonal_steps, rule.undecayed);
+        let of_spike = |spike: usize| {
+            let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
+            // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
+            let (since, until) = (rule.arrival(previous.step), rule.arrival(step));
+            let span = (until - since).min(rule.pairing_steps(&previous));
+            (step, shift + if span > 0 { since } else { until }, span, previous.trace * undecayed)
+        };
+        slots.fill::<S, V, NUMBERED, _>(
+            simd,
+            of_spike,
+            #[inline(always)]
+            |at, (step, seen, span, trace)| {
+                V::splat(simd, step).store_slice(&mut fired[at..at + V::LEN]);
+                V::splat(simd, seen).store_slice(&mut search.seen[at..at + V::LEN]);
+                V::splat(simd, span).store_slice(&mut search.spans[at..at + V::LEN]);
+                own.pre_traces[at..at + V::LEN].fill(trace);
+            },
+        );
     }
 
     /// Changes the weights of a `batch`. Meanwhile it fetches some of the memory that is wanted `next`.

@@ -69,7 +69,7 @@ impl StdpInput {
             self.targets.variables.shared.iter_mut().enumerate().filter(|it| !it.1.invalid.is_empty())
         {
             let mut reach = 0;
-            for PlasticProjection { rule, synapses, .. } in &mut self.projections {
+            for PlasticProjection { rule, synapses, .. } in self.projections.iter_mut().map(Box::as_mut) {
                 let Some(rule) = rule.equations().filter(|it| it.used_of_targets() == Some(nth)) else {
                     continue;
                 };
