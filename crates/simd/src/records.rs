@@ -33,14 +33,16 @@ pub fn unpack<S: Simd, const STRIDE: usize>(_simd: S, bytes: &[u8], words: &mut 
                 words.copy_from_slice(&columns.0);
                 return doubles.copy_from_slice(&columns.1);
             }
-            unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] (words[nth], doubles[nth]) = read(&bytes[nth * STRIDE..]));
+            // Writes that follow each other are quicker if they go to the same cache line.
+            unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] words[nth] = read(&bytes[nth * STRIDE..]).0);
+            unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] doubles[nth] = read(&bytes[nth * STRIDE..]).1);
         },
     );
 }
 
-/// Copies the `doubles` back, and leaves the words as they are.
+/// Copies the `doubles` back, and leaves the words as they are. That is quicker one by one than with masked vectors.
 #[inline(always)]
-pub fn repack<S: Simd, const STRIDE: usize>(_simd: S, bytes: &mut [u8], doubles: &[f64]) {
+pub fn repack<const STRIDE: usize>(bytes: &mut [u8], doubles: &[f64]) {
     if doubles.len() < GROUP {
         return (0..doubles.len()).for_each(|nth| write(&mut bytes[nth * STRIDE..], doubles[nth]));
     }
@@ -50,25 +52,6 @@ pub fn repack<S: Simd, const STRIDE: usize>(_simd: S, bytes: &mut [u8], doubles:
         |at| {
             let (bytes, doubles) =
                 (&mut bytes[at * STRIDE..][..Layout::<STRIDE>::LEN], &doubles[at..at + GROUP]);
-            #[cfg(target_arch = "x86_64")]
-            if let Some(avx512) = _simd.level().as_avx512() {
-                let ([front, back], doubles) =
-                    (&Layout::<STRIDE>::SPREADS, doubles.try_into().expect("it is a group"));
-                x86::repack(
-                    avx512,
-                    bytes.first_chunk_mut().expect("a group is longer"),
-                    doubles,
-                    &front.0,
-                    front.1,
-                );
-                return x86::repack(
-                    avx512,
-                    bytes.last_chunk_mut().expect("a group is longer"),
-                    doubles,
-                    &back.0,
-                    back.1,
-                );
-            }
             unrolled!(for nth in [0, 1, 2, 3, 4, 5, 6, 7] write(&mut bytes[nth * STRIDE..], doubles[nth]));
         },
     );
@@ -111,19 +94,6 @@ impl<const STRIDE: usize> Layout<STRIDE> {
         picks
     };
 
-    /// For each of the two vectors, the byte of the doubles that each of its bytes is, and a mask of those that are any.
-    #[cfg(target_arch = "x86_64")]
-    const SPREADS: [([u8; 64], u64); 2] = {
-        let (mut spreads, mut byte) = ([([0; 64], 0); 2], 0);
-        while byte < 64 {
-            let place = Self::PICKS[1][byte] as usize;
-            spreads[place / 64].0[place % 64] = byte as u8;
-            spreads[place / 64].1 |= 1 << (place % 64);
-            byte += 1;
-        }
-        spreads
-    };
-
     #[cfg(target_arch = "x86_64")]
     const fn place(offset: usize) -> u8 {
         (if offset < 64 { offset } else { offset + 128 - Self::LEN }) as u8
@@ -143,7 +113,7 @@ mod tests {
 
         let new = Vec::from_iter((0..len).map(|nth| 1.0 / (nth as f64 + 0.3)));
         let (mut after, mut expected) = (before.clone(), before);
-        dispatch!(instructions.level(), simd => repack::<_, STRIDE>(simd, &mut after, &new));
+        repack::<STRIDE>(&mut after, &new);
         (0..len).for_each(|nth| write(&mut expected[nth * STRIDE..], new[nth]));
         assert_eq!(after, expected);
     }

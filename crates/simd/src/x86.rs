@@ -117,20 +117,3 @@ kernel!(
         )
     }
 );
-
-kernel!(
-    /// Replaces those of 64 `bytes` that a `mask` chooses by the bytes of some `doubles` that the `picks` name.
-    #[inline(always)]
-    pub fn repack(simd: Avx512, bytes: &mut [u8; 64], doubles: [f64; 8], picks: &[u8; 64], mask: u64) {
-        let doubles = _mm512_castpd_si512(f64x8::load_array(simd, doubles).into());
-        let spread = _mm512_permutexvar_epi8(u8x64::load_array(simd, *picks).into(), doubles);
-        #[expect(
-            unsafe_code,
-            reason = "the safe twin, a load and a blend, would wait for the store before it"
-        )]
-        // SAFETY: it writes only within the 64 bytes, to which it has the only reference.
-        unsafe {
-            _mm512_mask_storeu_epi8(bytes.as_mut_ptr().cast(), mask, spread);
-        }
-    }
-);

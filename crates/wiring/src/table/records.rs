@@ -225,20 +225,15 @@ impl SynapseRecords {
     }
 
     /// Copies those `values` back.
-    #[inline(always)]
-    pub fn write_runs<S: Simd>(
-        &mut self,
-        simd: S,
-        runs: impl Iterator<Item = Range<usize>>,
-        mut values: &[f64],
-    ) {
+    #[inline(never)]
+    pub fn write_runs(&mut self, runs: impl Iterator<Item = Range<usize>>, mut values: &[f64]) {
         for run in runs {
             let own;
             (own, values) = values.split_at(run.len());
             let bytes = self.start(run.start)..self.start(run.end - 1) + WORD + VALUE;
             match self.bytes_each() {
-                LONG => records::repack::<S, LONG>(simd, &mut self.bytes[bytes], own),
-                _ => records::repack::<S, SHORT>(simd, &mut self.bytes[bytes], own),
+                LONG => records::repack::<LONG>(&mut self.bytes[bytes], own),
+                _ => records::repack::<SHORT>(&mut self.bytes[bytes], own),
             }
         }
     }

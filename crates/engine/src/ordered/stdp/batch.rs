@@ -94,8 +94,7 @@ impl PlasticSynapses {
     /// Writes such `values` back.
     pub(super) fn write_values(&mut self, slots: &Slots, number: usize, values: &Column<f64>) {
         if self.moves_whole_parts(slots) {
-            let records = &mut self.table.records;
-            dispatch!(self.level, simd => records.write_runs(simd, slots.parts.iter().map(RowPart::synapses), &values[..]));
+            self.table.records.write_runs(slots.parts.iter().map(RowPart::synapses), &values[..]);
         } else {
             self.table.records.scatter(number, slots.numbers(), &values[..]);
         }
