@@ -43,9 +43,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         .enumerate()
         .max_by_key(|it| it.1.len())
         .ok_or("no neurons")?;
-    let tile_neurons =
-        if is_drawn { costs.at_rates(&network, &rates_hz)[population].tile_neurons } else { 1 };
-    let owned = [all.start..all.end.min(all.start + MOST_NEURONS.max(tile_neurons)); 1];
+    let largest_block = costs.at_rates(&network, &rates_hz)[population].largest_block;
+    let owned = [all.start..all.end.min(all.start + largest_block); 1];
     let neurons = owned[0].len() as f64;
 
     let began = cpu_time();

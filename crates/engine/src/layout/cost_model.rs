@@ -25,6 +25,8 @@ pub struct PopulationCost {
     pub tile_neurons: u32,
     /// ...so on average this much is wasted at each end of the range that lies inside a tile.
     pub cut_tile_ns: f64,
+    /// The costs are those in blocks of so many neurons.
+    pub largest_block: u32,
     /// The part of a neuron's cost that it has without any input.
     pub update_ns: f64,
     /// The part of a neuron's cost, either way, that goes on synapses with a state.
@@ -74,6 +76,7 @@ impl CostModel {
                 procedural: empty,
                 stored: empty,
                 tile_neurons: 1,
+                largest_block,
                 update_ns: neuron_ns,
                 ..Default::default()
             };

@@ -26,8 +26,8 @@ pub use self::sizes::{
     TracedSources, archive_bytes, awaited_ms_each, bytes, probe_bytes, saved_bytes_each, source_bytes,
     usual_archive_bytes_each,
 };
+use self::stdp::{Agenda, ReadVariable, StdpInput, StdpScratch};
 pub use self::stdp::{OpenTasks, SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses};
-use self::stdp::{ReadVariable, StdpInput, StdpScratch};
 use self::tsodyks::TsodyksInput;
 use crate::delivery::SpikeHistory;
 use crate::sums::Sums;
@@ -102,11 +102,16 @@ pub trait OrderedInput: Send {
 
 /// A thread's working space.
 #[derive(Default)]
-pub struct OrderedScratch(Option<Box<StdpScratch>>);
+pub struct OrderedScratch(Option<Box<(StdpScratch, Agenda)>>);
 
 impl OrderedScratch {
     fn stdp(&mut self) -> &mut StdpScratch {
-        self.0.get_or_insert_default()
+        self.with_agenda().0
+    }
+
+    fn with_agenda(&mut self) -> (&mut StdpScratch, &mut Agenda) {
+        let (scratch, agenda) = &mut **self.0.get_or_insert_default();
+        (scratch, agenda)
     }
 }
 

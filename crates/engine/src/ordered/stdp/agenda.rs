@@ -14,6 +14,7 @@ use super::helping::OpenTasks;
 use super::presynaptic::PresynapticSpike;
 use super::projection::{PlasticProjection, StdpScratch};
 use super::rows::Rows;
+use super::task::{Task, TaskLists};
 use crate::ordered::pending::PendingEvents;
 
 /// The part of a thread's working space that holds the agenda of the block that it is advancing.
@@ -27,23 +28,6 @@ pub struct Agenda {
     rows: Rows,
 }
 
-/// A projection with spikes to take. It has been taken out of its block's input, so that any thread can have it.
-pub struct Task {
-    /// Its number in that input.
-    number: usize,
-    pub projection: Box<PlasticProjection>,
-    pub lists: TaskLists,
-}
-
-#[derive(Default)]
-pub struct TaskLists {
-    pub spikes: Vec<PresynapticSpike>,
-    pub notes: Vec<f64>,
-    /// The events that the synapses have passed on, if another thread has taken the spikes through them.
-    pub lines: Vec<i64>,
-    pub buckets: Vec<u32>,
-}
-
 impl Agenda {
     /// Adds the projection with this `number`, if `find` gives it any spikes, with their notes. The numbers must ascend.
     pub fn add(&mut self, number: usize, find: impl FnOnce(&mut Vec<PresynapticSpike>, &mut Vec<f64>)) {
@@ -53,32 +37,20 @@ impl Agenda {
     }
 }
 
-impl Task {
-    /// Has the memory in which its rows are looked up fetched along with some other `rows`.
-    pub fn queue_index(&self, rows: &mut Rows) {
-        let sources = self.lists.spikes.iter().map(|spike| spike.source);
-        self.projection.synapses.table.queue_index(sources, &mut rows.memory);
-    }
-
-    pub fn find_rows(&self, rows: &mut Rows) {
-        rows.find(&self.projection.synapses.table, &self.lists.spikes);
-    }
-
-    /// Puts its spikes into the `scratch`.
-    pub fn hand_spikes_to(&mut self, scratch: &mut StdpScratch) {
-        std::mem::swap(&mut scratch.common.spikes, &mut self.lists.spikes);
-        std::mem::swap(&mut scratch.common.notes, &mut self.lists.notes);
-    }
-}
-
 impl StdpInput {
     /// Takes the spikes on the agenda through their synapses, before the `coming` step. Others can help with the `open` tasks.
-    pub(super) fn work_through_agenda(&mut self, coming: Step, open: &OpenTasks, scratch: &mut StdpScratch) {
-        if scratch.agenda.due.is_empty() {
+    pub(super) fn work_through_agenda(
+        &mut self,
+        coming: Step,
+        open: &OpenTasks,
+        agenda: &mut Agenda,
+        scratch: &mut StdpScratch,
+    ) {
+        if agenda.due.is_empty() {
             return;
         }
-        let mut tasks = std::mem::take(&mut scratch.agenda.tasks);
-        let due = scratch.agenda.due.drain(..).rev();
+        let mut tasks = std::mem::take(&mut agenda.tasks);
+        let due = agenda.due.drain(..).rev();
         tasks.extend(due.map(|(number, lists)| Task {
             number,
             projection: self.projections.remove(number),
@@ -95,11 +67,11 @@ impl StdpInput {
         scratch.common.rows.memory.clear();
         tasks.iter().for_each(|task| task.queue_index(&mut scratch.common.rows));
         scratch.common.rows.memory.fetch_all();
-        tasks[0].find_rows(&mut scratch.agenda.rows);
+        tasks[0].find_rows(&mut agenda.rows);
 
         let mut nth = 0;
         while nth < tasks.len() {
-            let (rows, next_rows) = (&mut scratch.common.rows, &mut scratch.agenda.rows);
+            let (rows, next_rows) = (&mut scratch.common.rows, &mut agenda.rows);
             rows.memory.fetch_all();
             std::mem::swap(rows, next_rows);
             if let Some(next) = tasks.get(nth + 1) {
@@ -124,9 +96,9 @@ impl StdpInput {
             lists.lines.clear();
             lists.buckets.clear();
             self.projections.insert(number, projection);
-            scratch.agenda.spare.push(lists);
+            agenda.spare.push(lists);
         }
-        scratch.agenda.tasks = tasks;
+        agenda.tasks = tasks;
     }
 }
 

@@ -16,7 +16,7 @@ use crossbeam_utils::Backoff;
 use ranvier_model::Step;
 
 use super::TargetHistory;
-use super::agenda::Task;
+use super::task::Task;
 use crate::lock::lock;
 use crate::ordered::OrderedScratch;
 

@@ -34,6 +34,7 @@ mod saving;
 mod shared;
 mod synapses;
 mod target_variables;
+mod task;
 mod traces;
 mod variables;
 
@@ -46,6 +47,7 @@ use ranvier_model::{
 };
 use ranvier_wiring::Listing;
 
+pub use self::agenda::Agenda;
 pub use self::archive::SWEEP_INTERVAL_MS;
 use self::archive::{Archives, sweep_steps};
 use self::batch::Targets;
@@ -193,7 +195,7 @@ impl OrderedInput for StdpInput {
     }
 
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
-        let (targets, scratch) = (self.targets.before(step), scratch.stdp());
+        let (targets, (scratch, agenda)) = (self.targets.before(step), scratch.with_agenda());
         // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
         let is_due = |it: &PlasticProjection| it.steps_done == 0 && !it.synapses.is_empty();
         for projection in self.projections.iter().filter(|it| is_due(it)) {
@@ -222,11 +224,9 @@ impl OrderedInput for StdpInput {
             }
             let last = projection.last_to_learn(step, sources);
             projection.steps_done = last - step;
-            scratch
-                .agenda
-                .add(nth, |spikes, notes| projection.find_spikes(sources, [step, last], spikes, notes));
+            agenda.add(nth, |spikes, notes| projection.find_spikes(sources, [step, last], spikes, notes));
         }
-        self.work_through_agenda(step, sources.open_tasks, scratch);
+        self.work_through_agenda(step, sources.open_tasks, agenda, scratch);
         for projection in
             self.projections.iter_mut().filter(|it| it.deliver_steps.is_some() && !it.synapses.is_empty())
         {

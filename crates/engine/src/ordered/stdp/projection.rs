@@ -5,7 +5,6 @@ use std::sync::Arc;
 use ranvier_model::{ModelError, Receptor, StdpRule, Step};
 use ranvier_wiring::Listing;
 
-use super::agenda::Agenda;
 use super::assigning::WeightAssignments;
 use super::batch::{PassOn, RowScratch, Targets};
 use super::equations::{EquationBatch, EquationRule, Event};
@@ -22,8 +21,6 @@ pub const MOST_STEPS_AHEAD: Step = 32;
 #[derive(Default)]
 pub struct StdpScratch {
     pub common: RowScratch,
-    /// The projections that have spikes to take in a step.
-    pub agenda: Agenda,
     /// What each kind of rule adds to a batch.
     pub traces: TraceBatch,
     pub equations: EquationBatch,
