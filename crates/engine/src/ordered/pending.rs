@@ -5,7 +5,10 @@
 
 use std::ops::Range;
 
+use fearless_simd::Level;
+use fearless_simd::prelude::*;
 use ranvier_model::{ElementType, NeuronStates, Receptor, StateColumn, Step};
+use ranvier_simd::dispatch;
 
 use crate::StateError;
 use crate::columns::{list_column, missing, read_lists};
@@ -55,11 +58,6 @@ impl Buckets {
     pub fn number(self, place: u32, later: Step) -> u32 {
         later.wrapping_mul(self.segments).wrapping_add(place / SEGMENT as u32)
     }
-
-    /// Whether events that are in the order of their steps are also in that of their buckets.
-    pub fn follow_steps(self) -> bool {
-        self.segments == 1
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -103,12 +101,22 @@ impl PendingEvents {
         self.len += lines.len();
     }
 
-    /// The same for events that are in the order of their buckets, and many of which share one.
-    pub fn push_sorted(&mut self, mut lines: &[i64], mut buckets: &[u32]) {
+    /// The same for events that are in the order of their steps, and many of which share one.
+    pub fn push_sorted(&mut self, level: Level, mut lines: &[i64], mut buckets: &[u32]) {
+        let segments = self.buckets.segments;
         self.len += lines.len();
         while let Some(&first) = buckets.first() {
-            let len = buckets.partition_point(|&bucket| bucket == first);
-            self.buffer.push_all(&lines[..len], first.wrapping_add(self.coming));
+            let of_step = first - first % segments..first - first % segments + segments;
+            let len = buckets.partition_point(|bucket| of_step.contains(bucket));
+            for bucket in of_step {
+                let mut push = |lines: &[i64]| self.buffer.push_all(lines, bucket.wrapping_add(self.coming));
+                match segments {
+                    1 => push(&lines[..len]),
+                    _ => {
+                        dispatch!(level, simd => pick(simd, &lines[..len], &buckets[..len], bucket, &mut push))
+                    }
+                }
+            }
             (lines, buckets) = (&lines[len..], &buckets[len..]);
         }
         self.buffer.overfull.clear();
@@ -218,6 +226,32 @@ impl PendingEvents {
 
     fn destination(&self, segment: u32) -> Destination {
         Destination { receptor: self.receptor, first_place: segment as usize * SEGMENT }
+    }
+}
+
+/// Hands those of some `lines` to `take` whose `buckets` are the `wanted` one.
+#[inline(always)]
+fn pick<S: Simd>(simd: S, lines: &[i64], buckets: &[u32], wanted: u32, take: &mut dyn FnMut(&[i64])) {
+    const TOGETHER: usize = 256;
+    let (mut picked, width) = ([0; TOGETHER], S::i64s::LEN);
+    for (lines, buckets) in lines.chunks(TOGETHER).zip(buckets.chunks(TOGETHER)) {
+        let (vectors, mut len) = (lines.chunks_exact(2 * width).zip(buckets.chunks_exact(2 * width)), 0);
+        let done = 2 * width * vectors.len();
+        for (lines, buckets) in vectors {
+            let (low, high) = S::u32s::from_slice(simd, buckets).widen();
+            for (lines, buckets) in [(&lines[..width], low), (&lines[width..], high)] {
+                let is_wanted = buckets.simd_eq(u64::from(wanted));
+                S::i64s::from_slice(simd, lines)
+                    .compress(is_wanted)
+                    .store_slice(&mut picked[len..len + width]);
+                len += is_wanted.to_bitmask().count_ones() as usize;
+            }
+        }
+        for (&line, &bucket) in lines[done..].iter().zip(&buckets[done..]) {
+            picked[len] = line;
+            len += usize::from(bucket == wanted);
+        }
+        take(&picked[..len]);
     }
 }
 

@@ -110,8 +110,8 @@ fn filing<'a>(
     let pending =
         queues.iter_mut().find(|it| it.receptor == projection.receptor).expect("each receptor has a queue");
     let has_one_delay = projection.synapses.longest_delay == projection.synapses.table.least_delay;
-    let are_sorted = has_one_delay && pending.buckets.follow_steps();
+    let level = projection.synapses.level;
     move |lines, buckets| {
-        if are_sorted { pending.push_sorted(lines, buckets) } else { pending.push(lines, buckets) }
+        if has_one_delay { pending.push_sorted(level, lines, buckets) } else { pending.push(lines, buckets) }
     }
 }
