@@ -67,6 +67,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 
 **Plans and exchange**
 
+- [A delay of 0 acts at the beginning of the next step](a-delay-of-0.md)
 - [One more step of lookahead](extra-step-of-lookahead.md)
 - [Finding groups, and routing between them](finding-groups.md)
 - [Placement and patterns, measured](placement-and-patterns.md)

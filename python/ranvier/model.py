@@ -277,7 +277,8 @@ class Model(Contents):
             weight: In pA, nS or mV, by the target's model. Negative inhibits. A number, a distribution, a
                 formula of distance or a matrix; with `OneToOne` or `FromArrays`, also an array. Not for a
                 list with its own.
-            delay: In ms, rounded to the nearest step. It takes the same forms.
+            delay: In ms, rounded to the nearest step. It takes the same forms. With 0, a spike acts at the
+                beginning of the next step.
             mask: Only pairs within this shape connect, such as `rv.spatial.Circular(0.5)`.
             p: For a fixed degree, partners are chosen in proportion to this formula of distance.
             receptor: Its name, or its number from 1, if the target has several and the sign does not choose.

@@ -21,15 +21,20 @@ pub struct Destination {
 }
 
 /// The input of one block in one step: a count of quanta for each receptor and neuron.
+#[derive(Default)]
 pub struct Sums {
     lines: Vec<CacheLine>,
     /// The room for one receptor.
     stride: usize,
     neurons: usize,
+    receptors: usize,
     /// For each receptor, the places that were added to, and whether those are all. They are listed while they are few.
     added: Vec<(Vec<u32>, bool)>,
-    /// The synaptic events that were added.
+    /// The synaptic events that were added, with the early ones.
     pub events: u64,
+    /// The input with a delay of 0, which acts at the beginning of the step. It is all zeros unless it `has_early`.
+    early: Option<Box<Sums>>,
+    has_early: bool,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -102,8 +107,38 @@ impl Sums {
         (sums, are_all.then(|| added.iter().map(|&place| place as usize)))
     }
 
+    /// Lets `add` put events into the sums of the input with a delay of 0.
+    pub(crate) fn add_early(&mut self, add: impl FnOnce(&mut Self)) {
+        let early = self.early.get_or_insert_default();
+        if !std::mem::replace(&mut self.has_early, true) {
+            early.reshape(self.neurons, self.receptors);
+        }
+        add(early);
+        self.events += std::mem::take(&mut early.events);
+    }
+
+    /// Those sums, if anything was added to them. The caller has to leave zeros there.
+    #[inline(always)]
+    pub(crate) fn take_early(&mut self) -> Option<&mut Self> {
+        self.early.as_deref_mut().filter(|_| std::mem::take(&mut self.has_early))
+    }
+
+    /// Makes sums that are all zero fit a block of so many `neurons` and `receptors`.
+    #[inline]
+    fn reshape(&mut self, neurons: usize, receptors: usize) {
+        (self.stride, self.neurons, self.receptors, self.events) =
+            (SumsPool::stride(neurons), neurons, receptors, 0);
+        self.lines.resize(self.lines.len().max(receptors * self.stride / 8), CacheLine([0; 8]));
+        self.added.resize_with(self.added.len().max(receptors), Default::default);
+        for (added, are_all) in &mut self.added {
+            added.clear();
+            *are_all = true;
+        }
+    }
+
     pub(crate) fn clear(&mut self) {
         self.lines.fill(CacheLine([0; 8]));
+        self.take_early().into_iter().for_each(Self::clear);
     }
 
     /// Adds `other` to these sums, and leaves zeros there.
@@ -144,21 +179,14 @@ impl SumsPool {
 
     #[inline]
     pub fn take(&mut self, neurons: usize, receptors: usize) -> Sums {
-        let stride = Self::stride(neurons);
-        let (len, spare) = (receptors * stride / 8, self.0.pop());
-        let (mut lines, mut added) = spare.map_or_else(Default::default, |sums| (sums.lines, sums.added));
-        lines.resize(lines.len().max(len), CacheLine([0; 8]));
-        added.resize_with(added.len().max(receptors), || (Vec::new(), true));
-        Sums { lines, stride, neurons, added, events: 0 }
+        let mut sums = self.0.pop().unwrap_or_default();
+        sums.reshape(neurons, receptors);
+        sums
     }
 
     /// Takes back sums that are all zero again.
     #[inline]
-    pub fn give_back(&mut self, mut sums: Sums) {
-        for (added, are_all) in &mut sums.added {
-            added.clear();
-            *are_all = true;
-        }
+    pub fn give_back(&mut self, sums: Sums) {
         if self.0.len() == Self::MOST_SPARES {
             self.0.remove(0);
         }

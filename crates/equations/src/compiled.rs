@@ -40,6 +40,8 @@ pub struct Compiled {
     pub initialize: Routine,
     /// Takes a step.
     pub step: StepRoutine,
+    /// Runs the receptors' statements at the beginning of a step, for spikes with a delay of 0. No neuron fires in it.
+    pub early_input: StepRoutine,
 }
 
 /// A quantity that can be recorded.
@@ -86,12 +88,14 @@ impl Definition {
             |slot| matches!(slot, Slot::Current | Slot::Uniform(_) | Slot::SharedUniform(_) | Slot::Local(_));
         let named: Vec<_> =
             system.named.iter().filter(|(.., value)| !graph.reads(*value, is_fleeting)).collect();
-        let mut programs = Vec::from(step);
+        let early_input = step::early_input(graph, &system, system.variables.len() + hidden.len());
+        let mut programs = [step, early_input].concat();
         programs.extend(named.iter().map(|&&(.., value)| vec![(Slot::Result, value)]));
         let derived = codegen::hoist(graph, &mut programs);
         let initial = initial_state(graph, &system, usage, &hidden);
 
-        let (step, observations) = programs.split_at(step::PROGRAMS);
+        let (step, others) = programs.split_at(step::PROGRAMS);
+        let (early_input, observations) = others.split_at(step::PROGRAMS);
         let recordables = named.iter().zip(observations.chunks(1)).map(|((name, unit, _), program)| {
             Recordable { name: name.clone(), unit: unit.clone(), routine: codegen::routine(graph, program) }
         });
@@ -118,6 +122,7 @@ impl Definition {
             derive: codegen::derivation(graph, derived, usage.dt_ms),
             initialize: codegen::routine(graph, &[initial]),
             step: StepRoutine(codegen::routine(graph, step)),
+            early_input: StepRoutine(codegen::routine(graph, early_input)),
         })
     }
 }
@@ -135,7 +140,9 @@ impl Compiled {
     /// About the memory that its programs take.
     pub fn bytes(&self) -> usize {
         let observations = self.recordables.iter().map(|recordable| &recordable.routine);
-        let routines = [&self.derive, &self.initialize, &self.step.0].into_iter().chain(observations);
+        let routines = [&self.derive, &self.initialize, &self.step.0, &self.early_input.0]
+            .into_iter()
+            .chain(observations);
         routines.flat_map(|routine| &routine.programs).map(Program::bytes).sum()
     }
 

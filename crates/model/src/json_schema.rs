@@ -205,7 +205,9 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
         ("projection", "learning") => "If false, plastic synapses keep the weights that they have.",
         ("projection", "record") => "The weights of chosen synapses, or a histogram, at regular times.",
         ("projection", "assignments") => "Weights that plastic or listed synapses are given at later times.",
-        ("projection", "delay") => "In ms, rounded to the nearest step.",
+        ("projection", "delay") => {
+            "In ms, rounded to the nearest step. With 0, a spike acts at the beginning of the next step."
+        }
         ("population", "positions") => {
             "Where the neurons lie: drawn within an extent, on a grid, or at given points."
         }

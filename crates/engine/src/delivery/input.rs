@@ -56,6 +56,9 @@ pub struct Input {
     pub reach: Step,
     /// Only if it is buffered: the steps between the arrival of an event and the step whose sums take it.
     pub lag: Option<Step>,
+    /// Only if it is direct: the band whose events take the `lookahead`.
+    pub first_band: u32,
+    pub zero_delays: ZeroDelays,
     pub sources: SourcePositions,
     pub rows: Rows,
     /// What its rows read first. In a large network all that has left the cache when its turn comes again.
@@ -63,6 +66,19 @@ pub struct Input {
     pub weights: Arc<Weights>,
     pub scaling: Option<Arc<Scaling>>,
     pub destination: Destination,
+}
+
+/// What an [`Input`] does about synapses with a delay of 0. Rows that mix those with others are read by two inputs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ZeroDelays {
+    /// Its rows have none.
+    None,
+    /// Its rows have no others.
+    All,
+    /// It is direct, and takes only those from mixed rows.
+    Picked,
+    /// It is buffered, and takes only the others.
+    Skipped,
 }
 
 /// Some events, in one of their two forms.
@@ -143,13 +159,65 @@ impl Input {
         step: Step,
         added_through: &mut Step,
         sums: &mut Sums,
-        DeliveryScratch { rows, weights, joined, .. }: &mut DeliveryScratch,
+        scratch: &mut DeliveryScratch,
     ) {
         let spikes;
         (*added_through, spikes) = self.due(histories, *added_through, step);
-        if spikes.len() == 0 {
-            return;
+        match self.zero_delays {
+            _ if spikes.len() == 0 => {}
+            ZeroDelays::None | ZeroDelays::Skipped => {
+                self.add_all(level, histories, spikes, step, sums, scratch)
+            }
+            ZeroDelays::All => {
+                sums.add_early(|sums| self.add_all(level, histories, spikes, step, sums, scratch))
+            }
+            ZeroDelays::Picked => {
+                sums.add_early(|sums| self.add_undelayed(level, histories, spikes, step, sums, scratch))
+            }
         }
+    }
+
+    /// Adds those events of `spikes` that have a delay of 0. The spikes are all from the step before `step`.
+    fn add_undelayed(
+        &self,
+        level: Level,
+        histories: &[SpikeHistory],
+        spikes: Spikes,
+        step: Step,
+        sums: &mut Sums,
+        DeliveryScratch { rows, weights, .. }: &mut DeliveryScratch,
+    ) {
+        self.events(level, histories, spikes, step, rows, &mut |events| match events {
+            Events::Entries(batch) => {
+                for at in 0..std::mem::take(&mut batch.len) {
+                    batch.entries[batch.len] = batch.entries[at];
+                    batch.len += usize::from(batch.steps[at] == step - 1);
+                }
+                self.weights.add(level, Entries::of(batch), self.destination, sums, weights);
+                batch.len = 0;
+            }
+            Events::Lines(lines, steps) => {
+                let undelayed = lines
+                    .iter()
+                    .zip(steps)
+                    .filter(|(_, arrival)| **arrival == step - 1)
+                    .map(|(&line, _)| line);
+                sums.events += undelayed.clone().count() as u64;
+                Weights::add_lines(undelayed, self.destination, sums);
+            }
+        });
+    }
+
+    /// Adds all events of `spikes` that arrive in `step`.
+    fn add_all(
+        &self,
+        level: Level,
+        histories: &[SpikeHistory],
+        spikes: Spikes,
+        step: Step,
+        sums: &mut Sums,
+        DeliveryScratch { rows, weights, joined, .. }: &mut DeliveryScratch,
+    ) {
         // A small part of a tile keeps few synapses of each batch. Their weights are quicker to draw together.
         let thin = if spikes.len() > THIN_BATCH { THIN_BATCH } else { 0 };
         let mut add = |batch: &mut SynapseBatch, sums: &mut Sums| {
@@ -185,7 +253,8 @@ impl Input {
         RowScratch { tiles: scratch, spatial, scaling: scaled }: &mut RowScratch,
         consume: &mut dyn FnMut(Events),
     ) {
-        let (is_rest, has_lines) = (self.lag.is_some(), self.has_lines());
+        let (is_rest, has_lines) =
+            (self.lag.is_some() || self.zero_delays == ZeroDelays::Picked, self.has_lines());
         let detail = match *self.weights {
             _ if is_rest || self.scaling.is_some() => Detail::Events,
             Weights::Constant(_) => Detail::Targets,
@@ -194,8 +263,10 @@ impl Input {
         while self.next_rows(&histories[self.history], &mut spikes, &mut scratch.rows, scaled) {
             let RowBatch { bands, steps, len, .. } = &mut scratch.rows;
             if let Rows::Procedural(block) = &self.rows {
-                let (newest, rows) =
-                    (step.wrapping_sub(self.lookahead), bands[..*len].iter_mut().zip(&**steps));
+                let (newest, rows) = (
+                    (step + self.first_band).wrapping_sub(self.lookahead),
+                    bands[..*len].iter_mut().zip(&**steps),
+                );
                 match is_rest {
                     true => bands[..*len].fill(block.tiles[0].bands().singles),
                     false => rows.for_each(|(band, spike_step)| *band = newest - spike_step),

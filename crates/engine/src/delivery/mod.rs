@@ -10,6 +10,8 @@
 //! reason a step's input can be gathered in parts, by any thread: first what older spikes bring, and the rest
 //! when the newest are known.
 //!
+//! Synapses with a delay of 0 go to sums of their own, which the neurons take at the beginning of the step.
+//!
 //! The buffers hold nothing that the histories cannot give again. So whenever a block's synapses change their form,
 //! it simply gets new [`Inputs`], which fill up as they do after a restart.
 
@@ -41,7 +43,7 @@ use ranvier_wiring as wiring;
 pub use self::build::{BlockProjection, SynapseBuilder, TileRun};
 pub use self::delay_buffer::DelayBuffer;
 pub use self::history::SpikeHistory;
-use self::input::{Input, Rows};
+use self::input::{Input, Rows, ZeroDelays};
 pub use self::list_state::ListStates;
 pub use self::listed::ListedSynapses;
 pub use self::near::FarSources;
@@ -176,6 +178,8 @@ impl Inputs {
                     lookahead,
                     reach,
                     lag,
+                    first_band: 0,
+                    zero_delays: ZeroDelays::None,
                     sources: sources.clone(),
                     rows: rows.clone(),
                     memory: rows.memory(lag.is_some()),
@@ -183,11 +187,23 @@ impl Inputs {
                     scaling: scaling.clone(),
                     destination,
                 };
-                if bands.singles > 0 {
-                    direct.push(input(lookahead, lookahead + bands.singles - 1, None));
+                // The synapses with a delay of 0 are an input of their own. For the others, the steps to the sums count from
+                // those that the first band's delay would have.
+                let (early_bands, to_first_band) =
+                    if spec.has_zero_delays { (1, lag) } else { (0, lookahead) };
+                let is_mixed = bands.singles < early_bands;
+                if spec.has_zero_delays {
+                    let zero_delays = if is_mixed { ZeroDelays::Picked } else { ZeroDelays::All };
+                    direct.push(Input { zero_delays, memory: rows.memory(is_mixed), ..input(1, 1, None) });
+                }
+                if bands.singles > early_bands {
+                    let input = input(to_first_band + early_bands, to_first_band + bands.singles - 1, None);
+                    direct.push(Input { first_band: early_bands, ..input });
                 }
                 if bands.rest().is_some() {
-                    let input = input(lookahead + bands.singles, reach, Some(lag));
+                    let zero_delays = if is_mixed { ZeroDelays::Skipped } else { ZeroDelays::None };
+                    let input = input(to_first_band + bands.singles.max(early_bands), reach, Some(lag));
+                    let input = Input { zero_delays, ..input };
                     let queue = QueueParts::among(
                         &mut queues,
                         if input.has_lines() { &explicit } else { weights },

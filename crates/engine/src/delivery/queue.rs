@@ -9,7 +9,7 @@ use bytemuck::Pod;
 use ranvier_model::Step;
 
 use super::delay_buffer::DelayBuffer;
-use super::input::{Events, Input, Rows};
+use super::input::{Events, Input, Rows, ZeroDelays};
 use super::weights::{WeightScratch, Weights};
 use super::{BlockShape, DeliveryScratch, SpikeHistory};
 use crate::lock::lock;
@@ -163,9 +163,33 @@ impl InputQueue {
         for (input, after) in self.inputs.iter().zip(buffered_through) {
             let (has_past, (through, mut spikes)) =
                 (*after + input.lookahead < block.start, input.due(histories, *after, step));
+            let (first, past) = (*after + 1, has_past.then_some(block.start));
             (*after, *horizon) = (through, (through + input.lookahead).min(*horizon));
+            let mut buffer_events = |spikes, past, buffer: &mut DelayBuffer, rows: &mut _| {
+                input.events(block.level, histories, spikes, step, rows, &mut |events| {
+                    match events {
+                        Events::Entries(batch) => {
+                            push(buffer, &batch.entries[..batch.len], &batch.steps[..], &mut cold_ends, past)
+                        }
+                        Events::Lines(lines, steps) => push(buffer, lines, steps, &mut cold_ends, past),
+                    }
+                    add_up_overfull(buffer);
+                })
+            };
             match &input.rows {
                 _ if spikes.len() == 0 => {}
+                // An event's step shows that its delay is 0 only if all spikes are from one step.
+                _ if input.zero_delays == ZeroDelays::Skipped => {
+                    for fired in first..=through {
+                        let undelayed = input.lag.map(|lag| fired + lag);
+                        buffer_events(
+                            histories[input.history].between(fired - 1, fired),
+                            past.max(undelayed),
+                            buffer,
+                            rows,
+                        );
+                    }
+                }
                 Rows::Stored(stored) if stored.has_runs() && !has_past && input.scaling.is_none() => {
                     while input.next_rows(
                         &histories[input.history],
@@ -177,16 +201,7 @@ impl InputQueue {
                         add_up_overfull(buffer);
                     }
                 }
-                _ => input.events(block.level, histories, spikes, step, rows, &mut |events| {
-                    let past = has_past.then_some(block.start);
-                    match events {
-                        Events::Entries(batch) => {
-                            push(buffer, &batch.entries[..batch.len], &batch.steps[..], &mut cold_ends, past)
-                        }
-                        Events::Lines(lines, steps) => push(buffer, lines, steps, &mut cold_ends, past),
-                    }
-                    add_up_overfull(buffer);
-                }),
+                _ => buffer_events(spikes, past, buffer, rows),
             }
         }
     }

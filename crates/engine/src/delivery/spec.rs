@@ -32,6 +32,8 @@ pub struct InputSpec {
     pub reach: Step,
     /// The fewest steps from a spike to one that cannot be taken without it. A sample may need it a step before the sums.
     pub needed_after: Step,
+    /// Whether some of its synapses may have a delay of 0.
+    pub has_zero_delays: bool,
     /// If so, a stored entry needs no more than its target.
     pub has_one_weight: bool,
     /// Whether it is a list whose rows hold its weights. Those that are scaled, read or assigned are in a table instead.
@@ -83,7 +85,8 @@ impl InputSpec {
             median_delay_steps: projection.delay_ms.quantile(0.5) / network.dt_ms,
             lookahead: network.steps_to_sums(projection),
             needed_after: network.lookahead_steps(projection),
-            reach: network.delay_steps(projection).end() + target.input_lag_steps(),
+            reach: (network.delay_steps(projection).end() + target.input_lag_steps()).max(1),
+            has_zero_delays: network.has_zero_delays(projection),
             is_ordered: projection.has_state(),
             is_plastic: projection.stdp().is_some(),
             cost_of_equations: projection.synapse_equations().map(|it| it.compiled.relative_cost()),

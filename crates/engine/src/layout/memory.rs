@@ -79,12 +79,14 @@ pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) 
 impl EngineLayout {
     pub(super) fn bytes(&self, network: &Network) -> f64 {
         let neurons = self.blocks.iter().map(|BlockLayout { population, neurons, .. }| {
+            let has_early_sums = self.targets[population].inputs.iter().any(|spec| spec.has_zero_delays);
             let population = &network.populations[*population];
             // A thread that waits prepares the next steps of all its blocks.
             Neurons::bytes(population, neurons.len())
                 + Neurons::input_bytes(population, network.dt_ms, neurons)
                 + neurons.len() * SourceFactors::bytes_each(population.spike_factors.len())
-                + 2 * SumsPool::bytes_each(neurons.len(), population.receptors())
+                + 2 * (1 + usize::from(has_early_sums))
+                    * SumsPool::bytes_each(neurons.len(), population.receptors())
         });
         let inputs = self.all_inputs().map(|(spec, targets, is_stored)| {
             if spec.is_ordered {

@@ -126,6 +126,11 @@ impl DriveColumns {
         self.columns[..receptors].iter_mut().for_each(|(_, is_used)| *is_used = false);
     }
 
+    /// Whether none of so many `receptors` has any weights.
+    pub fn is_empty(&self, receptors: usize) -> bool {
+        self.columns[..receptors].iter().all(|(_, is_used)| !is_used)
+    }
+
     #[inline(always)]
     pub fn of(&self, receptor: usize) -> &StripColumn<f64> {
         static ZEROS: StripColumn<f64> = Aligned([0.0; STRIP]);

@@ -20,6 +20,7 @@ use super::model::{NeuronModel, StepOutput, StripInput};
 use super::propagators::Propagators;
 use super::state::{RefractoryNeuron, STRIP, StateArrays};
 use super::values;
+use super::varying::VaryingInput;
 use crate::sums::Sums;
 
 /// The initial voltage is keyed as if it were the parameter after the last.
@@ -159,6 +160,49 @@ impl NeuronModel for IafNeurons {
     fn is_plain_variable(&self, recordable: usize) -> bool {
         let is_slope = self.shape == PscShape::Alpha && self.shape.late_receptor(recordable).is_some();
         recordable < self.variables() && !is_slope
+    }
+
+    fn take_early_input(
+        &self,
+        state: &mut StateArrays,
+        input: &mut StripInput,
+        _: &VaryingInput,
+        _: &mut StepOutput,
+    ) {
+        let StripInput { step, quantum, ref mut sums, .. } = *input;
+        if self.holds_input() {
+            for RefractoryNeuron { neuron, through, kept: [_, held_mv] } in &mut state.refractory {
+                let (place, count) = (*neuron as usize, sums.get(0)[*neuron as usize]);
+                if count != 0 && *through >= step {
+                    // It decays for one step more than input that comes at the end of this step.
+                    let left = libm::pow(own!(self, place, leak), f64::from(*through - step) + 2.0);
+                    *held_mv += count as f64 * quantum * left;
+                }
+            }
+        }
+        // A refractory neuron gets its voltage back when the step ends.
+        for variable in 0..self.variables() {
+            let is_jump = variable == 0 && matches!(self.shape, PscShape::Delta { .. });
+            let Some(receptor) = self.shape.late_receptor(variable).or(is_jump.then_some(0)) else {
+                continue;
+            };
+            let ((counts, sparse_targets), values) =
+                (sums.with_sparse_targets(receptor), state.column_mut(variable));
+            dispatch!(self.level, _simd => {
+                let add = |neuron: usize, count: &mut i64, value: &mut f64| {
+                    let sum = (*count as f64).mul_add(quantum * self.per_weight(neuron, receptor), *value);
+                    *value = if std::mem::take(count) == 0 { *value } else { sum };
+                };
+                match sparse_targets {
+                    Some(targets) => for neuron in targets {
+                        add(neuron, &mut counts[neuron], &mut values[neuron]);
+                    },
+                    None => for (neuron, (count, value)) in counts[..self.len].iter_mut().zip(values).enumerate() {
+                        add(neuron, count, value);
+                    },
+                }
+            });
+        }
     }
 
     fn begin_step(&self, state: &mut StateArrays, sums: &mut Sums, quantum: f64) {

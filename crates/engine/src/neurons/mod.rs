@@ -197,7 +197,7 @@ impl Neurons {
     /// Takes `step` with the synaptic input in `sums`, and leaves zeros there.
     pub fn step(&mut self, step: Step, sums: &mut Sums, scale: FixedPointScale, scratch: &mut NeuronScratch) {
         if self.fault.is_some() {
-            return (0..self.receptors).for_each(|receptor| sums.of(receptor).fill(0));
+            return sums.clear();
         }
         for assignment in self.assignments.due(step - 1) {
             for (place, value) in self.assignments.values(assignment) {
@@ -212,6 +212,11 @@ impl Neurons {
         let NeuronScratch { drive, counts, words, output } = scratch;
         let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));
         self.varying.enter(step);
+        if let Some(sums) = sums.take_early() {
+            let mut input =
+                StripInput { step, current_pa, own_currents_pa: None, sums, quantum: scale.quantum(), drive };
+            self.model.take_early_input(&mut self.state, &mut input, &self.varying, output);
+        }
         self.model.begin_step(&mut self.state, sums, scale.quantum());
         for strip in strips(self.ids.len()) {
             drive.clear(self.receptors, strip.len());

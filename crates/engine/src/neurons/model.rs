@@ -8,6 +8,7 @@ use ranvier_model::{Dynamics, Network, Spike, Step};
 use super::drive::DriveColumns;
 use super::equation_scratch::EquationScratch;
 use super::state::{StateArrays, StripColumn};
+use super::varying::VaryingInput;
 use crate::FaultKind;
 use crate::sums::Sums;
 
@@ -51,6 +52,18 @@ pub trait NeuronModel: Send {
     /// Whether a `recordable` is the variable with that number, plus the plain weights of any late input.
     fn is_plain_variable(&self, _recordable: usize) -> bool {
         false
+    }
+
+    /// Takes the `input` with a delay of 0 into the `state` of all its neurons, and leaves zeros in those sums. That comes first
+    /// in a step. The input has no drive, and its own currents are those in `varying`.
+    fn take_early_input<'a>(
+        &self,
+        _state: &mut StateArrays,
+        _input: &mut StripInput<'a>,
+        _varying: &'a VaryingInput,
+        _output: &mut StepOutput,
+    ) {
+        unreachable!("only a model with receptors has input")
     }
 
     /// May take some of a step's `sums` into the `state` ahead of the strips. One count of them stands for a `quantum`.

@@ -21,6 +21,8 @@ const TYPICAL_SPIKES_EACH: f64 = 2e-4;
 /// The events for one receptor of a block. Each is a [line](Weights::line).
 pub struct PendingEvents {
     pub receptor: Receptor,
+    /// Whether its events have a delay of 0. Its owner then delivers them to the early sums.
+    pub is_early: bool,
     /// Of its two columns: the steps and the weights.
     names: [String; 2],
     pub buckets: Buckets,
@@ -88,7 +90,17 @@ impl PendingEvents {
         let events = 2.0 * TYPICAL_SPIKES_EACH * synapses as f64 / f64::from(buckets.segments);
         let buffer = DelayBuffer::with_buckets_a_step(synapses, steps + 1, events, buckets.segments);
         let names = ["steps", "weights"].map(|quantity| format!("{prefix}pending_{quantity}"));
-        Self { receptor, names, buckets, buffer, coming: 0, len: 0, quantum, unrounded: Vec::new() }
+        Self {
+            receptor,
+            is_early: false,
+            names,
+            buckets,
+            buffer,
+            coming: 0,
+            len: 0,
+            quantum,
+            unrounded: Vec::new(),
+        }
     }
 
     /// Adds events to their [`buckets`](Buckets::file), which it overwrites.
@@ -153,6 +165,10 @@ impl PendingEvents {
     pub fn add_due(&self, events: impl Iterator<Item = (i64, u32)>, sums: &mut Sums) {
         let due = events.filter(|&(_, bucket)| bucket < self.buckets.segments);
         due.for_each(|(line, segment)| add(self.destination(segment), &[line], sums));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0 && self.unrounded.is_empty()
     }
 
     pub fn clear(&mut self) {

@@ -19,6 +19,8 @@ pub struct TsodyksInput {
     names: ColumnNames,
     source: usize,
     lookahead: Step,
+    /// Only if its shortest delay is 0: the steps between the arrival of a later event and the step whose sums take it.
+    lag_beside_zero_delays: Option<Step>,
     dt_ms: f64,
     counts_a_weight: f64,
     table: SynapseTable,
@@ -48,6 +50,9 @@ impl TsodyksInput {
             names: ColumnNames(listing.index),
             source: projection.source,
             lookahead: network.steps_to_sums(projection),
+            lag_beside_zero_delays: network
+                .has_zero_delays(projection)
+                .then(|| network.populations[projection.target].input_lag_steps()),
             dt_ms: network.dt_ms,
             counts_a_weight: listing.scale.quantum().recip(),
             resources,
@@ -93,11 +98,11 @@ impl TsodyksInput {
         let params = self.params_of(synapse);
         let factor = self.resources.spike(synapse, &params, step - self.lookahead, self.dt_ms);
         let count = (self.table.records.value(synapse, 0) * factor * self.counts_a_weight) as i64;
-        self.pending.buckets.file(
-            self.table.place(synapse) as u32,
-            count,
-            self.table.records.extra_delay(synapse),
-        )
+        let later = match (self.table.records.extra_delay(synapse), self.lag_beside_zero_delays) {
+            (delay @ 1.., Some(lag)) => delay + lag - self.lookahead,
+            (extra_delay, _) => extra_delay,
+        };
+        self.pending.buckets.file(self.table.place(synapse) as u32, count, later)
     }
 
     /// What so many `synapses` onto so many `targets` take in a checkpoint, without their pending events.
@@ -114,13 +119,23 @@ impl OrderedInput for TsodyksInput {
     }
 
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, _: &mut OrderedScratch) {
+        let mut reached = self.reached(step, sources);
+        if self.lag_beside_zero_delays.is_some() && !reached.is_empty() {
+            let early = Vec::from_iter(reached.extract_if(.., |it| self.table.records.extra_delay(*it) == 0));
+            let events = Vec::from_iter(early.into_iter().map(|synapse| self.transmit(synapse, step)));
+            sums.add_early(|sums| self.pending.add_due(events.into_iter(), sums));
+        }
         let (lines, mut buckets): (Vec<_>, Vec<_>) =
-            self.reached(step, sources).into_iter().map(|synapse| self.transmit(synapse, step)).unzip();
+            reached.into_iter().map(|synapse| self.transmit(synapse, step)).unzip();
         self.pending.push(&lines, &mut buckets);
         self.pending.deliver(sums);
     }
 
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, _: &mut OrderedScratch) {
+        if self.lag_beside_zero_delays.is_some() {
+            // The spikes that the step takes in may not be known yet, and bring nothing that a sample shows.
+            return self.pending.preview(sums);
+        }
         let held = |synapse: usize| (synapse, self.resources.values.each_ref().map(|column| column[synapse]));
         let before = Vec::from_iter(self.reached(step, sources).into_iter().map(held));
         let events = Vec::from_iter(before.iter().map(|&(synapse, _)| self.transmit(synapse, step)));

@@ -24,6 +24,7 @@ mod statistics;
 mod stimulus;
 mod trials;
 mod values;
+mod zero_delay;
 
 use std::ops::Range;
 use std::sync::Arc;

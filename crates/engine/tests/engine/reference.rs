@@ -102,9 +102,25 @@ impl<'a> Neuron<'a> {
         self.state[V] + self.params.e_l_mv
     }
 
-    /// Takes a step in which this excitation and inhibition arrive, and says whether the neuron fires.
-    fn step(&mut self, step: Step, input: [f64; 2]) -> bool {
+    /// Takes this excitation and inhibition. A jump that is held will decay for so many `steps` more than the neuron waits.
+    fn receive(&mut self, input: [f64; 2], steps: Step) {
+        for (current, input) in CURRENTS.into_iter().zip(input) {
+            self.allowed_error_mv += 1e-14 * input.abs();
+            match self.iaf.shape {
+                PscShape::Exp => self.state[current] += input,
+                PscShape::Alpha => self.state[current + 1] += input,
+                PscShape::Delta { refractory_input: true } if self.steps_to_wait > 0 => {
+                    self.held_mv += input * self.propagator[V][V].powi((self.steps_to_wait + steps) as i32);
+                }
+                PscShape::Delta { .. } => self.state[V] += input,
+            }
+        }
+    }
+
+    /// Takes a step with some input at its beginning and some at its end, and says whether the neuron fires.
+    fn step(&mut self, step: Step, [early, input]: [[f64; 2]; 2]) -> bool {
         let (params, before) = (self.params, self.state[V]);
+        self.receive(early, 1);
         self.allowed_drift_mv *= self.propagator[V][V];
         self.allowed_drift_mv += 16.0 * f64::EPSILON * before.abs();
         let above_rest = |mv: f64| mv - params.e_l_mv;
@@ -112,17 +128,7 @@ impl<'a> Neuron<'a> {
             self.iaf.currents.iter().filter_map(|it| injected_pa(it, self.index, step, self.dt_ms));
         self.state[INJECTED] = params.i_e_pa + currents.sum::<f64>();
         self.state = self.propagator.map(|row| row.iter().zip(self.state).map(|(a, x)| a * x).sum());
-        for (current, input) in CURRENTS.into_iter().zip(input) {
-            self.allowed_error_mv += 1e-14 * input.abs();
-            match self.iaf.shape {
-                PscShape::Exp => self.state[current] += input,
-                PscShape::Alpha => self.state[current + 1] += input,
-                PscShape::Delta { refractory_input: true } if self.steps_to_wait > 0 => {
-                    self.held_mv += input * self.propagator[V][V].powi(self.steps_to_wait as i32);
-                }
-                PscShape::Delta { .. } => self.state[V] += input,
-            }
-        }
+        self.receive(input, 0);
         if self.steps_to_wait > 0 {
             (self.state[V], self.steps_to_wait) = (before, self.steps_to_wait - 1);
             return false;
@@ -185,9 +191,9 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
     let mut arriving = HashMap::<Step, Vec<_>>::new();
     let (mut spikes, mut samples) = (Vec::new(), engine.samples.iter().peekable());
     for step in 1..=steps {
-        let mut inputs = vec![[0.0; 2]; neurons.len()];
-        for (target, weight) in arriving.remove(&step).unwrap_or_default() {
-            inputs[target as usize][usize::from(weight < 0.0)] += weight;
+        let mut inputs = vec![[[0.0; 2]; 2]; neurons.len()];
+        for (target, weight, is_delayed) in arriving.remove(&step).unwrap_or_default() {
+            inputs[target as usize][usize::from(is_delayed)][usize::from(weight < 0.0)] += weight;
         }
         for (neuron, (state, input)) in (0..).zip(neurons.iter_mut().zip(inputs)) {
             let spike = Spike { step, neuron };
@@ -200,10 +206,11 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
             for _ in 0..state.as_mut().map_or_else(given, |it| it.step(step, input).into()) {
                 spikes.push(spike);
                 for synapse in &outgoing[neuron as usize] {
-                    arriving
-                        .entry(step + synapse.delay_steps)
-                        .or_default()
-                        .push((synapse.target, synapse.weight));
+                    arriving.entry(step + synapse.delay_steps.max(1)).or_default().push((
+                        synapse.target,
+                        synapse.weight,
+                        synapse.delay_steps > 0,
+                    ));
                 }
             }
         }

@@ -17,22 +17,26 @@ use crate::ensemble::{Member, Record, run_alone};
 use crate::invariance::{run_in_legs, split};
 use crate::{meters, network, synapses, with};
 
-const SOURCES: u32 = 300;
-const TARGETS: u32 = 500;
-const STEPS: Step = 250;
+pub const SOURCES: u32 = 300;
+pub const TARGETS: u32 = 500;
+pub const STEPS: Step = 250;
 
-/// Sources that fire often, some of them twice in a step, onto meters.
-fn metered(keys: Json) -> Arc<Network> {
+/// Sources that fire often, some of them twice in a step.
+pub fn sources() -> Json {
     let train =
         |n: u32| Vec::from_iter((0..12).map(|k| f64::from(1 + (n + 3) * (k - k % (1 + n % 2)) % 190) / 10.0));
-    let sources = json!({"name": "A", "size": SOURCES, "model": "spike_source",
-        "params": {"times": Vec::from_iter((0..SOURCES).map(train))}});
+    json!({"name": "A", "size": SOURCES, "model": "spike_source",
+        "params": {"times": Vec::from_iter((0..SOURCES).map(train))}})
+}
+
+/// Those sources onto meters.
+fn metered(keys: Json) -> Arc<Network> {
     let projection = with(json!({"source": "A", "target": "meters", "weight": 1, "delay": 1}), keys);
-    network(json!({"populations": [sources, meters(TARGETS)], "projections": [projection]}))
+    network(json!({"populations": [sources(), meters(TARGETS)], "projections": [projection]}))
 }
 
 /// Rules, weights and delays that between them take every way through the engine.
-fn wirings(folder: &Path) -> Vec<Json> {
+pub fn wirings(folder: &Path) -> Vec<Json> {
     let path = folder.join("list.parquet");
     // Each pair is there twice.
     let pairs = (0..20_000).map(|n| (n / 2 * 7 % SOURCES, n / 2 % 499));
@@ -69,7 +73,7 @@ fn expected_input(network: &Network, run: &Record, factor: impl Fn(&[Step]) -> f
     sums.split_off(TARGETS as usize)
 }
 
-fn assert_same_in_any_way(network: &Arc<Network>, expected: &Record, runner: &mut TestRunner) {
+pub fn assert_same_in_any_way(network: &Arc<Network>, expected: &Record, runner: &mut TestRunner) {
     // The high rate makes the delay buffers stream past the cache.
     for (synapses, rate_hz) in [(SynapseMode::Stored, 5.0), (SynapseMode::Drawn, 1e7)] {
         let config = Config { synapses, rates_hz: vec![rate_hz; 2], threads: 2, ..Config::default() };
@@ -81,7 +85,7 @@ fn assert_same_in_any_way(network: &Arc<Network>, expected: &Record, runner: &mu
 }
 
 /// Of `tsodyks2_synapse` with a `U` of 0.3, a `tau_rec` of 8 ms and a `tau_fac` of 5 ms.
-fn released(steps: &[Step]) -> f64 {
+pub fn released(steps: &[Step]) -> f64 {
     let (x, u) = steps.windows(2).fold((1.0, 0.5), |(x, u), pair| {
         let ms = f64::from(pair[1] - pair[0]) / 10.0;
         (1.0 - (1.0 - x * (1.0 - u)) * (-ms / 8.0).exp(), 0.3 + 0.7 * u * (-ms / 5.0).exp())

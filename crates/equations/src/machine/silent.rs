@@ -5,12 +5,12 @@ use ranvier_jit::{ColumnLoop, LoopScratch, Trace, Traced};
 
 use super::executable::traced;
 use super::{Instruction, Operand, Operation, Program, Register, Slot};
-use crate::Compiled;
+use crate::StepRoutine;
 
 /// A model's whole step as one loop of machine code, which changes the neurons' state where it lies.
 ///
 /// It leaves out the reset and all else that only follows a spike. It gives each neuron either the very bits of the
-/// model's [`StepRoutine`](crate::StepRoutine), or rejects it. A rejected neuron keeps its state, and has to go through
+/// model's [`StepRoutine`], or rejects it. A rejected neuron keeps its state, and has to go through
 /// that routine.
 pub struct SilentStep {
     level: Level,
@@ -41,9 +41,9 @@ struct Value<'a> {
 
 impl SilentStep {
     /// `is_shared` says which slots are the same for all neurons. `None` if the step cannot become machine code on this CPU.
-    pub fn new(compiled: &Compiled, is_shared: impl Fn(Slot) -> bool, level: Level) -> Option<Self> {
-        let (trace, Compiled { step, state_len, .. }, routine) =
-            (Trace::default(), compiled, &compiled.step.0);
+    pub fn new(step: &StepRoutine, is_shared: impl Fn(Slot) -> bool, level: Level) -> Option<Self> {
+        let (trace, routine) = (Trace::default(), &step.0);
+        let state_len = routine.slots.iter().filter(|slot| matches!(slot, Slot::State(_))).count();
         let own = |traced| Value { traced, shared: None };
         let shared = |nth: usize| Value { traced: trace.shared(nth), shared: Some(nth as u32) };
         let shared_slots =
@@ -90,7 +90,7 @@ impl SilentStep {
             }
         }
         let code = ColumnLoop::new(&trace.with_shortcuts(), level)?;
-        Some(Self { level, shared_program, shared_slots, code, state_len: *state_len })
+        Some(Self { level, shared_program, shared_slots, code, state_len })
     }
 
     /// Whether it needs a column for the slot in this `register` of the step's routine, which is no part of the state.

@@ -158,20 +158,56 @@ pub fn programs(
     let end = neuron.with_result(result);
 
     if !takes_sums {
-        let weights = Vec::from_iter((0..system.receptors.len()).map(Slot::Weight));
-        let all = Vec::from_iter(weights.iter().map(|&slot| graph.slot(slot)));
-        begin.push((Slot::SpikesWaiting, any_nonzero(graph, &all)));
-        let mut neuron = SymbolicNeuron::new(graph, system).at_end_of_step();
-        let left = neuron.take_some_input();
-        arrival = neuron.assignments();
-        arrival.push((Slot::SpikesWaiting, any_nonzero(graph, &left)));
-        arrival.extend(weights.into_iter().zip(left));
+        let time = graph.slot(Slot::Time);
+        let end_of_step = graph.add(time, system.dt_ms);
+        arrival = arrivals_one_by_one(graph, system, end_of_step, &mut begin);
     }
-    let read = graph.reachable([&substep, &arrival, &end].into_iter().flatten().map(|&(_, value)| value));
+    Ok((with_previous_values(graph, system, [begin, substep, arrival, end]), hidden))
+}
+
+/// The programs of [`Compiled::early_input`](crate::Compiled::early_input), for a state of `state_len` numbers.
+pub fn early_input(graph: &mut Graph, system: &System, state_len: usize) -> [SlotUpdates; PROGRAMS] {
+    let (mut begin, mut arrival) = (Vec::new(), Vec::new());
+    let mut neuron = SymbolicNeuron::new(graph, system);
+    if system.receptors.iter().any(|receptor| receptor.is_per_spike) {
+        let time = neuron.time;
+        arrival = arrivals_one_by_one(neuron.graph, system, time, &mut begin);
+    } else {
+        neuron.previous = neuron.values.clone();
+        neuron.take_nonzero_sums();
+    }
+    let mut end = neuron.assignments();
+    end.extend((end.len()..state_len).map(|nth| (Slot::State(nth), graph.slot(Slot::State(nth)))));
+    // If the input leaves a variable without a valid value, the step that follows finds that.
+    end.push((Slot::Result, graph.constant(0.0)));
+    with_previous_values(graph, system, [begin, Vec::new(), arrival, end])
+}
+
+/// The program that takes one spike at this `time`. It has the program that `begin`s say whether any are waiting.
+fn arrivals_one_by_one(graph: &mut Graph, system: &System, time: Id, begin: &mut SlotUpdates) -> SlotUpdates {
+    let weights = Vec::from_iter((0..system.receptors.len()).map(Slot::Weight));
+    let all = Vec::from_iter(weights.iter().map(|&slot| graph.slot(slot)));
+    begin.push((Slot::SpikesWaiting, any_nonzero(graph, &all)));
+    let mut neuron = SymbolicNeuron::new(graph, system);
+    neuron.time = time;
+    let left = neuron.take_some_input();
+    let mut arrival = neuron.assignments();
+    arrival.push((Slot::SpikesWaiting, any_nonzero(graph, &left)));
+    arrival.extend(weights.into_iter().zip(left));
+    arrival
+}
+
+/// Has the first of some `programs` remember the values of the variables whose previous ones the others read.
+fn with_previous_values(
+    graph: &Graph,
+    system: &System,
+    mut programs: [SlotUpdates; PROGRAMS],
+) -> [SlotUpdates; PROGRAMS] {
+    let read = graph.reachable(programs[1..].iter().flatten().map(|&(_, value)| value));
     let remembered =
         system.variables.iter().enumerate().filter(|(_, variable)| read.contains(&variable.previous));
-    begin.extend(remembered.map(|(nth, variable)| (Slot::Local(1 + nth), variable.value)));
-    Ok(([begin, substep, arrival, end], hidden))
+    programs[0].extend(remembered.map(|(nth, variable)| (Slot::Local(1 + nth), variable.value)));
+    programs
 }
 
 /// Whether the adaptive method is asked for, without a tolerance or a use for its substeps, where the exact one will do.

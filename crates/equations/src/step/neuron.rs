@@ -93,6 +93,15 @@ impl<'a> SymbolicNeuron<'a> {
         }
     }
 
+    /// The same, but a sum of 0 does not even change the sign of a variable that is 0. So it is as good as no input at all.
+    pub fn take_nonzero_sums(&mut self) {
+        for (nth, receptor) in self.system.receptors.iter().enumerate() {
+            let (before, sum) = (self.values.clone(), self.graph.slot(Slot::Weight(nth)));
+            self.run(&receptor.statements);
+            self.undo_unless(sum, before);
+        }
+    }
+
     /// Takes one spike at a receptor that needs them one by one, and the whole sum at another. A receptor waits until
     /// those before it are done. Gives what is left of each [`Slot::Weight`].
     pub fn take_some_input(&mut self) -> Vec<Id> {

@@ -14,7 +14,7 @@ fn is_shared(slot: Slot) -> bool {
 
 /// The state in which the silent step leaves a `neuron`, and whether it has rejected it. `None` if the model has no such step.
 fn silent_step(neuron: &Neuron, weights: &[f64], instructions: Instructions) -> Option<(Vec<f64>, bool)> {
-    let step = SilentStep::new(&neuron.model, is_shared, instructions.level())?;
+    let step = SilentStep::new(&neuron.model.step, is_shared, instructions.level())?;
     let slots = &neuron.model.step.0.slots;
     let inputs = Vec::from_iter(slots.iter().map(|&slot| [neuron.input(slot, weights); LANES]));
     let mut state = Vec::from_iter(neuron.state.iter().map(|&value| [value; LANES]));

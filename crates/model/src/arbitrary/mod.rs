@@ -269,7 +269,12 @@ fn wire(dt: f64) -> impl Strategy<Value = Wire> {
             indegree,
             allow,
             volley_mv: (weights.0, weights.1, weights.1 * weights.2),
-            delay_ms: (delays.0, delays.1, delays.1 + delays.2),
+            // A third of the short delays begin at 0.
+            delay_ms: (
+                delays.0,
+                if delays.1 < 2.0 && indegree % 3 == 1 { 0.0 } else { delays.1 },
+                delays.1 + delays.2,
+            ),
             short_term,
         })
 }

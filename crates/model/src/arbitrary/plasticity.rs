@@ -57,7 +57,9 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
     for (pairs, learning) in network.projections.chunk_by(|a, b| a.number == b.number).zip(rules) {
         let (least, greatest) = pairs[0].weight.extremes();
         let w_max = 1.5 * if greatest > 0.0 { greatest } else { least };
-        let Some(params) = learning.params(w_max) else { continue };
+        let Some(params) = learning.params(w_max) else {
+            continue;
+        };
         let mut projection = model.tree["projections"][pairs[0].number].clone();
         (projection["synapse_model"], projection["params"]) = (learning.rule.into(), params);
         projection["learning"] = learning.is_on.into();
@@ -72,6 +74,7 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
         }
         let (steps, variant) = (network.delay_steps(&pairs[0]), learning.variant);
         match variant % 5 {
+            _ if *steps.start() == 0 => projection["delay"] = 0.into(),
             0 => {
                 projection["axonal_delay"] =
                     network.time_ms(steps.start() - u32::from(steps.start() < steps.end())).into()

@@ -29,9 +29,12 @@ pub(super) fn check_delays(
     let dt = network.dt_ms;
     let is_drawn = node.json.is_object() && node.get("list").is_none();
     let [floor, ceiling] = if is_drawn { ["a \"min\" of ", "a \"max\" of "] } else { [""; 2] };
-    if network.round_to_steps(shortest) == 0 {
+    // A delay of 0 is meant. A tiny one is more likely in the wrong unit.
+    let begins_at_0 = shortest == 0.0 || matches!(delay, Value::Drawn(Distribution { bounds: [0.0, _], .. }));
+    if network.round_to_steps(shortest) == 0 && !begins_at_0 {
         let problem = format!("a delay {} ms, which rounds to 0 steps of {dt} ms", reaches(delay, shortest));
-        return node.refuse(problem, format!("give {floor}at least {} ms, or shorten dt", dt / 2.0));
+        return node
+            .refuse(problem, format!("give {floor}exactly 0 or at least {} ms, or shorten dt", dt / 2.0));
     }
     if network.round_to_steps(longest) > MAX_DELAY_STEPS {
         let problem = format!("a delay {} ms, more than {MAX_DELAY_STEPS} steps", reaches(delay, longest));

@@ -153,6 +153,16 @@ fn bounds(rule: &StdpRule, weight: &Value, heaviest: f64) -> ((f64, f64), bool) 
 fn timing(node: Node, network: &Network, wiring: &Rule, delay_ms: &Value) -> Result<(Step, Option<Step>)> {
     let (shortest, longest) = delay_ms.extremes();
     let [shortest, longest] = [shortest, longest].map(|ms| network.round_to_steps(ms));
+    if shortest == 0 && longest > 0 {
+        let (problem, least_ms) = ("synapses that learn cannot mix a delay of 0 with others", network.dt_ms);
+        return node
+            .get("delay")
+            .unwrap_or(node)
+            .refuse(problem, format!("give those a projection of their own, or all at least {least_ms} ms"));
+    }
+    if let Some(latency) = node.get("latency").filter(|_| shortest == 0) {
+        return latency.refuse("a delay of 0 leaves no choice of this", "remove it");
+    }
     let steps = |key, allowed: RangeInclusive<Step>| {
         node.optional(key, |given| {
             let steps = network

@@ -306,6 +306,12 @@ impl Network {
         self.round_to_steps(shortest)..=self.round_to_steps(longest)
     }
 
+    /// Whether some of a projection's synapses may have a delay of 0. Their input is *early*: a spike at the end of one step
+    /// acts at the beginning of the next, before the targets' equations are solved.
+    pub fn has_zero_delays(&self, projection: &Projection) -> bool {
+        *self.delay_steps(projection).start() == 0
+    }
+
     /// A spike stamped `s` cannot change the spikes or the samples of this projection's targets before step `s + lookahead`.
     pub fn lookahead_steps(&self, projection: &Projection) -> Step {
         let target = &self.populations[projection.target];
@@ -314,14 +320,17 @@ impl Network {
         let is_sampled = sampled.any(|variable| target.dynamics.takes_input_late(variable));
         let to_samples =
             self.delay_steps(projection).start() + target.input_lag_steps() - Step::from(is_sampled);
-        to_samples.min(self.steps_to_sums(projection))
+        to_samples.max(1).min(self.steps_to_sums(projection))
     }
 
     /// The fewest steps from a spike to the step that adds it to the state of this projection's targets, or of its synapses.
     pub fn steps_to_sums(&self, projection: &Projection) -> Step {
         let to_targets =
             self.delay_steps(projection).start() + self.populations[projection.target].input_lag_steps();
-        projection.stdp().and_then(|stdp| stdp.latency_steps).unwrap_or(to_targets - projection.foresight())
+        projection
+            .stdp()
+            .and_then(|stdp| stdp.latency_steps)
+            .unwrap_or(to_targets.max(1) - projection.foresight())
     }
 
     /// The synapse model of the projections that bring a modulator's spikes to this plastic one.

@@ -41,7 +41,7 @@ fn exercise(model: &Model) {
         Ok(network) => {
             for projection in &network.projections {
                 let delays = network.delay_steps(projection);
-                assert!(1 <= *delays.start() && !delays.is_empty());
+                assert!(network.lookahead_steps(projection) >= 1 && !delays.is_empty());
                 assert!(*delays.end() <= ranvier_model::MAX_DELAY_STEPS);
                 assert!(projection.weight.quantile(0.3).is_finite());
             }

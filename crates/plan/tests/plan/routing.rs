@@ -353,7 +353,7 @@ fn each_synapse_of_a_sheet_hears_its_source_once_and_in_time() {
                 let lag = network.populations[network.population_of(synapse.target)].input_lag_steps();
                 for channel in channels {
                     assert!(
-                        channel.lookahead.unwrap() <= synapse.delay_steps + lag,
+                        channel.lookahead.unwrap() <= (synapse.delay_steps + lag).max(1),
                         "{synapse:?} {channel:?}"
                     );
                     late += usize::from(channel.slack > 0);

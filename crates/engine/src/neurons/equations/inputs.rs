@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f64x8, u8x64};
-use ranvier_equations::{LANES, Slot};
-use ranvier_model::EquationModel;
+use ranvier_equations::{LANES, Routine, Slot};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{Aligned, dispatch, set_bits};
 
@@ -34,20 +33,20 @@ pub enum Input {
 }
 
 impl Input {
-    /// One for each slot of a `model`'s step.
-    pub fn all_of(model: &EquationModel, keys: PopulationKeys) -> Vec<Self> {
+    /// One for each slot of a `routine`. A receptor that takes its spikes one by one has one of the `spike_weights`.
+    pub fn all_of(routine: &Routine, spike_weights: &[Option<f64>], keys: PopulationKeys) -> Vec<Self> {
         let key = |stream: usize| keys.noise.child(Purpose::EquationNoise, stream as u32);
         let input = |&slot: &Slot| match slot {
             Slot::Derived(nth) => Self::Derived(nth),
             Slot::Weight(receptor) => Self::Weight(receptor),
-            Slot::SpikeWeight(receptor) => Self::Constant(model.spike_weights[receptor].unwrap_or(1.0)),
+            Slot::SpikeWeight(receptor) => Self::Constant(spike_weights[receptor].unwrap_or(1.0)),
             Slot::Current => Self::Current,
             Slot::Time | Slot::StepStart => Self::Time,
             Slot::Uniform(stream) => Self::Uniform(key(stream)),
             Slot::SharedUniform(stream) => Self::SharedUniform(key(stream)),
             _ => Self::None,
         };
-        model.compiled.step.0.slots.iter().map(input).collect()
+        routine.slots.iter().map(input).collect()
     }
 
     /// Its number in the step of this `input`, if that is the same for all `neurons`. It then has no column.
@@ -61,6 +60,13 @@ impl Input {
             _ => None,
         }
     }
+}
+
+/// Some neurons, and where they get the numbers for each slot of a routine.
+#[derive(Clone, Copy)]
+pub struct Sources<'a> {
+    pub neurons: &'a EquationNeurons,
+    pub of_slots: &'a [Input],
 }
 
 impl InputColumns {
@@ -111,13 +117,13 @@ impl InputColumns {
     #[inline]
     pub fn fill(
         &mut self,
-        neurons: &EquationNeurons,
+        Sources { neurons, of_slots }: Sources,
         strip: &Range<usize>,
         input: &StripInput,
         is_needed: impl Fn(usize) -> bool,
     ) {
         let (len, Self { columns, words, .. }) = (strip.len().next_multiple_of(LANES), self);
-        for (register, &source) in neurons.inputs.iter().enumerate() {
+        for (register, &source) in of_slots.iter().enumerate() {
             match (source, input.own_currents_pa) {
                 (Input::Current, Some(own_pa)) => {
                     let (values, common_pa) = (column_mut(columns, register), input.current_pa);
@@ -142,12 +148,12 @@ impl InputColumns {
     #[inline(always)]
     pub fn column<'a>(
         &'a self,
-        neurons: &'a EquationNeurons,
+        Sources { neurons, of_slots }: Sources<'a>,
         register: usize,
         strip: &Range<usize>,
         input: &'a StripInput,
     ) -> &'a [f64] {
-        match neurons.inputs[register] {
+        match of_slots[register] {
             Input::Derived(nth) => &neurons.derived.column(nth)[strip.start..],
             Input::Weight(receptor) => &input.drive.of(receptor)[..],
             _ => &self.columns[register].as_ref().expect("an input has been filled")[..],
@@ -158,14 +164,14 @@ impl InputColumns {
     #[inline]
     pub fn gather(
         &self,
-        neurons: &EquationNeurons,
+        sources @ Sources { neurons, of_slots }: Sources,
         register: usize,
         (strip, input): (&Range<usize>, &StripInput),
         places: &[u32],
         lanes: &mut [f64],
     ) {
         let lanes = lanes.iter_mut().zip(places);
-        match neurons.inputs[register] {
+        match of_slots[register] {
             Input::None => {}
             source if let Some(value) = source.shared_value(neurons, input) => {
                 lanes.for_each(|(lane, _)| *lane = value);
@@ -175,7 +181,7 @@ impl InputColumns {
                 lanes.for_each(|(lane, place)| *lane = uniform(key.mixed([input.step, first + place])[0]));
             }
             _ => {
-                let column = self.column(neurons, register, strip, input);
+                let column = self.column(sources, register, strip, input);
                 lanes.for_each(|(lane, &place)| *lane = column[place as usize]);
             }
         }

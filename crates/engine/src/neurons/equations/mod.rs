@@ -5,31 +5,33 @@
 mod inputs;
 mod stepping;
 
-use std::cell::Cell;
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fearless_simd::Level;
-use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, SilentStep, Slot};
+use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, Slot};
 use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
 use ranvier_random::Purpose;
 
-use self::inputs::Input;
-use self::stepping::SilentPauses;
+use self::stepping::{Stage, StageCode, Stepper};
 use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::state::StateArrays;
-use super::values;
-use super::workspace::{StepPrograms, Workspace};
+use super::varying::VaryingInput;
+use super::workspace::Workspace;
+use super::{strips, values};
 use crate::FaultKind;
 
 /// What the blocks of a population share. It has none of the values by neuron, so that an edit of those need not copy them.
 pub struct Programs {
     compiled: Compiled,
-    /// The threads compile those of many populations side by side, at their first steps.
-    step: OnceLock<StepPrograms>,
-    /// For steps in which all neurons have the same current, and for those in which they have not.
-    silent_steps: [OnceLock<Option<SilentStep>>; 2],
+    /// The threads compile those of many populations side by side, when they first need them.
+    step: StageCode,
+    early_input: StageCode,
+    spike_weights: Vec<Option<f64>>,
+    /// The variable with the number of a neuron's spikes, if that may be more than one.
+    spike_count: Option<usize>,
     /// For each recordable, once it is read of whole strips.
     observations: Vec<OnceLock<Executable>>,
 }
@@ -44,14 +46,9 @@ pub struct EquationNeurons {
     len: usize,
     /// What follows from each neuron's own parameters, as one column for each [`Slot::Derived`].
     derived: StateArrays,
-    /// For each slot of a step, where its numbers come from.
-    inputs: Vec<Input>,
-    silent_pauses: Cell<SilentPauses>,
-    /// Where a step leaves each part of the state, and its outcome.
-    state_registers: Vec<usize>,
-    outcome_register: usize,
-    /// The same for the number of its spikes, if that may be more than one.
-    count_register: Option<usize>,
+    step: Stage,
+    /// Most models never have any.
+    early_input: OnceCell<Box<Stage>>,
     /// The first neuron whose drawn parameters break a requirement, with the text of that.
     misfit: Option<(usize, String)>,
 }
@@ -61,8 +58,10 @@ impl Programs {
         let observations = model.compiled.recordables.iter().map(|_| OnceLock::new()).collect();
         Arc::new(Self {
             compiled: model.compiled.clone(),
-            step: OnceLock::new(),
-            silent_steps: Default::default(),
+            step: StageCode::default(),
+            early_input: StageCode::default(),
+            spike_weights: model.spike_weights.clone(),
+            spike_count: model.compiled.variables.iter().position(|it| *it == model.definition.spike_count),
             observations,
         })
     }
@@ -81,18 +80,14 @@ impl EquationNeurons {
         let compiled = &model.compiled;
         let mut this = Self {
             level,
+            step: Stage::new(&compiled.step, &programs, keys),
             programs,
             keys,
             dt_ms,
             first: neurons.start,
             len: neurons.len(),
             derived: StateArrays::new(neurons.len(), compiled.derived_len),
-            inputs: Input::all_of(model, keys),
-            silent_pauses: Cell::default(),
-            state_registers: registers_of(&compiled.step.0, Slot::State, compiled.state_len),
-            outcome_register: compiled.step.0.register_of(Slot::Result).expect("a step has an outcome"),
-            count_register: (compiled.variables.iter().position(|it| *it == model.definition.spike_count))
-                .and_then(|nth| compiled.step.0.register_of(Slot::State(nth))),
+            early_input: OnceCell::new(),
             misfit: None,
         };
         this.derive(model, &Vec::from_iter(batches(0..neurons.len())));
@@ -192,6 +187,22 @@ impl NeuronModel for EquationNeurons {
         }
     }
 
+    fn take_early_input<'a>(
+        &self,
+        state: &mut StateArrays,
+        input: &mut StripInput<'a>,
+        varying: &'a VaryingInput,
+        output: &mut StepOutput,
+    ) {
+        let stepper = Stepper::of_early_input(self);
+        for strip in strips(self.len) {
+            input.drive.clear(self.programs.compiled.receptors.len(), strip.len());
+            input.own_currents_pa = varying.currents_pa(&strip);
+            stepper.step_strip(strip, state, input, output);
+        }
+        stepper.finish_put_off(state, output);
+    }
+
     fn step(
         &self,
         neurons: Range<usize>,
@@ -199,11 +210,11 @@ impl NeuronModel for EquationNeurons {
         input: &mut StripInput,
         output: &mut StepOutput,
     ) {
-        self.step_strip(neurons, state, input, output);
+        Stepper::of_step(self).step_strip(neurons, state, input, output);
     }
 
     fn finish_step(&self, _: Step, state: &mut StateArrays, output: &mut StepOutput) {
-        self.finish_put_off(state, output);
+        Stepper::of_step(self).finish_put_off(state, output);
         output.fired.sort_unstable();
         if let Some((neuron, requirement)) = &self.misfit
             && output.fault.as_ref().is_none_or(|(first, _)| *neuron as u32 <= *first)

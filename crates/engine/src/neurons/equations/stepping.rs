@@ -3,18 +3,23 @@
 //! Nearly all neurons of a step stay silent, and take the model's [`SilentStep`]: one loop over their state. The few that
 //! it rejects, mostly because they fire, are gathered from all over the block, and take the model's whole routine
 //! together. Both ways give the same bits. Where very many are rejected, all neurons take the whole routine at once.
+//!
+//! Input with a delay of 0 comes ahead of the step. It has a routine of its own, which is run in the same two ways.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::sync::OnceLock;
 
-use ranvier_equations::{LANES, Register, SilentStep, StepOutcome};
+use ranvier_equations::{Compiled, LANES, Register, SilentStep, Slot, StepOutcome, StepRoutine};
 use ranvier_model::SpikeTrains;
 use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
 
-use super::inputs::{Input, uniform};
-use super::{EquationNeurons, Programs, batches};
+use super::inputs::{Input, Sources, uniform};
+use super::{EquationNeurons, Programs, batches, registers_of};
 use crate::FaultKind;
 use crate::neurons::equation_scratch::EquationScratch;
+use crate::neurons::keys::PopulationKeys;
 use crate::neurons::model::{StepOutput, StripInput};
 use crate::neurons::state::StateArrays;
 use crate::neurons::workspace::{StepPrograms, Workspace, copy, nonzero_lanes};
@@ -26,7 +31,7 @@ const LONGEST_PAUSE: u32 = 63;
 
 /// When a block goes without the silent step. That decides only the speed, so it is no part of the neurons' state.
 #[derive(Clone, Copy, Default)]
-pub struct SilentPauses {
+struct SilentPauses {
     steps_left: u32,
     /// The length of the last pause, or 0 if the silent step has paid since. A single burst then leads to a short one.
     length: u32,
@@ -45,29 +50,86 @@ impl SilentPauses {
     }
 }
 
-impl EquationNeurons {
+/// The machine code of one of a model's two routines: its step, or the one for its early input.
+#[derive(Default)]
+pub struct StageCode {
+    programs: OnceLock<StepPrograms>,
+    /// For steps in which all neurons have the same current, and for those in which they have not.
+    silent_steps: [OnceLock<Option<SilentStep>>; 2],
+}
+
+/// What a block needs to run one of those routines.
+pub struct Stage {
+    /// For each slot, where its numbers come from.
+    inputs: Vec<Input>,
+    /// Where the routine leaves each part of the state, and its outcome.
+    state_registers: Vec<usize>,
+    outcome_register: usize,
+    silent_pauses: Cell<SilentPauses>,
+}
+
+impl Stage {
+    pub fn new(StepRoutine(routine): &StepRoutine, programs: &Programs, keys: PopulationKeys) -> Self {
+        Self {
+            inputs: Input::all_of(routine, &programs.spike_weights, keys),
+            state_registers: registers_of(routine, Slot::State, programs.compiled.state_len),
+            outcome_register: routine.register_of(Slot::Result).expect("a step has an outcome"),
+            silent_pauses: Cell::default(),
+        }
+    }
+}
+
+/// Takes some neurons through one of their model's routines.
+pub struct Stepper<'a> {
+    neurons: &'a EquationNeurons,
+    stage: &'a Stage,
+    routine: &'a StepRoutine,
+    code: &'a StageCode,
+    is_early_input: bool,
+}
+
+impl<'a> Stepper<'a> {
+    pub fn of_step(neurons: &'a EquationNeurons) -> Self {
+        let Programs { compiled, step: code, .. } = &*neurons.programs;
+        Self { neurons, stage: &neurons.step, routine: &compiled.step, code, is_early_input: false }
+    }
+
+    pub fn of_early_input(neurons: &'a EquationNeurons) -> Self {
+        let programs @ Programs { compiled: Compiled { early_input: routine, .. }, early_input: code, .. } =
+            &*neurons.programs;
+        let stage = neurons.early_input.get_or_init(|| Box::new(Stage::new(routine, programs, neurons.keys)));
+        Self { neurons, stage, routine, code, is_early_input: true }
+    }
+
     /// Takes the step of a `strip`, but for the neurons that it leaves to [`Self::finish_put_off`].
-    pub(super) fn step_strip(
+    pub fn step_strip(
         &self,
         strip: Range<usize>,
         state: &mut StateArrays,
         input: &mut StripInput,
         output: &mut StepOutput,
     ) {
-        let EquationScratch { workspace, inputs, .. } = &mut output.equations;
+        let EquationScratch { workspace, inputs, silent, .. } = &mut output.equations;
         workspace.step = input.step;
-        inputs.add_sums(self, &strip, input);
-        match self.silent_step(input).filter(|_| self.silent_pauses.get().steps_left == 0) {
+        inputs.add_sums(self.neurons, &strip, input);
+        let silent_step = self.silent_step(input).filter(|_| self.stage.silent_pauses.get().steps_left == 0);
+        if let Some(silent_step) = silent_step.filter(|_| strip.start == 0) {
+            let value_in = |register: usize| self.stage.inputs[register].shared_value(self.neurons, input);
+            silent_step.begin(|register| value_in(register).expect("the slot was shared before"), silent);
+        }
+        match silent_step {
+            _ if self.is_early_input
+                && input.drive.is_empty(self.neurons.programs.compiled.receptors.len()) => {}
             Some(silent_step) => self.step_silent_neurons(silent_step, strip, state, input, output),
             None => self.step_by_batches(strip, state, input, output),
         }
     }
 
     /// Finishes the step of the neurons that were rejected by the silent step, or set aside for more substeps.
-    pub(super) fn finish_put_off(&self, state: &mut StateArrays, output: &mut StepOutput) {
+    pub fn finish_put_off(&self, state: &mut StateArrays, output: &mut StepOutput) {
         let rejections = std::mem::take(&mut output.equations.rejections);
-        let has_paid = rejections * NEURONS_FOR_A_REJECTION <= self.len;
-        self.silent_pauses.update(|pauses| pauses.after_step(has_paid));
+        let has_paid = rejections * NEURONS_FOR_A_REJECTION <= self.neurons.len;
+        self.stage.silent_pauses.update(|pauses| pauses.after_step(has_paid));
         self.step_gathered(state, output);
         while output.equations.workspace.has_set_aside() {
             let mut room = [0; LANES];
@@ -76,18 +138,21 @@ impl EquationNeurons {
         }
     }
 
+    fn sources(&self) -> Sources<'a> {
+        Sources { neurons: self.neurons, of_slots: &self.stage.inputs }
+    }
+
     fn silent_step(&self, input: &StripInput) -> Option<&SilentStep> {
-        let Programs { compiled, silent_steps, .. } = &*self.programs;
         let is_shared = |slot| {
-            let source = compiled.step.0.register_of(slot).map(|register| self.inputs[register]);
-            source.is_some_and(|source| source.shared_value(self, input).is_some())
+            let source = self.routine.0.register_of(slot).map(|register| self.stage.inputs[register]);
+            source.is_some_and(|source| source.shared_value(self.neurons, input).is_some())
         };
-        let silent_step = &silent_steps[usize::from(input.own_currents_pa.is_some())];
-        silent_step.get_or_init(|| SilentStep::new(compiled, is_shared, self.level)).as_ref()
+        let silent_step = &self.code.silent_steps[usize::from(input.own_currents_pa.is_some())];
+        silent_step.get_or_init(|| SilentStep::new(self.routine, is_shared, self.neurons.level)).as_ref()
     }
 
     fn step_programs(&self) -> &StepPrograms {
-        self.programs.step.get_or_init(|| StepPrograms::new(self.level, &self.programs.compiled.step))
+        self.code.programs.get_or_init(|| StepPrograms::new(self.neurons.level, self.routine))
     }
 
     fn step_silent_neurons(
@@ -99,20 +164,16 @@ impl EquationNeurons {
         output: &mut StepOutput,
     ) {
         let EquationScratch { inputs, silent, rejected, rejections, .. } = &mut output.equations;
-        if strip.start == 0 {
-            let value_in = |register: usize| self.inputs[register].shared_value(self, input);
-            silent_step.begin(|register| value_in(register).expect("the slot was shared before"), silent);
-        }
-        inputs.fill(self, &strip, input, |register| silent_step.reads(register));
-        let column_of = |register| inputs.column(self, register, &strip, input);
+        inputs.fill(self.sources(), &strip, input, |register| silent_step.reads(register));
+        let column_of = |register| inputs.column(self.sources(), register, &strip, input);
         silent_step.run(state.columns_from(strip.start), column_of, strip.len(), silent, rejected);
         *rejections += rejected.len();
 
         while !output.equations.rejected.is_empty() {
             let EquationScratch { workspace, inputs, rejected, gathered, .. } = &mut output.equations;
             let places = &rejected[rejected.len().saturating_sub(LANES - gathered.len())..];
-            workspace.make_room(&self.programs.compiled.step.0);
-            for (variable, &register) in self.state_registers.iter().enumerate() {
+            workspace.make_room(&self.routine.0);
+            for (variable, &register) in self.stage.state_registers.iter().enumerate() {
                 let (column, lanes) =
                     (state.column(variable), &mut workspace.registers[register].0[gathered.len()..]);
                 lanes
@@ -120,9 +181,16 @@ impl EquationNeurons {
                     .zip(places)
                     .for_each(|(lane, &at)| *lane = column[strip.start + at as usize]);
             }
-            for (register, Register(lanes)) in workspace.registers[..self.inputs.len()].iter_mut().enumerate()
+            for (register, Register(lanes)) in
+                workspace.registers[..self.stage.inputs.len()].iter_mut().enumerate()
             {
-                inputs.gather(self, register, (&strip, input), places, &mut lanes[gathered.len()..]);
+                inputs.gather(
+                    self.sources(),
+                    register,
+                    (&strip, input),
+                    places,
+                    &mut lanes[gathered.len()..],
+                );
             }
             gathered.extend(places.iter().map(|place| strip.start as u32 + place));
             rejected.truncate(rejected.len() - places.len());
@@ -147,7 +215,7 @@ impl EquationNeurons {
     fn finish_scattered(&self, neurons: &[u32], state: &mut StateArrays, output: &mut StepOutput) {
         let workspace = &mut output.equations.workspace;
         let unfinished = self.advance(workspace, neurons.len(), |lane| neurons[lane]);
-        for (variable, &register) in self.state_registers.iter().enumerate() {
+        for (variable, &register) in self.stage.state_registers.iter().enumerate() {
             // What this writes for the unfinished neurons is overwritten when they finish.
             let column = state.column_mut(variable);
             for (&neuron, &value) in neurons.iter().zip(&workspace.registers[register].0) {
@@ -165,19 +233,19 @@ impl EquationNeurons {
         input: &StripInput,
         output: &mut StepOutput,
     ) {
-        output.equations.inputs.fill(self, &strip, input, |_| true);
-        output.equations.workspace.make_room(&self.programs.compiled.step.0);
+        output.equations.inputs.fill(self.sources(), &strip, input, |_| true);
+        output.equations.workspace.make_room(&self.routine.0);
         for batch in batches(strip.clone()) {
             let EquationScratch { workspace, inputs, .. } = &mut output.equations;
-            dispatch!(self.level, simd => {
-                for (variable, &register) in self.state_registers.iter().enumerate() {
+            dispatch!(self.neurons.level, simd => {
+                for (variable, &register) in self.stage.state_registers.iter().enumerate() {
                     copy(simd, &state.column(variable)[batch.start..], &mut workspace.registers[register].0);
                 }
-                for (register, (source, Register(lanes))) in self.inputs.iter().zip(&mut workspace.registers).enumerate() {
-                    match source.shared_value(self, input) {
+                for (register, (source, Register(lanes))) in self.stage.inputs.iter().zip(&mut workspace.registers).enumerate() {
+                    match source.shared_value(self.neurons, input) {
                         Some(value) => lanes.fill(value),
                         None if matches!(source, Input::None) => {}
-                        None => copy(simd, &inputs.column(self, register, &strip, input)[batch.start - strip.start..], lanes),
+                        None => copy(simd, &inputs.column(self.sources(), register, &strip, input)[batch.start - strip.start..], lanes),
                     }
                 }
             });
@@ -185,7 +253,7 @@ impl EquationNeurons {
             self.step_programs().begin.run(&mut workspace.registers, batch.len());
             let unfinished = self.advance(workspace, batch.len(), neuron_in);
             // What this writes for the unfinished neurons is overwritten when they finish.
-            workspace.store(self.level, &self.state_registers, batch.start, state);
+            workspace.store(self.neurons.level, &self.stage.state_registers, batch.start, state);
             self.note_outcomes(batch.len(), unfinished, neuron_in, output);
         }
     }
@@ -193,12 +261,18 @@ impl EquationNeurons {
     /// Goes on with the step of the neurons in the registers. Gives a bit for each lane that was set aside.
     fn advance(&self, workspace: &mut Workspace, lanes: usize, neuron_in: impl Fn(usize) -> u32) -> u64 {
         let step = workspace.step;
-        let draw = |stream: usize, neuron, round| {
-            let key =
-                self.keys.noise.child(Purpose::EquationNoise, stream as u32).child(Purpose::Attempt, round);
-            uniform(key.words([self.first + neuron, step])[0])
+        let draw = |stream: usize, neuron, round: u32| {
+            // The spikes at the beginning of a step get other numbers than those at its end.
+            let round = if self.is_early_input { !round } else { round };
+            let key = self
+                .neurons
+                .keys
+                .noise
+                .child(Purpose::EquationNoise, stream as u32)
+                .child(Purpose::Attempt, round);
+            uniform(key.words([self.neurons.first + neuron, step])[0])
         };
-        workspace.advance(self.level, self.step_programs(), lanes, neuron_in, draw)
+        workspace.advance(self.neurons.level, self.step_programs(), lanes, neuron_in, draw)
     }
 
     /// Notes the spikes and the faults of those of so many `lanes` that have finished their step.
@@ -210,14 +284,15 @@ impl EquationNeurons {
         output: &mut StepOutput,
     ) {
         let registers = &output.equations.workspace.registers;
-        for lane in
-            set_bits(nonzero_lanes(self.level, &registers[self.outcome_register], lanes) & !unfinished)
-        {
-            let worst = || self.worst_variable(|nth| registers[self.state_registers[nth]].0[lane]);
-            let fault = match StepOutcome::of(registers[self.outcome_register].0[lane]) {
+        for lane in set_bits(
+            nonzero_lanes(self.neurons.level, &registers[self.stage.outcome_register], lanes) & !unfinished,
+        ) {
+            let value_of = |nth: usize| registers[self.stage.state_registers[nth]].0[lane];
+            let worst = || self.worst_variable(value_of);
+            let fault = match StepOutcome::of(registers[self.stage.outcome_register].0[lane]) {
                 StepOutcome::Silent => continue,
                 StepOutcome::Fired => {
-                    let count = self.count_register.map_or(1.0, |register| registers[register].0[lane]);
+                    let count = self.neurons.programs.spike_count.map_or(1.0, value_of);
                     if (1..=SpikeTrains::ROOM_IN_A_STEP).contains(&(count as u32)) && count.fract() == 0.0 {
                         output.fired.extend(std::iter::repeat_n(neuron_in(lane), count as usize));
                         continue;
@@ -242,8 +317,14 @@ impl EquationNeurons {
 
     /// The first variable that is NaN, or else the largest, with its value.
     fn worst_variable(&self, value_of: impl Fn(usize) -> f64) -> (String, f64) {
-        let variables =
-            self.programs.compiled.variables.iter().enumerate().map(|(nth, name)| (name, value_of(nth)));
+        let variables = self
+            .neurons
+            .programs
+            .compiled
+            .variables
+            .iter()
+            .enumerate()
+            .map(|(nth, name)| (name, value_of(nth)));
         let worst = variables.min_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
         worst.map_or((String::new(), 0.0), |(name, value)| (name.clone(), value))
     }

@@ -107,8 +107,7 @@ fn filing<'a>(
     queues: &'a mut [PendingEvents],
     projection: &PlasticProjection,
 ) -> impl FnMut(&[i64], &mut [u32]) + use<'a> {
-    let pending =
-        queues.iter_mut().find(|it| it.receptor == projection.receptor).expect("each receptor has a queue");
+    let pending = queues.iter_mut().find(|it| projection.feeds(it)).expect("each receptor has a queue");
     let has_one_delay = projection.synapses.longest_delay == projection.synapses.table.least_delay;
     let level = projection.synapses.level;
     move |lines, buckets| {

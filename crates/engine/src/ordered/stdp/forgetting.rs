@@ -89,7 +89,7 @@ impl StdpInput {
                             last.step.saturating_sub(delay).min(all_awaited_after[place]);
                     } else if let Some(end) = run_ends[place].get_mut(first_after(last.step)) {
                         // An axonal delay makes the trace begin later, and the target's spikes come sooner.
-                        let last_paired = faded.saturating_add(projection.synapses.post_advance);
+                        let last_paired = faded.saturating_add_signed(projection.synapses.post_advance);
                         *end = (first_after(last_paired) as u32).max(*end);
                     }
                 }

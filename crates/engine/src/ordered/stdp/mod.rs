@@ -123,9 +123,12 @@ impl StdpInput {
         let trace_rule = network.projections[first].trace_rule();
         let prefix = trace_rule.map_or_else(|| ColumnNames(first).of("targets."), |_| "stdp.".to_owned());
         let mut pending = Vec::<PendingEvents>::new();
-        for receptor in projections.iter().map(|it| it.receptor) {
-            if pending.iter().all(|it| it.receptor != receptor) {
-                let own = || projections.iter().filter(|it| it.receptor == receptor);
+        let queue_of =
+            |projection: &PlasticProjection| (projection.receptor, projection.synapses.are_undelayed());
+        for projection in &projections {
+            if !pending.iter().any(|it| projection.feeds(it)) {
+                let (receptor, is_early) = queue_of(projection);
+                let own = || projections.iter().filter(|it| queue_of(it) == (receptor, is_early));
                 let steps = own()
                     .map(|it| {
                         it.synapses.longest_delay + it.synapses.input_lag - it.synapses.lookahead
@@ -135,18 +138,18 @@ impl StdpInput {
                     .unwrap_or(0);
                 let (synapses, quantum) =
                     (own().map(|it| it.synapses.len()).sum(), listings[0].scale.quantum());
-                let name = if let Receptor::Index(nth) = receptor {
-                    format!("{prefix}{nth}.")
-                } else {
-                    prefix.clone()
-                };
-                pending.push(PendingEvents::new(
+                let prefix = if is_early { format!("{prefix}early.") } else { prefix.clone() };
+                let name =
+                    if let Receptor::Index(nth) = receptor { format!("{prefix}{nth}.") } else { prefix };
+                let mut queue = PendingEvents::new(
                     &name,
                     receptor,
                     quantum,
                     [synapses, projections[0].synapses.table.neurons.len()],
                     steps,
-                ));
+                );
+                queue.is_early = is_early;
+                pending.push(queue);
             }
         }
         let neurons = projections[0].synapses.table.neurons.clone();
@@ -235,7 +238,12 @@ impl OrderedInput for StdpInput {
         if has_new_forms {
             self.note_forms();
         }
-        self.pending.iter_mut().for_each(|pending| pending.deliver(sums));
+        for pending in &mut self.pending {
+            match pending.is_early && !pending.is_empty() {
+                true => sums.add_early(|sums| pending.deliver(sums)),
+                false => pending.deliver(sums),
+            }
+        }
     }
 
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
@@ -243,14 +251,13 @@ impl OrderedInput for StdpInput {
             self.projections.iter_mut().filter(|it| it.steps_done == 0 && !it.synapses.is_empty())
         {
             // With a latency, the spikes that it will take next are not known yet, and none of their events is due so soon.
-            if projection.synapses.lookahead
-                == projection.synapses.table.least_delay + projection.synapses.input_lag
+            // Nor does a sample show early input.
+            if !projection.synapses.are_undelayed()
+                && projection.synapses.lookahead
+                    == projection.synapses.table.least_delay + projection.synapses.input_lag
             {
-                let pending = self
-                    .pending
-                    .iter()
-                    .find(|it| it.receptor == projection.receptor)
-                    .expect("each receptor has a queue");
+                let pending =
+                    self.pending.iter().find(|it| projection.feeds(it)).expect("each receptor has a queue");
                 projection.preview(
                     sources,
                     &self.targets.before(step),
@@ -261,7 +268,7 @@ impl OrderedInput for StdpInput {
                 );
             }
         }
-        self.pending.iter().for_each(|pending| pending.preview(sums));
+        self.pending.iter().filter(|it| !it.is_early).for_each(|pending| pending.preview(sums));
     }
 
     fn clear(&mut self, network: &Network) {

@@ -13,6 +13,7 @@ use super::recording::WeightProbe;
 use super::synapses::{PlasticSynapses, stdp_of};
 use super::traces::{TraceBatch, TraceRule};
 use crate::ordered::RecentSpikes;
+use crate::ordered::pending::PendingEvents;
 
 /// Spikes are taken through their synapses at most so many steps before the quickest delivers them.
 pub const MOST_STEPS_AHEAD: Step = 32;
@@ -107,15 +108,20 @@ impl PlasticProjection {
         })
     }
 
+    /// Whether what it passes on waits in this queue.
+    pub fn feeds(&self, pending: &PendingEvents) -> bool {
+        (pending.receptor, pending.is_early) == (self.receptor, self.synapses.are_undelayed())
+    }
+
     /// The last step whose spikes can go through the synapses before the block takes the `coming` one.
     pub fn last_to_learn(&self, coming: Step, sources: &RecentSpikes) -> Step {
         if self.deliver_steps.is_some() {
             return coming;
         }
         // A presynaptic spike needs the targets' spikes until a delay before it.
-        let ahead =
-            (self.synapses.lookahead + self.synapses.table.least_delay - self.synapses.post_advance - 1)
-                .min(MOST_STEPS_AHEAD);
+        let ahead = (self.synapses.lookahead + self.synapses.table.least_delay - 1)
+            .strict_sub_signed(self.synapses.post_advance)
+            .min(MOST_STEPS_AHEAD);
         // Whoever reads or sets the weights after a step must find just that step's spikes done.
         let looked_at =
             self.probes.iter().map(|probe| probe.next(coming)).fold(self.assignments.next(coming), Step::min);

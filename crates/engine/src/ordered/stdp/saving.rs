@@ -78,7 +78,9 @@ impl StdpInput {
                         Vec::from_iter(places.clone().flat_map(|place| clock_of(place).to_le_bytes()));
                     columns.push(StateColumn::of_values(&names.of(CAUGHT_UP), ElementType::U32, clocks));
                     // The statements for an event that has yet to arrive may have other parameters by then.
-                    let arrived = (rule.caught_up + synapses.post_advance)
+                    let arrived = rule
+                        .caught_up
+                        .saturating_add_signed(synapses.post_advance)
                         .saturating_sub(synapses.axonal_steps + synapses.table.least_delay);
                     let through = if form.ignores_delays || rule.is_lazy { Step::MAX } else { arrived };
                     let shared = &self.targets.variables.shared[rule.of_targets];

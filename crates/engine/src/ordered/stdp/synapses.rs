@@ -23,7 +23,8 @@ pub struct PlasticSynapses {
     /// Whether no part of the delay is dendritic. A spike of the source then comes before one of the target in the same step.
     pub sees_target_at_once: bool,
     /// A spike of the source finds its target's spikes through its own step, less the synapse's delay, plus so many steps.
-    pub post_advance: Step,
+    /// That is -1 for a delay of 0.
+    pub post_advance: i32,
     pub counts_a_weight: f64,
     pub passed_bounds: (f64, f64),
     pub table: SynapseTable,
@@ -60,10 +61,14 @@ impl PlasticSynapses {
             number: projection.number,
             lookahead: network.steps_to_sums(projection),
             longest_delay: *network.delay_steps(projection).end(),
-            input_lag: network.populations[projection.target].input_lag_steps(),
+            input_lag: if network.has_zero_delays(projection) {
+                1
+            } else {
+                network.populations[projection.target].input_lag_steps()
+            },
             axonal_steps: stdp.axonal_steps,
             sees_target_at_once,
-            post_advance: 2 * stdp.axonal_steps - Step::from(sees_target_at_once),
+            post_advance: 2 * stdp.axonal_steps.cast_signed() - i32::from(sees_target_at_once),
             counts_a_weight: listing.scale.quantum().recip(),
             passed_bounds: stdp.passed_bounds(),
             table,
@@ -80,6 +85,11 @@ impl PlasticSynapses {
         self.table.records.is_empty()
     }
 
+    /// Whether their delay is 0, so that what they pass on is early input. Synapses that learn never mix that with others.
+    pub fn are_undelayed(&self) -> bool {
+        self.longest_delay == 0
+    }
+
     /// The step through which they have had their events when their targets have taken the step `now`.
     pub fn clock_after(&self, now: Step) -> Step {
         (now + self.axonal_steps).saturating_sub(self.lookahead)
@@ -92,7 +102,7 @@ impl PlasticSynapses {
 
     /// A spike of a source that is still to come may be earlier than those of the targets' last so many steps.
     pub fn reach(&self) -> Step {
-        self.lookahead + self.longest_delay
+        self.lookahead + self.longest_delay.max(1)
     }
 }
 

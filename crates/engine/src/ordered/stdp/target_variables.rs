@@ -88,7 +88,7 @@ impl TargetVariables {
 
     /// For how many of its last steps a `projection` may ask a target, apart from the delay of the variable itself.
     pub fn reach(network: &Network, projection: &Projection) -> Step {
-        network.steps_to_sums(projection) + network.delay_steps(projection).end()
+        network.steps_to_sums(projection) + network.delay_steps(projection).end().max(&1)
     }
 
     /// Whether a target has to keep the last steps of the `nth` variable that a `projection` reads, and not only the present one.

@@ -201,7 +201,8 @@ impl PlasticSynapses {
         own: &mut TraceBatch,
         spikes: &[PresynapticSpike],
     ) {
-        let (shift, undecayed) = (SHIFT + self.post_advance - self.axonal_steps, rule.undecayed);
+        let (shift, undecayed) =
+            (SHIFT.wrapping_add_signed(self.post_advance) - self.axonal_steps, rule.undecayed);
         let of_spike = |spike: usize| {
             let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
             // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.

@@ -197,7 +197,7 @@ impl PlasticSynapses {
         }
         dispatch!(self.level, _ => {
             let Batch { fired, search, .. } = &mut *batch;
-            let shift = SHIFT + self.post_advance - self.axonal_steps;
+            let shift = SHIFT.wrapping_add_signed(self.post_advance) - self.axonal_steps;
             // A spike that the synapse sees at once comes after its source's spike of the same step. It is found in the
             // next step, and leaves the clock half way to that.
             let early = if self.sees_target_at_once { 0.5 } else { 0.0 };
@@ -231,7 +231,7 @@ impl PlasticSynapses {
         let (words_of_slots, seen_steps) = (&words.all[..len], &mut seen_steps[..len]);
         dispatch!(self.level, _ => {
             for slot in 0..len.min(SLOTS) {
-                seen_steps[slot] = (fired[slot] + self.post_advance).saturating_sub(self.axonal_steps + words.delay(slot));
+                seen_steps[slot] = fired[slot].saturating_add_signed(self.post_advance).saturating_sub(self.axonal_steps + words.delay(slot));
             }
         });
         for &(_, variable) in &program.of_target {
