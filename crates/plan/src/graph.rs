@@ -1,6 +1,6 @@
 //! The network as a graph of populations.
 
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 use ranvier_engine::CostModel;
 use ranvier_model::{Network, Step};
@@ -51,7 +51,7 @@ pub(crate) struct PopulationGraph<'a> {
     pub network: &'a Network,
     pub edges: Vec<Edge>,
     /// Takes a while to make for a large model, and most machines never plan.
-    cost_model: OnceCell<CostModel>,
+    cost_model: OnceLock<CostModel>,
 }
 
 impl<'a> PopulationGraph<'a> {
@@ -69,7 +69,7 @@ impl<'a> PopulationGraph<'a> {
             edges: edges
                 .filter(|edge| network.carries_spikes(&network.projections[edge.projection]))
                 .collect(),
-            cost_model: OnceCell::new(),
+            cost_model: OnceLock::new(),
         }
     }
 

@@ -13,6 +13,9 @@ mod times;
 use std::iter::zip;
 use std::ops::Range;
 
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
+
 pub(crate) use self::recovery::LEAST_SAVING_S;
 use self::ties::Ties;
 pub use self::times::RunTimes;
@@ -37,6 +40,8 @@ const WRONG_RATES: f64 = 0.065;
 /// With measured delays all layouts are played for this share of the usual steps, and then the best few in full.
 const HASTY_LOOK: f64 = 0.25;
 const SHORTLIST: usize = 8;
+/// Layouts on fewer machines than this are played too quickly for threads to pay.
+const PARALLEL_MACHINES: usize = 8;
 
 /// The costs in each phase of the rest of a run.
 pub(crate) struct Outlook {
@@ -118,6 +123,11 @@ impl RunForecaster<'_> {
         RunForecaster { is_dear, is_loading_free, stalls, ..forecaster }
     }
 
+    /// Whether the waiting is found by playing steps through. Other plans follow the rates, and learn their waits by trying.
+    fn is_played(&self) -> bool {
+        self.is_dear || self.is_measured()
+    }
+
     fn is_measured(&self) -> bool {
         self.mean.machines.iter().any(|machine| machine.delays.is_some())
     }
@@ -173,7 +183,7 @@ impl RunForecaster<'_> {
     fn least(
         &self,
         layouts: Vec<Layout>,
-        score: impl Fn(&Layout) -> f64,
+        score: impl Fn(&Layout) -> f64 + Sync,
         options: &Options,
         memory: &dyn Memory,
     ) -> Option<Plan> {
@@ -185,12 +195,20 @@ impl RunForecaster<'_> {
     fn ranked(
         &self,
         mut layouts: Vec<Layout>,
-        score: impl Fn(&Layout) -> f64,
+        score: impl Fn(&Layout) -> f64 + Sync,
     ) -> impl Iterator<Item = Layout> {
         let bound = MOST_UNEVENNESS[usize::from(!self.held.is_empty() || self.is_measured())];
-        let score = |layout: Layout| (self.unevenness(&layout).max(bound), score(&layout), layout);
         layouts.dedup();
-        let mut scored = Vec::from_iter(layouts.into_iter().map(score));
+        // Before a run's first plan its ranks are idle. Later the planner must not take their cores.
+        let is_parallel =
+            self.held.is_empty() && self.is_played() && self.mean.machines.len() >= PARALLEL_MACHINES;
+        let scores: Vec<f64> = match is_parallel.then(|| ThreadPoolBuilder::new().build()) {
+            Some(Ok(pool)) => pool.install(|| layouts.par_iter().map(&score).collect()),
+            _ => layouts.iter().map(score).collect(),
+        };
+        let mut scored = Vec::from_iter(
+            zip(layouts, scores).map(|(it, score)| (self.unevenness(&it).max(bound), score, it)),
+        );
         scored.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
         scored.into_iter().map(|(.., layout)| layout)
     }
@@ -219,9 +237,7 @@ impl RunForecaster<'_> {
 
     /// All steps.
     pub fn stepping_s(&self, layout: &Layout) -> f64 {
-        // Other plans follow the rates, and learn their waits by trying.
-        let is_played =
-            (self.is_dear || self.is_measured()) && layout.working_machine_count(self.mean.machines) > 1;
+        let is_played = self.is_played() && layout.working_machine_count(self.mean.machines) > 1;
         let ties = is_played.then(|| Ties::new(&self.mean, layout, self.effort));
         let step_s = |phase: &Forecaster, seed| match &ties {
             Some(ties) => ties.step_s(&phase.machines_s(&phase.ranks_s(layout)), self.stalls, seed),
