@@ -76,6 +76,7 @@ TIMINGS: dict[str, dict[str, Any]] = {
     "dendritic": {"delay": 3},
     "axonal": {"delay": 3, "axonal_delay": 3},
     "drawn": {"delay": {"uniform": {"min": 1, "max": 9}}, "axonal_delay": 0.5},
+    "none": {"delay": 0},
     "latency": {"delay": 3, "latency": 1},
 }
 

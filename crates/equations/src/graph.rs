@@ -293,6 +293,17 @@ impl Graph {
         })
     }
 
+    /// The same with the fused `exp` and `log` for each power with a constant exponent that is not whole.
+    pub fn with_fused_powers(&mut self, roots: &[Id]) -> Vec<Id> {
+        self.roughen(roots, |graph, operation, operands| {
+            let exponent = graph.value(*operands.last()?).filter(|it| it.fract().is_normal());
+            let exponent = exponent.filter(|_| operation == Operation::Power)?;
+            let logarithm = graph.apply(Operation::FusedLog, &operands[..1]);
+            let product = graph.multiply(logarithm, exponent);
+            Some(graph.fused_exp(product))
+        })
+    }
+
     /// The `roots` with what is `quicker` in the place of some operations, except where the last bit could matter since
     /// it leads to a comparison, a rounding or the edge of a function's domain.
     fn roughen(&mut self, roots: &[Id], quicker: fn(&mut Self, Operation, &[Id]) -> Option<Id>) -> Vec<Id> {

@@ -33,7 +33,10 @@ pub use definition::{Declaration, Definition, Parameter, SampledFunction, Solver
 pub use dimensions::{Dimensions, KnownUnits};
 pub use error::{DefinitionError, DefinitionPart, misspelt_name, pasted_character};
 pub use formula::{Formula, Interval};
-pub use machine::{Executable, LANES, Program, Register, Routine, SilentScratch, SilentStep, Slot};
+pub use machine::{
+    ColumnRoutine, ColumnScratch, Executable, LANES, Program, Register, Routine, SilentScratch, SilentStep,
+    Slot,
+};
 pub use step::refractory_step_of;
 /// `exp` and `log` with the same bits on every CPU, for kernels that are written by hand.
 pub mod math {

@@ -233,7 +233,12 @@ def with_own_synapses(network: Network) -> Network:
             "assignments": [{"time": 777 * n, "variable": "x", "factor": 0.5} for n in range(1, 200)],
         }
     )
-    network.outputs += [f"weights --traces --projection {place} --variable x"]
+    # Without a drawn parameter the sources hold both variables, until `x` is first set.
+    network.tree["projections"].append(
+        network.tree["projections"][place]
+        | {"source": "A2/E", "params": {}, "assignments": [{"time": 5555, "variable": "x", "factor": 0.5}]}
+    )
+    network.outputs += [f"weights --traces --projection {it} --variable x" for it in (place, place + 1)]
     return network
 
 

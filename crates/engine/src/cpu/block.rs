@@ -377,7 +377,7 @@ impl Block {
         let static_events = sums.events;
         let sources = self.recent_spikes(histories, until);
         if step == 1 {
-            let read = |recordable, values: &mut [f64]| neurons.read_all(recordable, 0, values);
+            let read = |recordable, first, values: &mut [f64]| neurons.read_all(recordable, first, 0, values);
             ordered.iter_mut().for_each(|input| input.follow(0, &[], &read, ordered_scratch));
         }
         ordered.iter_mut().for_each(|input| input.add(step, &sources, &mut sums, ordered_scratch));
@@ -395,7 +395,7 @@ impl Block {
             update: began.map_or(Duration::ZERO, |it| it.elapsed()),
         };
         delivery.sums.give_back(sums);
-        let read = |recordable, values: &mut [f64]| neurons.read_all(recordable, step, values);
+        let read = |recordable, first, values: &mut [f64]| neurons.read_all(recordable, first, step, values);
         ordered
             .iter_mut()
             .for_each(|input| input.follow(step, &neurons.spikes[fired_before..], &read, ordered_scratch));

@@ -60,11 +60,11 @@ impl Neurons {
         traced.chain(summed).any(|recordable| self.model.late_input(recordable, 0).is_some())
     }
 
-    /// Gives each neuron's `values` of a `recordable` after `step`. It must be one that needs no [`Arrivals`].
-    pub fn read_all(&self, recordable: usize, step: Step, values: &mut [f64]) {
+    /// Gives the `values` of a `recordable` after `step`, from the place `first` on, which is a multiple of 64. It must be one that needs no [`Arrivals`].
+    pub fn read_all(&self, recordable: usize, first: usize, step: Step, values: &mut [f64]) {
         let mut registers = Vec::new();
         for (strip, values) in values.chunks_mut(STRIP).enumerate() {
-            self.read_strip(recordable, strip * STRIP, step, Arrivals::NONE, &mut registers, values);
+            self.read_strip(recordable, first + strip * STRIP, step, Arrivals::NONE, &mut registers, values);
         }
     }
 

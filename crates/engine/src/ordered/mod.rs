@@ -110,7 +110,13 @@ impl OrderedScratch {
     }
 
     fn with_agenda(&mut self) -> (&mut StdpScratch, &mut Agenda) {
-        let (scratch, agenda) = &mut **self.0.get_or_insert_default();
+        // Inlined, this would have each call touch a stack frame as large as the working space.
+        #[cold]
+        #[inline(never)]
+        fn new() -> Box<(StdpScratch, Agenda)> {
+            Box::default()
+        }
+        let (scratch, agenda) = &mut **self.0.get_or_insert_with(new);
         (scratch, agenda)
     }
 }

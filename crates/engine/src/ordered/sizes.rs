@@ -10,8 +10,8 @@ use ranvier_model::{
 use ranvier_wiring::SynapseTable;
 
 use super::stdp::{
-    EventValues, Numbering, SWEEP_INTERVAL_MS, SWEEPS_A_CATCH_UP, SourceTraces, StdpInput, TargetVariables,
-    awaited_ms,
+    EventValues, FEW_EVENTS, Numbering, SWEEP_INTERVAL_MS, SWEEPS_A_CATCH_UP, SourceTraces, StdpInput,
+    TargetVariables, awaited_ms,
 };
 use super::tsodyks::TsodyksInput;
 
@@ -94,7 +94,7 @@ pub fn archive_bytes<'a>(
         let noted = compiled.shared.as_ref().map_or(0, |it| 1 + 2 * it.target.variables.len());
         let numbers = (compiled.target_variables.len() + noted) as f64;
         events * (StdpInput::FURTHER_SPIKE_BYTES + 12.0 * numbers)
-            + numbers * EventValues::COLUMN_BYTES as f64
+            + numbers * (EventValues::COLUMN_BYTES + FEW_EVENTS * size_of::<f64>()) as f64
             + recent_bytes(network, projection)
     };
     let most = onto_it.filter(|projection| projection.stdp().is_some()).map(bytes).reduce(f64::max);
@@ -137,9 +137,9 @@ pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
         bytes[projection.target] += match projection.stdp() {
             _ if let Some(it) = projection.synapse_equations() => {
                 let form = lasting_form(network, projection, it);
-                // A target has the clock with which its synapses have caught up, and a list with its last event's note.
+                // A target has the clock with which its synapses have caught up, and a list with the notes of its last two events.
                 let of_target =
-                    form.map_or(0, |it| 12 + (1 + 2 * it.target.variables.len()) * size_of::<f64>());
+                    form.map_or(0, |it| 12 + (2 + 4 * it.target.variables.len()) * size_of::<f64>());
                 StdpInput::saved_bytes(synapses, 1.0) * Numbering::new(it).saved_values(form.is_some()) as f64
                     + of_target as f64
                     + recent_bytes(network, projection)

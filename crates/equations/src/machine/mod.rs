@@ -4,6 +4,7 @@
 //! whichever others it is run with. Every operation is made of IEEE arithmetic, so it also gets
 //! the same bits on every CPU.
 
+mod columns;
 mod executable;
 mod integral;
 mod interpreter;
@@ -14,6 +15,7 @@ mod silent;
 pub use ranvier_jit::{LANES, Register};
 use serde::{Deserialize, Serialize};
 
+pub use self::columns::{ColumnRoutine, ColumnScratch};
 pub use self::executable::Executable;
 pub use self::integral::{Arithmetic, LaneArithmetic};
 pub use self::math::HIGHEST_WHOLE_POWER;

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::SynapseDefinition;
-use super::holders::{Dependencies, Holder, Timing};
-use super::lowering::Lowering;
+use super::holders::{Dependencies, Timing};
+use super::lowering::{Holder, Lowering};
 use crate::error::{Result, TextLocation};
 use crate::graph::Id;
 use crate::machine::{Routine, Slot};
@@ -43,7 +43,7 @@ pub struct DriftingWeight {
 /// The form of a model in which the synapses of a neuron share the variables that cannot differ between them.
 ///
 /// At an event of a neuron, the [`events`](Self::events) read its shared variables as that event finds them. At any other event they
-/// read them as the neuron's last event left them. The step in which that reached the synapse is the [`Slot::State`] `n + 1` for the
+/// read them as the neuron's last event left them. The steps since that reached the synapse are the [`Slot::State`] `n + 1` for the
 /// source, and `n + 2` for the target. They never write a shared variable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SharedForm {
@@ -143,7 +143,6 @@ impl SynapseDefinition {
         (model.holders, model.has_clock) = (holders.clone(), has_clock);
 
         let (initial, advanced) = (self.initial_values(model)?, model.advanced(model.is_learning)?);
-        let advanced = model.scope.graph.with_fused_functions(&advanced);
         let shown = model.shown(&advanced);
         let (mut begins_alike, mut stays_alike, first_item) = (true, true, model.first_item);
         let mut share = |holder, origin, after: &[Id]| {

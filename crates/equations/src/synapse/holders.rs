@@ -6,20 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::SynapseDefinition;
-use super::lowering::Lowering;
+use super::lowering::{Holder, Lowering};
 use crate::definition::Usage;
 use crate::error::{Result, TextLocation};
 use crate::graph::Id;
 use crate::machine::Slot;
 use crate::syntax::{self, Equation, EquationKind, Expression, ExpressionKind};
-
-/// Where a variable is kept.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Holder {
-    Synapse,
-    Source,
-    Target,
-}
 
 type Names<'a> = BTreeSet<&'a str>;
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use super::between::{self, Elapsed};
-use super::holders::Holder;
 use super::{OF_TARGET, addition_to_target};
 use crate::codegen::{self, SlotUpdates};
 use crate::error::{DefinitionPart, Result, TextLocation};
@@ -11,6 +10,14 @@ use crate::graph::{GraphNode, Id, Substitution};
 use crate::machine::{Operation, Routine, Slot};
 use crate::syntax::{self, ExpressionKind};
 use crate::system::{Scope, StateVariable};
+
+/// Where a variable is kept.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Holder {
+    Synapse,
+    Source,
+    Target,
+}
 
 pub struct Lowering<'a, 'b> {
     pub scope: Scope<'a, 'b>,
@@ -45,17 +52,17 @@ impl<'a> Lowering<'a, '_> {
     }
 
     /// The variables as an event of the `firing` side finds them, given the `advanced` ones that follow from the synapse's clock.
-    /// A neuron has advanced its own variables to its event already. Those of the other neuron follow from that neuron's clock.
+    /// A neuron has advanced its own variables to its event already. Those of the other neuron follow from the steps since its last one.
     pub fn found_by(&mut self, firing: Holder, advanced: &[Id]) -> Vec<Id> {
-        let (graph, count) = (&mut *self.scope.graph, self.variables.len());
-        let [own, of_source, of_target] = [0, 1, 2].map(|nth| graph.slot(Slot::State(count + nth)));
+        let (own, count) = (self.elapsed_steps(), self.variables.len());
+        let graph = &mut *self.scope.graph;
+        let [of_source, of_target] = [1, 2].map(|nth| graph.slot(Slot::State(count + nth)));
         let found = (0..count).map(|nth| match self.holders[nth] {
             Holder::Synapse => advanced[nth],
             holder if holder == firing => self.variables[nth].value,
             holder => {
-                let clock = if holder == Holder::Source { of_source } else { of_target };
-                let value = graph.substitute(advanced[nth], &[(own, clock)].into_iter().collect());
-                graph.with_fused_functions(&[value])[0]
+                let steps = if holder == Holder::Source { of_source } else { of_target };
+                graph.substitute(advanced[nth], &[(own, steps)].into_iter().collect())
             }
         });
         found.collect()
@@ -262,7 +269,17 @@ impl<'a> Lowering<'a, '_> {
                 }
             }
         }
-        let values = graph.substitute_all(&values, &substitution);
+        let mut values = graph.substitute_all(&values, &substitution);
+        // A trace that a neuron holds is rounded otherwise than in the full form, so these last bits need not be kept either.
+        if self
+            .variables
+            .iter()
+            .zip(&self.holders)
+            .any(|(it, &holder)| holder != Holder::Synapse && it.derivative.is_some())
+        {
+            values = graph.with_fused_functions(&values);
+            values = graph.with_fused_powers(&values);
+        }
         let changes = slots
             .into_iter()
             .zip(values)

@@ -11,8 +11,8 @@ mod lowering;
 use serde::{Deserialize, Serialize};
 
 pub use self::events::{DriftingWeight, EventRoutines, SharedForm, SharedVariables};
-use self::holders::{Dependencies, Holder};
-use self::lowering::Lowering;
+use self::holders::Dependencies;
+use self::lowering::{Holder, Lowering};
 use crate::compiled::Requirement;
 use crate::definition::{Definition, Parameter, Usage};
 use crate::dimensions::KnownUnits;

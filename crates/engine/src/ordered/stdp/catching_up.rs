@@ -4,12 +4,16 @@ use ranvier_model::Step;
 
 use super::StdpInput;
 use super::batch::Targets;
-use super::equations::{Event, Row, all_rows, in_groups};
+use super::equations::Event;
 use super::presynaptic::PresynapticSpike;
 use super::projection::{PlasticProjection, Rule, StdpScratch};
+use super::row_groups::{Row, all_rows, in_groups};
 
 /// They catch up at one sweep in so many, so that their targets can forget.
 pub const SWEEPS_A_CATCH_UP: Step = 4;
+/// Unless they are lazy, they do so only if their targets have kept more than so many events each. In a quiet network the pass would
+/// cost more than all spikes.
+pub const FEW_EVENTS: usize = 16;
 
 impl PlasticProjection {
     /// Takes the synapses of some `rows`, or else all, through an `event` that is not their sources' spike. They are then as far
@@ -29,6 +33,19 @@ impl PlasticProjection {
         match rows {
             _ if rule.pass(event.0).is_none() || self.synapses.is_empty() => {}
             Some(rows) => self.visit_rows(event, rows, targets, scratch),
+            None if event.0 == Event::CatchUp => {
+                // A row whose source has fired since then has nothing to take.
+                for mut rows in in_groups(all_rows(&self.synapses.table)) {
+                    self.last_spikes(&rows, &mut scratch.common.spikes, &mut scratch.common.notes);
+                    let mut last = scratch
+                        .common
+                        .spikes
+                        .iter()
+                        .map(|it| it.previous_arrival(self.synapses.axonal_steps));
+                    rows.retain(|_| last.next() < Some(event.1));
+                    self.visit_rows(event, &rows, targets, scratch);
+                }
+            }
             None if !rule.is_shared => {
                 self.visit_rows(event, &[(0, 0..self.synapses.len())], targets, scratch)
             }
@@ -106,32 +123,41 @@ impl PlasticProjection {
 impl StdpInput {
     /// Makes the weights ready to be read.
     pub(super) fn catch_up(&mut self) {
-        self.behind.take().into_iter().for_each(|now| self.catch_up_with(now));
+        self.behind.take().into_iter().for_each(|now| self.catch_up_with(Event::Read, now));
     }
 
     /// Keeps the archives short. Call after each `step`, before anything is sampled or read, so that all see the same.
     pub(super) fn catch_up_to_forget(&mut self, step: Step) {
         let interval = SWEEPS_A_CATCH_UP * self.sweep_steps;
-        match self.projections[0].is_up_to_date_when_read() {
-            _ if self.projections[0].rule.equations().is_none()
-                || step == 0
-                || !step.is_multiple_of(interval) => {}
-            true => self.catch_up(),
-            // Only a lazy synapse whose source has been silent for so long takes any event early.
-            false => self.catch_up_with(step - interval),
+        let Some(rule) =
+            self.projections[0].rule.equations().filter(|_| step > 0 && step.is_multiple_of(interval))
+        else {
+            return;
+        };
+        let archives = &self.targets.archives.all;
+        // It shows in the weights of lazy synapses, so those do it at times that no layout changes.
+        if rule.is_lazy || archives.iter().map(|it| it.len() - 1).sum::<usize>() > FEW_EVENTS * archives.len()
+        {
+            // Only a synapse whose source has been silent for so long takes any event early.
+            self.catch_up_with(Event::CatchUp, step - interval);
         }
     }
 
-    /// Has all synapses catch up with the step `now`, and their targets forget the events that all have seen.
-    fn catch_up_with(&mut self, now: Step) {
+    /// Takes all synapses through an `event` after the step `now`, and has their targets forget the events that all have seen.
+    ///
+    /// Its working space would make the stack frame of each step large.
+    #[inline(never)]
+    fn catch_up_with(&mut self, event: Event, now: Step) {
         let (projections, targets) = (&mut self.projections, &mut *self.targets);
         let scratch = &mut Box::default();
         for projection in projections.iter_mut() {
-            projection.visit(Event::Read, now, None, &targets.before(now + 1), scratch);
+            projection.visit(event, now, None, &targets.before(now + 1), scratch);
         }
         let reach = projections.iter().map(|it| it.synapses.reach()).max().unwrap_or(0);
+        // The variables that a target holds go on from its last event, so that stays.
+        let kept = usize::from(targets.variables.shared.iter().any(|it| it.is_used));
         for place in 0..targets.archives.all.len() {
-            let seen = targets.archives.last_through(place, now.saturating_sub(reach));
+            let seen = targets.archives.last_through(place, now.saturating_sub(reach)).saturating_sub(kept);
             if seen > 0 {
                 targets.archives.forget(place, seen);
                 targets.variables.forget(place, seen);

@@ -1,7 +1,7 @@
 //! Some numbers for each archived event of a block's neurons.
 
 /// So many of each neuron's newest events are also kept in columns.
-const DEPTH: usize = 8;
+pub const DEPTH: usize = 8;
 
 /// An event's *depth* is the number of its neuron's later ones. Synapses mostly ask for small depths, and for all their targets at
 /// once. So there is a column for each of those and each quantity, which stays in the cache and takes one load for a synapse.

@@ -18,6 +18,7 @@ mod archive;
 mod assigning;
 mod batch;
 mod catching_up;
+mod checking;
 mod decay;
 mod equations;
 mod event_values;
@@ -29,9 +30,11 @@ mod presynaptic;
 mod program;
 mod projection;
 mod recording;
+mod row_groups;
 mod rows;
 mod saving;
 mod shared;
+mod sharing;
 mod synapses;
 mod target_variables;
 mod task;
@@ -51,7 +54,7 @@ pub use self::agenda::Agenda;
 pub use self::archive::SWEEP_INTERVAL_MS;
 use self::archive::{Archives, sweep_steps};
 use self::batch::Targets;
-pub use self::catching_up::SWEEPS_A_CATCH_UP;
+pub use self::catching_up::{FEW_EVENTS, SWEEPS_A_CATCH_UP};
 use self::decay::{TraceDecay, TracedSpike};
 use self::equations::Event;
 pub use self::equations::Numbering;
@@ -313,7 +316,9 @@ impl OrderedInput for StdpInput {
         self.behind = self.projections[0].is_up_to_date_when_read().then_some(step);
         self.catch_up_to_forget(step);
         for projection in &mut self.projections {
-            if let (0, Some(rule)) = (step, projection.rule.equations()) {
+            if let (0, Some(rule)) =
+                (step, projection.rule.equations().filter(|it| it.pass(Event::Start).is_some()))
+            {
                 projection.synapses.check_stored(rule, 0..self.neurons.len(), |_| 0);
             }
             projection.sample(step, &self.targets.before(step + 1), scratch);

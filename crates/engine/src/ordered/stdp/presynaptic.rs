@@ -19,7 +19,7 @@ use ranvier_wiring::{RowIndex, SynapseTable};
 
 use super::archive::sweep_steps;
 use super::decay::{TraceDecay, TracedSpike, traced_spikes};
-use super::shared::SourceVariables;
+use super::shared::{SourceSpike, SourceVariables};
 use crate::StateError;
 use crate::columns::{ColumnNames, read_values};
 use crate::delivery::SpikeHistory;
@@ -351,7 +351,11 @@ impl TraceTable {
             kept += 1;
         }
         fired.truncate(kept);
-        variables.take(&fired[first..], |spike| self.entry(spike.source).expect("it was kept"));
+        variables.take(fired[first..].iter().map(|it| SourceSpike {
+            entry: self.entry(it.source).expect("it was kept"),
+            step: it.step,
+            previous: it.previous.step,
+        }));
         self.through.store(through.max(seen), Relaxed);
     }
 

@@ -8,8 +8,7 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId, Projection, Sample, Step, SynapseVariable, WeightBins, WeightRecord};
 use ranvier_wiring::SynapseTable;
 
-use super::equations::{Row, in_groups};
-use super::variables::as_rows;
+use super::row_groups::{Row, as_rows, in_groups};
 
 pub struct WeightProbe {
     /// The number by which the store knows its samples.

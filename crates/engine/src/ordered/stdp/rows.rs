@@ -268,6 +268,12 @@ impl Slots {
         &self.numbers[..self.len]
     }
 
+    /// The same, four at a time. The first slot's number fills up the last four.
+    #[inline(always)]
+    pub fn in_fours(&self) -> &[[u32; 4]] {
+        self.numbers[..self.len + 3].as_chunks().0
+    }
+
     #[inline(always)]
     pub fn number(&self, slot: usize) -> u32 {
         self.numbers[slot]

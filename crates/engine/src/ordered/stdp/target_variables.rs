@@ -18,8 +18,8 @@ use crate::columns::{list_column, missing, read_lists};
 /// So many neurons' last steps are saved side by side.
 const NEURONS_TOGETHER: usize = 32;
 
-/// Fills a column with one of the recordables of a block's neurons.
-pub type ReadVariable<'a> = dyn Fn(usize, &mut [f64]) + 'a;
+/// Fills a column with one of the recordables of a block's neurons, from a place on that is a multiple of [`LANES`].
+pub type ReadVariable<'a> = dyn Fn(usize, usize, &mut [f64]) + 'a;
 
 #[derive(Default)]
 pub struct TargetVariables {
@@ -117,7 +117,7 @@ impl TargetVariables {
 
     /// Fills `values` with what the synapses with some `words` see of a `variable` of their targets, together with the spikes of some
     /// `steps`. The targets have taken the step `now`. Before time 0 the variable was as it began.
-    #[inline(never)]
+    #[inline(always)]
     pub fn at_steps(
         &self,
         variable: usize,
@@ -125,14 +125,16 @@ impl TargetVariables {
         (steps, words): (&[Step], &[u32]),
         values: &mut [f64],
     ) {
-        let RecentValues { delay_steps, steps: len, values: ring, .. } = &self.variables[variable];
+        let &RecentValues { delay_steps, steps: len, values: ref ring, .. } = &self.variables[variable];
         // A division for each synapse would cost more than all else.
-        let (delay_steps, len, lap) = (*delay_steps, *len, now - now % *len);
-        for ((value, &step), &word) in values.iter_mut().zip(steps).zip(words) {
+        let (lap, neurons, indices) =
+            (now - now % len, self.neurons as u32, bytemuck::cast_slice_mut(&mut values[..steps.len()]));
+        for ((index, &step), &word) in indices.iter_mut().zip(steps).zip(words) {
             let since_lap = step.saturating_sub(delay_steps).wrapping_sub(lap);
-            *value = ring
-                [since_lap.min(since_lap.wrapping_add(len)) as usize * self.neurons + place_and_slot(word).0];
+            *index = u64::from(since_lap.min(since_lap.wrapping_add(len))) * u64::from(neurons)
+                + place_and_slot(word).0 as u64;
         }
+        look_up(ring, indices);
     }
 
     /// Takes in the variables after a `step`. If a condition decides which neurons have an event, it replaces those `places`.
@@ -149,7 +151,13 @@ impl TargetVariables {
             let [last, now] =
                 [step.saturating_sub(1), step].map(|step| (step % variable.steps) as usize * *neurons);
             match variable.recordable {
-                Some(recordable) => read(recordable, &mut variable.values[now..][..*neurons]),
+                // Only events carry it.
+                Some(recordable) if variable.steps == 1 && update.is_none() && condition.is_none() => {
+                    for first in places.iter().map(|place| place / LANES * LANES) {
+                        read(recordable, first, &mut variable.values[first..(first + LANES).min(*neurons)]);
+                    }
+                }
+                Some(recordable) => read(recordable, 0, &mut variable.values[now..][..*neurons]),
                 None => variable.values.copy_within(last..last + *neurons, now),
             }
         }
@@ -274,6 +282,13 @@ impl TargetVariables {
         }
         Ok(())
     }
+}
+
+/// Replaces each of some `indices` by the bits of that item of a `ring`. Nearly each misses the cache, and the shorter this loop is,
+/// the more of those misses are under way at once.
+#[inline(never)]
+fn look_up(ring: &[f64], indices: &mut [u64]) {
+    indices.iter_mut().for_each(|index| *index = ring[*index as usize].to_bits());
 }
 
 impl RecentValues {

@@ -1,11 +1,12 @@
 //! Reading, setting and recording the variables of a projection's synapses, between two steps.
 
-use ranvier_model::{ChosenPair, NeuronId, Step, Synapse, SynapseVariable};
+use ranvier_model::{ChosenPair, Step, Synapse, SynapseVariable};
 
 use super::batch::Targets;
-use super::equations::{Event, Row, in_groups};
+use super::equations::Event;
 use super::program::in_lanes;
 use super::projection::{PlasticProjection, StdpScratch};
+use super::row_groups::{Row, as_rows, in_groups};
 use super::synapses::{InvalidValue, WEIGHT};
 use super::target_variables::TargetVariables;
 use crate::FaultKind;
@@ -28,10 +29,9 @@ impl PlasticProjection {
         let (wanted, idle, mut values) =
             (rule.numbers.of_variables[nth], rule.idle_since_last_event(), Vec::new());
         if wanted >= rule.values() {
-            let (mut rules, numbers) =
-                (rule.shared_rules(&self.synapses), rule.numbers.clock..rule.numbers.target.end);
+            let numbers = rule.numbers.clock..rule.numbers.target.end;
             for rows in in_groups(rows) {
-                let all = self.shared_values(&mut rules, &rows, Some(at).filter(|_| !rule.is_lazy), targets);
+                let all = self.shared_values(&rows, Some(at).filter(|_| !rule.is_lazy), targets);
                 values.extend(all.chunks(numbers.len()).map(|it| it[wanted - numbers.start]));
             }
         } else if let Some(&(result, _)) = idle.changed.iter().find(|it| it.1 == wanted && !rule.is_lazy) {
@@ -172,16 +172,4 @@ impl PlasticProjection {
         }
         self.probes = probes;
     }
-}
-
-/// Joins some `synapses`, each a source and a number, into rows.
-pub(super) fn as_rows(synapses: impl Iterator<Item = (NeuronId, usize)>) -> Vec<Row> {
-    let mut rows = Vec::<Row>::new();
-    for (source, synapse) in synapses {
-        match rows.last_mut() {
-            Some(row) if (row.0, row.1.end) == (source, synapse) => row.1.end += 1,
-            _ => rows.push((source, synapse..synapse + 1)),
-        }
-    }
-    rows
 }

@@ -1,18 +1,22 @@
 //! Synapses that follow equations. They go through the same batches as those of the built-in rules, and find their targets'
 //! events by the same search.
 //!
-//! A projection has one of two [forms](sharing). In the *shared* form, its neurons hold the variables that cannot differ between
+//! A projection has one of two [forms]. In the *shared* form, its neurons hold the variables that cannot differ between
 //! their synapses, and a common rule leaves a synapse nothing but its weight. In the *full* form each synapse holds all
 //! variables. A synapse that has a variable with a derivative also has a *clock*: the step in which its last event reached it.
 //!
 //! To *catch up* is to take the events of the target that have arrived. A synapse takes the same events in the same order
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
+mod columns;
 mod events;
+mod forms;
+mod inputs;
 mod programs;
-mod sharing;
 mod switching;
 mod validity;
+
+use std::sync::Mutex;
 
 use ranvier_equations::CompiledSynapse;
 use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
@@ -21,7 +25,7 @@ use ranvier_wiring::Listing;
 pub use self::events::{EquationBatch, Event};
 use self::programs::Programs;
 pub use self::programs::{Numbering, drawn_items};
-pub use self::sharing::{Row, all_rows, in_groups};
+use super::shared::SharedRule;
 use super::synapses::{PlasticSynapses, WEIGHT, stdp_of};
 use crate::ordered::RecentSpikes;
 use crate::ordered::drawn::draw_parameter;
@@ -35,6 +39,8 @@ pub struct EquationRule {
     pub is_shared: bool,
     /// Which of its input's [`SharedByTargets`](super::shared::SharedByTargets) it reads in the shared form.
     pub of_targets: usize,
+    /// The programs for its sources' and its targets' variables, once anything has read those.
+    shared_rules: Mutex<Option<[SharedRule; 2]>>,
     /// The clock with which all synapses have last caught up. One without a clock of its own has seen its target's events through
     /// this step or its source's last spike, whichever is later.
     pub caught_up: Step,
@@ -89,6 +95,7 @@ impl EquationRule {
             numbers,
             is_shared,
             of_targets: 0,
+            shared_rules: Mutex::default(),
             caught_up: 0,
             is_lazy: equations.definition.is_lazy,
             learning: compiled.events.drifting.as_ref().map(|_| LearningSetting {

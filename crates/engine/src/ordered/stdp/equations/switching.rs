@@ -44,7 +44,7 @@ impl EquationRule {
     /// The event at which nothing happens, under the setting that has held since the synapses' last events.
     pub fn idle_since_last_event(&self) -> &BoundProgram {
         let before_switch = self.waiting_switch().and(self.programs.idle_before_switch.as_ref());
-        before_switch.unwrap_or(self.programs.idle_program())
+        before_switch.unwrap_or(&self.programs.plain_idle)
     }
 
     /// Call when all synapses have been [switched](PlasticSynapses::switch_learning).
@@ -63,7 +63,7 @@ impl PlasticSynapses {
         numbers: impl Iterator<Item = usize>,
     ) {
         let Some(LearningSetting { is_learning, .. }) = rule.waiting_switch() else { return };
-        let (idle, new_idle) = (rule.idle_since_last_event(), rule.programs.idle_program());
+        let (idle, new_idle) = (rule.idle_since_last_event(), &rule.programs.plain_idle);
         let (at, records) = (f64::from(self.clock_after(now)), &mut self.table.records);
         // Once the weight stands still, the clock matters only to the other variables. Unless they follow the weight, it can stay.
         let sets_clocks = *is_learning || rule.is_weight_followed();

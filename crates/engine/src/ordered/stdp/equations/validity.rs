@@ -10,21 +10,18 @@ use std::ops::Range;
 use ranvier_equations::Register;
 use ranvier_model::{NeuronId, Step, SynapseVariable};
 
-use super::{EquationRule, in_groups};
+use super::EquationRule;
 use crate::FaultKind;
-use crate::ordered::stdp::StdpInput;
 use crate::ordered::stdp::batch::Targets;
 use crate::ordered::stdp::presynaptic::PresynapticSpike;
-use crate::ordered::stdp::program::{BoundProgram, in_lanes};
-use crate::ordered::stdp::projection::PlasticProjection;
+use crate::ordered::stdp::program::BoundProgram;
 use crate::ordered::stdp::shared::{InvalidEvent, SourceVariables};
 use crate::ordered::stdp::synapses::{InvalidValue, PlasticSynapses, WEIGHT};
-use crate::ordered::stdp::target_variables::TargetVariables;
 
 impl BoundProgram {
     /// Those of so many `lanes` of its `registers` in which it has found or left a variable without a valid value.
     #[inline(always)]
-    pub(super) fn invalid_lanes(&self, registers: &[Register], lanes: usize) -> Vec<usize> {
+    pub(in crate::ordered::stdp) fn invalid_lanes(&self, registers: &[Register], lanes: usize) -> Vec<usize> {
         match self.validity.map(|register| &registers[register].0[..lanes]).filter(|it| self.has_nan(it)) {
             Some(validity) => (0..lanes).filter(|&lane| validity[lane].is_nan()).collect(),
             None => Vec::new(),
@@ -40,7 +37,7 @@ impl EquationRule {
     /// The number and the value of the variable to blame for an invalid event, which a `program` has worked out in a `lane` of its
     /// `registers`. The event is in the step `at`, and `stored` gives the synapse's values from before it.
     #[cold]
-    pub(super) fn culprit(
+    pub(in crate::ordered::stdp) fn culprit(
         &self,
         program: &BoundProgram,
         (registers, lane): (&[Register], usize),
@@ -62,80 +59,6 @@ impl EquationRule {
     }
 }
 
-impl StdpInput {
-    /// Notes a fault for each invalid event of a target that has reached a synapse by the `step` that the targets have just taken.
-    pub(in crate::ordered::stdp) fn check_targets(&mut self, step: Step) {
-        for (nth, shared) in
-            self.targets.variables.shared.iter_mut().enumerate().filter(|it| !it.1.invalid.is_empty())
-        {
-            let mut reach = 0;
-            for PlasticProjection { rule, synapses, .. } in self.projections.iter_mut().map(Box::as_mut) {
-                let Some(rule) = rule.equations().filter(|it| it.used_of_targets() == Some(nth)) else {
-                    continue;
-                };
-                shared.invalid.iter().for_each(|&event| synapses.check_arrival(rule, event, step));
-                reach = synapses.reach().max(reach);
-            }
-            shared.invalid.retain(|event| event.step + reach >= step);
-        }
-    }
-}
-
-impl PlasticProjection {
-    /// Checks what has become of the variables since the last events, by the time that the targets have taken the step `now`.
-    /// Those of a lazy synapse are read as its last event has left them.
-    pub(in crate::ordered::stdp) fn check_drift(&mut self, now: Step, targets: &mut TargetVariables) {
-        let Some(rule) = self.rule.equations().filter(|it| !it.is_lazy) else { return };
-        let (synapses, mut invalid) = (&self.synapses, Vec::new());
-        let (idle, at, mut registers) = (rule.idle_since_last_event(), synapses.clock_after(now), Vec::new());
-        let (records, step) = (&synapses.table.records, synapses.step_showing(at));
-        for lanes in in_lanes(0..synapses.len() as u32).take_while(|_| idle.validity.is_some()) {
-            idle.try_at(at.into(), records, &lanes, &mut registers);
-            for lane in idle.invalid_lanes(&registers, lanes.len()) {
-                let synapse = lanes[lane] as usize;
-                let (number, value) =
-                    rule.culprit(idle, (&registers, lane), at.into(), |it| records.value(synapse, it));
-                invalid.push(InvalidValue { synapse, number, value, step });
-            }
-        }
-        if rule.is_shared && !rule.numbers.source.is_empty() {
-            let (mut rules, width) =
-                (rule.shared_rules(synapses), rule.numbers.target.end - rule.numbers.clock);
-            for rows in
-                in_groups(synapses.table.rows().map(|(source, row)| (source, row.start..row.start + 1)))
-            {
-                for (row, values) in
-                    rows.iter().zip(self.shared_values(&mut rules, &rows, Some(at), targets).chunks(width))
-                {
-                    let first = rule.numbers.source.clone().zip(&values[1..]).find(|it| it.1.is_nan());
-                    invalid.extend(first.map(|(number, &value)| InvalidValue {
-                        synapse: row.1.start,
-                        number,
-                        value,
-                        step,
-                    }));
-                }
-            }
-        }
-        invalid.into_iter().for_each(|it| self.synapses.note_invalid(rule, it));
-        if rule.is_shared && !rule.numbers.target.is_empty() {
-            for (place, nth) in targets.shared[rule.of_targets].invalid_at(now) {
-                let (number, table) = (rule.numbers.target.start + nth, &self.synapses.table);
-                let first = self
-                    .synapses
-                    .could_be_first(step, place)
-                    .then(|| table.rows_onto(place..place + 1).next());
-                if let Some((_, row)) = first.flatten() {
-                    self.synapses.note_invalid(
-                        rule,
-                        InvalidValue { synapse: row.start, number, value: f64::NAN, step },
-                    );
-                }
-            }
-        }
-    }
-}
-
 impl PlasticSynapses {
     /// The step of the fault for an invalid event at a `clock`.
     pub(super) fn step_of_fault(&self, rule: &EquationRule, clock: Step, targets: &Targets) -> Step {
@@ -146,7 +69,7 @@ impl PlasticSynapses {
     #[inline]
     pub(super) fn check_sources(&mut self, rule: &EquationRule, spikes: &[PresynapticSpike], notes: &[f64]) {
         let numbers = &rule.numbers.source;
-        if !rule.is_shared || !rule.programs.idle_program().has_nan(notes) {
+        if !rule.is_shared || !rule.programs.plain_idle.has_nan(notes) {
             return;
         }
         for (spike, notes) in spikes.iter().zip(notes.chunks(SourceVariables::NOTES * numbers.len())) {
@@ -170,9 +93,10 @@ impl PlasticSynapses {
     ) {
         let (table, numbers) = (&self.table, rule.variables().map(|it| it.0).chain([WEIGHT]));
         let numbers = Vec::from_iter(numbers.filter(|&it| it < rule.values()));
-        let is_finite =
-            |number: usize| (0..table.records.len()).all(|it| table.records.value(it, number).is_finite());
-        if places.len() == table.neurons.len() && numbers.iter().copied().all(is_finite) {
+        let is_finite = |synapse: usize| {
+            numbers.iter().fold(true, |all, &it| all & table.records.value(synapse, it).is_finite())
+        };
+        if places.len() == table.neurons.len() && (0..table.records.len()).all(is_finite) {
             return;
         }
         let all = table.rows_onto(places).flat_map(|(_, synapses)| synapses).filter_map(|synapse| {
@@ -203,7 +127,12 @@ impl PlasticSynapses {
     }
 
     /// Notes a fault if an invalid `event` of a target has reached any of its synapses by the targets' step `now`.
-    fn check_arrival(&mut self, rule: &EquationRule, event: InvalidEvent, now: Step) {
+    pub(in crate::ordered::stdp) fn check_arrival(
+        &mut self,
+        rule: &EquationRule,
+        event: InvalidEvent,
+        now: Step,
+    ) {
         let late = Step::from(self.sees_target_at_once);
         let step_for = |delay: Step| self.step_showing(event.step + delay + late - self.axonal_steps);
         let (earliest, places) = (step_for(self.table.least_delay), event.place..event.place + 1);
@@ -221,13 +150,13 @@ impl PlasticSynapses {
         }
     }
 
-    pub(super) fn note_invalid(&mut self, rule: &EquationRule, invalid: InvalidValue) {
+    pub(in crate::ordered::stdp) fn note_invalid(&mut self, rule: &EquationRule, invalid: InvalidValue) {
         let name =
             rule.variables().find(|it| it.0 == invalid.number).map_or(SynapseVariable::WEIGHT, |it| it.1);
         self.note_named(name, invalid);
     }
 
-    fn could_be_first(&self, step: Step, place: usize) -> bool {
+    pub(in crate::ordered::stdp) fn could_be_first(&self, step: Step, place: usize) -> bool {
         let target = self.table.neurons.start + place as NeuronId;
         self.fault.as_ref().is_none_or(|first| (step, target) <= (first.0, first.1))
     }
@@ -272,7 +201,7 @@ impl PlasticSynapses {
     }
 
     /// The step of the targets after which an event at this `clock` shows.
-    fn step_showing(&self, clock: Step) -> Step {
+    pub(in crate::ordered::stdp) fn step_showing(&self, clock: Step) -> Step {
         (clock + self.lookahead).saturating_sub(self.axonal_steps).max(1)
     }
 }

@@ -9,7 +9,7 @@ mod targets;
 use fearless_simd::Level;
 use ranvier_equations::{CompiledSynapse, Register, SharedVariables, Slot};
 
-pub use self::sources::SourceVariables;
+pub use self::sources::{SourceSpike, SourceVariables};
 pub use self::targets::{InvalidEvent, SharedByTargets};
 use super::program::BoundProgram;
 

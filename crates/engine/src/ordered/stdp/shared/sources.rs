@@ -5,9 +5,8 @@ use ranvier_equations::LANES;
 use ranvier_model::{Projection, Step};
 
 use super::SharedRule;
-use crate::ordered::stdp::presynaptic::PresynapticSpike;
 
-/// They are a part of a [table of sources](crate::ordered::stdp::presynaptic::TraceTable), and have its entries.
+/// They are a part of the engine's table of those sources, and have its entries.
 #[derive(Default)]
 pub struct SourceVariables {
     /// `None` if there are no variables.
@@ -19,6 +18,13 @@ pub struct SourceVariables {
     last: Vec<f64>,
     /// The [notes](Self::NOTES) of each spike since the threads met.
     notes: Vec<f64>,
+}
+
+/// A spike of the source with this entry, and the step of the one before. That is 0 if there was none.
+pub struct SourceSpike {
+    pub entry: usize,
+    pub step: Step,
+    pub previous: Step,
 }
 
 impl SourceVariables {
@@ -57,17 +63,18 @@ impl SourceVariables {
     }
 
     /// Takes the sources through their next `spikes`, which are by step.
-    pub fn take(&mut self, mut spikes: &[PresynapticSpike], entry_of: impl Fn(&PresynapticSpike) -> usize) {
+    pub fn take(&mut self, spikes: impl Iterator<Item = SourceSpike>) {
         let Self { rule: Some(rule), len, axonal_steps, last, notes } = self else { return };
-        let (len, mut entries) = (*len, [0; LANES]);
-        while let Some(first) = spikes.first() {
+        let (len, mut entries, mut spikes) = (*len, [0; LANES], spikes.peekable());
+        while let Some(first) = spikes.peek().map(|it| it.step) {
+            let mut lanes = 0;
             // A source's second spike has to wait for the result of its first.
-            let lanes =
-                1 + spikes[1..].iter().take(LANES - 1).take_while(|it| it.previous.step < first.step).count();
-            for (lane, spike) in spikes[..lanes].iter().enumerate() {
-                entries[lane] = entry_of(spike);
-                rule.clocks.0[lane] = spike.previous_arrival(*axonal_steps).into();
-                rule.steps.0[lane] = (spike.step + *axonal_steps).into();
+            while let Some(spike) = spikes.next_if(|it| lanes == 0 || lanes < LANES && it.previous < first) {
+                entries[lanes] = spike.entry;
+                rule.clocks.0[lanes] =
+                    if spike.previous == 0 { 0.0 } else { (spike.previous + *axonal_steps).into() };
+                rule.steps.0[lanes] = (spike.step + *axonal_steps).into();
+                lanes += 1;
             }
             for (nth, values) in rule.values.iter_mut().enumerate() {
                 values
@@ -98,7 +105,6 @@ impl SourceVariables {
                     .zip(&entries[..lanes])
                     .for_each(|(&value, entry)| last[entry * len + nth] = value);
             }
-            spikes = &spikes[lanes..];
         }
     }
 
