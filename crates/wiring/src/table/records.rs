@@ -67,6 +67,8 @@ impl SynapseRecords {
             let mut resized = Self::new(values, head < WORD, self.len);
             let new = resized.bytes_each as usize;
             resized.bytes.resize(self.len * new + WORD, 0);
+            // A table without synapses has no bytes yet.
+            self.bytes.resize(self.len * old + WORD, 0);
             let records = resized.bytes[WORD - head..]
                 .chunks_exact_mut(new)
                 .zip(self.bytes[WORD - head..].chunks_exact(old));
