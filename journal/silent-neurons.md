@@ -51,22 +51,55 @@ one of those used to have the whole model interpreted. With `sin(t)` and `t % 3`
 A division by a constant outside a derivative must be exact, and the divider takes 16 cycles for a vector. Where it is the limit, a product and two fused corrections give the same bits.
 We checked that theorem for all pairs of numbers of 4 to 12 bits, and a test has the hardest cases of 53. These two were not timed apart. A neuron whose whole step is written as statements, with four divisions and five choices, went from 9.8 to 3.7 ns with them and the loop.
 
+**Assuming what a sample has shown.** The Brian device writes a step as statements with many conditions: whether the run has begun or ended, whether the neuron fired in the last step, whether it is in a subgroup.
+Its CUBA neuron took 82 operations, of which 12 are the model's arithmetic. Rules for each of those cases would not end. So a block now watches one batch in each of 128 steps, and compiles its loop again with every outcome
+that held in 999 lanes of 1,000 as a requirement. The branches that are not taken vanish, with their random numbers. If the loop then rejects too many, it is dropped until the next sample.
+
+| through the Brian device | before the loop | the loop | tuned | Brian's C++ mode |
+|---|--:|--:|--:|--:|
+| CUBA, 4,000 neurons at 5 Hz | 6.8 | 2.8 | 2.2 | 2.2 |
+| COBA, 4,000 neurons at 3 Hz | 6.8 | 2.8 | 2.2 | |
+| 50,000 neurons at 0.2 Hz, of which 100 have a `PoissonInput` | 7.0 | 3.1 | 1.7 | 1.4 |
+
+Two vectors side by side in the place of four then took another 4 to 12% off these, since each has a division. `iaf_cond_exp` gains a ninth by tuning, and the other models above nothing.
+
 **A drive onto scattered neurons** drew for every neuron between the first and the last, with a rate of its own for each. It now draws only for its members. In networks with a stimulus onto a twelfth of a region, that took
 1.5% of the time, and is now under 0.2%.
 
 **Quiet inputs.** A block looked at each of its inputs three times in a step, and at each source population's progress twice. It now reads 8 bytes for each input to find those whose sources have fired.
 With 5,000 projections among 50 populations of 1,000 `iaf_psc_exp`, delays of one step and 0.02 Hz, a neuron's step went from 3.9 to 2.4 ns, of which 1.2 are the neuron's own. At 4 Hz it gains a twentieth.
 
+## All together
+
+Whole steps of networks with 100 inputs a neuron and a Poisson drive, in ns of thread time, before and after. The delays are one step, but 1.5 ms with a million neurons.
+
+| | 1,000 neurons, one thread | 100,000, four threads | 100,000 at 0.03 Hz in 20 populations, four threads | a million, one thread |
+|---|--:|--:|--:|--:|
+| `iaf_psc_exp`, 5 Hz | 1.8, 1.8 | 1.8, 1.8 | 0.84, 0.80 | 3.3, 3.3 |
+| two currents, 5 Hz | 4.0, 2.6 | 3.9, 2.4 | 3.0, 1.3 | 5.1, 3.8 |
+| two conductances, 105 Hz | 6.6, 5.8 | 9.3, 8.5 | | |
+| Izhikevich, 11 to 14 Hz | 3.6, 2.7 | 3.3, 2.3 | | |
+| AdEx, 16 to 24 Hz | 4.9, 3.9 | 5.0, 3.6 | | |
+| white noise, 14 Hz | 7.8, 6.8 | 7.4, 6.6 | | |
+
+`brunel.toml`, `sparse.toml` and `cobahh.toml` stayed within 1%. In 135 random models of equations, with drives, currents, noise and every method, the spikes and the bytes of the saved state were those of 3e61681d.
+
+**The prices.** An operation of a step now counts 0.04 ns in the place of 0.083. The adaptive solver's further substeps gained nothing, so their share of the estimate rose to match.
+
 ## What was tried and dropped
 
 - **Eight vectors side by side,** for the long chains of `log` and `cos`. AVX-512 has too few mask registers for their guards, so those went through memory. Noise gained nothing, and short programs lost a sixth to spills.
   Four are best for long programs, and two for short ones that would spill.
 - **Prefetching the state,** 0.5 to 8 kB ahead, with 200,000 and a million neurons: within 5% either way.
+- **Not storing a column that hardly ever changes,** by requiring that it does not: 3% at most, also with a million neurons.
+- **Dropping each test for a NaN that another requirement implies:** three operations of 43, and no time.
 - **A bit for each vector that has input.** Setting those waits for the last write to the same word. A byte for each does not, and halved that part of the profile.
 
 ## What stands in the way
 
 - **The arithmetic,** by the table above. Fusing the exact method's products would save a quarter of the operations, and change every such model's bits.
+- **Brian's scripts step about as fast as in its C++ mode on one core, and no faster.** Their neurons keep Brian's arithmetic to the bit, with a division for the refractory period and three more columns of doubles. That is 40 operations,
+  and Brian's compiler may reorder and fuse its own. The same neuron in Ranvier's own terms takes half the time.
 - **White noise** is Box and Muller's formula in double precision, with a logarithm, a root, a cosine and two words for each number: about 110 operations and two turns of the divider. A cheaper one would change the bits too.
 - **AVX2 has no cheap masked store,** so each column is blended with its old value. Intel's CPUs take three operations for a blend, which makes that a third of the loop there. Two currents took 2.4 times the built-in kernel.
 - **A block costs 0.5 to 1 µs a step** beside its neurons, in a flat profile of locks, clocks and histories. With delays of one step, that is as much as 500 neurons take.

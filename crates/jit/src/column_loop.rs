@@ -8,11 +8,12 @@ use memmap2::Mmap;
 use crate::allocator;
 use crate::code::{LONG_TRACE, constants_and_spare, executable};
 use crate::register::{Constant, Register};
-use crate::trace::Trace;
+use crate::trace::{NodeKind, Trace};
+use crate::vector::Binary;
 use crate::x86::{Assembler, InstructionSet};
 
 /// A core overlaps the turns of a loop with at most so many operations by itself. Four vectors side by side then only pay if
-/// they cause no more than a few spills.
+/// they cause no more than a few spills, and if nothing has to wait for four divisions in a row.
 const SHORT_TRACE: usize = 100;
 const FEW_SPILLS: usize = 8;
 /// The reports of so many vectors are searched for rejected lanes at once.
@@ -46,6 +47,11 @@ pub struct LoopScratch {
 }
 
 impl LoopScratch {
+    /// The `nth` of the numbers that it [shares](Self::share).
+    pub fn shared(&self, nth: usize) -> f64 {
+        f64::from_bits(self.shared[nth].0[0])
+    }
+
     /// Sets the numbers that [`Trace::shared`] stands for, in all runs from now on.
     pub fn share(&mut self, numbers: impl Iterator<Item = f64>) {
         self.shared.clear();
@@ -65,7 +71,10 @@ impl ColumnLoop {
         let has_few_spills = |(_, assembler, _): &(_, Assembler, _)| {
             assembler.extents.spill_bytes <= FEW_SPILLS * set.vector_bytes()
         };
-        let (vectors, mut assembler, constants) = match trace.side_by_side(1).len() {
+        let nodes = trace.side_by_side(1);
+        let divides = nodes.iter().any(|(node, _)| node.kind == NodeKind::Binary(Binary::Divide));
+        let (vectors, mut assembler, constants) = match nodes.len() {
+            ..=SHORT_TRACE if divides => emit(2),
             ..=SHORT_TRACE => Some(emit(4)).filter(has_few_spills).unwrap_or_else(|| emit(2)),
             len if len <= LONG_TRACE => emit(4),
             _ => emit(2),

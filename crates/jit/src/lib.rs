@@ -21,5 +21,5 @@ mod x86;
 pub use code::MachineCode;
 pub use column_loop::{ColumnLoop, LoopScratch};
 pub use register::{LANES, Register};
-pub use trace::{Trace, Traced};
+pub use trace::{Assumptions, FinishedTrace, Profile, Trace, Traced};
 pub use vector::{Binary, Comparison, Condition, Term, Unary, Vector};

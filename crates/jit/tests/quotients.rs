@@ -1,7 +1,7 @@
 //! The short cut for a division by a constant gives the bits of the division, also where rounding is hardest.
 
 use proptest::prelude::*;
-use ranvier_jit::{ColumnLoop, LANES, LoopScratch, Trace};
+use ranvier_jit::{Assumptions, ColumnLoop, LANES, LoopScratch, Trace};
 use ranvier_simd::Instructions;
 
 const SIGNIFICANDS: std::ops::Range<u64> = 1 << 52..1 << 53;
@@ -34,7 +34,7 @@ proptest! {
         let trace = Trace::default();
         trace.output(0, trace.input(0) / trace.constant(divisor));
         for level in [Instructions::Best, Instructions::Avx2].map(Instructions::level) {
-            let Some(code) = ColumnLoop::new(&trace.with_shortcuts(), level) else { continue };
+            let Some(code) = ColumnLoop::new(&trace.finish().with_shortcuts(&Assumptions::default()), level) else { continue };
             let (mut quotients, mut rejected) = (dividends.to_vec(), Vec::new());
             code.run([&mut quotients[..]].into_iter(), |_| &[], LANES, &mut LoopScratch::default(), &mut rejected);
             for (lane, (dividend, quotient)) in dividends.iter().zip(quotients).enumerate() {

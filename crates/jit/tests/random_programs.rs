@@ -5,8 +5,8 @@ use fearless_simd::{Level, dispatch, f64x8};
 use proptest::prelude::*;
 use proptest::sample::select;
 use ranvier_jit::{
-    Binary, ColumnLoop, Comparison, Condition, LANES, LoopScratch, MachineCode, Register, Trace, Unary,
-    Vector,
+    Assumptions, Binary, ColumnLoop, Comparison, Condition, LANES, LoopScratch, MachineCode, Profile,
+    Register, Trace, Unary, Vector,
 };
 use ranvier_simd::Instructions;
 
@@ -135,8 +135,13 @@ proptest! {
         let (new, required) = results(&program, &requirements, old.collect());
         required.into_iter().for_each(|value| trace.require_zero(value));
         new.into_iter().take(CHANGED).enumerate().for_each(|(nth, value)| trace.output(nth, value));
+        // What holds in the first lane is assumed for all.
+        let (finished, mut profile) = (trace.finish(), Profile::default());
+        finished.observe(Level::new(), &|nth| &before[nth], &|nth| before[REGISTERS - SHARED + nth][0], 1, &mut profile);
+        prop_assert_eq!(profile.rejected_share() == 1.0, expected_rejections.first() == Some(&0));
+        let quicker = [Assumptions::default(), profile.assumptions()].map(|it| finished.with_shortcuts(&it));
         for level in [Instructions::Best, Instructions::Avx2].map(Instructions::level) {
-            for (trace, has_shortcuts) in [(&trace, false), (&trace.with_shortcuts(), true)] {
+            for (trace, has_shortcuts) in [(&trace, false), (&quicker[0], true), (&quicker[1], true)] {
                 let Some(code) = ColumnLoop::new(trace, level) else { continue };
                 let (mut columns, mut rejections, mut scratch) = (before.to_vec(), Vec::new(), LoopScratch::default());
                 scratch.share(before[REGISTERS - SHARED..].iter().map(|column| column[0]));

@@ -84,6 +84,28 @@ fn linear_equations_give_the_spikes_of_the_built_in_kernel() {
     assert!(built_in.samples.iter().zip(&written.samples).all(|(a, b)| (a.value - b.value).abs() < 1e-10));
 }
 
+/// The loop over the silent neurons is tuned to what they do at first, and they then do something else.
+#[test]
+fn conditions_that_are_rare_at_first_give_the_bits_of_the_interpreter() {
+    let definition = json!({
+        "equations": "dV_m/dt = (drive - V_m + I_stim)/5 : mV (unless refractory)\ndrive = 2*rand() if i < 3 or t > 70 and i < 4000 else 0.5 : mV",
+        "method": "euler", "receptors": {"input": "V_m += weight if V_m > 0.2 else 0"}, "update": "V_m = V_m/3 if t % 45 == 0 else V_m",
+        "threshold": "V_m > 1", "reset": "V_m = rand()/4", "refractory": 1, "initial": "V_m = 0.5",
+    });
+    let keys = json!({"size": 8192, "poisson": [{"rate": 2, "weight": 0.6}], "currents": [{"amplitude": 0.3, "start": 100, "neurons": [9, 5000]}]});
+    let network = own(definition, keys);
+    let runs = INSTRUCTIONS.map(|instructions| {
+        Record::default().continued(
+            &network,
+            1,
+            &[Member::sole(&network, Config { instructions, threads: 1, ..Config::default() })],
+            1500,
+        )
+    });
+    assert!(runs[0].spikes.len() > 1000);
+    runs.iter().for_each(|run| run.assert_same(&runs[2], "tuned"));
+}
+
 #[test]
 fn each_neuron_follows_its_own_parameters() {
     let definition = json!({"equations": "dx/dt = -x/tau : 1\nx0 : 1\nerror = x - x0*exp(-t/tau) : 1\nown_tau = tau : ms",

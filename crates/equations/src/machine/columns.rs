@@ -1,7 +1,7 @@
 //! A routine as one loop of machine code over long columns of numbers, which it changes where they lie.
 
 use fearless_simd::Level;
-use ranvier_jit::{ColumnLoop, LoopScratch, Trace, Vector};
+use ranvier_jit::{Assumptions, ColumnLoop, LoopScratch, Trace, Vector};
 
 use super::executable::traced;
 use super::{Routine, Slot};
@@ -29,7 +29,7 @@ impl ColumnRoutine {
         for register in (0..routine.slots.len()).filter(|&it| routine.writes(it)) {
             column(register).into_iter().for_each(|column| trace.output(column, values[register]));
         }
-        ColumnLoop::new(&trace.with_shortcuts(), level).map(Self)
+        ColumnLoop::new(&trace.finish().with_shortcuts(&Assumptions::default()), level).map(Self)
     }
 
     /// Runs on so many `lanes` of all `columns`, and adds those that it has `rejected` to that list. It may change later lanes too,

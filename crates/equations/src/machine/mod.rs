@@ -11,6 +11,7 @@ mod interpreter;
 pub mod math;
 mod meaning;
 mod silent;
+mod tuning;
 
 pub use ranvier_jit::{LANES, Register};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ pub use self::executable::Executable;
 pub use self::integral::{Arithmetic, LaneArithmetic};
 pub use self::math::HIGHEST_WHOLE_POWER;
 pub use self::silent::{SilentScratch, SilentStep};
+pub use self::tuning::Tuning;
 
 /// A number with a meaning outside a program, which the caller puts into its register or takes from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,9 +1,12 @@
 //! A short cut for the step that nearly all neurons take: one without a spike, a further substep or a fault.
 
+use std::ops::Range;
+
 use fearless_simd::Level;
-use ranvier_jit::{ColumnLoop, LoopScratch, Trace, Traced};
+use ranvier_jit::{Assumptions, ColumnLoop, FinishedTrace, LANES, LoopScratch, Trace, Traced};
 
 use super::executable::traced;
+use super::tuning::Tuning;
 use super::{Instruction, Operand, Operation, Program, Register, Slot};
 use crate::StepRoutine;
 
@@ -19,6 +22,8 @@ pub struct SilentStep {
     shared_program: Program,
     /// Those registers of the step's routine whose slots are the same for all neurons.
     shared_slots: Vec<usize>,
+    trace: FinishedTrace,
+    /// The loop that assumes nothing about the neurons. A [`Tuning`] may have a quicker one.
     code: ColumnLoop,
     /// The loop's first columns are the state. The column of any other slot is its register's number after these.
     state_len: usize,
@@ -89,13 +94,15 @@ impl SilentStep {
                 trace.output(nth, value.traced);
             }
         }
-        let code = ColumnLoop::new(&trace.with_shortcuts(), level)?;
-        Some(Self { level, shared_program, shared_slots, code, state_len })
+        let trace = trace.finish();
+        let code = ColumnLoop::new(&trace.with_shortcuts(&Assumptions::default()), level)?;
+        Some(Self { level, shared_program, shared_slots, trace, code, state_len })
     }
 
     /// Whether it needs a column for the slot in this `register` of the step's routine, which is no part of the state.
-    pub fn reads(&self, register: usize) -> bool {
-        self.code.registers().contains(&(self.state_len + register))
+    pub fn reads(&self, tuning: &Tuning, register: usize) -> bool {
+        tuning.is_watching()
+            || tuning.code().unwrap_or(&self.code).registers().contains(&(self.state_len + register))
     }
 
     /// Makes ready for the runs of one step. `value_in` gives the shared slot in a register of the step's routine.
@@ -114,17 +121,51 @@ impl SilentStep {
     /// Takes a step of so many `neurons`, and adds those that it has `rejected` to that list, in order.
     ///
     /// There is a column for each part of the `state`, and `input` gives one for each register that it
-    /// [`reads`](Self::reads). Each has room for whole batches of [`LANES`](super::LANES).
+    /// [`reads`](Self::reads). Each has room for whole batches of [`LANES`].
     #[inline]
     pub fn run<'a, 'b>(
         &self,
+        tuning: &Tuning,
         state: impl Iterator<Item = &'a mut [f64]>,
         input: impl Fn(usize) -> &'b [f64],
         neurons: usize,
         scratch: &mut SilentScratch,
         rejected: &mut Vec<u32>,
     ) {
-        self.code.run(state, |column| input(column - self.state_len), neurons, &mut scratch.code, rejected);
+        let code = tuning.code().unwrap_or(&self.code);
+        code.run(state, |column| input(column - self.state_len), neurons, &mut scratch.code, rejected);
+    }
+
+    /// Shows a `tuning` the neurons that are about to [`run`](Self::run). They are a `part` of `all` that it is for, which begins
+    /// with a whole batch.
+    #[inline]
+    pub fn show<'a>(
+        &self,
+        tuning: &mut Tuning,
+        (part, all): (&Range<usize>, usize),
+        state: impl Fn(usize) -> &'a [f64],
+        input: impl Fn(usize) -> &'a [f64],
+        scratch: &SilentScratch,
+    ) {
+        let Some((first, profile)) = tuning.watched(all).filter(|(first, _)| part.contains(first)) else {
+            return;
+        };
+        let column = |nth: usize| {
+            &nth.checked_sub(self.state_len).map_or_else(|| state(nth), &input)[first - part.start..]
+        };
+        self.trace.observe(
+            self.level,
+            &column,
+            &|nth| scratch.code.shared(nth),
+            LANES.min(part.end - first),
+            profile,
+        );
+    }
+
+    /// Ends a step of all the `neurons` of a `tuning`, of which so many were `rejected` although they did not fire.
+    #[inline]
+    pub fn end(&self, tuning: &mut Tuning, neurons: usize, rejected: usize) {
+        tuning.end_step(&self.trace, self.level, neurons, rejected);
     }
 }
 

@@ -2,7 +2,9 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use ranvier_equations::{Definition, LANES, SilentScratch, SilentStep, Slot, SolverMethod, StepOutcome};
+use ranvier_equations::{
+    Definition, LANES, SilentScratch, SilentStep, Slot, SolverMethod, StepOutcome, Tuning,
+};
 use ranvier_simd::Instructions;
 
 use crate::generated::{NUMBERS, tree};
@@ -21,7 +23,7 @@ fn silent_step(neuron: &Neuron, weights: &[f64], instructions: Instructions) -> 
     let (mut scratch, mut rejected) = (SilentScratch::default(), Vec::new());
     step.begin(|register| inputs[register][0], &mut scratch);
     let columns = state.iter_mut().map(|column| &mut column[..]);
-    step.run(columns, |register| &inputs[register], 1, &mut scratch, &mut rejected);
+    step.run(&Tuning::default(), columns, |register| &inputs[register], 1, &mut scratch, &mut rejected);
     Some((state.iter().map(|column| column[0]).collect(), rejected == [0]))
 }
 
@@ -61,6 +63,34 @@ fn it_takes_every_step_of_an_ordinary_neuron_but_those_with_spikes() {
         spikes += usize::from(outcome == StepOutcome::Fired);
     }
     assert!(spikes > 3, "{spikes}");
+}
+
+#[test]
+fn a_tuned_loop_rejects_what_it_has_not_seen_and_is_dropped_if_that_goes_on() {
+    const NEURONS: usize = 1 << 14;
+    let model =
+        compile(&Definition { update: "x = x + 1 if x >= 0 else x/2".into(), ..equations("x : 1") }, &[])
+            .unwrap();
+    let Some(step) = SilentStep::new(&model.step, is_shared, Instructions::Best.level()) else { return };
+    let (mut tuning, mut scratch, mut x) = (Tuning::default(), SilentScratch::default(), vec![0.0; NEURONS]);
+    let mut take_step = |tuning: &mut Tuning, x: &mut [f64]| {
+        let mut rejected = Vec::new();
+        step.begin(|_| 0.0, &mut scratch);
+        step.show(tuning, (&(0..NEURONS), NEURONS), |_| x, |_| &[], &scratch);
+        step.run(tuning, [x].into_iter(), |_| &[], NEURONS, &mut scratch, &mut rejected);
+        step.end(tuning, NEURONS, rejected.len());
+        rejected
+    };
+    assert!((0..300).all(|_| take_step(&mut tuning, &mut x).is_empty()));
+    assert!(tuning.is_tuned());
+
+    x[7] = -8.0;
+    assert_eq!(take_step(&mut tuning, &mut x), [7]);
+    assert_eq!(x[6..9], [301.0, -8.0, 301.0]);
+
+    x.fill(-8.0);
+    let rejections = [(); 4].map(|()| take_step(&mut tuning, &mut x).len());
+    assert_eq!((rejections, x[0]), ([NEURONS, NEURONS, NEURONS, 0], -4.0));
 }
 
 proptest! {

@@ -1,11 +1,13 @@
 //! Vectors that record their operations in the place of doing them.
 
+mod profile;
 mod shortcuts;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::ops::{Add, Div, Mul, Neg, Sub};
 
+pub use self::profile::{Assumptions, FinishedTrace, Profile};
 use crate::vector::{Binary, Comparison, Condition, Term, Unary, Vector};
 
 const SIGN: u64 = 1 << 63;
@@ -282,6 +284,15 @@ impl Vector for Traced<'_> {
         {
             return otherwise;
         }
+        // A choice within a choice by the same condition has been made already.
+        let [then, otherwise] = [(then, 0), (otherwise, 1)].map(|(branch, nth)| match branch.choice() {
+            Some((Condition(inner, sides), branches))
+                if inner == comparison && sides.map(|it| it.place) == [a.place, b.place] =>
+            {
+                branches[nth]
+            }
+            _ => branch,
+        });
         // A condition that was made into 1 or 0 need not be compared with 0 again.
         if let (Some((inner, branches)), Some(b)) = (a.choice(), b.value())
             && let [Some(first), Some(second)] = branches.map(|it| it.known(&|a| comparison.holds(a, b)))

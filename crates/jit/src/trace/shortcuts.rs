@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use super::{NodeKind, Trace, TraceNode, Traced, as_needed};
+use super::profile::{Assumptions, FinishedTrace};
+use super::{NodeKind, Trace, TraceNode, Traced};
 use crate::vector::{Binary, Comparison, Condition, Vector};
 
 /// The CPU's divider takes as long over a vector as its other units take over so many operations.
@@ -13,13 +14,11 @@ const OPERATIONS_IN_A_QUOTIENT: usize = 7;
 const DIVIDENDS: RangeInclusive<f64> = 1e-200..=1e200;
 const DIVISORS: RangeInclusive<f64> = 1e-60..=1e60;
 
-impl Trace {
+impl FinishedTrace {
     /// A quicker trace with the same outputs, which may reject more lanes: those in which a NaN comes up in a comparison,
-    /// or in which a huge or tiny number is divided.
-    pub fn with_shortcuts(&self) -> Self {
-        let (nodes, quicker) = (self.finished_nodes(), Self::default());
-        let mut needed = as_needed(&nodes);
-        needed.sort_unstable();
+    /// in which a huge or tiny number is divided, or in which one of the `assumptions` is wrong.
+    pub fn with_shortcuts(&self, assumptions: &Assumptions) -> Trace {
+        let (nodes, quicker, needed) = (&self.0, Trace::default(), self.needed_under(assumptions));
         let is_division = |place: &&usize| nodes[**place].kind == NodeKind::Binary(Binary::Divide);
         let (mut operations, mut divisions) = (needed.len(), needed.iter().filter(is_division).count());
 
@@ -39,6 +38,10 @@ impl Trace {
                     }
                     values[place] = d;
                 }
+                NodeKind::Choose(comparison) if let Some(outcome) = assumptions.of(place) => {
+                    quicker.require(Condition(comparison, [a, b]), outcome);
+                    values[place] = if outcome { c } else { d };
+                }
                 NodeKind::Choose(comparison) => values[place] = Condition(comparison, [a, b]).select(c, d),
                 // The divider works beside the other units, so it may keep as many divisions as it has time for.
                 NodeKind::Binary(Binary::Divide)
@@ -53,6 +56,23 @@ impl Trace {
         }
         outputs.into_iter().for_each(|(register, value)| quicker.output(register, value));
         quicker
+    }
+
+    /// The places of the nodes that are left if each choice that has an assumption takes only that branch.
+    fn needed_under(&self, assumptions: &Assumptions) -> Vec<usize> {
+        let mut is_needed = vec![false; self.0.len()];
+        for (place, node) in self.0.iter().enumerate().rev() {
+            is_needed[place] |= matches!(node.kind, NodeKind::Output(_) | NodeKind::Report);
+            let unused = match (node.kind, assumptions.of(place)) {
+                (NodeKind::Choose(Comparison::Unordered), _) | (NodeKind::Choose(_), Some(false)) => Some(2),
+                (NodeKind::Choose(_), Some(true)) => Some(3),
+                _ => None,
+            };
+            for (nth, &operand) in node.operands().iter().enumerate() {
+                is_needed[operand] |= is_needed[place] && Some(nth) != unused;
+            }
+        }
+        (0..self.0.len()).filter(|&place| is_needed[place]).collect()
     }
 }
 

@@ -6,11 +6,11 @@
 //!
 //! Input with a delay of 0 comes ahead of the step. It has a routine of its own, which is run in the same two ways.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use ranvier_equations::{Compiled, LANES, Register, SilentStep, Slot, StepOutcome, StepRoutine};
+use ranvier_equations::{Compiled, LANES, Register, SilentStep, Slot, StepOutcome, StepRoutine, Tuning};
 use ranvier_model::SpikeTrains;
 use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
@@ -66,6 +66,10 @@ pub struct Stage {
     state_registers: Vec<usize>,
     outcome_register: usize,
     silent_pauses: Cell<SilentPauses>,
+    /// One for each of the silent steps. They too decide only the speed.
+    tunings: [RefCell<Tuning>; 2],
+    /// Which of those the neurons are taking in this step.
+    running: Cell<Option<usize>>,
 }
 
 impl Stage {
@@ -75,6 +79,8 @@ impl Stage {
             state_registers: registers_of(routine, Slot::State, programs.compiled.state_len),
             outcome_register: routine.register_of(Slot::Result).expect("a step has an outcome"),
             silent_pauses: Cell::default(),
+            tunings: Default::default(),
+            running: Cell::default(),
         }
     }
 }
@@ -115,6 +121,7 @@ impl<'a> Stepper<'a> {
         let silent_step = self.silent_step(input).filter(|_| self.stage.silent_pauses.get().steps_left == 0);
         if let Some(silent_step) = silent_step.filter(|_| strip.start == 0) {
             let value_in = |register: usize| self.stage.inputs[register].shared_value(self.neurons, input);
+            self.stage.running.set(Some(variant(input)));
             silent_step.begin(|register| value_in(register).expect("the slot was shared before"), silent);
         }
         match silent_step {
@@ -136,6 +143,12 @@ impl<'a> Stepper<'a> {
             let neurons = output.equations.workspace.resume(self.step_programs(), &mut room);
             self.finish_scattered(neurons, state, output);
         }
+        if let Some(nth) = self.stage.running.take()
+            && let Some(Some(silent_step)) = self.code.silent_steps[nth].get()
+        {
+            let needless = rejections.saturating_sub(output.fired.len());
+            silent_step.end(&mut self.stage.tunings[nth].borrow_mut(), self.neurons.len, needless);
+        }
     }
 
     fn sources(&self) -> Sources<'a> {
@@ -147,7 +160,7 @@ impl<'a> Stepper<'a> {
             let source = self.routine.0.register_of(slot).map(|register| self.stage.inputs[register]);
             source.is_some_and(|source| source.shared_value(self.neurons, input).is_some())
         };
-        let silent_step = &self.code.silent_steps[usize::from(input.own_currents_pa.is_some())];
+        let silent_step = &self.code.silent_steps[variant(input)];
         silent_step.get_or_init(|| SilentStep::new(self.routine, is_shared, self.neurons.level)).as_ref()
     }
 
@@ -164,9 +177,13 @@ impl<'a> Stepper<'a> {
         output: &mut StepOutput,
     ) {
         let EquationScratch { inputs, silent, rejected, rejections, .. } = &mut output.equations;
-        inputs.fill(self.sources(), &strip, input, |register| silent_step.reads(register));
+        let tuning = &mut *self.stage.tunings[variant(input)].borrow_mut();
+        inputs.fill(self.sources(), &strip, input, |register| silent_step.reads(tuning, register));
         let column_of = |register| inputs.column(self.sources(), register, &strip, input);
-        silent_step.run(state.columns_from(strip.start), column_of, strip.len(), silent, rejected);
+        let input_of = |register| inputs.column(self.sources(), register, &strip, input);
+        let state_of = |variable| &state.column(variable)[strip.start..];
+        silent_step.show(tuning, (&strip, self.neurons.len), state_of, input_of, silent);
+        silent_step.run(tuning, state.columns_from(strip.start), column_of, strip.len(), silent, rejected);
         *rejections += rejected.len();
 
         while !output.equations.rejected.is_empty() {
@@ -328,4 +345,9 @@ impl<'a> Stepper<'a> {
         let worst = variables.min_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
         worst.map_or((String::new(), 0.0), |(name, value)| (name.clone(), value))
     }
+}
+
+/// Which of a routine's silent steps suits this `input`.
+fn variant(input: &StripInput) -> usize {
+    input.own_currents_pa.is_some().into()
 }
