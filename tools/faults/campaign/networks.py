@@ -56,6 +56,8 @@ def make(name: str, folder: Path) -> Network:
             return with_lists(mixed(4, 500), folder)
         case ["bursts"]:
             return with_bursts(mixed(4, 250))
+        case ["undelayed"]:
+            return with_zero_delays(mixed(4, 250))
         case ["rewarded"]:
             return with_signals(with_own_synapses(with_synapse_equations(mixed(4, 250))))
         case ["own"]:
@@ -166,6 +168,22 @@ def with_lists(network: Network, folder: Path) -> Network:
         pyarrow.parquet.write_table(pyarrow.table(rows), folder / name, row_group_size=1000)
         ends = {"source": f"A{area}/E", "target": f"A{(area + 2) % 4}/E"}
         network.tree["projections"].append({**ends, "rule": {"list": name}, **kind})
+    return network
+
+
+def with_zero_delays(network: Network) -> Network:
+    """A ring of areas that must exchange spikes in every step, by each kind of synapse with a delay of 0."""
+    from_0 = {"uniform": {"min": 0, "max": 0.5}}
+    own_params = {"U": 0.3, "tau_rec": {"uniform": {"min": 50, "max": 90}}}
+    kinds: list[Entry] = [
+        {"delay": from_0},
+        {"delay": 0, "synapse_model": "stdp_synapse", "params": {"Wmax": 20}},
+        {"delay": from_0, "synapse_model": "tsodyks2_synapse", "params": own_params},
+        {"delay": 0, "synapse_model": "stdp_nn_symm_synapse", "params": {"Wmax": 20}},
+    ]
+    for area, kind in enumerate(kinds):
+        ends = {"source": f"A{area}/E", "target": f"A{(area + 1) % 4}/E"}
+        network.tree["projections"].append({**ends, "rule": {"fixed_indegree": 10}, "weight": 5, **kind})
     return network
 
 

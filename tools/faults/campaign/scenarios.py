@@ -70,6 +70,7 @@ ONE_RUN = {
     "spare-store": Settings("broken_store", machines=3, spares=1, least=3, ranks=(1, 2), options=SLICES),
     "unmounted": Settings("unmount kill", machines=3),
     "bursts": Settings(f"{NODE} blackout", "bursts", ranks=(1, 2, 3), options=SLICES, changes=2, fork=True),
+    "undelayed": Settings(NODE, "undelayed", ranks=(1, 2), options=SLICES, changes=2, fork=True),
     "repairs": Settings("repair_state repair kill", "listed", machines=3, changes=2, fork=True),
     "spares": Settings(f"{NODE} flap long_pause", "family-1", machines=3, spares=2, least=3, options=SLICES),
     "memory": Settings("little_memory little_memory kill", machines=3),
